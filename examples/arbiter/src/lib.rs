@@ -4,6 +4,7 @@
 //! cannot race each other or the deadline: whoever is too late is told so. A call succeeds only once the escrow has done
 //! what it asks.
 
+use siphasher::sip::SipHasher13;
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status};
 
@@ -11,6 +12,8 @@ vat!(Arbiter, Buyer, Seller);
 export!(run);
 
 pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
+/// Longer than the escrow takes to refuse an ID that it has settled.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[object]
 pub struct Arbiter {
@@ -23,6 +26,16 @@ struct Open {
     deal: Deal,
     resolver: Resolver<()>,
     outcome: Promise<Status>,
+    /// Tells its parties from those of an earlier try.
+    #[serde(default)]
+    attempt: u64,
+}
+
+impl Open {
+    /// The escrow may do that after `open` has answered, as when a ledger turns out to be closed.
+    fn is_refused(&self) -> bool {
+        matches!(self.outcome.settled(), Some(Err(error)) if error.code() == Some(Code::Threw) || error.is_backpressure())
+    }
 }
 
 #[record]
@@ -76,32 +89,58 @@ impl Vat for Arbiter {
 impl Arbiter {
     /// Answers once the escrow has the settlement. If it refuses, so does this, and nothing is left.
     pub async fn open(this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Promise<Parties>> {
-        let (expires, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
+        let (open, status) = this.update(|arbiter| arbiter.submit(this, &id, &legs))?;
+        tail!(Self::finish_opening(this, id, open, status))
+    }
+
+    async fn finish_opening(
+        this: Ref<Self>,
+        id: String,
+        open: Open,
+        status: Promise<Option<Status>>,
+    ) -> Result<Promise<Parties>> {
+        let Open { attempt, outcome, .. } = open;
         let taken = status.await;
-        if let Ok(Some(_)) = taken {
-            let buyer = Ref::new(Buyer { arbiter: this, id: id.clone() });
+        let is_refused = || matches!(outcome.settled(), Some(Err(_)));
+        match &taken {
+            // It may be the status of a try that a restore has lost.
+            Ok(Some(status)) if status.outcome != Outcome::Pending => _ = timeout(PATIENCE, outcome).await,
+            // Giving up would use up the ID.
+            Err(error) if error.is_backpressure() && !is_refused() => {
+                sleep(Duration::from_secs(1)).await;
+                let status = this.read(|arbiter| arbiter.escrow.status(&open.deal.settlement));
+                tail!(Self::finish_opening(this, id, open, status));
+            }
+            _ => {}
+        }
+        if matches!(taken, Ok(Some(_))) && !is_refused() {
+            let buyer = Ref::new(Buyer { arbiter: this, id: id.clone(), attempt });
+            let seller = Ref::new(Seller { arbiter: this, id, attempt });
             let (parties, resolver) = Promise::open();
-            resolver.fulfil(Parties { buyer, seller: Ref::new(Seller { arbiter: this, id }), expires });
+            resolver.fulfil(Parties { buyer, seller, expires: open.deal.expires });
             return Ok(parties);
         }
-        let outcome = this.update(|arbiter| {
-            let open = arbiter.deals.remove(&id).expect("only this call removes it");
-            open.resolver.reject("the deal could not be opened");
-            open.outcome
+        open.resolver.reject("the deal could not be opened");
+        this.update(|arbiter| {
+            if arbiter.check_party(&id, attempt).is_ok() {
+                arbiter.deals.remove(&id);
+            }
         });
         // Passing a rejected promise on keeps its code, so that backpressure is still backpressure.
-        Ok(match (taken, outcome.settled()) {
-            (Err(_), None | Some(Ok(_))) => status.cast(),
-            _ => outcome.cast(),
-        })
+        Ok(if taken.is_err() && !is_refused() { status.cast() } else { outcome.cast() })
     }
 
     /// Also asks for the settlement's status, which is answered after the escrow has taken or refused it.
-    fn submit(&mut self, id: &str, legs: &[Leg]) -> Result<(Time, Promise<Option<Status>>)> {
-        // The escrow's other clients cannot have used this ID, so its status is never that of another settlement.
-        let mut settlement = Settlement::new(format!("{id}-{:016x}", random()), legs.to_vec());
+    fn submit(&mut self, this: Ref<Self>, id: &str, legs: &[Leg]) -> Result<(Open, Promise<Option<Status>>)> {
+        // The escrow's other clients cannot guess this ID. It is the same after a restore, so a repeat pays nothing.
+        let suffix = SipHasher13::new_with_keys(this.fingerprint(), 0).hash(id.as_bytes());
+        let mut settlement = Settlement::new(format!("{id}-{suffix:016x}"), legs.to_vec());
+        if let Some(earlier) = self.deals.get(id) {
+            ensure!(earlier.is_refused(), "there is already a deal `{id}`");
+            earlier.resolver.reject("the escrow refused the deal");
+            settlement.id = earlier.deal.settlement;
+        }
         settlement.check()?;
-        ensure!(!self.deals.contains(id), "there is already a deal `{id}`");
         let expires = now() + TERM;
         let (verdict, resolver) = Promise::open_for(TERM);
         settlement.when = Some(verdict.cast());
@@ -110,8 +149,14 @@ impl Arbiter {
             return Err(refusal);
         }
         let deal = Deal { settlement: settlement.id, expires, verdict: None };
-        self.deals.insert(id, &Open { deal, resolver, outcome });
-        Ok((expires, status))
+        let open = Open { deal, resolver, outcome, attempt: random() };
+        self.deals.insert(id, &open);
+        Ok((open, status))
+    }
+
+    fn check_party(&self, id: &str, attempt: u64) -> Result<()> {
+        ensure!(self.find(id)?.attempt == attempt, "the deal `{id}` was refused, and has been opened again");
+        Ok(())
     }
 
     pub async fn rule(this: Ref<Self>, id: String, ruling: Ruling, reason: String) -> Result<()> {
@@ -185,12 +230,15 @@ fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
 pub struct Buyer {
     arbiter: Ref<Arbiter>,
     id: String,
+    #[serde(default)]
+    attempt: u64,
 }
 
 #[methods]
 impl Buyer {
     pub async fn release(this: Ref<Self>) -> Result<()> {
-        let (arbiter, id) = this.read(|buyer| (buyer.arbiter, buyer.id.clone()));
+        let (arbiter, id, attempt) = this.read(|buyer| (buyer.arbiter, buyer.id.clone(), buyer.attempt));
+        arbiter.read(|arbiter| arbiter.check_party(&id, attempt))?;
         carry_out(arbiter, &id, Ruling::Release, "buyer", "").await
     }
 }
@@ -199,16 +247,20 @@ impl Buyer {
 pub struct Seller {
     arbiter: Ref<Arbiter>,
     id: String,
+    #[serde(default)]
+    attempt: u64,
 }
 
 #[methods]
 impl Seller {
     pub async fn refund(this: Ref<Self>) -> Result<()> {
-        let (arbiter, id) = this.read(|seller| (seller.arbiter, seller.id.clone()));
+        let (arbiter, id, attempt) = this.read(|seller| (seller.arbiter, seller.id.clone(), seller.attempt));
+        arbiter.read(|arbiter| arbiter.check_party(&id, attempt))?;
         carry_out(arbiter, &id, Ruling::Refund, "seller", "").await
     }
 
     pub fn status(&self) -> Result<Promise<Option<Status>>> {
+        self.arbiter.read(|arbiter| arbiter.check_party(&self.id, self.attempt))?;
         self.arbiter.read(|arbiter| Ok(arbiter.escrow.status(arbiter.find(&self.id)?.deal.settlement)))
     }
 }

@@ -197,3 +197,53 @@ fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
     arbiter.rule("bell", Ruling::Release, "-").wait().unwrap_err();
     arbiter.rule("bell", Ruling::Refund, "-").wait().unwrap();
 }
+
+#[test]
+fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
+    for is_with_the_escrow in [false, true] {
+        let world = World::new();
+        let sale @ Sale { kernels: [court, ..], banks, escrow, .. } = Sale::open(&world);
+        let [hub] = world.kernels();
+        let (home, escrow) = if is_with_the_escrow {
+            (hub, world.deploy::<Escrow>(hub, "escrow", escrow::run, ()))
+        } else {
+            (court, escrow)
+        };
+        let arbiter = world.deploy::<Arbiter>(home, "second", run, (escrow.desk().wait().unwrap(),));
+        let backup = world.backup(home);
+        let pay = || {
+            let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
+                let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
+                let mandate = banks[side].mandate("escrow", terms).wait().unwrap();
+                Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
+            });
+            world.remote(arbiter.open("bell", Vec::from(legs)).wait()?.buyer).release().wait()
+        };
+        pay().unwrap();
+        world.restore(home, &backup);
+        assert_eq!(pay().is_ok(), is_with_the_escrow);
+        world.run();
+        assert_eq!(sale.spendable()[1], 50);
+    }
+}
+
+#[test]
+fn a_deal_that_meets_a_closed_ledger_can_be_opened_again_for_new_parties_only() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+    let open = || sale.arbiter.open("bell", &legs).wait().map(|parties| world.remote(parties.buyer));
+    world.resume_from(sale.kernels[2], &world.backup(sale.kernels[2]));
+    world.cut(sale.kernels[1], sale.kernels[2]);
+    let first = open().unwrap();
+    assert!(open().is_err());
+    world.heal();
+    assert!(first.release().wait().unwrap_err().message().contains("`reopen`"));
+
+    sale.banks[1].reopen().wait().unwrap();
+    let second = open().unwrap();
+    assert!(first.release().wait().unwrap_err().message().ends_with("opened again"));
+    second.release().wait().unwrap();
+    assert_eq!(sale.spendable(), [250, 50]);
+}
