@@ -7,4 +7,4 @@
   and that still has that code. New code ends it for good, and an upgrade to the same module ends it for that history.
 - **Test:** `a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to_it` in crates/cli/tests/commands/fixtures.rs.
 - **Cost:** The kernel cannot tell which old vats mind a restore, so each needs that command. The old ledger still refunds until
-  `reopen`. A module of 0.4 that this release deployed, or upgraded a vat to, is taken for new code and gets no alarm.
+  `reopen`.

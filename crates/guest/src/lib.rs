@@ -4,6 +4,7 @@
 //! in that name is the version of the whole interface. It imports only the functions in `imports.rs`, from the
 //! module `vatkeep`. Arguments go to the sandbox as pointers into the vat's memory; deliveries and replies come
 //! back in the form that [`layout`] describes. The sandbox resets memory and globals after every crank.
+//! An export named `vatkeep_alarms_on_restore` says that the code raises its own alarm if a restore stops it.
 
 #[cfg(any(target_arch = "wasm32", test))]
 mod heap;
@@ -102,6 +103,10 @@ macro_rules! entry {
                 // SAFETY: that is what a caller of `memcmp` promises.
                 unsafe { $crate::compare(a, b, len) }
             }
+
+            /// Only its name matters.
+            #[unsafe(no_mangle)]
+            extern "C" fn vatkeep_alarms_on_restore() {}
 
             #[unsafe(no_mangle)]
             extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {

@@ -20,7 +20,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub(super) const DEPLOYED: u8 = 0;
 pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
-/// Of a vat of an earlier release: [`REPLACED`], or else the history in which its operator last chose to keep its code.
+/// [`REPLACED`], or else the history in which the operator last chose code that cannot say what a restore has stopped.
 pub(super) const OLD_CODE: u8 = 3;
 const REPLACED: [u8; 32] = [0xff; 32];
 const OLD_CODE_ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
@@ -31,6 +31,12 @@ const NO_ARGUMENTS: &[u8] = &[0x80];
 
 fn code_id(module: &[u8]) -> CodeId {
     CodeId(*blake3::hash(module).as_bytes())
+}
+
+/// Whether it can see a restore, and was built with an SDK that has no alarm for one.
+fn is_mute_on_restore(module: &[u8]) -> bool {
+    let has = |entry: &[u8]| module.windows(entry.len()).any(|window| window == entry);
+    !has(b"\x19vatkeep_alarms_on_restore") && has(b"\x07vatkeep\x0bincarnation")
 }
 
 impl Kernel {
@@ -88,6 +94,7 @@ impl Kernel {
         self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.code_of(vat).0)));
         self.vats.by_name.insert(name.to_owned(), vat);
         self.note_arguments(vat, DEPLOYED, args)?;
+        self.note_code(vat, module);
         Ok(self.root_url(vat))
     }
 
@@ -102,8 +109,8 @@ impl Kernel {
             }
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
-        if is_other_code && self.is_of_an_earlier_release(vat) {
-            self.db.installs.put((vat, OLD_CODE), REPLACED);
+        if is_other_code {
+            self.note_code(vat, module);
         } else if self.is_restored_on_old_code(vat) {
             let history = self.history_hash();
             self.db.installs.put((vat, OLD_CODE), history);
@@ -112,12 +119,17 @@ impl Kernel {
         Ok(Answer::Done)
     }
 
+    fn note_code(&mut self, vat: VatId, module: &[u8]) {
+        let row = if is_mute_on_restore(module) { self.history_hash() } else { REPLACED };
+        self.db.installs.put((vat, OLD_CODE), row);
+    }
+
     fn history_hash(&mut self) -> [u8; 32] {
         *blake3::hash(&self.history_mark().to_le_bytes()).as_bytes()
     }
 
     fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
-        self.history_mark() & LATER_HISTORY != 0 && self.is_of_an_earlier_release(vat) && {
+        self.history_mark() & LATER_HISTORY != 0 && {
             let heeded = [REPLACED, self.history_hash()];
             self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
         }

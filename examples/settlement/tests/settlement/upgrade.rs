@@ -433,3 +433,22 @@ fn a_deal_with_direct_legs_that_is_taken_over_needs_every_ledgers_word_to_commit
         assert_eq!(market.balances(), [1000, 1000]);
     }
 }
+
+#[test]
+fn a_move_is_an_alarm_for_a_module_of_the_last_version_whichever_release_installed_it() {
+    for (first, then, alarm) in [
+        (LAST_LEDGER, LAST_LEDGER, "restored_on_old_code"),
+        (OLD_LEDGER, LAST_LEDGER, "restored_on_old_code"),
+        (LAST_LEDGER, LEDGER, "closed_ledger"),
+        (LEDGER, LEDGER, "closed_ledger"),
+    ] {
+        let world = sandboxed();
+        let [bank] = world.kernels();
+        world.deploy::<Ledger>(bank, "ledger", first, ());
+        world.upgrade(bank, "ledger", then, ()).unwrap();
+        let alarms = || world.status(bank).alarms.into_iter().map(|alarm| alarm.name).collect::<Vec<_>>();
+        assert!(alarms().is_empty());
+        world.resume_from(bank, &world.backup(bank));
+        assert_eq!(alarms(), [alarm]);
+    }
+}
