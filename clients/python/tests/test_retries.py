@@ -46,10 +46,11 @@ def test_a_kernel_that_is_failing_over_is_asked_soon(monkeypatch: pytest.MonkeyP
 
 
 @pytest.mark.parametrize("first_try", [Effect.DID_NOT_RUN, Effect.IN_DOUBT])
-def test_a_lost_peer_is_in_doubt_if_an_earlier_try_was(
-    monkeypatch: pytest.MonkeyPatch, first_try: Effect
+@pytest.mark.parametrize("code", ["PeerRestarted", "Threw"])
+def test_a_call_that_did_not_run_is_in_doubt_if_an_earlier_try_was(
+    monkeypatch: pytest.MonkeyPatch, first_try: Effect, code: str
 ) -> None:
-    answers = [failure(503, "Interrupted", first_try), failure(422, "PeerRestarted")]
+    answers = [failure(503, "Interrupted", first_try), failure(422, code)]
     error, _ = call_until_it_fails(monkeypatch, answers)
     assert isinstance(error, Rejected)
     assert error.effect is first_try

@@ -2,8 +2,8 @@
 //!
 //! An error says "did not run" only if that holds for every try under the key, an earlier process's included. So a
 //! key that the caller chose needs the kernel's word for it. And once one try here may have been admitted, any later
-//! failure that is not the call's own outcome is in doubt. So is the loss of a peer, which may have been the only
-//! witness to a first try that the kernel's disk has forgotten.
+//! failure that is not the call's own outcome is in doubt. So is an outcome that says "did not run", since a kernel that was
+//! restored meanwhile takes a retry for a first try.
 
 use std::{sync::Arc, time::Duration};
 
@@ -192,9 +192,7 @@ impl Client {
                 request.not_sent(Error::refused(Code::TimedOut, why))
             }),
         };
-        let may_be_forgotten = !request.is_look_up()
-            && error.effect == Effect::DidNotRun
-            && matches!(error.code, Code::PeerRestarted | Code::PeerRetired);
+        let may_be_forgotten = !request.is_look_up() && error.effect == Effect::DidNotRun;
         let is_unsure = (tries.doubted || tries.waiting) && (may_be_forgotten || !error.is_outcome());
         Err(match key {
             _ if is_unsure => error.in_doubt(),

@@ -169,12 +169,8 @@ class Client:
             error = answer["error"]
             code, effect, message = error["code"], Effect(error["effect"]), error["message"]
             if status == 422:
-                # The lost peer may have been the only witness to a try that the kernel's disk has forgotten.
-                if (
-                    may_be_forgotten
-                    and effect is Effect.DID_NOT_RUN
-                    and code in ("PeerRestarted", "PeerRetired")
-                ):
+                # A kernel that was restored meanwhile takes a retry for a first try.
+                if may_be_forgotten and effect is Effect.DID_NOT_RUN:
                     effect = Effect.IN_DOUBT
                 raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
             if verb == "GET" and status == 429 and effect is Effect.DID_NOT_RUN:

@@ -39,13 +39,14 @@ async fn a_call_keeps_its_key_through_backpressure_and_a_restart() {
 }
 
 #[tokio::test]
-async fn a_refusal_or_a_lost_peer_after_a_try_that_may_have_run_is_in_doubt_but_an_outcome_stands() {
-    let thrown = Rejection::new(vatkeep_abi::Code::Threw, Effect::DidNotRun, "no");
+async fn after_a_try_that_may_have_run_only_an_outcome_that_ran_ends_the_doubt() {
+    let thrown = |effect| Rejection::new(vatkeep_abi::Code::Threw, effect, "no");
     let lost =
         Rejection::new(vatkeep_abi::Code::PeerRestarted { state_lost: true }, Effect::DidNotRun, "lost");
     for (reply, expected) in [
         (Reply::Refused(Refusal::UrlRevoked), (Code::UrlRevoked, Effect::InDoubt)),
-        (Reply::Outcome(Err(thrown)), (Code::Threw, Effect::DidNotRun)),
+        (Reply::Outcome(Err(thrown(Effect::Ran))), (Code::Threw, Effect::Ran)),
+        (Reply::Outcome(Err(thrown(Effect::DidNotRun))), (Code::Threw, Effect::InDoubt)),
         (Reply::Outcome(Err(lost)), (Code::PeerRestarted, Effect::InDoubt)),
     ] {
         let mut stage = Stage::new();
