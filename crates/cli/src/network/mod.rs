@@ -133,7 +133,7 @@ impl Apply {
             );
         }
 
-        let changes = write_roster(operator, file.roster())?;
+        let changes = write_roster(operator, file.roster(), self.adopt)?;
         let has_new_roster = !changes.is_empty();
         report.changed.extend(changes);
         let listening =
@@ -182,7 +182,7 @@ impl Apply {
 }
 
 /// Returns what it changed, in words.
-fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> {
+fn write_roster(operator: &Operator, mut roster: Roster, is_adopting: bool) -> Result<Vec<String>> {
     let history = operator.history().ok();
     if let Some(history) = &history {
         leave_out_withdrawn(history, &mut roster);
@@ -192,6 +192,17 @@ fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> 
     }
     let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());
     let before = history.as_ref().map_or(Roster::new(Vec::new()), History::in_force);
+    // An earlier release kept no note of what was withdrawn by hand.
+    for member in roster.members.iter().filter(|_| is_adopting) {
+        let was = before.member(member.id);
+        if let Some(key) = member.keys.iter().find(|key| was.is_none_or(|was| !was.keys.contains(key))) {
+            bail!(
+                "the file lists {key} for {}, and the roster does not, so nothing was changed. If that key was withdrawn, take \
+                 it out of the file. If it is to be admitted, apply once without --adopt",
+                member.name
+            );
+        }
+    }
     let mut changes = roster.changes_since(&before);
     if !changes.is_empty() || has_relapsed {
         History::change(&operator.dir, &operator.config, history.as_ref(), &roster, Withdrawn::Stay)?;

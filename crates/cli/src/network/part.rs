@@ -16,6 +16,8 @@ use super::origin::{Source, Standing};
 use crate::files;
 use crate::operator::Operator;
 
+const MAKE_ANOTHER: &str = "remove it from the file, or rename it to make another";
+
 pub struct Part<'a> {
     pub operator: &'a Operator,
     pub exchange: PathBuf,
@@ -144,16 +146,23 @@ impl<'a> Part<'a> {
         let name = match (source.standing(), &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
-                self.wait(format!(
-                    "{label} has been revoked; remove it from the file, or rename it to make another."
-                ));
+                self.wait(format!("{label} has been revoked; {MAKE_ANOTHER}."));
                 return Ok(());
             }
             // To call again could undo a revocation, or a change that was made by hand.
             (Standing::Unknown, Some(method)) if may_exist && !self.to_make.contains(label) => {
-                match current {
-                    Some(name) if self.adopt => {
-                        source.adopt(admin.import(name).await?).await?;
+                let imported = match current {
+                    Some(name) => Some((name, admin.import(name).await)),
+                    None => None,
+                };
+                match imported {
+                    Some((_, Err(error))) if error.code == Code::AdminRefused => {
+                        let why = error.message;
+                        self.wait(format!("{label} no longer works ({why}); {MAKE_ANOTHER}."));
+                        return Ok(());
+                    }
+                    Some((name, imported)) if self.adopt => {
+                        source.adopt(imported?).await?;
                         self.report.changed.push(format!("Adopted {label}."));
                         name
                     }

@@ -198,3 +198,22 @@ async fn a_retired_peer_stays_out_after_a_restore_though_the_file_gives_it_a_new
     assert!(ran.code == Some(3) && !ran.out.contains("roster"), "{ran:?}");
     assert!(!pair.alpha.ok("member list").await.contains(&new));
 }
+
+#[tokio::test]
+async fn what_was_revoked_or_withdrawn_with_no_record_is_not_adopted() {
+    let pair = Pair::new().await;
+    pair.beta.ok("vat deploy ledger example:ledger").await;
+    let mandate = pair.beta.call(r#"ledger mandate '"alpha"' '{"debit": [[1, 1]], "limit": 3}'"#).await;
+    fs::create_dir(pair.beta.0.join("references")).unwrap();
+    fs::write(pair.beta.0.join(MANDATE), pair.beta.ok(format_args!("ref share '{mandate}'")).await).unwrap();
+    pair.beta.call(r#"ledger revoke_mandate '"alpha"'"#).await;
+    for option in ["--adopt", ""] {
+        let ran = pair.beta.run(format_args!("{APPLY} {option}")).await;
+        assert!(ran.code == Some(3) && ran.out.contains("revoked") && !ran.out.contains("--make"), "{ran:?}");
+    }
+
+    let (own, lacking) = (pair.alpha.ok("key show").await, pair.alpha.ok("key prepare").await);
+    pair.edit(&own, &lacking);
+    pair.beta.refuses(format_args!("{APPLY} --adopt"), "If that key was withdrawn").await;
+    assert!(!pair.beta.ok("member list").await.contains(&lacking));
+}
