@@ -78,12 +78,6 @@ pub struct Escrow {
     /// The name that `never_restored` gives it. It is drawn at deployment, so that every backup comes to the same one.
     #[serde(default, rename = "spare_name", skip_serializing_if = "is_default")]
     spare_name: String,
-    /// Its operator has said that it takes no other's place.
-    #[serde(default, skip_serializing_if = "is_default")]
-    is_vouched_for: bool,
-    /// No code before version 0.5 has settled under its name, so only a pair of legs was ever sent with no count.
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_always_counted: bool,
     #[serde(default)]
     counts: Counts,
     #[serde(default)]
@@ -135,11 +129,9 @@ impl Escrow {
             counts: Counts { salt: random() | 1, born, admitted: 0 },
             name,
             spare_name,
-            is_vouched_for: false,
-            has_always_counted: born != 0,
             feed: Feed::default(),
             has_earlier: false,
-            restores: Restores::default(),
+            restores: Restores::of_a_new_escrow(born != 0),
         };
         escrow.set_restore_alarm();
         Ref::new(escrow)
@@ -190,9 +182,10 @@ impl Escrow {
     pub fn replace(&mut self, name: String) -> Result<()> {
         check_name(&name, "an escrow's")?;
         if self.name != name {
-            let is_unused = !self.is_heir() && !self.is_vouched_for && self.numbers.iter().next().is_none();
+            let is_unused =
+                !self.is_heir() && !self.restores.is_vouched_for && self.numbers.iter().next().is_none();
             ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
-            (self.name, self.spare_name, self.has_always_counted) = (name, String::new(), false);
+            (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
         }
         self.set_restore_alarm();
@@ -202,7 +195,7 @@ impl Escrow {
     /// The operator's word that this escrow replaces no other, and has forgotten nothing. One that came from version 0.3
     /// cannot tell that by itself. One with no name yet learns only the first: it can tell a restore since its deployment.
     pub fn never_restored(&mut self) -> Result<()> {
-        self.is_vouched_for = true;
+        self.restores.is_vouched_for = true;
         if self.name.is_empty() {
             self.name = std::mem::take(&mut self.spare_name);
             self.set_restore_alarm();
@@ -245,7 +238,7 @@ impl Escrow {
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
         let (name, is_ready, has_met, is_vouched_for) = this.read(|escrow| {
             let has_met = escrow.ledgers.contains(&ledger) || escrow.is_heir() && escrow.is_unreconciled();
-            (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.is_vouched_for)
+            (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.restores.is_vouched_for)
         });
         let mut greeted = mandate.greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for)).await;
         let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));

@@ -118,7 +118,7 @@ impl Escrow {
             let status = Status::pruned(id.clone(), Outcome::Committed, true);
             return Err(refusal("which was committed, and is pruned").with_data(&status));
         }
-        let is_pair = self.has_always_counted && found.has_one_as_sent;
+        let is_pair = self.restores.has_always_counted && found.has_one_as_sent;
         if !found.is_counted && !is_pair && !found.is_complete {
             return Err(refusal(
                 "which had these legs and perhaps more; repeat it once every ledger is upgraded, connected and open",

@@ -39,6 +39,16 @@ pub(super) struct Restores {
     pub woken_in: u64,
     /// The first settlement since a ledger was last connected in place of one that may have been lost.
     sound_from: u64,
+    /// Its operator has said that it takes no other's place.
+    pub is_vouched_for: bool,
+    /// No code before version 0.5 has settled under its name, so only a pair of legs was ever sent with no count.
+    pub has_always_counted: bool,
+}
+
+impl Restores {
+    pub fn of_a_new_escrow(has_own_name: bool) -> Self {
+        Self { has_always_counted: has_own_name, ..Self::default() }
+    }
 }
 
 impl Escrow {
