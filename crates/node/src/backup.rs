@@ -3,11 +3,13 @@
 use std::{
     fs::File,
     io::{BufReader, BufWriter},
+    os::fd::AsRawFd,
     path::Path,
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
 use tempfile::NamedTempFile;
 use vatkeep_store::{Options, PacedFile, RealDisk, Store};
 
@@ -27,10 +29,20 @@ pub(crate) fn write(
 ) -> Result<()> {
     ensure!(!to.exists(), "{} already exists", to.display());
     let write = || -> Result<()> {
-        let file = NamedTempFile::new_in(files::parent(to))?;
-        fill(BufWriter::new(PacedFile::new(file.as_file().try_clone()?)))?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(to)?;
+        let fill = |file: &File| -> Result<()> {
+            fill(BufWriter::new(PacedFile::new(file.try_clone()?)))?;
+            Ok(file.sync_all()?)
+        };
+        // A file with no name goes with a process that is killed. Not every file system has them.
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        if let Ok(file) = open(files::parent(to), flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+            fill(&file)?;
+            linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, to, AtFlags::SYMLINK_FOLLOW)?;
+        } else {
+            let file = NamedTempFile::new_in(files::parent(to))?;
+            fill(file.as_file())?;
+            file.persist_noclobber(to)?;
+        }
         files::sync_parent(to)
     };
     write().with_context(|| format!("cannot back up to {}", to.display()))
@@ -52,4 +64,22 @@ pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
     })?;
     // Ending the backup's incarnation is a separate decision, made after the restore.
     dir.cancel_new_incarnation()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io::Write};
+
+    #[test]
+    fn a_backup_that_is_under_way_has_no_file_for_a_crash_to_leave() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let to = dir.path().join("backup");
+        super::write(&to, |mut file| {
+            file.write_all(b"whole").and_then(|()| file.flush())?;
+            assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+            Ok(5)
+        })
+        .unwrap();
+        assert_eq!(fs::read(to).unwrap(), b"whole");
+    }
 }
