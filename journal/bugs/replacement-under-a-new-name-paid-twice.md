@@ -8,5 +8,5 @@
   newcomer's asks the earlier escrows that have its ID. `replace` now works on an escrow that has a drawn name and has settled nothing.
   Asking an operator about every second escrow was simpler, but the answer would end up in network files, and be given to replacements too.
 - **Test:** examples/settlement/tests/settlement/newcomers.rs.
-- **Cost:** A first `connect` waits up to 10 s for the earlier escrows, and needs one more call if any is lost or cut off. At a ledger where a second escrow
-  sends direct legs, each reserve of a later escrow makes one more look-up. The ledger has `admit`. A ledger module of 0.4 asks nothing.
+- **Cost:** A first `connect` waits up to 10 s for the earlier escrows, and needs one more call if any is lost or cut off. Each reserve of a ledger's second or later
+  escrow makes one more look-up, or two if that escrow never greeted. The ledger has `admit`. A ledger module of 0.4 asks nothing.

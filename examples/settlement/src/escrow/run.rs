@@ -172,6 +172,7 @@ impl Run {
     pub async fn decide(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
         let due = Moment::now() + Duration::from_millis(timeout_ms);
         let reason = match timeout_at(due, try_join_all(&self.holds())).await {
+            Ok(Ok(_)) if self.legs[0].count.is_none() => return self.commit(this, due, checked).await,
             Ok(Ok(_)) => match self.lost_count(due).await {
                 None => return self.commit(this, due, checked).await,
                 Some(reason) => reason,
@@ -188,9 +189,6 @@ impl Run {
     /// A line that lacked its count would pass for one of a pair. A ledger of version 0.4 owns up to keeping none.
     async fn lost_count(&self, due: Moment) -> Option<String> {
         let counts: Vec<_> = self.legs.iter().filter_map(|leg| leg.count).collect();
-        if counts.is_empty() {
-            return None;
-        }
         let Ok(answers) = timeout_at(due, join_all(&counts)).await else {
             return Some("timed out".to_owned());
         };

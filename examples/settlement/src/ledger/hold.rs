@@ -190,7 +190,9 @@ impl Ledger {
             Some((_, escrow)) => escrow,
             None => name.map_or(Ok(UNNAMED), |name| self.meet_stranger(name))?,
         };
-        if let Some(later) = self.put_off(this, escrow, request) {
+        if escrow > UNNAMED + 1
+            && let Some(later) = self.put_off(this, escrow, request)
+        {
             return later.settled().unwrap_or(Ok(later.pipeline()));
         }
         self.counts.reserved += 1;

@@ -72,6 +72,9 @@ pub struct Ledger {
     unready: Map<EscrowNo, u64>,
     /// The histories in which its operator has called `reopen`.
     reopened_in: Map<u64, ()>,
+    /// When it was deployed, unless that was as code before version 0.5, which kept no count of legs.
+    #[map(name = "deployed")]
+    deployed: Map<u8, Time>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -88,11 +91,6 @@ pub struct Ledger {
     /// The holds after this one may need a mark or an alarm.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unreviewed: Option<u64>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_strangers: bool,
-    /// It never ran code before version 0.5, which kept no count of legs.
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_always_counted: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -155,9 +153,11 @@ impl Ledger {
     pub fn create(currency: Option<String>) -> Ref<Self> {
         let open_in = if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() };
         let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
-        let ledger = Self { counts, currency, has_always_counted: true, ..Self::default() };
+        let ledger = Self { counts, currency, ..Self::default() };
         ledger.set_closure_alarm();
-        Ref::new(ledger)
+        let this = Ref::new(ledger);
+        this.update(|ledger| ledger.deployed.insert(&0, &now()));
+        this
     }
 
     /// Returns how many of the accounts were new.

@@ -109,7 +109,6 @@ impl Ledger {
         let number = self.meet_escrow(name)?;
         if earlier > 0 && number > earlier {
             self.strangers.insert(&number, &BTreeSet::new());
-            self.has_strangers = true;
         }
         Ok(number)
     }
@@ -122,8 +121,8 @@ impl Ledger {
         request: Request<'_>,
     ) -> Option<Promise<Ref<Hold>>> {
         let Request { id, leg, account, amount, witness, timeout_ms, legs, .. } = request;
-        let mut rivals = self.has_strangers.then(|| self.earlier_escrows_with(&Id::of(id), escrow))?;
-        let others = (!rivals.is_empty()).then(|| self.strangers.get(&escrow))??;
+        let others = self.strangers.get(&escrow)?;
+        let mut rivals = self.earlier_escrows_with(&Id::of(id), escrow);
         rivals.retain(|rival| !others.contains(rival));
         let reserve = (!rivals.is_empty()).then_some(PutOff {
             leg: (id.to_owned(), leg, account, amount),

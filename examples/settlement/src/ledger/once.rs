@@ -111,12 +111,12 @@ impl Ledger {
     /// What a mark stands for. It has an account and amount unless they were pruned.
     fn follow(&self, leg: u32, mark: Mark) -> Trace {
         let number = mark.unsigned_abs();
-        let mut is_as_sent = self.has_always_counted;
+        let mut is_as_sent = true;
         let (earlier, terms, legs) = if mark < 0 {
             let hold = self.holds.get(&number).expect("a hold's mark goes with it");
             (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
         } else if let Some(change) = self.statement.get(&number) {
-            is_as_sent &= change.note.is_none();
+            is_as_sent = change.note.is_none();
             (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
             let terms = self.unnamed_terms.get(&number);
@@ -150,9 +150,6 @@ impl Ledger {
 
     /// The named escrows before this one that have a leg of the ID.
     pub(super) fn earlier_escrows_with(&self, id: &Id, escrow: EscrowNo) -> Vec<EscrowNo> {
-        if escrow <= UNNAMED + 1 {
-            return Vec::new();
-        }
         let from = self.key(LegName { escrow: UNNAMED + 1, id, leg: 0 });
         let keys = self.marks.iter_from(&from).map(|(key, _)| key);
         keys.take_while(|key| key.0 == from.0 && key.1 < escrow).map(|key| key.1).collect()
@@ -168,9 +165,11 @@ impl Ledger {
     pub(super) fn traces(&self, escrow: &str, id: &Id, asked: &[(u64, i64)]) -> Result<Vec<Trace>> {
         self.check_marked()?;
         let asked: BTreeSet<_> = asked.iter().collect();
+        let has_always_counted = self.deployed.contains(&0);
         let trace = |(leg, mark)| {
             let trace = self.follow(leg, mark);
-            (leg, Trace { terms: trace.terms.filter(|terms| asked.contains(terms)), ..trace })
+            let terms = trace.terms.filter(|terms| asked.contains(terms));
+            (leg, Trace { terms, is_as_sent: trace.is_as_sent && has_always_counted, ..trace })
         };
         let may_be_its = |(_, trace): &(u32, Trace)| {
             trace.terms.is_some() || matches!(trace.earlier, Earlier::Pruned(_)) && !asked.is_empty()

@@ -75,7 +75,7 @@ struct Counts {
 old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
-        counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, has_strangers, has_always_counted
+        counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed
     }
 }
 
