@@ -40,6 +40,7 @@ impl Engine {
             Side::Dialled => {
                 state.dialled = Some(conn);
                 self.dialler.engage(peer);
+                self.kernel.set_dialled(peer, true);
                 Stage::Dialled(self.greet(conn, peer, link.base_window_bytes()))
             }
         };

@@ -166,6 +166,10 @@ impl Engine {
             self.kernel.disconnect(peer);
             self.is_ready = true;
         }
+        if was_dialled {
+            self.kernel.set_dialled(peer, false);
+            self.is_ready = true;
+        }
         if was_live || was_dialled {
             let lasted = |since_us| self.now_us - since_us >= self.options.links.tick_ms * 1000;
             let worked = matches!(stage, Stage::Live { since_us, .. } if lasted(since_us));

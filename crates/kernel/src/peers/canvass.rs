@@ -1,8 +1,8 @@
 //! Keeping what a lost peer held, until no other member can still claim it.
 //!
 //! The peer may have handed those objects on, and then only its holds keep them alive until the takers' claims arrive.
-//! Nothing here says who the takers are, so every member is asked. A member answers once it has taken the entries that
-//! it had received by then, and the homes have answered the claims that those and earlier ones caused.
+//! Nothing here says who the takers are, so every member is asked. A member answers once a [`super::roll_call`] has
+//! ended, it has taken the entries that it had received by then, and the homes have answered the claims that those and earlier ones caused.
 //!
 //! A taker may hand an object on to a member that has answered, and then be lost itself. So all are asked again, until the
 //! same incarnations have answered two rounds in a row.
@@ -39,8 +39,9 @@ pub(super) struct Canvass {
 
 struct Asked {
     claim: u64,
-    /// The last entry that had come from each pair, unless it has been taken.
-    untaken: Vec<(PairId, u64)>,
+    roll_call: u64,
+    /// Once that has ended: the last entry that had come from each pair, unless it has been taken.
+    untaken: Option<Vec<(PairId, u64)>>,
     /// Once those have been: the last entry for each home that has claims to answer.
     unanswered: Option<Vec<(PairId, u64)>>,
 }
@@ -153,12 +154,8 @@ impl Kernel {
 /// Answering.
 impl Kernel {
     pub(super) fn take_question(&mut self, asker: PairId, claim: u64) {
-        let untaken = self.live_pairs().filter_map(|id| {
-            let pair = &self.peers[id];
-            let last = pair.link.as_ref()?.expected - 1;
-            (id != asker && last > pair.row.received).then_some((id, last))
-        });
-        let asked = Asked { claim, untaken: untaken.collect(), unanswered: None };
+        let roll_call = self.peers.roll_call.ask_for_one();
+        let asked = Asked { claim, roll_call, untaken: None, unanswered: None };
         self.peers.canvass.asked.insert(asker, asked);
     }
 
@@ -167,6 +164,7 @@ impl Kernel {
     }
 
     pub(crate) fn answer_questions(&mut self) {
+        self.advance_roll_call();
         if self.peers.canvass.asked.is_empty() {
             return;
         }
@@ -177,8 +175,13 @@ impl Kernel {
 
     fn answer_if_due(&mut self, asker: PairId, asked: &mut Asked) -> bool {
         let peers = &self.peers;
-        asked.untaken.retain(|&(id, last)| peers[id].link.is_some() && peers[id].row.received < last);
-        if !asked.untaken.is_empty() {
+        if !peers.roll_call.has_ended(asked.roll_call) {
+            return false;
+        }
+        let last_come = |id| Some((id, peers[id].link.as_ref().filter(|_| id != asker)?.expected - 1));
+        let untaken = asked.untaken.get_or_insert_with(|| self.live_pairs().filter_map(last_come).collect());
+        untaken.retain(|&(id, last)| peers[id].link.is_some() && peers[id].row.received < last);
+        if !untaken.is_empty() {
             return false;
         }
         let claiming = || self.live_pairs().map(|id| (id, peers[id].row.sent)).collect();

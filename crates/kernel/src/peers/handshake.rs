@@ -98,6 +98,7 @@ impl Kernel {
         });
         self.reconcile_on_connect(id);
         self.put_question(peer);
+        self.call_if_absent(id);
         self.retrace_waiters();
         Ok(())
     }
@@ -257,6 +258,7 @@ impl Kernel {
         pair.row.left = pair.row.left.max(link.next - 1);
         pair.row.open = false;
         self.db.given.put(peer, link.given);
+        self.peers.roll_call.note_link_closed(peer);
     }
 
     /// The mark of the last record that changed a connected pair, and which lists that mark among those given.

@@ -19,6 +19,7 @@ mod passing;
 mod reconcile;
 mod repair;
 mod retirement;
+mod roll_call;
 mod strays;
 mod succession;
 mod tables;
@@ -201,6 +202,7 @@ pub(crate) struct Peers {
     roster: IndexSet<KernelId, FixedState>,
     round: confirmation::Round,
     canvass: canvass::Canvass,
+    roll_call: roll_call::RollCall,
     pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,

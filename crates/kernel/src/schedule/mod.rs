@@ -324,7 +324,12 @@ impl Kernel {
     /// The `steady_us` at which to call `work` and `seal` even with no input.
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
-        let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
+        let upkeep = [
+            self.eviction_is_due().then_some(now),
+            self.idle_epoch_end_at(),
+            self.peers.trim_at,
+            self.next_roll_call_us(),
+        ];
         let ready = if self.is_ready() { Some(now) } else { self.sweeping_at() };
         let work = [
             ready,

@@ -323,6 +323,43 @@ fn a_reference_outlives_its_only_givers_disk_and_is_collected_afterwards() {
     }
 }
 
+/// The gift is stuck in the network, on a link or behind the greeting that would make one, until the home has had time to let go.
+#[test]
+fn a_lost_givers_delayed_message_brings_no_reference_that_its_home_has_let_go() {
+    let mut gifts = 0;
+    for cut_after_ms in (0..40).map(|step| Some(step * 10)).chain([None]) {
+        let mut setup = Setup { latency_us: 20_000, ..Setup::default() };
+        (setup.engine.links.silence_ms, setup.engine.links.handshake_ms) = (60_000, 60_000);
+        let (mut world, [home, taker, giver]) = World::with_setup(1, setup);
+        let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+        world.order_retirement(home.kernel, world.rogue());
+        world.run_until_settled();
+        world.cut_one_way(giver.kernel, taker.kernel);
+        give(&mut world, giver, root, object);
+        if let Some(ms) = cut_after_ms {
+            world.reset(giver.kernel, taker.kernel);
+            world.heal();
+            world.run_for_ms(ms);
+            world.cut_one_way(giver.kernel, taker.kernel);
+        }
+        world.run_for_ms(1000);
+        world.wipe(giver.kernel);
+        world.start(giver.kernel);
+        // The home finds out as it next sends something.
+        let giver = world.deploy(giver.kernel);
+        world.introduce(home, giver);
+        world.run_for_ms(10_000);
+        world.heal();
+        world.run_for_ms(1000);
+
+        if world.deliveries(root).contains(&"take") {
+            gifts += 1;
+            assert_eq!(ping(&mut world, taker, object), FULFILLED, "cut after {cut_after_ms:?} ms");
+        }
+    }
+    assert!(gifts > 1);
+}
+
 #[test]
 fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
     let (mut world, [home, first, second, taker]) = World::of(1);
