@@ -11,5 +11,8 @@
   lab/sim/tests/scenarios/false_traces.rs. `a_cycle_that_crosses_a_long_link_many_times_is_rejected` in deadlocks.rs holds the slow case.
 - **Cost:** up to twice the traces while one is slow. Release 0.4 takes part in only one at a time, so a cycle through it that takes
   over 10 s to trace may wait for its upgrade.
-- **Left:** a cycle that itself needs over 5 s or a whole trace still waits behind such a member, for up to 8,192 of its answers. Each batch
-  that leads to the member takes up to 15 s. `known_issue_a_cycle_that_needs_a_whole_trace_waits_behind_a_member_that_always_has_more_to_say` shows the first.
+- **Later:** a cycle that needed a whole trace, or over 5 s, still waited for hours. Such waits now get a whole trace beside the overdue one. It asks
+  for 25 s, but only for 5 s of those that the overdue one is waiting for. The two tests before the last in false_traces.rs show it. A second such
+  member can now delay a small cycle by 30 s.
+- **Left:** a cycle that takes over 25 s to trace still waits behind such a member, for up to 8,192 of its answers. A longer deadline would let
+  two members keep every small cycle past 60 s. The `known_issue_` test in false_traces.rs shows it.

@@ -2,7 +2,10 @@
 //!
 //! A peer that always has more to say cannot be told from a long cycle or a busy hub, so a *patient* trace waits for it.
 //! Once that trace is overdue, *hasty* ones run beside it. They go without any peer that is slow. The first takes the
-//! patient one's own suspects, and later ones the batches that would have waited behind it.
+//! patient one's own suspects, and later ones those that would have waited behind it.
+//!
+//! A wait that a hasty batch had no room or time for gets a whole trace, as it would have otherwise. That is in less of a
+//! hurry, except with the *laggards*: those that the patient trace was waiting for when it began.
 
 use super::{Quarry, rounds::Pile, tracer::Tracer};
 
@@ -14,6 +17,8 @@ pub(super) enum Lane {
 
 /// How long a hasty trace goes on asking.
 pub(super) const HASTE_US: u64 = 5_000_000;
+/// How long a whole one asks those that are no laggards. The waits behind it must still be decided within 60 s.
+pub(super) const WHOLE_HASTE_US: u64 = 25_000_000;
 
 impl Lane {
     /// A trace's ID gives its lane, so that a peer can take part in one of each.
@@ -53,7 +58,7 @@ impl Lanes {
     pub fn opening_us(&self, pile: Pile, due_us: Option<u64>) -> Option<u64> {
         match &self.0[pile.quarry() as usize] {
             [None, _] => due_us,
-            [Some(patient), None] if pile != Pile::CutWaits => {
+            [Some(patient), None] => {
                 let patience_us = if pile.quarry() == Quarry::Deadlock { 10_000_000 } else { 60_000_000 };
                 let due_us = if patient.is_unshared { (patient.pile == pile).then_some(0) } else { due_us };
                 Some(due_us?.max(patient.began_us + patience_us))

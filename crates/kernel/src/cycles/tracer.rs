@@ -12,7 +12,7 @@ use super::{
     Quarry, Reach,
     explore::{SESSION_US, Session, weight},
     judge::{Fate, Graph, Wait},
-    lanes::{HASTE_US, Lane},
+    lanes::{HASTE_US, Lane, WHOLE_HASTE_US},
     members::{Member, Members, Part, Place, US},
     rounds::{Pile, backoff_us},
 };
@@ -36,10 +36,9 @@ pub(super) struct Tracer {
     pub pile: Pile,
     pub began_us: u64,
     suspects: Vec<Slot>,
-    /// It is a batch, and no hasty trace has taken its suspects.
+    /// A hasty trace may take its suspects, and none has yet. From then on that one sees to the waits that stay undecided.
     pub is_unshared: bool,
-    /// Its suspects are those of a patient trace, which sees to any that stay undecided.
-    is_repeat: bool,
+    laggards: BTreeSet<PairId>,
     reach: Reach,
     members: Members,
     /// A member, and a kernel that it exports to.
@@ -73,6 +72,13 @@ impl Tracer {
     /// no trace for garbage, whose seeds need a single ID.
     fn id_at(&self, place: Place) -> u64 {
         if self.pile.quarry() == Quarry::Garbage { self.id } else { self.id.wrapping_add(place as u64) }
+    }
+
+    /// The pairs by which the first pass has yet to hear something.
+    fn awaited_pairs(&self) -> BTreeSet<PairId> {
+        let is_awaited =
+            |it: &&Member| !matches!(it.part, Part::Described { .. } | Part::Confirmed | Part::Silent);
+        self.members.all.iter().filter(is_awaited).filter_map(|member| member.pair).collect()
     }
 
     fn has_room_for(&mut self, place: Place, facts: &[Fact]) -> bool {
@@ -113,12 +119,12 @@ impl Kernel {
         let quarry = pile.quarry();
         let patient = self.cycles.traces.at(quarry, Lane::Patient).as_mut();
         let lane = if patient.is_some() { Lane::Hasty } else { Lane::Patient };
-        let repeated =
-            patient.and_then(|it| std::mem::take(&mut it.is_unshared).then(|| it.suspects.clone()));
-        let is_repeat = repeated.is_some();
+        let laggards = patient.as_ref().map(|it| it.awaited_pairs()).unwrap_or_default();
+        let repeated = patient
+            .and_then(|it| std::mem::take(&mut it.is_unshared).then(|| (it.suspects.clone(), it.reach)));
         let retry = self.cycles.retry.take_if(|_| pile == Pile::Garbage && lane == Lane::Patient);
         let (suspects, reach) = match (repeated, retry) {
-            (Some(suspects), _) => (suspects, Reach::Batch),
+            (Some(repeated), _) => repeated,
             (_, Some((slot, reach))) => (vec![slot], reach),
             _ if pile == Pile::CutWaits => (self.next_suspects(pile), self.whole_reach()),
             _ => (self.next_suspects(pile), Reach::Batch),
@@ -133,8 +139,8 @@ impl Kernel {
             pile,
             began_us: self.clock.now.steady_us,
             suspects,
-            is_unshared: reach == Reach::Batch,
-            is_repeat,
+            is_unshared: reach == Reach::Batch || quarry == Quarry::Deadlock,
+            laggards,
             reach,
             members: Members::new(self.own_party()),
             holders: BTreeSet::new(),
@@ -160,8 +166,13 @@ impl Kernel {
             self.cycles.traces.put(trace);
             return true;
         }
-        let is_late = lane == Lane::Hasty && !trace.confirming && trace.began_us + HASTE_US <= now;
+        let asked_us = if lane == Lane::Hasty && !trace.confirming { now - trace.began_us } else { 0 };
         for member in &mut trace.members.all {
+            let is_laggard = || member.pair.is_some_and(|pair| trace.laggards.contains(&pair));
+            let is_late = || {
+                asked_us >= HASTE_US
+                    && (trace.reach == Reach::Batch || asked_us >= WHOLE_HASTE_US || is_laggard())
+            };
             member.part = match member.part {
                 Part::Asked { until_us, waits } if until_us <= now => {
                     let is_up = member.route.len() == 1
@@ -173,7 +184,10 @@ impl Kernel {
                         false => Part::Silent,
                     }
                 }
-                _ if is_late && member.pair.is_some() && member.needs_asking() => Part::Silent,
+                _ if member.pair.is_some() && member.needs_asking() && is_late() => {
+                    trace.truncated |= quarry == Quarry::Deadlock && !is_laggard();
+                    Part::Silent
+                }
                 // It would forget the trace while it waited for the others.
                 Part::Described { at_us } if !trace.confirming && at_us + SESSION_US / 2 <= now => Part::More,
                 part => part,
@@ -385,14 +399,12 @@ impl Kernel {
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
             if wait != Wait::Stuck {
-                if trace.is_repeat {
-                    continue;
-                }
                 if wait != Wait::OnNoCycle && trace.truncated && trace.reach == Reach::Batch {
                     // What seems a way out of a cycle may lead back to it, past the limit.
                     self.note_cut_wait(id);
-                } else if wait == Wait::OnCycle
-                    || is_incomplete && wait == Wait::Unknown && !self.is_slow_round(trace.pile)
+                } else if trace.is_unshared
+                    && (wait == Wait::OnCycle
+                        || is_incomplete && wait == Wait::Unknown && !self.is_slow_round(trace.pile))
                 {
                     // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
                     self.note_new_wait(id);

@@ -336,14 +336,34 @@ fn a_member_that_invents_kernels_leaves_a_trace_room_to_follow_a_cycle_that_it_i
 }
 
 #[test]
-#[should_panic = "it waits behind the rogue"]
-fn known_issue_a_cycle_that_needs_a_whole_trace_waits_behind_a_member_that_always_has_more_to_say() {
-    let (mut world, [a]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
-    let b = world.deploy(a.kernel);
+fn a_member_that_always_has_more_to_say_holds_up_no_cycle_that_needs_a_whole_trace() {
+    for shares_its_batch in [true, false] {
+        let (mut world, [a]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
+        let b = world.deploy(a.kernel);
+        follow_the_rogue(&mut world, a);
+        if !shares_its_batch {
+            dawdle(&mut world, 20, |_| false);
+        }
+
+        let call = knot(&mut world, &[a, b].repeat(20), None);
+
+        assert!(dawdle(&mut world, 60, |world| world.outcome(call).is_some()));
+    }
+}
+
+#[test]
+fn a_member_that_always_has_more_to_say_holds_up_no_cycle_that_is_slow_to_trace() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 100_000, ..large(Limits::default()) });
     follow_the_rogue(&mut world, a);
-    dawdle(&mut world, 20, |_| false);
+    let call = knot(&mut world, &[b, a].repeat(40)[1..], None);
+    assert!(dawdle(&mut world, 100, |world| world.outcome(call).is_some()));
+}
 
-    let call = knot(&mut world, &[a, b].repeat(20), None);
-
-    assert!(dawdle(&mut world, 60, |world| world.outcome(call).is_some()), "it waits behind the rogue");
+#[test]
+#[should_panic = "it waits behind the rogue"]
+fn known_issue_a_cycle_that_takes_over_25_s_to_trace_waits_behind_a_member_that_always_has_more_to_say() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 150_000, ..large(Limits::default()) });
+    follow_the_rogue(&mut world, a);
+    let call = knot(&mut world, &[b, a].repeat(120)[1..], None);
+    assert!(dawdle(&mut world, 200, |world| world.outcome(call).is_some()), "it waits behind the rogue");
 }
