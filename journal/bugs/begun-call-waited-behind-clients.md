@@ -5,7 +5,6 @@
 - **Fix:** other tasks overtake clients' queued calls, in their own order, for up to a quarter of the vat's time. So a burst of 20 s still runs
   before any of it is shed. A client's call to an open promise ends the overtaking of what was queued before it. Holding clients at the door
   instead would have refused bursts, and held up other vats' lines.
-  The fix is partial. A peer's calls are never overtaken, because calls that were pipelined through that peer may be among them, and nor are other
-  vats' sends. So waits still add up behind a standing queue of those (case record/98, a `known_issue_` test).
+  For peers' calls, see begun-call-waited-behind-a-peer.md.
 - **Test:** lab/sim/tests/scenarios/overtaking.rs.
 - **Cost:** clients' calls at a slow vat may wait a third longer. Rows of format 4 have a new kind of task, which counts as queued until it is reached.

@@ -58,6 +58,7 @@ impl Kernel {
         if self.peers.live(peer) == Some(id) {
             self.disconnect(peer);
         }
+        self.fix_calls(id, self.peers[id].loose_at);
         self.save_acknowledgement(id);
         self.pair_mut(id).row.standing = Standing::Ended(code);
         self.close_chunk(id);

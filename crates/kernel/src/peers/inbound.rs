@@ -120,7 +120,8 @@ impl Kernel {
                 self.counters.entries_received += 1;
                 self.peers.drained += 1;
                 self.vats.last_queued = None;
-                self.apply_entry(id, entry.as_ref().expect("it was checked"));
+                let entry = entry.as_ref().expect("it was checked");
+                self.keep_order_of(id, entry, |kernel| kernel.apply_entry(id, entry));
                 self.pay_for_queued();
             }
             Err(complaint) => {
@@ -340,7 +341,7 @@ impl Kernel {
             Way::Peer(onward, target, slot) if method.is_empty() || !self.is_space_low() => {
                 self.send_call(onward, target, slot, &call, hops.saturating_add(1))
             }
-            _ => self.admit(way, call),
+            _ => self.admit_for_peer(pair, way, call),
         }
     }
 

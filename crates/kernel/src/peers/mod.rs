@@ -103,6 +103,8 @@ pub(crate) struct Pair {
     /// About how much of its outbox is in long entries, past what a short one takes.
     pub long_bytes: u64,
     pub checks: reconcile::Checks,
+    /// The vat at which its latest calls may be [overtaken](crate::overtaking).
+    pub loose_at: Option<crate::state::VatId>,
 }
 
 impl Pair {
@@ -131,6 +133,7 @@ impl Pair {
             drainable_bytes: drainable::UNTIMED_BYTES,
             long_bytes: 0,
             checks: Default::default(),
+            loose_at: None,
         }
     }
 

@@ -77,35 +77,86 @@ fn a_call_that_has_begun_does_not_wait_again_and_again_behind_clients() {
     world.assert_all_is_collected();
 }
 
-/// Only clients' calls are overtaken.
-#[test]
-#[should_panic(expected = "it waited again and again")]
-fn known_issue_a_call_that_has_begun_waits_again_and_again_behind_a_peers_calls() {
-    let (mut world, [quick, far]) =
+/// Whether a call at that kernel can await 24 calls to a slow vat at the first in 60 s, while the second keeps its queue long.
+fn gets_past_a_peers_queue(kernel: usize) -> bool {
+    let (mut world, vats @ [near, far, _]) =
         World::with_setup(1, Setup { budget_us: 6000, ..large(Limits::default()) });
-    let slow = world.deploy_slow(quick.kernel);
-    let [root, far_root] = [quick, far].map(|vat| world.introduce(slow, vat));
+    let (slow, caller) = (world.deploy_slow(near.kernel), vats[kernel]);
+    let [root, far_root] = [caller, far].map(|vat| world.introduce(slow, vat));
     let (relay, is_done) = (relay(&mut world, root, 24), Rc::new(std::cell::Cell::new(false)));
-    let (id, request) = world.prepare_call(world.root(quick), &[], relay, true);
+    let (id, request) = world.prepare_call(world.root(caller), &[], relay, true);
     let mut relayed = Some((request, is_done.clone()));
 
     // The peer keeps 2,000 calls queued, which are about 4 s of work.
     for _ in 0..300 {
-        let wanted = 2000_u64.saturating_sub(world.status(quick.kernel).expect("it is running").queued);
+        let wanted = 2000_u64.saturating_sub(world.status(near.kernel).expect("it is running").queued);
         world.crank(far, move |vat| {
             let root = vat.get(far_root);
             (0..wanted.min(1000)).for_each(|_| _ = vat.notify(root, "more", &[], Task::Nothing));
         });
         world.run_for_ms(200);
         if let Some((request, is_done)) = relayed.take() {
-            world.submit(quick.kernel, request, move |world, reply, _| {
+            world.submit(caller.kernel, request, move |world, reply, _| {
                 is_done.set(true);
-                world.read_reply(quick.kernel, id, reply, false);
+                world.read_reply(caller.kernel, id, reply, false);
             });
         }
+        if is_done.get() {
+            return true;
+        }
     }
+    false
+}
 
-    assert!(is_done.get(), "it waited again and again");
+#[test]
+fn a_call_that_has_begun_does_not_wait_again_and_again_behind_another_kernels_calls() {
+    assert_eq!([0, 2].map(gets_past_a_peers_queue), [true; 2]);
+}
+
+/// A vat must run one kernel's calls in the order sent.
+#[test]
+#[should_panic(expected = "it waited again and again")]
+fn known_issue_a_call_that_has_begun_waits_again_and_again_behind_its_own_kernels_calls() {
+    assert!(gets_past_a_peers_queue(1), "it waited again and again");
+}
+
+#[test]
+fn nothing_that_a_peer_has_caused_overtakes_its_earlier_calls() {
+    for by_resolution in [false, true] {
+        let (mut world, [near, far]) =
+            World::with_setup(1, Setup { budget_us: 6000, ..large(Limits::default()) });
+        let (slow, runs) = (world.deploy_slow(near.kernel), Runs::default());
+        let [root, _] = [near, far].map(|vat| world.introduce(slow, vat));
+        let near_root = world.introduce(near, far);
+        let (mut tasks, promise) =
+            (Vec::from_iter((0..501).map(|it| runs.task(&mut world, it))), open(&mut world, far, None));
+        let last = tasks.pop().expect("there are some");
+        let mut cause = world.script(move |vat| {
+            let root = vat.get(root);
+            vat.notify(root, "last", &[], last);
+            Finish::DONE
+        });
+        if by_resolution {
+            cause = world.script(move |vat| Finish::wait_for(&vat.args, cause));
+            world.send(far, near_root, "wait", &[promise], cause);
+            world.run_for_ms(100);
+        }
+
+        world.crank(far, move |vat| {
+            let root = vat.get(root);
+            tasks.iter().for_each(|task| _ = vat.notify(root, "more", &[], *task));
+        });
+        world.run_for_ms(200);
+        assert!(runs.0.borrow().0.len() < 400);
+        if by_resolution {
+            fulfil(&mut world, far, promise, None);
+        } else {
+            world.send(far, near_root, "go", &[], cause);
+        }
+        world.run_for_ms(10_000);
+
+        runs.assert_ran_in_order(501);
+    }
 }
 
 #[test]
