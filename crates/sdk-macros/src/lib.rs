@@ -3,6 +3,7 @@
 mod captures;
 mod methods;
 mod packed;
+mod plain;
 mod shape;
 mod state;
 mod tails;

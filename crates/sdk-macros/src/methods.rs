@@ -235,11 +235,16 @@ impl<'a> Method<'a> {
         let (text, name, visibility) = (self.text(), tail_name(&self.item.sig.ident), &self.item.vis);
         let (parameters, values) = self.sending(object);
         let (types, output) = (&self.types, &self.output);
+        let (args, claim) =
+            (Ident::new("args", Span::mixed_site()), quote!(::vatkeep_sdk::__private::Claim::Plain));
+        let are_plain =
+            (0..types.len()).map(syn::Index::from).map(|nth| crate::plain::ask(&quote!(#args.#nth), &claim));
         let read_as = if types.is_empty() { quote!([(); 0]) } else { quote!((#(#types,)*)) };
         quote! {
             #[doc(hidden)]
             #visibility fn #name(this: ::vatkeep_sdk::Ref<Self>, #parameters) -> ::core::future::Pending<#output> {
-                ::vatkeep_sdk::__private::tail::<Self, #read_as, _>(this, #text, #values)
+                let #args = #values;
+                ::vatkeep_sdk::__private::tail::<Self, #read_as, _>(this, #text, true #(&& #are_plain)*, #args)
             }
         }
     }

@@ -6,7 +6,7 @@ use syn::{
     Attribute, Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote,
 };
 
-use crate::{methods::find_word, packed, shape, untagged};
+use crate::{methods::find_word, packed, plain, shape, untagged};
 
 #[derive(Default)]
 struct Options {
@@ -108,7 +108,8 @@ pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
         described(&options, &bounded, &shape::of_item(&whole, options.compact)?, ours("for_tests")?)?;
     let codec =
         item.attrs.iter().any(|it| it.path().is_ident("notes_variant")).then(|| untagged::codec(&whole));
-    Ok(quote!(#described #codec))
+    let plain = plain::implement(item, &plain::proof(&whole, options.compact).unwrap_or(quote!(false)));
+    Ok(quote!(#described #plain #codec))
 }
 
 /// `shape` is an expression of type `Type`.
@@ -160,7 +161,8 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
     let codec = if options.packed {
         let (codec, shape) = packed::expand(item)?;
         let described = described(options, item, &shape, &quote!())?;
-        quote!(#codec #described)
+        let plain = plain::implement(item, &quote!(true));
+        quote!(#codec #described #plain)
     } else {
         derived(options, &excusing_unread(item.clone()))
     };
@@ -172,6 +174,12 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
 
         impl #generics ::vatkeep_sdk::Stored for #name #arguments #bounds {
             const VERSION: u8 = #version;
+
+            #[inline(always)]
+            fn is_shown(&self, claim: ::vatkeep_sdk::__private::Claim) -> bool {
+                ::vatkeep_sdk::__private::Plain::proves(self, claim)
+            }
+
             #migrate
             #maps
         }

@@ -47,6 +47,7 @@ mod key;
 mod lending;
 mod map;
 mod packed;
+mod plain;
 mod promise;
 mod reference;
 mod returns;
@@ -96,6 +97,7 @@ pub mod __private {
         cbor::{is_comparing, note_variant},
         crank::log,
         packed::{Packed, read_packed},
+        plain::{Answer, Asked, Claim, Plain},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
         stored::{migrate, unknown_version},

@@ -21,6 +21,7 @@ use crate::{
     },
     crank,
     lending::lend,
+    plain::{Claim, Plain},
     schema::{Described, MapField},
 };
 
@@ -34,6 +35,12 @@ impl<T: Serialize + DeserializeOwned> Data for T {}
 pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
+
+    /// See [`crate::plain::Plain`].
+    #[doc(hidden)]
+    fn is_shown(&self, _claim: Claim) -> bool {
+        false
+    }
 
     /// Tells an object's maps whose they are.
     #[doc(hidden)]
@@ -60,7 +67,11 @@ pub trait Stored: Data {
 }
 
 macro_rules! stored {
-    ($($plain:ty),+) => { $(impl Stored for $plain {})+ };
+    ($($plain:ty),+) => { $(impl Stored for $plain {
+        fn is_shown(&self, claim: Claim) -> bool {
+            self.proves(claim)
+        }
+    })+ };
 }
 stored!((), bool, u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f64, String, Bytes, Time, Moment);
 impl<T: Data> Stored for Option<T> {}
@@ -153,6 +164,9 @@ fn original<T: Stored>(record: Value<'_>) -> Option<Original> {
     })
 }
 
+/// In a longer record, trying a field by itself may cost more than it saves.
+const SHORT_BYTES: usize = 256;
+
 /// Gives `state`'s record to `keep`. Old code must give the record that this one `replaces`, if there is one.
 #[inline(always)]
 pub(crate) fn store<T: Stored, R>(
@@ -174,7 +188,8 @@ pub(crate) fn store<T: Stored, R>(
     // Writing earns the crank the fuel for reading back, and a trap undoes it. Bytes that have not changed are read
     // too, since the value may have.
     let kept = keep(encoder.as_value());
-    if !is_old_code() {
+    let claim = if encoder.as_value().body.len() > SHORT_BYTES { Claim::Plain } else { Claim::ReadsBack };
+    if !is_old_code() && !state.is_shown(claim) {
         crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
     }
     kept
@@ -263,14 +278,15 @@ pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl F
     lend(object, false, |_| {
         let state = open::<T>(object, record);
         // Serde stores a `Cell`, a `Mutex` or an atomic, and no bound on `T` keeps them all out.
-        let (mut room_before, mut room_after) = (Room::new(), Room::new());
-        let mut before = Encoder::within(&mut room_before, Form::Exact);
-        before.write_leniently(&state);
+        let written = || {
+            let mut encoder = Encoder::new(Form::Exact);
+            encoder.write_leniently(&state);
+            encoder.into_value()
+        };
+        let before = (!state.is_shown(Claim::Plain)).then(written);
         let result = look(&state);
-        let mut after = Encoder::within(&mut room_after, Form::Exact);
-        after.write_leniently(&state);
         assert!(
-            before.as_value() == after.as_value(),
+            before.is_none_or(|before| before == written()),
             "a `{}` was changed while it was lent for reading; take `&mut self`, or use `update`",
             T::NAME
         );

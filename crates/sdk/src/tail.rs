@@ -67,9 +67,16 @@ impl Last {
 }
 
 /// Never finishes: the caller's future is dropped, and the method takes its place. It reads `args` as an `A`.
-pub fn tail<T: Object, A: Data, R>(this: Ref<T>, method: &'static str, args: impl Arguments) -> Pending<R> {
+pub fn tail<T: Object, A: Data, R>(
+    this: Ref<T>,
+    method: &'static str,
+    are_plain: bool,
+    args: impl Arguments,
+) -> Pending<R> {
     let written = cbor::encode_as(Form::Exact, args.as_list());
-    crank::discard(cbor::read_back::<A>(args.as_list(), written.as_value()));
+    if !are_plain {
+        crank::discard(cbor::read_back::<A>(args.as_list(), written.as_value()));
+    }
     stop(this.handle(), T::CLASS, method, written);
     std::future::pending()
 }

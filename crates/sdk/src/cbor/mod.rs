@@ -36,7 +36,7 @@ use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
-pub(crate) use read_back::{are_equal, read_back};
+pub(crate) use read_back::{are_equal, read_back, reads_back_quickly};
 #[doc(hidden)]
 pub use read_back::{is_comparing, note_variant};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};

@@ -39,9 +39,9 @@ pub(crate) fn are_equal(value: &impl Serialize, copy: &impl Serialize) -> bool {
     our_variants == their_variants && (ours == theirs || is_reordered())
 }
 
-/// Panics unless `written`, the exact form of `value`, is read as an equal `T`. Returns the copy.
+/// The copy of `written`, if that is read the quick way and is written alike.
 #[inline(never)]
-pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+fn quick_copy<T: Data>(written: Value<'_>) -> Option<T> {
     // The quick way shows no list to a type that takes any value, so it cannot take one compact struct for another.
     let is_written_alike = |copy: &T| {
         VARIANTS.set(Some(0));
@@ -49,12 +49,23 @@ pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> 
     };
     let mut rest = written.body;
     match take_quickly(&mut rest, written.refs, 0) {
-        Some(copy) if rest.is_empty() && is_written_alike(&copy) => copy,
+        Some(copy) if rest.is_empty() && is_written_alike(&copy) => Some(copy),
         other => {
             crank::discard(other);
-            compare(value, written)
+            None
         }
     }
+}
+
+#[inline(never)]
+pub(crate) fn reads_back_quickly<T: Data>(value: &T) -> bool {
+    with_encoded(Form::Exact, value, |written| quick_copy::<T>(written).map(crank::discard).is_some())
+}
+
+/// Panics unless `written`, the exact form of `value`, is read as an equal `T`. Returns the copy.
+#[inline(always)]
+pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+    quick_copy(written).unwrap_or_else(|| compare(value, written))
 }
 
 #[cold]

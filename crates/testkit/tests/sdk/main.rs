@@ -9,6 +9,7 @@ mod mistakes;
 mod new_fields;
 mod notices;
 mod objects;
+mod plain;
 mod renames;
 mod replay;
 mod schemas;
