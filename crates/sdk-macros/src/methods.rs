@@ -275,10 +275,10 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
             function.attrs.extract_if(.., |attribute| attribute.path().is_ident("on_broken")).count() > 0;
         functions.push((function.clone(), hook));
         if function.sig.asyncness.is_some() {
-            crate::captures::trace(&mut function.sig, &mut function.block);
+            crate::captures::trace(&mut function.sig, &mut function.block, true);
             crate::tails::mark(&mut function.block);
         } else if function.sig.receiver().is_none() {
-            crate::captures::trace_helper(&mut function.sig, &mut function.block);
+            crate::captures::trace(&mut function.sig, &mut function.block, false);
         }
     }
     let (mut methods, mut broken) = (Vec::new(), Vec::new());

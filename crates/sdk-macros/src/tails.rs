@@ -37,9 +37,7 @@ pub fn tails(mut item: Item) -> Result<TokenStream> {
         }
         Item::Impl(block) => {
             for item in &mut block.items {
-                if let ImplItem::Fn(function) = item
-                    && function.sig.asyncness.is_some()
-                {
+                if let ImplItem::Fn(function) = item {
                     mark_helper(&mut function.sig, &mut function.block);
                 }
             }
@@ -50,8 +48,10 @@ pub fn tails(mut item: Item) -> Result<TokenStream> {
 }
 
 fn mark_helper(signature: &mut Signature, body: &mut Block) {
-    crate::captures::trace_helper(signature, body);
-    mark(body);
+    crate::captures::trace(signature, body, false);
+    if signature.asyncness.is_some() {
+        mark(body);
+    }
 }
 
 /// Marks the body of an `async` function.

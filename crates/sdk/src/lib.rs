@@ -102,7 +102,7 @@ pub mod __private {
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
         stored::{migrate, unknown_version},
         tail::{Last, tail},
-        trail::{Capture, TraceCapture, Unchanged},
+        trail::{Capture, MayChange, Record, TraceCapture, Unchanged},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };
 }

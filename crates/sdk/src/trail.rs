@@ -17,8 +17,10 @@ use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
 
 use crate::{
-    cbor::{self, Form},
+    buffer::Room,
+    cbor::{Encoder, Form},
     history,
+    plain::{Claim, Plain},
 };
 
 /// A variable that a step's closure captures. It counts if it is data, or shares some; method lookup chooses.
@@ -34,15 +36,72 @@ pub trait TraceCapture {
 
 impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
 
-impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, Arc<T>> {
+impl<T: Sharing + ?Sized> TraceCapture for &Capture<'_, T> {
     fn add_to(&self, trail: &mut Trail) {
-        TraceCapture::add_to(&&&Capture(&**self.0), trail);
+        self.0.add_shared(trail);
     }
+}
+
+/// An `Arc` of data, which serde does not write, or what holds some.
+pub trait Sharing {
+    fn add_shared(&self, trail: &mut Trail);
+}
+
+impl<T: Serialize + ?Sized> Sharing for Arc<T> {
+    fn add_shared(&self, trail: &mut Trail) {
+        TraceCapture::add_to(&&&Capture(&**self), trail);
+    }
+}
+
+impl<T: Sharing> Sharing for [T] {
+    fn add_shared(&self, trail: &mut Trail) {
+        self.iter().for_each(|item| item.add_shared(trail));
+    }
+}
+
+macro_rules! sharing {
+    ($($holder:ty $(where T: ?$sized:ident)? => |$own:ident| $held:expr;)+) => {$(
+        impl<T: Sharing $(+ ?$sized)?> Sharing for $holder {
+            fn add_shared(&self, trail: &mut Trail) {
+                let $own = self;
+                $held.add_shared(trail);
+            }
+        }
+    )+};
+}
+
+sharing! {
+    &T where T: ?Sized => |own| **own;
+    &mut T where T: ?Sized => |own| **own;
+    Option<T> => |own| own.as_slice();
+    Vec<T> => |own| own.as_slice();
 }
 
 impl<T: Serialize + ?Sized> TraceCapture for &&Capture<'_, T> {
     fn add_to(&self, trail: &mut Trail) {
-        cbor::with_encoded(Form::Exact, self.0, |value| _ = trail.value(value));
+        let mut room = Room::new();
+        let mut encoder = Encoder::within(&mut room, Form::Exact);
+        encoder.write_leniently(self.0);
+        trail.value(encoder.as_value());
+    }
+}
+
+/// A `#[record]`, or a borrow of one. Asking any [`Plain`] type would bind one that the compiler has yet to infer.
+pub trait Record: Plain {}
+
+impl<T: Record> Record for &T {}
+
+pub trait MayChange {
+    fn may_change(&self) -> bool {
+        true
+    }
+}
+
+impl<T: ?Sized> MayChange for Capture<'_, T> {}
+
+impl<T: Record> MayChange for &Capture<'_, T> {
+    fn may_change(&self) -> bool {
+        !self.0.proves(Claim::Plain)
     }
 }
 

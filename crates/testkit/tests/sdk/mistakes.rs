@@ -61,6 +61,25 @@ async fn raise_in_marked(this: Ref<Wallet>, flag: &AtomicBool) -> bool {
     this.update(|_| flag.swap(true, Relaxed))
 }
 
+#[record]
+#[derive(Default)]
+pub struct Tally {
+    flag: AtomicBool,
+}
+
+#[tails]
+impl Tally {
+    fn raise(&self, wallet: Ref<Wallet>) {
+        wallet.update(|_| self.flag.store(true, Relaxed));
+    }
+}
+
+macro_rules! raise {
+    ($flag:ident $(at once)?) => {
+        $flag.store(true, Relaxed)
+    };
+}
+
 fn raise_unseen(this: Ref<Wallet>, flag: &AtomicBool) {
     this.update(|_| flag.store(true, Relaxed));
 }
@@ -132,6 +151,48 @@ impl Wallet {
         };
         sleep(Duration::ZERO).await;
         payer
+    }
+
+    pub async fn leak_quietly(this: Ref<Self>, how: String) {
+        let (flag, shared, tally) = (AtomicBool::new(false), Arc::new(Mutex::new(0)), Tally::default());
+        macro_rules! raise_ours {
+            () => {
+                flag.store(true, Relaxed)
+            };
+        }
+        match how.as_str() {
+            "shadowed" => this.update(|_| {
+                let mut shared = shared.lock().unwrap();
+                *shared += 1;
+            }),
+            "borrowed" => Self::add_shared(this, &shared),
+            "in a struct" => Self::raise_tally(this, &tally),
+            "own" => tally.raise(this),
+            "macro" => this.update(|_| raise!(flag)),
+            "macro's syntax" => this.update(|_| raise!(flag at once)),
+            "local macro" => this.update(|_| raise_ours!()),
+            _ => assert!(matches!(this.update(|_| flag.swap(true, Relaxed)), was if !was)),
+        }
+        sleep(Duration::ZERO).await;
+    }
+
+    /// Its closure names a variable that has been moved only where that is no use of it.
+    pub async fn reuse_names(this: Ref<Self>, name: String) -> bool {
+        let (pair, len) = ((String::new(), name.len()), name.into_bytes().len());
+        drop(pair.0);
+        this.read(|wallet| {
+            let is_some = matches!(Some(pair.1), Some(name) if name == len && pair.1 == len);
+            let name = wallet.cash;
+            is_some && name == 0
+        })
+    }
+
+    fn add_shared(this: Ref<Self>, shared: &Arc<Mutex<u64>>) {
+        this.update(|_| *shared.lock().unwrap() += 1);
+    }
+
+    fn raise_tally(this: Ref<Self>, tally: &Tally) {
+        this.update(|_| tally.flag.store(true, Relaxed));
     }
 
     async fn raise(this: Ref<Self>, flag: &AtomicBool) -> bool {
@@ -274,7 +335,13 @@ fn a_closure_cannot_change_its_methods_variables() {
     for how in ["atomic", "mutex", "helper", "plain helper", "marked helper"] {
         assert_trapped(wallet.leak(how).wait(), "changed a variable of its method");
     }
+    for how in
+        ["shadowed", "borrowed", "in a struct", "own", "macro", "macro's syntax", "local macro", "in a macro"]
+    {
+        assert_trapped(wallet.leak_quietly(how).wait(), "changed a variable of its method");
+    }
     assert_eq!(wallet.raise_with_no_replay().wait(), Ok(true));
+    assert_eq!(wallet.reuse_names("Ann").wait(), Ok(true));
 }
 
 #[test]
