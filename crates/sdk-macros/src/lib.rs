@@ -7,6 +7,7 @@ mod plain;
 mod shape;
 mod state;
 mod tails;
+mod unread;
 mod untagged;
 
 use proc_macro::TokenStream;

@@ -2,11 +2,9 @@
 
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
-use syn::{
-    Attribute, Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote,
-};
+use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::{methods::find_word, packed, plain, shape, untagged};
+use crate::{packed, plain, shape, unread, untagged};
 
 #[derive(Default)]
 struct Options {
@@ -52,26 +50,6 @@ impl Options {
 /// FNV-1a.
 fn hash(name: &str) -> u32 {
     name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
-}
-
-/// The item, with each field that is written and never read left out of the comparison of a value with its copy.
-fn excusing_unread(mut item: DeriveInput) -> DeriveInput {
-    let fields: Vec<_> = match &mut item.data {
-        Data::Struct(whole) => whole.fields.iter_mut().collect(),
-        Data::Enum(whole) => whole.variants.iter_mut().flat_map(|variant| &mut variant.fields).collect(),
-        Data::Union(_) => Vec::new(),
-    };
-    for field in fields.into_iter().filter(|field| field.ident.is_some()) {
-        let says = |attribute: &Attribute, words| find_word(attribute.to_token_stream(), words).is_some();
-        if field.attrs.iter().any(|it| it.path().is_ident("serde") && says(it, &["skip_deserializing"]))
-            && !field.attrs.iter().any(|it| says(it, &["skip_serializing_if"]))
-        {
-            field
-                .attrs
-                .push(parse_quote!(#[serde(skip_serializing_if = "::vatkeep_sdk::__private::is_comparing")]));
-        }
-    }
-    item
 }
 
 /// The item with serde's codec and its description. Both are derived, and so see it after `cfg` and `cfg_attr`.
@@ -164,7 +142,9 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
         let plain = plain::implement(item, &quote!(true));
         quote!(#codec #described #plain)
     } else {
-        derived(options, &excusing_unread(item.clone()))
+        let mut item = item.clone();
+        let (functions, derived) = (unread::excuse_all(&mut item)?, derived(options, &item));
+        quote!(#derived #functions)
     };
     let mut generics = item.generics.clone();
     generics.make_where_clause().predicates.push(parse_quote!(Self: ::vatkeep_sdk::Data));

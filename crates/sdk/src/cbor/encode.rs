@@ -189,7 +189,14 @@ impl<'room> Encoder<'room> {
             Some(len) => self.head(major, len as u64),
             None => self.raw(&[major | UNSTATED_LENGTH]),
         }
-        Ok(Items { encoder: self, needs_break: len.is_none(), absent: None, outer_depth, key_at: 0 })
+        Ok(Items {
+            encoder: self,
+            needs_break: len.is_none(),
+            absent: None,
+            outer_depth,
+            key_at: 0,
+            has_reference: false,
+        })
     }
 
     /// Ends a wrapper that has no form of its own. The kernel follows a result that is just a promise, byte for byte,
@@ -435,6 +442,8 @@ pub(crate) struct Items<'a, 'room> {
     outer_depth: u32,
     /// Where a map's latest key begins.
     key_at: usize,
+    /// Whether a reference has been spread among its entries.
+    has_reference: bool,
 }
 
 impl Items<'_, '_> {
@@ -479,6 +488,11 @@ impl Items<'_, '_> {
                 [0x64, b'$', b'r', b'e', b'f', UNSIGNED..NEGATIVE, ..]
             )
         {
+            if std::mem::replace(&mut self.has_reference, true) {
+                return Err(Error::new(format_args!(
+                    "two flattened references would have the one key `$ref`"
+                )));
+            }
             encoder.end_spread_reference();
         }
         encoder.end_entry(self.key_at);

@@ -22,7 +22,7 @@ pub fn note_variant<T>(value: &T) {
 }
 
 /// `#[record]` skips a field that is never read if this is so.
-pub fn is_comparing<T>(_: &T) -> bool {
+pub fn is_comparing() -> bool {
     VARIANTS.get().is_some()
 }
 

@@ -242,10 +242,29 @@ pub struct Stamped {
 }
 
 #[record]
-pub struct Bill {
+pub struct Bill<T>
+where
+    T: Default,
+{
     net: u64,
     #[serde(skip_deserializing)]
     gross: u64,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    tip: Option<T>,
+    #[cfg_attr(test, serde(skip_deserializing))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fee: Option<u64>,
+    #[cfg_attr(not(test), serde(skip_deserializing))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tax: Option<u64>,
+}
+
+#[record]
+pub struct Both {
+    #[serde(flatten)]
+    one: Ref,
+    #[serde(flatten)]
+    other: Option<Ref>,
 }
 
 #[record]
@@ -271,7 +290,7 @@ pub struct Safe {
     orders: Map<u64, Stamped>,
     indexes: Map<u64, Vec<Index>>,
     fixed: FixedSet,
-    bills: Map<u64, Bill>,
+    bills: Map<u64, Bill<u64>>,
     amount: Option<Amount<u64, NoData, NoData, Empty<u8>, u8>>,
     no_record: Option<NoRecord>,
     spread: Option<Spread>,
@@ -384,9 +403,14 @@ impl Safe {
     }
 
     pub fn bill(&mut self, net: u64) -> BTreeMap<String, u64> {
-        let bill = Bill { net, gross: 2 * net };
+        let bill =
+            Bill { net, gross: 2 * net, tip: (net > 3).then_some(1), fee: (net > 3).then_some(2), tax: None };
         self.bills.insert(&0, &bill);
         vatkeep_sdk::cbor::decode(vatkeep_sdk::cbor::encode(&bill).as_value()).unwrap()
+    }
+
+    pub fn both(&self, this: Ref<Self>, is_both: bool) -> Both {
+        Both { one: this.cast(), other: self.secret.filter(|_| is_both).map(Ref::cast) }
     }
 
     pub fn index(&mut self, count: u64) -> usize {
@@ -485,7 +509,17 @@ fn a_list_that_would_be_read_in_another_order_is_refused() {
 #[test]
 fn a_field_that_is_never_read_is_sent_and_need_not_come_back() {
     let world = World::new();
-    assert_eq!(safe(&world).bill(3).wait().unwrap()["gross"], 6);
+    let safe = safe(&world);
+    assert_eq!(safe.bill(3).wait().unwrap().into_values().collect::<Vec<_>>(), [6, 3]);
+    assert_eq!(safe.bill(4).wait().unwrap().into_values().collect::<Vec<_>>(), [2, 8, 4, 1]);
+}
+
+#[test]
+fn two_references_are_not_sent_under_one_key() {
+    let world = World::new();
+    let safe = safe(&world);
+    safe.call::<Any>("both", (false,)).wait().unwrap();
+    assert!(is_refusal(&safe.call::<Any>("both", (true,)).wait().unwrap_err()));
 }
 
 #[test]
