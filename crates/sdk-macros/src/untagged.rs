@@ -37,6 +37,9 @@ pub fn codec(whole: &Container<'_>) -> TokenStream {
 
         impl #reading #serde::Deserialize<'de> for #name #arguments #reading_bounds {
             fn deserialize<__D: #serde::Deserializer<'de>>(from: __D) -> ::core::result::Result<Self, __D::Error> {
+                if ::vatkeep_sdk::__private::is_probe::<__D>() {
+                    return ::core::result::Result::Err(#serde::de::Error::custom(""));
+                }
                 Self::deserialize(from)
             }
         }

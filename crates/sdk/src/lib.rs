@@ -99,7 +99,10 @@ pub mod __private {
         packed::{Packed, read_packed},
         plain::{Answer, Asked, Claim, Plain},
         returns::{Kind, OtherKind, Returns},
-        schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
+        schema::{
+            DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name,
+            is_probe,
+        },
         stored::{migrate, unknown_version},
         tail::{Last, tail},
         trail::{Capture, MayChange, Record, TraceCapture, Unchanged},

@@ -271,7 +271,7 @@ thread_local! {
 
 /// Reads with errors that have no text. An untagged enum makes one for each variant that it tries, and wording them is
 /// most of its cost.
-fn quietly<R>(read: impl FnOnce() -> R) -> R {
+pub(crate) fn quietly<R>(read: impl FnOnce() -> R) -> R {
     struct Restore(bool);
     impl Drop for Restore {
         fn drop(&mut self) {

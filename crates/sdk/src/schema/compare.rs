@@ -195,9 +195,20 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
     new.iter().enumerate().filter(|(_, place)| place.is_untagged()).filter_map(complain).collect()
 }
 
-/// Each place that no value can be read from.
-pub(super) fn never_readable(places: &[Place]) -> Vec<Complaint> {
-    let what = "which serde cannot read within a tagged, untagged or flattened type";
-    let wide = places.iter().filter(|place| place.is_copied && matches!(&*place.kind, "u128" | "i128"));
-    wide.map(|place| (place.path.clone(), format!("is {}, {what}", place.kind))).collect()
+/// Each place at which a value could not be read back, or be shown to be the same.
+pub(super) fn unsound(places: &[Place]) -> Vec<Complaint> {
+    let complain = |place: &Place| {
+        let what = match &*place.kind {
+            "u128" | "i128" if place.is_copied => {
+                "which serde cannot read within a tagged, untagged or flattened type"
+            }
+            _ if place.hides_variants && place.is_written => {
+                "and has an untagged enum that could be read as another variant unseen. Make that a #[record]. In that \
+                 upgrade, or if no two of its variants are ever written alike, list the place in `Vat::UNCHECKED`"
+            }
+            _ => return None,
+        };
+        Some((place.path.clone(), format!("is {}, {what}", place.kind)))
+    };
+    places.iter().filter_map(complain).collect()
 }

@@ -8,6 +8,7 @@ mod compare;
 mod defaults;
 mod names;
 mod places;
+mod probe;
 mod renames;
 mod sdk4;
 mod shape;
@@ -15,6 +16,7 @@ mod shape;
 use compare::{Complaint, Index};
 pub use defaults::{Fill, Filled, by_name};
 use places::Place;
+pub use probe::is_probe;
 pub use shape::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage};
 use vatkeep_abi::{Handle, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
 
@@ -140,7 +142,7 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
         });
     };
     let mut new = places::of_classes(crank::with(|crank| crank.classes.get()));
-    if let Some((path, what)) = first(&compare::never_readable(&new), excused, &[]) {
+    if let Some((path, what)) = first(&compare::unsound(&new), excused, &[]) {
         bail!("`{path}` {what}");
     }
     if !is_upgrade {

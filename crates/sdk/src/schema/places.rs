@@ -35,6 +35,8 @@ pub(super) struct Place {
     pub meaning: Option<String>,
     /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
     pub is_copied: bool,
+    /// It has an untagged enum that is no `#[record]`. This is not stored.
+    pub hides_variants: bool,
     /// Its author has stated its name. This is not stored.
     pub is_stated: bool,
     /// The paths, from this, of parts that only tests have. This is not stored.
@@ -269,7 +271,8 @@ impl Lister {
                 }
                 Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),
                 Shape::Of(kind, parts) => break (kind.to_owned(), parts),
-                Shape::Opaque(name, bytes) => {
+                Shape::Opaque(name, bytes, hides_variants) => {
+                    place.hides_variants = hides_variants;
                     let name = without_modules(name);
                     break (format!("{name} ({bytes} bytes, and not a #[record])"), Vec::new());
                 }

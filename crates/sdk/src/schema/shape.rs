@@ -5,8 +5,8 @@ use std::{
     marker::PhantomData,
 };
 
-use super::defaults::Filler;
-use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time};
+use super::{defaults::Filler, probe};
+use crate::{Any, Bytes, Data, Map, Promise, Ref, Resolver, Time};
 
 /// A type, described only when asked, since one may contain itself.
 pub type Type = fn() -> Shape;
@@ -21,8 +21,8 @@ pub enum Shape {
     Default(Filler, Type),
     /// Stored as the other type is, but not to be taken for it.
     Meaning(&'static str, Box<Shape>),
-    /// A type that does not describe itself: its name and size, which is all that is known of it.
-    Opaque(&'static str, usize),
+    /// A type that does not describe itself: its name, its size, and whether an untagged enum has been found in it.
+    Opaque(&'static str, usize, bool),
     /// A [`Map`]'s key and value.
     Map(Type, Type),
     Record {
@@ -114,7 +114,7 @@ pub trait Described {
     fn shape() -> Shape;
 }
 
-/// A field's type, which is opaque unless it is [`Described`]. Method lookup chooses between the two.
+/// A field's type, which is opaque unless it is [`Described`]. Method lookup chooses.
 pub struct Held<T>(pub PhantomData<T>);
 
 pub trait DescribeHeld {
@@ -123,11 +123,17 @@ pub trait DescribeHeld {
 
 impl<T> DescribeHeld for Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>())
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), false)
     }
 }
 
-impl<T: Described> DescribeHeld for &Held<T> {
+impl<T: Data> DescribeHeld for &Held<T> {
+    fn shape(&self) -> Shape {
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), probe::has_untagged_enum::<T>())
+    }
+}
+
+impl<T: Described> DescribeHeld for &&Held<T> {
     fn shape(&self) -> Shape {
         T::shape()
     }

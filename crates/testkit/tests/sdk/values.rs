@@ -292,7 +292,6 @@ pub struct Safe {
     fixed: FixedSet,
     bills: Map<u64, Bill<u64>>,
     amount: Option<Amount<u64, NoData, NoData, Empty<u8>, u8>>,
-    no_record: Option<NoRecord>,
     spread: Option<Spread>,
 }
 
@@ -393,8 +392,8 @@ impl Safe {
         self.amount = Some(if in_cents { Amount::Cents(5) } else { Amount::Euros(5) });
     }
 
-    pub fn cents_in_no_record(&mut self) {
-        self.no_record = Some(NoRecord::Cents(5));
+    pub async fn cents_in_no_record(this: Ref<Self>) -> bool {
+        matches!(this.read(|_| NoRecord::Cents(5)), NoRecord::Cents(_))
     }
 
     pub fn queue(&mut self, ends: [u64; 2], as_pair: bool) {
@@ -491,9 +490,9 @@ fn a_generic_untagged_record_keeps_its_variant_whatever_its_bounds() {
 
 #[test]
 #[should_panic = "cents were kept as euros"]
-fn known_issue_an_untagged_enum_that_is_no_record_changes_its_variant() {
+fn known_issue_an_untagged_enum_that_is_no_record_changes_its_variant_in_a_steps_result() {
     let world = World::new();
-    safe(&world).cents_in_no_record().wait().expect_err("cents were kept as euros");
+    assert_ne!(safe(&world).cents_in_no_record().wait(), Ok(false), "cents were kept as euros");
 }
 
 #[test]

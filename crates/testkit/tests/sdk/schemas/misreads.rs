@@ -161,3 +161,51 @@ fn what_sdk_4_may_have_had_in_place_of_a_plain_type_needs_its_authors_word() {
     let old: Run = |delivery, host| as_sdk_4(one_untagged::run, delivery, host);
     assert_refused(&[old, all_tagged::run], false, "`Drawer.maps.things.v1.state` (these tags)");
 }
+
+macro_rules! no_records {
+    ($($item:item)+) => { $(#[derive(Serialize, Deserialize)] #[serde(crate = "vatkeep_sdk::serde")] $item)+ };
+}
+
+#[record]
+#[serde(untagged)]
+pub enum Recorded {
+    Euros(u64),
+    Cents(u64),
+}
+
+no_records! {
+    #[serde(untagged)]
+    pub enum Sum { Euros(u64), Cents(u64) }
+
+    pub enum Foreign<T> {
+        Within(Box<Foreign<T>>),
+        Flat(Flat),
+        Beside(Beside),
+        Inside(Inside),
+        Deep { at: Duration, sums: BTreeMap<String, Vec<(i8, Option<T>)>> },
+    }
+
+    pub struct Flat { #[serde(flatten)] rest: BTreeMap<String, u64> }
+
+    #[serde(tag = "kind", content = "sum")]
+    pub enum Beside { Paid(u64) }
+
+    #[serde(tag = "kind")]
+    pub enum Inside { Paid { sum: u64 } }
+}
+
+vat_beside!(sum, { sum: Option<Sum> });
+vat_beside!(deep_sum, { sum: Option<Foreign<Sum>> });
+vat_beside!(recorded_sum, { sum: Option<Foreign<Recorded>> });
+
+#[test]
+fn an_untagged_enum_that_is_no_record_cannot_be_stored() {
+    for code in [sum::run as Run, deep_sum::run] {
+        assert_refused(
+            &[bare::run, code],
+            false,
+            "has an untagged enum that could be read as another variant",
+        );
+    }
+    assert_eq!(refusal(&[bare::run, recorded_sum::run], false), None);
+}
