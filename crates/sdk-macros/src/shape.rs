@@ -78,7 +78,7 @@ fn of_defaulted(field: &Field<'_>, whole: &Container<'_>) -> TokenStream {
         (attr::Default::Path(function), _) => (named(function), quote!(#function())),
         (attr::Default::Default, _) => (String::new(), quote!(::core::default::Default::default())),
         (_, attr::Default::Path(function)) => {
-            (named(function), quote!({ let whole: Self = #function(); whole.#member }))
+            (named(function), quote!({ let __whole: Self = #function(); __whole.#member }))
         }
         (_, attr::Default::Default) => {
             (String::new(), quote!(<Self as ::core::default::Default>::default().#member))
@@ -88,7 +88,7 @@ fn of_defaulted(field: &Field<'_>, whole: &Container<'_>) -> TokenStream {
     let filler = match field.attrs.de_bound().or(whole.attrs.de_bound()) {
         Some(_) => quote!(|_| ::vatkeep_sdk::__private::by_name(#name)),
         None => {
-            quote!(|earlier| (&&__Filled::<#own>(::core::marker::PhantomData)).fill(#name, || #default, earlier))
+            quote!(|__earlier| (&&__Filled::<#own>(::core::marker::PhantomData)).fill(#name, || #default, __earlier))
         }
     };
     quote!(|| __Shape::Default(#filler, #of))

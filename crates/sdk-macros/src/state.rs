@@ -112,9 +112,9 @@ fn described(
             #[allow(unused)]
             fn shape() -> ::vatkeep_sdk::__private::Shape {
                 #imports
-                let type_name = ::core::any::type_name::<Self>();
-                let from: ::core::option::Option<::vatkeep_sdk::__private::Type> = ::core::option::Option::#from;
-                __Shape::Record { type_name, version: #version, from, shape: #shape, for_tests: &[#for_tests] }
+                let __name = ::core::any::type_name::<Self>();
+                let __from: ::core::option::Option<::vatkeep_sdk::__private::Type> = ::core::option::Option::#from;
+                __Shape::Record { type_name: __name, version: #version, from: __from, shape: #shape, for_tests: &[#for_tests] }
             }
         }
     })
