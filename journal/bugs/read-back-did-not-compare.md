@@ -7,10 +7,8 @@
   and an untagged enum writes nothing of its variant.
 - **Fix:** Every copy is written again and compared. `#[record]` has an untagged enum report its variant on the side. For a
   generic one, it works out the bounds that serde will choose (case vats/92).
-- **Left:** In an untagged enum that is no `#[record]`, variants that are written just alike read as the first. Both make the same calls on the
-  serializer, which is given no sized type to take a discriminant of. A record's macro sees only its own fields, and not within a foreign type.
-  Refusing every type that is no record would stop sound vats, and all that store another crate's types.
-- **Test:** `a_value_that_is_kept_comes_back_equal` (seeded), `a_generic_untagged_record_keeps_its_variant_whatever_its_bounds` and
-  `known_issue_an_untagged_enum_that_is_no_record_changes_its_variant` in crates/testkit/tests/sdk/values.rs.
+- **Left:** [An untagged enum that is no `#[record]`](untagged-enum-was-no-record.md).
+- **Test:** `a_value_that_is_kept_comes_back_equal` (seeded) and `a_generic_untagged_record_keeps_its_variant_whatever_its_bounds` in
+  crates/testkit/tests/sdk/values.rs.
 - **Cost:** One more encoding for each write of a plain value; one decoding and one encoding fewer for a value with an ID or
   other type that takes text of any kind.

@@ -9,7 +9,7 @@
   keys that the standard library counts out. Trapping on every closure that the macro has not seen would have broken
   most helpers. A closure written in place traps if it changes the data that it captures. The history begins before the
   arguments are read, and a step gives its result as read back, so a skipped field is the same in every run. Helpers
-  under `#[methods]` or `#[tails]` that name an atomic or a lock are checked too, with their arguments (case vats/91).
+  under `#[methods]` or `#[tails]` are [checked too](closure-changed-a-lock-unseen.md), with their arguments (case vats/91).
 - **Left:** A closure in any other helper may change an atomic unseen. No macro sees its text, and `&AtomicBool` has every stable
   auto trait, so no bound excludes it. Comparing the call's memory around the closure would read padding, and would have to take in the heap,
   which a step rightly changes. Refusing every such closure that captures anything would stop most helpers.
