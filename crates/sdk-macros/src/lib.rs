@@ -77,7 +77,7 @@ pub fn tails(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 #[doc(hidden)]
-#[proc_macro_derive(Describe, attributes(described, for_tests, notes_variant, serde))]
+#[proc_macro_derive(Describe, attributes(described, under_cfg, notes_variant, serde))]
 pub fn describe(item: TokenStream) -> TokenStream {
     expand(state::describe(&parse_macro_input!(item)))
 }

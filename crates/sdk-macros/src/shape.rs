@@ -218,31 +218,33 @@ pub fn of_item(whole: &Container<'_>, compact: bool) -> Result<TokenStream> {
     })
 }
 
-/// The paths of the fields and variants that are under `#[cfg(test)]`, in an item that still has them.
-pub fn for_tests(item: &DeriveInput) -> Vec<String> {
+/// In an item that still has them, each field and variant that is under `#[cfg]`: its path, and whether that is `test`.
+pub fn under_cfg(item: &DeriveInput) -> Vec<TokenStream> {
     let errors = Ctxt::new();
     let whole = Container::from_ast(&errors, item, Derive::Deserialize);
     // Serde's own derivation reports them.
     _ = errors.check();
-    let is_for_tests = |attributes: &[Attribute]| {
-        let mut lists = attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok());
-        lists.any(|list| list.path.is_ident("cfg") && list.tokens.to_string() == "test")
+    let listed = |attributes: &[Attribute], path: String| {
+        let lists = attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok());
+        let conditions = lists.filter(|list| list.path.is_ident("cfg"));
+        let is_for_tests = conditions.map(|list| list.tokens.to_string() == "test").max()?;
+        Some(quote!((#path, #is_for_tests)))
     };
-    let among = |fields: &[Field<'_>], within: &str| -> Vec<String> {
-        let fields = fields.iter().filter(|field| is_for_tests(&field.original.attrs));
-        fields.flat_map(|field| field.attrs.aliases()).map(|name| format!("{within}{name}")).collect()
+    let among = |fields: &[Field<'_>], within: &str| -> Vec<_> {
+        let named =
+            fields.iter().flat_map(|field| field.attrs.aliases().iter().map(move |name| (field, name)));
+        named.filter_map(|(field, name)| listed(&field.original.attrs, format!("{within}{name}"))).collect()
     };
-    let of_variant = |variant: &Variant<'_>, name: String| match is_for_tests(&variant.original.attrs) {
-        true => vec![name],
-        false => among(&variant.fields, &(name + ".")),
+    let of_variant = |variant: &Variant<'_>, name: &String| {
+        among(&variant.fields, &format!("{name}."))
+            .into_iter()
+            .chain(listed(&variant.original.attrs, name.clone()))
     };
     match whole.map(|whole| whole.data) {
         Some(Data::Struct(_, fields)) => among(&fields, ""),
         Some(Data::Enum(variants)) => variants
             .iter()
-            .flat_map(|variant| {
-                variant.attrs.aliases().iter().flat_map(|name| of_variant(variant, name.to_string()))
-            })
+            .flat_map(|variant| variant.attrs.aliases().iter().flat_map(|name| of_variant(variant, name)))
             .collect(),
         None => Vec::new(),
     }

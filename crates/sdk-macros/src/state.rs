@@ -58,13 +58,13 @@ fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
         let expecting = format!("struct {}", item.ident);
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
-    let (tokens, for_tests) = (&options.tokens, shape::for_tests(item));
+    let (tokens, under_cfg) = (&options.tokens, shape::under_cfg(item));
     let own_codec = untagged::attributes(item);
     quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize, ::vatkeep_sdk::__private::Describe)]
         #[serde(crate = "::vatkeep_sdk::serde")]
         #[described(#tokens)]
-        #[for_tests(#(#for_tests),*)]
+        #[under_cfg(#(#under_cfg),*)]
         #compact
         #own_codec
         #item
@@ -83,7 +83,7 @@ pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
         bounded.generics.make_where_clause().predicates.extend(shape::default_bounds(&whole));
     }
     let described =
-        described(&options, &bounded, &shape::of_item(&whole, options.compact)?, ours("for_tests")?)?;
+        described(&options, &bounded, &shape::of_item(&whole, options.compact)?, ours("under_cfg")?)?;
     let codec =
         item.attrs.iter().any(|it| it.path().is_ident("notes_variant")).then(|| untagged::codec(&whole));
     let plain = plain::implement(item, &plain::proof(&whole, options.compact).unwrap_or(quote!(false)));
@@ -95,7 +95,7 @@ fn described(
     options: &Options,
     item: &DeriveInput,
     shape: &TokenStream,
-    for_tests: &TokenStream,
+    under_cfg: &TokenStream,
 ) -> Result<TokenStream> {
     let (name, version, imports) = (&item.ident, options.version()?, shape::imports());
     let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
@@ -114,7 +114,7 @@ fn described(
                 #imports
                 let __name = ::core::any::type_name::<Self>();
                 let __from: ::core::option::Option<::vatkeep_sdk::__private::Type> = ::core::option::Option::#from;
-                __Shape::Record { type_name: __name, version: #version, from: __from, shape: #shape, for_tests: &[#for_tests] }
+                __Shape::Record { type_name: __name, version: #version, from: __from, shape: #shape, under_cfg: &[#under_cfg] }
             }
         }
     })

@@ -94,7 +94,7 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
         unsaved.is_empty() || excused.unsaved_meanings,
         "the old code was built with SDK 0.4, which did not save defaults, or which places are a `Moment`, a set, an \
          untagged variant or a nested record's version. Set `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked \
-         that none of those has changed. It too must have had{}",
+         that none of those has changed, nor what `#[cfg]` leaves out. It too must have had{}",
         &unsaved[1..]
     );
     Ok(())

@@ -39,8 +39,8 @@ pub(super) struct Place {
     pub hides_variants: bool,
     /// Its author has stated its name. This is not stored.
     pub is_stated: bool,
-    /// The paths, from this, of parts that only tests have. This is not stored.
-    pub for_tests: &'static [&'static str],
+    /// The paths, from this, of parts under `#[cfg]`, and whether only tests have each. This is not stored.
+    pub under_cfg: &'static [(&'static str, bool)],
     /// How many `Option`s are around it.
     pub options: u8,
     /// A field's or variant's names, this one among them.
@@ -258,7 +258,7 @@ impl Lister {
                     meanings.push(meaning.to_owned());
                     *inner
                 }
-                Shape::Record { type_name, shape, version, for_tests, .. } => {
+                Shape::Record { type_name, shape, version, under_cfg, .. } => {
                     if let Some((_, path)) = self.within.iter().find(|(name, _)| *name == type_name) {
                         break (format!("the same as {path}"), Vec::new());
                     }
@@ -266,7 +266,7 @@ impl Lister {
                         meanings.push(format!("version {version}"));
                     }
                     self.within.push((type_name, place.path.clone()));
-                    place.for_tests = for_tests;
+                    place.under_cfg = under_cfg;
                     shape()
                 }
                 Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),

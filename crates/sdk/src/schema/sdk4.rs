@@ -8,14 +8,24 @@ use super::{
 
 /// Corrects `old` by what the `new` code says of the same places.
 pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
-    let index = Index::of(new, |_| true);
-    // It listed what `#[cfg(test)]` leaves out of every module.
-    for (whole, part) in new.iter().flat_map(|whole| whole.for_tests.iter().map(move |part| (whole, part))) {
+    let (index, mut lacked) = (Index::of(new, |_| true), Vec::new());
+    // It listed all that is under `#[cfg]`. No module had what is for tests, and the old one may have lacked the rest.
+    for (whole, &(part, is_for_tests)) in
+        new.iter().flat_map(|whole| whole.under_cfg.iter().map(move |part| (whole, part)))
+    {
         let path = [&whole.path, ".", part].concat();
-        if index.get(&path).is_some() {
-            continue;
+        let is_part = |place: &Place| place.meaning.is_none() && is_within(&place.path, &path);
+        match index.get(&path) {
+            None if is_for_tests => old.retain(|place| !is_part(place)),
+            None => continue,
+            Some(now) if now.role == Role::Field => lacked.push(path),
+            // Its types still count, but it has no place in the order.
+            Some(_) if whole.is_untagged() => {
+                let variant: Vec<_> = old.extract_if(.., |place| is_part(place)).collect();
+                old.extend(variant);
+            }
+            Some(_) => {}
         }
-        old.retain(|place| place.meaning.is_some() || !is_within(&place.path, &path));
         for compact in old.iter_mut().filter(|place| place.meaning.is_none() && place.path == whole.path) {
             let is_other = |word: &&str| word.trim_end_matches('?') != ["`", part, "`"].concat();
             compact.kind = compact.kind.split(' ').filter(is_other).collect::<Vec<_>>().join(" ");
@@ -27,6 +37,9 @@ pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
     {
         place.is_required =
             !place.may_be_skipped && index.get(&place.path).is_some_and(|new| new.is_required);
+    }
+    for place in old.iter_mut().filter(|place| place.meaning.is_none() && lacked.contains(&place.path)) {
+        place.is_required = false;
     }
 }
 

@@ -30,8 +30,8 @@ pub enum Shape {
         version: u8,
         from: Option<Type>,
         shape: Type,
-        /// The paths, from this, of its fields and variants that are under `#[cfg(test)]`.
-        for_tests: &'static [&'static str],
+        /// The paths, from this, of its fields and variants that are under `#[cfg]`, and whether that is `test`.
+        under_cfg: &'static [(&'static str, bool)],
     },
 }
 

@@ -51,6 +51,22 @@ fn a_partly_untagged_enum_keeps_its_tags_and_its_order() {
     assert_refused(&[old, percent_first::run], false, "state` is read by the order of its variants");
 }
 
+vat_with!(
+    gated_variant, [] {}, {}, { #[cfg(not(any()))] #[serde(untagged)] Percent(f64), #[serde(untagged)] Cents(u64) };
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+);
+vat_beside!(gated_field, { #[cfg(not(any()))] limit: u64 }; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
+
+/// That SDK saved the same schema whether or not its module had them.
+#[test]
+fn what_is_under_cfg_may_have_been_missing_under_sdk_4() {
+    let old: Run = |delivery, host| as_sdk_4(gated_variant::run, delivery, host);
+    assert_refused(&[old, gated_variant::run], false, "state` is read by the order of its variants");
+    let old: Run = |delivery, host| as_sdk_4(gated_field::run, delivery, host);
+    assert_refused(&[old, gated_field::run], false, "limit` is a field that it requires");
+    assert_eq!(refusal(&[gated_variant::run, gated_variant::run], true), None);
+}
+
 fn usual() -> Option<u64> {
     Some(500)
 }
