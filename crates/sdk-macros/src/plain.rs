@@ -20,7 +20,7 @@ pub fn ask(value: &TokenStream, claim: &TokenStream) -> TokenStream {
 pub fn implement(item: &DeriveInput, proof: &TokenStream) -> TokenStream {
     let (name, (generics, arguments, bounds)) = (&item.ident, item.generics.split_for_impl());
     quote! {
-        impl #generics ::vatkeep_sdk::__private::Record for #name #arguments #bounds {}
+        impl #generics ::vatkeep_sdk::__private::Whole for #name #arguments #bounds {}
 
         impl #generics ::vatkeep_sdk::__private::Plain for #name #arguments #bounds {
             #[inline]

@@ -33,7 +33,7 @@ pub struct Moment(pub u64);
 impl Moment {
     /// The moment of this crank.
     pub fn now() -> Self {
-        history::value_step(Self::unrecorded_now)
+        history::own_step(Self::unrecorded_now)
     }
 
     fn unrecorded_now() -> Self {
@@ -90,7 +90,7 @@ impl From<Time> for vatkeep_abi::Time {
 
 /// The time of this crank by the wall clock, which may jump either way. To measure a span, use [`Moment`].
 pub fn now() -> Time {
-    history::value_step(|| crank::host(|host| Ok(Time(host.now().0))))
+    history::own_step(|| crank::host(|host| Ok(Time(host.now().0))))
 }
 
 /// The mark of the history that this vat runs in. It lasts over restarts and failovers. It takes a value that was
@@ -100,7 +100,7 @@ pub fn now() -> Time {
 /// A call that sees it change may already have carried on, in a history that was lost, and told clients or other
 /// kernels things that it no longer knows.
 pub fn incarnation() -> u64 {
-    history::value_step(|| crank::host(|host| Ok(host.incarnation())))
+    history::own_step(|| crank::host(|host| Ok(host.incarnation())))
 }
 
 /// Whether this kernel has ever started on a backup or a copied store, or begun a new incarnation. A vat that is
@@ -111,5 +111,5 @@ pub fn kernel_may_have_lost_state() -> bool {
 
 /// Bits that other vats and kernels cannot predict.
 pub fn random() -> u64 {
-    history::value_step(|| crank::host(|host| Ok(host.random())))
+    history::own_step(|| crank::host(|host| Ok(host.random())))
 }

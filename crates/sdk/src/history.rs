@@ -419,6 +419,30 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
 
 /// A step with any result.
 pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
+    step(act, |result| {
+        // The method gets what its replay will get, which lacks any field that serde skips.
+        with(|history| history.tables.watch());
+        let saved = cbor::with_encoded(Form::Exact, &result, |value| {
+            let saved = cbor::read_back(&result, value);
+            with(|history| history.tables.look());
+            end_with_value(value.body, value.refs);
+            saved
+        });
+        crank::discard(result);
+        saved
+    })
+}
+
+/// A step whose result is of the SDK's own types, which need no reading back.
+pub(crate) fn own_step<R: Data>(act: impl FnOnce() -> R) -> R {
+    step(act, |result| {
+        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
+        result
+    })
+}
+
+#[inline(always)]
+fn step<R: Data>(act: impl FnOnce() -> R, record: impl FnOnce(R) -> R) -> R {
     let begun = begin(VALUE);
     if matches!(begun, Begin::Replay) {
         return with(|history| {
@@ -426,19 +450,7 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
         });
     }
     let result = act();
-    if !matches!(begun, Begin::Record) {
-        return result;
-    }
-    // The method gets what its replay will get, which lacks any field that serde skips.
-    with(|history| history.tables.watch());
-    let saved = cbor::with_encoded(Form::Exact, &result, |value| {
-        let saved = cbor::read_back(&result, value);
-        with(|history| history.tables.look());
-        end_with_value(value.body, value.refs);
-        saved
-    });
-    crank::discard(result);
-    saved
+    if matches!(begun, Begin::Record) { record(result) } else { result }
 }
 
 #[cold]

@@ -97,7 +97,7 @@ pub mod __private {
         cbor::{is_comparing, note_variant},
         crank::log,
         packed::{Packed, read_packed},
-        plain::{Answer, Asked, Claim, Plain},
+        plain::{Answer, Asked, Claim, Plain, Whole},
         returns::{Kind, OtherKind, Returns},
         schema::{
             DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name,
@@ -105,7 +105,7 @@ pub mod __private {
         },
         stored::{migrate, unknown_version},
         tail::{Last, tail},
-        trail::{Capture, MayChange, Record, TraceCapture, Unchanged},
+        trail::{Capture, MayChange, TraceCapture, Unchanged},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };
 }

@@ -18,6 +18,12 @@ pub trait Plain {
     fn proves(&self, claim: Claim) -> bool;
 }
 
+/// One with no type parameter to ask in turn. To ask a variable that has would bind a type that is yet to be inferred.
+pub trait Whole: Plain {}
+
+impl<T: Whole + ?Sized> Whole for &T {}
+impl<T> Whole for Ref<T> {}
+
 /// A value of any type; method lookup chooses how to ask it.
 pub struct Asked<'a, T: ?Sized>(pub &'a T);
 
@@ -54,14 +60,18 @@ macro_rules! plain {
             }
         }
     )+};
-    ($($leaf:ty),+) => { plain! { $([] $leaf => |_, _| true;)+ } };
+    ($($leaf:ty),+) => {
+        plain! { $([] $leaf => |_, _| true;)+ }
+        $(impl Whole for $leaf {})+
+    };
 }
 
-plain!(u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize, f64);
+plain!(u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize);
 plain!((), bool, char, str, String, Bytes, Time, Moment, Any);
 
 // A `BTreeMap` or `BTreeSet` is not among them, since its order may depend on a field that is skipped.
 plain! {
+    [] f64 => |_, _| true;
     [T] Ref<T> => |_, _| true;
     [T] Promise<T> => |_, _| true;
     [T] Resolver<T> => |_, _| true;

@@ -46,7 +46,7 @@ impl<T> Promise<T> {
 
     fn open_with(deadline: Option<Deadline>) -> (Self, Resolver<T>) {
         history::trace(|trail| _ = trail.number(deadline.map_or(0, clock::deadline_ms)));
-        history::value_step(|| {
+        history::own_step(|| {
             let (promise, resolver) = crank::host(|host| host.open(deadline));
             (Self::from_handle(promise), Resolver::from_handle(resolver))
         })
@@ -98,7 +98,7 @@ impl<T> Ref<T> {
     /// The object itself, if this is a promise in its place that has been fulfilled, or is no promise.
     pub fn object(self) -> Option<Self> {
         trace_use(self.handle(), 0);
-        let is_promise = history::value_step(|| crank::host(|host| host.is_promise(self.handle())));
+        let is_promise = history::own_step(|| crank::host(|host| host.is_promise(self.handle())));
         if is_promise { Promise::<Self>::from_handle(self.handle()).settled()?.ok() } else { Some(self) }
     }
 }

@@ -103,7 +103,7 @@ impl<T> Ref<T> {
     /// when the reference breaks, and a promise in an object's place has one of its own.
     pub fn fingerprint(self) -> u64 {
         trace_use(self.0, 0);
-        history::value_step(|| crank::host(|host| host.fingerprint(self.0)))
+        history::own_step(|| crank::host(|host| host.fingerprint(self.0)))
     }
 
     /// Calls the `#[on_broken]` method of `watcher`, an object of this vat, once this reference breaks. The watch
@@ -313,7 +313,7 @@ impl<T> Copy for OneWay<T> {}
 #[inline(never)]
 fn notify(target: Handle, label: u64, method: &str, args: Value<'_>) -> Result<()> {
     trace_send(target, method, args);
-    let refusal = history::value_step(|| crank::host(|host| host.notify(target, method, args, label)));
+    let refusal = history::own_step(|| crank::host(|host| host.notify(target, method, args, label)));
     refusal.map_or(Ok(()), |code| Err(Error::refused(code)))
 }
 

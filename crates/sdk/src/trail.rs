@@ -20,7 +20,7 @@ use crate::{
     buffer::Room,
     cbor::{Encoder, Form},
     history,
-    plain::{Claim, Plain},
+    plain::{Claim, Whole},
 };
 
 /// A variable that a step's closure captures. It counts if it is data, or shares some; method lookup chooses.
@@ -86,11 +86,6 @@ impl<T: Serialize + ?Sized> TraceCapture for &&Capture<'_, T> {
     }
 }
 
-/// A `#[record]`, or a borrow of one. Asking any [`Plain`] type would bind one that the compiler has yet to infer.
-pub trait Record: Plain {}
-
-impl<T: Record> Record for &T {}
-
 pub trait MayChange {
     fn may_change(&self) -> bool {
         true
@@ -99,7 +94,7 @@ pub trait MayChange {
 
 impl<T: ?Sized> MayChange for Capture<'_, T> {}
 
-impl<T: Record> MayChange for &Capture<'_, T> {
+impl<T: Whole> MayChange for &Capture<'_, T> {
     fn may_change(&self) -> bool {
         !self.0.proves(Claim::Plain)
     }
