@@ -7,4 +7,4 @@
   `tail!`, nor compared around a read. In a short record, a field of an unknown type is read back by itself. Counting such calls as more than one entry
   would also keep the 60 s, but refuse the brief's sixth million.
 - **Test:** `only_a_value_that_is_shown_to_come_back_is_spared_the_reading` in crates/testkit/tests/sdk/plain.rs, and the case.
-- **Cost:** None. A swap takes 188,000 fuel in place of 244,000; 0.4.0 took 136,000. A ledger's reserve and commit take 42,000 in place of 58,000; 0.4.0 took 32,000.
+- **Cost:** None. A swap takes 184,000 fuel in place of 244,000; 0.4.0 took 136,000. One of these payments takes 52,000 in place of 71,000; 0.4.0 took 40,000.
