@@ -39,6 +39,8 @@ pub(crate) struct Vat {
     pub rehearsals: Rehearsals,
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
+    /// How much more than that of a slow vat they have cost, since it last had no queue. Quick ones pay it off.
+    excess_ns: u64,
     shedding: Option<Shedding>,
     pub overtaking: Option<Overtaking>,
     /// The `steady_us` at which it has served the delay that it owes.
@@ -56,6 +58,7 @@ impl Vat {
             parked: None,
             rehearsals: Rehearsals::default(),
             average_ns: 0,
+            excess_ns: 0,
             shedding: None,
             overtaking: None,
             throttled_until_us: 0,
@@ -78,6 +81,9 @@ impl Vat {
     pub fn note_crank(&mut self, cost_ns: u64) {
         self.cranks += 1;
         self.average_ns = (3 * self.average_ns + cost_ns) / 4;
+        if self.queue().entries > 0 {
+            self.excess_ns = (self.excess_ns + cost_ns).saturating_sub(SLOW_NS);
+        }
         if let Some(overtaking) = &mut self.overtaking {
             overtaking.note_crank(cost_ns);
         }
@@ -99,11 +105,11 @@ impl Vat {
     }
 
     /// A task has left the queue.
-    fn note_task(&mut self, now_us: u64, has_run: bool) {
-        let (entries, is_slow) = (self.queue().entries, self.is_slow());
+    fn note_task(&mut self, now_us: u64) {
+        let (entries, is_slow) = (self.queue().entries, self.is_slow() || self.excess_ns > 0);
         match &mut self.shedding {
-            _ if entries == 0 || !is_slow => self.shedding = None,
-            Some(shedding) => shedding.note_task(now_us, has_run, entries),
+            _ if entries == 0 || !is_slow => (self.shedding, self.excess_ns) = (None, 0),
+            Some(shedding) => shedding.note_task(now_us, entries),
             None => self.shedding = Some(Shedding::new(now_us, entries)),
         }
     }
@@ -289,7 +295,7 @@ impl Kernel {
         match &task {
             Task::Call { call, .. } if vat.is_swamped() && !vat.row.terminated => {
                 self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
-                self.vats[id].note_task(self.clock.now.steady_us, false);
+                self.vats[id].note_task(self.clock.now.steady_us);
             }
             _ if let Err(obstacle) = self.try_task(id, &task) => {
                 self.park_at(id, &task, obstacle);
@@ -302,7 +308,7 @@ impl Kernel {
                 }
                 return None;
             }
-            _ => self.vats[id].note_task(self.clock.now.steady_us, !matches!(task, Task::Ran)),
+            _ => self.vats[id].note_task(self.clock.now.steady_us),
         }
         stored.and_then(|key| self.db.tasks.remove(&key));
         Some(task)

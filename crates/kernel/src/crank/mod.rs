@@ -39,6 +39,9 @@ use crate::{
 
 /// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
 const DELAY_FACTOR: u64 = 20;
+/// But for at most this, shared among the tasks in its queue, whose promises must still settle in time. All the delays ahead of the
+/// thousandth add up to 30 s.
+const LONGEST_DELAY_US: u64 = 4_000_000;
 /// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
 const COMPARING_FACTOR: u64 = 4;
 const KEPT_LENT_BYTES: u64 = 16 << 10;
@@ -305,7 +308,12 @@ impl Kernel {
         let ran_away =
             matches!(end, End::OutOfFuel | End::OutOfMemory) || draft.bytes > self.limits.crank_bytes;
         let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
-        self.throttle(vat, delay_ns / 1000);
+        if ran_away {
+            self.throttle(
+                vat,
+                (delay_ns / 1000).min(LONGEST_DELAY_US / self.vats[vat].queue().entries.max(1)),
+            );
+        }
         self.vats[vat].note_crank(cost_ns + delay_ns);
 
         let result = match concluded {

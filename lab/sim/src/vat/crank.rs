@@ -7,6 +7,8 @@ use vatkeep_abi::{
     Code, Deadline, Effect, Fault, Handle, Host, Key, MapId, Moment, REF_BODY, Settled, Time, Value, ValueBuf,
 };
 
+use vatkeep_kernel::Limits;
+
 use super::{Finish, Payload, Task};
 use crate::{
     oracle::{Cell, Decision, Due, Id, Kind, Label, Place, Seen, Vat},
@@ -166,6 +168,7 @@ impl<'a> Crank<'a> {
     /// Makes this crank take as much longer as burning that fuel would.
     pub fn burn(&mut self, fuel: u64) {
         self.stage.unmetered_fuel += fuel;
+        self.stage.oracle.slow_vats.extend((fuel > Limits::default().crank_fuel).then_some(self.vat));
     }
 
     pub fn now(&mut self) -> Time {

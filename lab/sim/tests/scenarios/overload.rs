@@ -3,6 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use vatkeep_kernel::{Refusal, Reply};
+use vatkeep_sim::Crank;
 
 use crate::*;
 
@@ -247,4 +248,39 @@ fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
     world.run_until_settled();
 
     assert!(*fulfilled.borrow() > 40_000, "{fulfilled:?}");
+}
+
+/// A peer makes so many calls to one vat, each with the task for its number. Returns what has become of one more after 60 s.
+fn ping_behind(
+    calls: usize,
+    crank_fuel: u64,
+    task: impl Fn(usize, &mut Crank<'_>) -> Finish + Copy + 'static,
+) -> Option<Result<(), (Code, Effect)>> {
+    // A long crank then takes about 100 ms.
+    let setup = Setup { budget_us: 200_000, ..large(Limits { crank_fuel, ..Limits::default() }) };
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let root = world.introduce(b, a);
+    let tasks = Vec::from_iter((0..calls).map(|number| world.script(move |vat| task(number, vat))));
+    for tasks in tasks.chunks(1000).map(<[Task]>::to_vec) {
+        world.crank(a, move |vat| {
+            let root = vat.get(root);
+            tasks.iter().for_each(|task| _ = vat.notify(root, "go", &[], *task));
+        });
+    }
+    ping(&mut world, a, root)
+}
+
+#[test]
+fn throttles_for_endless_loops_leave_time_for_the_call_behind_them() {
+    assert_eq!(ping_behind(30, 1_000_000_000, |_, _| Finish::Fail(Code::OutOfFuel)), FULFILLED);
+}
+
+#[test]
+fn quick_calls_between_slow_ones_do_not_end_shedding() {
+    let outcome = ping_behind(20_000, 50_000_000, |number, vat| {
+        vat.burn(if number % 21 == 0 { 2_000_000_000 } else { 0 });
+        Finish::DONE
+    });
+
+    assert_eq!(outcome, rejected(Code::QueueFull, Effect::DidNotRun));
 }
