@@ -112,7 +112,7 @@ impl Kernel {
         }
         self.wake_withheld();
         for (pair, (bytes, onward)) in std::mem::take(&mut self.log.room.answers) {
-            if self.has_room_for_answer(pair, bytes, onward) {
+            if !self.peers[pair].has_ended() && self.has_room_for_answer(pair, bytes, onward) {
                 self.scheduler.wake(Source::Peer(pair));
             }
         }
@@ -169,10 +169,12 @@ impl Kernel {
 
     /// Whether the pair's next entry, an answer of this size, can be taken now. If not, its stream is woken once it can.
     pub(crate) fn has_room_for_answer(&mut self, pair: PairId, bytes: u64, onward: Option<PairId>) -> bool {
-        // It leaves room for the crank that will use it up.
-        let floor_bytes = if bytes > LITTLE_BYTES { 2 * FLOOR_BYTES } else { FLOOR_BYTES };
-        let fits = self.has_room_above(floor_bytes, bytes)
-            && (self.has_room_to_finish() || onward.is_none_or(|onward| self.has_room_for_long(onward)));
+        let may_go_on = || self.has_room_to_finish() || onward.is_none_or(|it| self.has_room_for_long(it));
+        // A large one leaves room for the crank that will use it up.
+        let fits = match bytes {
+            ..=LITTLE_BYTES => self.has_room_to_store(bytes),
+            _ => self.has_room_above(2 * FLOOR_BYTES, bytes) && may_go_on(),
+        };
         if !fits {
             self.log.room.answers.insert(pair, (bytes, onward));
         }
@@ -183,7 +185,14 @@ impl Kernel {
         self.log.room.answers.contains_key(&pair)
     }
 
-    /// Whether long messages have had their share of the last room. If so the disk counts as full.
+    /// Whether work that has begun waits for the last room, or has had its share. If so the disk counts as full.
+    #[inline]
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        let room = &self.log.room;
+        room.is_last() && (!room.answers.is_empty() || self.withholds_for_store() || self.is_crammed())
+    }
+
+    /// Whether long messages have had their share of the last room.
     #[inline]
     pub(crate) fn is_crammed(&self) -> bool {
         self.log.room.is_last() && self.long_bytes() >= LAST_LONG_BYTES

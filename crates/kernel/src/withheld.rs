@@ -37,6 +37,10 @@ pub(crate) struct Withheld {
 }
 
 impl Kernel {
+    pub(crate) fn withholds_for_store(&self) -> bool {
+        !self.db.withheld.is_empty() && self.withheld.pairs.contains_key(&STORE)
+    }
+
     /// The peer that the answer is for, if no one else is waiting for it.
     pub(crate) fn destination(&mut self, mut reply: ReplyTo) -> Option<PairId> {
         for _ in 0..MAX_LINKS {

@@ -35,7 +35,7 @@ impl Kernel {
     }
 
     pub fn is_space_low(&self) -> bool {
-        self.clients.admission.is_space_low || self.is_crammed()
+        self.clients.admission.is_space_low || self.is_out_of_room()
     }
 
     /// Why a new call might not be run now, whatever the load.

@@ -68,6 +68,11 @@ fn assert_room_is_left(world: &World, vat: Vat) {
     assert!(used < DISK_BYTES - (2 << 20), "{used} bytes are used");
 }
 
+fn assert_refuses_clients(world: &mut World, vat: Vat) {
+    let (_, reply) = world.call(world.root(vat), &[], Task::Nothing);
+    assert!(matches!(reply, vatkeep_kernel::Reply::Refused(vatkeep_kernel::Refusal::Busy(_))), "{reply:?}");
+}
+
 fn publish(world: &mut World, vat: Vat, promise: Id) {
     publish_all(world, vat, vec![promise]);
 }
@@ -306,6 +311,7 @@ fn long_results_that_do_not_fit_wait_in_their_stream_until_there_is_space() {
 
     assert_room_is_left(&world, a);
     assert_eq!(ping(&mut world, c, root), FULFILLED);
+    assert_refuses_clients(&mut world, a);
     world.add_space(a.kernel);
     assert_all_settle(&mut world, &calls);
 }
@@ -342,6 +348,7 @@ fn calls_that_have_begun_wait_to_store_long_rows_until_there_is_space() {
 
     assert_room_is_left(&world, a);
     assert_eq!(ping(&mut world, b, root), FULFILLED);
+    assert_refuses_clients(&mut world, a);
     world.add_space(a.kernel);
     assert_all_settle(&mut world, &calls);
 }
@@ -497,15 +504,20 @@ fn promise_to_settle_later(world: &mut World, decider: Vat, bytes: u32) -> (Id, 
 
 #[test]
 fn an_answer_for_a_peer_that_is_away_does_not_hold_up_the_stream_that_brings_it() {
+    relay_answers(1, 1000);
+    relay_answers(CALLS, 10_000);
+}
+
+fn relay_answers(count: usize, bytes: u32) {
     let (mut world, [a, b, c]) = small_disks(1);
     let (far, for_b, for_c) = (world.introduce(c, a), world.introduce(a, b), world.introduce(a, c));
-    let (promise, finish) = promise_to_settle_later(&mut world, c, 1000);
+    let (promise, finish) = promise_to_settle_later(&mut world, c, bytes);
     let follow = following(&mut world, promise);
     let relay = world.script(move |vat| {
         let far = vat.get(far);
         Finish::with(vat.call(far, "await", &[], follow))
     });
-    world.send(b, for_b, "relay", &[], relay);
+    (0..count).for_each(|_| _ = world.send(b, for_b, "relay", &[], relay));
     let own = world.crank(c, |vat| {
         let object = vat.create(&[]);
         vat.keep(object)
