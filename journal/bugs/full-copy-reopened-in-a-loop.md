@@ -4,7 +4,6 @@
   disks, kernels booted in a loop.
 - **Cause:** Opening a store takes no space, and the leader sent the same entries at once.
 - **Fix:** After a write has found the disk full, the copy keeps its store open, and takes no entries or pieces until it has set aside room in
-  the log for the next message. It still reports, votes, learns what is committed and checkpoints. One that has room for
-  its log, but not for a checkpoint that it needs, still tries that again and again.
+  the log for the next message. It still reports, votes, learns what is committed and checkpoints.
 - **Test:** `a_copy_whose_log_has_no_room_keeps_its_store_open_and_waits_for_some` in crates/copies/tests/copies/health.rs.
 - **Cost:** It waits for 128 KiB more than the message needs.

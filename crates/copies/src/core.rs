@@ -14,6 +14,7 @@ use crate::{
     leaving::Leaving,
     measures::Times,
     message::Pledge,
+    refusal::Refusal,
     running::{Held, Running},
     transfer::Reading,
 };
@@ -70,6 +71,7 @@ pub(crate) struct Context {
     pub held: Option<Held>,
     /// A write has found the disk full, so this copy takes nothing from a leader until its log has this much room.
     pub awaited_bytes: Option<u64>,
+    pub refusal: Refusal,
 }
 
 impl Context {
@@ -79,6 +81,10 @@ impl Context {
 
     pub fn beats_to_tick(&self) -> u64 {
         BEATS_PER_TICK - self.beat % BEATS_PER_TICK
+    }
+
+    pub fn awaits_room(&self) -> bool {
+        self.awaited_bytes.is_some() || self.refusal.is_pausing()
     }
 
     pub fn note(&mut self, text: String) {
@@ -196,6 +202,7 @@ impl Core {
             pledge: None,
             held: None,
             awaited_bytes: None,
+            refusal: Refusal::default(),
         };
         let mut core = Self {
             disk,

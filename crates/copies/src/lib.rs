@@ -15,6 +15,7 @@ mod measures;
 mod members;
 mod message;
 mod raft_log;
+mod refusal;
 mod rejoin;
 mod running;
 mod runtime;

@@ -275,6 +275,7 @@ impl Running {
         self.compare_delays(context);
         let (store, term) = (self.store().clone(), self.node.raft.term);
         self.receiving.tick(&store, term);
+        context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
             self.node.tick();
             // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
@@ -349,7 +350,10 @@ impl Running {
             self.store().append(entry);
         }
         let has_entries = !ready.entries().is_empty();
-        self.mark += u64::from(has_entries);
+        if has_entries {
+            self.mark += 1;
+            context.refusal = Default::default();
+        }
         if let Some(tickets) = &mut self.tickets {
             for state in ready.read_states() {
                 let (tenure, ticket) = postcard::from_bytes(&state.request_ctx).expect("`barrier` wrote it");

@@ -62,7 +62,7 @@ impl Running {
             Some(Trouble::Damaged)
         } else if self.disk_has_hung() {
             Some(Trouble::Hung)
-        } else if self.store().is_space_low() || context.awaited_bytes.is_some() {
+        } else if self.store().is_space_low() || context.awaits_room() {
             Some(Trouble::Full)
         } else if let Some((_, trouble)) = failed_lately {
             Some(trouble)

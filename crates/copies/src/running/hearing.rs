@@ -45,7 +45,7 @@ impl Running {
             }
             _ if self.rejoin.phase == Phase::Listening || envelope.lineage != self.lineage => Ok(()),
             Body::Knock | Body::Echo => Ok(()),
-            Body::Piece(_) | Body::Asking(_) if context.awaited_bytes.is_some() => Ok(()),
+            Body::Piece(_) | Body::Asking(_) if context.awaits_room() => Ok(()),
             Body::Pulse(pulse) => {
                 self.hear_pulse(context, from, pulse);
                 Ok(())
@@ -64,7 +64,11 @@ impl Running {
                 self.hear_raft(context, from, message);
                 Ok(())
             }
-            Body::Piece(piece) => self.hear_piece(context, from, &piece),
+            Body::Piece(piece) => self.hear_piece(context, from, &piece).inspect_err(|error| {
+                if error.is_disk_full() {
+                    context.refusal.begin_pause(context.tick, self.store().free_disk_bytes());
+                }
+            }),
             Body::PieceTaken { transfer, next } => {
                 self.hear_piece_taken(context, from, transfer, next);
                 Ok(())
@@ -263,6 +267,7 @@ impl Running {
                 store.finish_install(*position, members.clone())?;
                 self.reload(context)?;
                 context.checkpoints_received += 1;
+                context.refusal = Default::default();
                 context.note(format!("received a checkpoint of the log up to entry {}", position.index));
             }
         }

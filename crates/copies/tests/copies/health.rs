@@ -1,6 +1,7 @@
 //! Copies that are sick, and not dead.
 
 use vatkeep_copies::Trouble;
+use vatkeep_store::SimDisk;
 
 use crate::world::World;
 
@@ -72,6 +73,34 @@ fn a_copy_whose_log_has_no_room_keeps_its_store_open_and_waits_for_some() {
         }
         world.heal();
     }
+}
+
+#[test]
+fn a_copy_with_no_room_for_a_checkpoint_gives_the_space_back_and_waits_for_more() {
+    let mut world = World::with_seed(2);
+    world.padding_bytes = 200;
+    world.run_ms(20_000);
+    world.writing = false;
+    let (small, capacity) = (SimDisk::new(1), 200_000);
+    small.set_capacity(Some(capacity));
+    world.swap_disk(3, small.clone());
+    world.start(3);
+    world.run_ms(70_000);
+    let errors = world.status(3).disk_errors;
+    for _ in 0..300 {
+        world.run_ms(100);
+        assert_eq!(
+            (world.status(3).disk_errors, world.status(1).copies[2].trouble),
+            (errors, Some(Trouble::Full))
+        );
+    }
+    assert!(small.used_bytes() < capacity / 2);
+    // The checkpoint may have become smaller.
+    world.run_until("it had tried again", |world| world.status(3).disk_errors > errors);
+    small.set_capacity(None);
+    assert!(world.run_until("it was filled", |world| world.status(3).checkpoints_received > 0) < 10_000);
+    world.writing = true;
+    world.heal();
 }
 
 #[test]

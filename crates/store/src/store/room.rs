@@ -6,6 +6,11 @@ use super::Store;
 use crate::Result;
 
 impl Store {
+    /// With the reserve, which would be given up.
+    pub fn free_disk_bytes(&self) -> u64 {
+        self.0.pages.file.free_bytes().saturating_add(self.0.reserve.bytes().unwrap_or(0))
+    }
+
     /// Sets [`crate::Reader::room_bytes`]. Each byte may need space twice: in the log, and then in `rows`.
     pub(super) fn measure_room(&self) -> Result<()> {
         let (tree, log, pages) = (&self.0.rows.lock().tree, &self.0.log, &self.0.pages);

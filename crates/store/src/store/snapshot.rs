@@ -7,7 +7,7 @@ use vatkeep_wire::record::{self, Change};
 
 use super::{Rows, State, Store};
 use crate::{
-    Position, Result,
+    Error, Position, Result,
     log::Entries,
     net::Net,
     pace::Pace,
@@ -67,11 +67,19 @@ impl Store {
         Ok(())
     }
 
+    /// If the disk fills, the space that the install has taken is given back.
     pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
         let rows = &mut *self.0.rows.lock();
         let draft = rows.arriving.as_mut().expect("an install has begun");
         let (mut net, pace) = (Net::default(), &mut Pace::new(1));
-        self.guard(|| net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.sort(pace).sorted())))
+        self.guard(|| {
+            let applied = net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.sort(pace).sorted()));
+            if applied.as_ref().is_err_and(Error::is_disk_full) {
+                let file = &self.0.pages.file;
+                file.truncate(rows.tree.file_bytes().min(file.size()?))?;
+            }
+            applied
+        })
     }
 
     pub fn cancel_install(&self) {
