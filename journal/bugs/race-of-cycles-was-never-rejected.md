@@ -6,3 +6,5 @@
 - **Fix:** a wait that a cut trace finds on a cycle goes to a whole trace, as one that it knows nothing of did.
 - **Test:** `a_race_between_more_cycles_than_a_bounded_trace_holds_is_rejected` in lab/sim/tests/scenarios/deadlocks.rs.
 - **Cost:** a cycle that really has a way out is traced twice each time, if its batch is cut short.
+
+Seed 7875 at the same commit, with one copy, is this bug too: a call waits on three promises that all lead back to it. The fix alone makes it pass.
