@@ -7,7 +7,7 @@ mod leader;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use leader::{Leader, NULL};
-use vatkeep_abi::{CodeId, Delivery, End, Host, ValueBuf, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, Time, ValueBuf, Vm};
 use vatkeep_kernel::{LinkError, Request, RequestId, admin::Command};
 use vatkeep_wire::{Ack, Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
 
@@ -109,4 +109,24 @@ fn a_greeting_that_lacks_the_peers_newest_mark_makes_no_link() {
 
     assert_eq!(answer(&mut leader, ours, 2, None), Err(LinkError::Stale));
     assert_eq!(greet(&mut leader, 2, None), Ok(()));
+}
+
+#[test]
+fn one_that_goes_back_to_before_its_first_start_is_fenced_by_a_peer_that_proves_it() {
+    let mut lost = snapshot();
+    let (knows, mark) = (lost.kernel.greet(PEER).incarnation, claim(&mut lost, 1));
+    let forged = Mark { branch: mark.branch + 1, ..mark };
+    let begin_and_hear = |after, marks: &[Mark]| {
+        let mut again = Leader::begin(Idle, |checkpoint| checkpoint, Time(1000), after);
+        again.kernel.set_roster(&[PEER]);
+        let hear = |&mark: &Mark| {
+            let ours = again.kernel.greet(PEER);
+            let theirs = Hello { incarnation: Incarnation(1), knows, mark: Some(mark), ..ours };
+            again.kernel.connect(PEER, ours, theirs, Protocol::NEWEST)
+        };
+        marks.iter().try_for_each(hear)
+    };
+    assert_eq!(begin_and_hear(Incarnation(0), &[mark]), Err(LinkError::Fenced));
+    assert_eq!(begin_and_hear(Incarnation(1), &[mark]), Ok(()), "its operator asked for this incarnation");
+    assert_eq!(begin_and_hear(Incarnation(0), &[forged, mark]), Ok(()), "a peer has one guess");
 }

@@ -118,6 +118,7 @@ impl Kernel {
         if theirs.knows > self.identity.incarnation {
             return Err(self.hear_of_successor(peer, theirs));
         }
+        self.check_predecessor(peer, theirs)?;
         let knows_us = theirs.knows == self.identity.incarnation;
         let given = self.peers.link(peer).map(|link| &link.given).or(self.db.given.get(&peer)).cloned();
         match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(peer, mark, given.as_ref())) {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use vatkeep_abi::Time;
+use vatkeep_abi::{LATER_HISTORY, Time};
 use vatkeep_wire::{Hello, Incarnation, KernelId};
 
 use crate::{
@@ -25,7 +25,7 @@ const WITNESSES: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Succession {
-    /// Peers that have said, since boot, that this incarnation has ended.
+    /// Peers that have said, since boot, that this incarnation has ended, or is not the first.
     has_spoken: BTreeSet<KernelId>,
     /// One of the stored disputes.
     dispute: Option<(KernelId, Incarnation)>,
@@ -88,6 +88,23 @@ impl Kernel {
             self.weigh_disputes();
         }
         LinkError::Superseded(later)
+    }
+
+    /// A store that began as the kernel's first has no earlier incarnation. If a peer shows a mark that one made with
+    /// our key, the directory has gone back to before its first start, and no operator asked for this incarnation.
+    pub(super) fn check_predecessor(&mut self, peer: KernelId, theirs: Hello) -> Result<(), LinkError> {
+        let earlier = theirs.knows;
+        let Some(mark) = theirs.mark.filter(|_| earlier < self.identity.incarnation) else { return Ok(()) };
+        let is_first = self.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0);
+        if is_first
+            && self.peers.succession.has_spoken.insert(peer)
+            && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, earlier)
+        {
+            self.set_mode(Mode::Fenced { by: peer });
+            self.fence(peer);
+            return Err(LinkError::Fenced);
+        }
+        Ok(())
     }
 
     /// The peer has been retired, or has taken this incarnation for the latest after all.

@@ -46,8 +46,17 @@ pub struct Leader {
 
 impl Leader {
     pub fn new<S: Storage + 'static>(vm: impl Vm + 'static, storage: impl FnOnce(Checkpoint) -> S) -> Self {
-        let (checkpoint, now) = (Checkpoint::default(), Now { wall: Time(1), ..Now::default() });
-        let start = Start::NewIncarnation { after: Incarnation(0) };
+        Self::begin(vm, storage, Time(1), Incarnation(0))
+    }
+
+    pub fn begin<S: Storage + 'static>(
+        vm: impl Vm + 'static,
+        storage: impl FnOnce(Checkpoint) -> S,
+        wall: Time,
+        after: Incarnation,
+    ) -> Self {
+        let (checkpoint, now) = (Checkpoint::default(), Now { wall, ..Now::default() });
+        let start = Start::NewIncarnation { after };
         let boot = Boot { id: KernelId([1; 8]), now, entropy: [1; 32], key: [0; 32], start };
         let limits = Limits { checkpoint_bytes: EPOCH_BYTES, ..Limits::default() };
         let recovery = Recovery::new(Box::new(storage(checkpoint.clone())), Box::new(vm), limits, boot);
