@@ -4,6 +4,6 @@
 - **Cause:** Free pages counted towards the reserve only in lots of 256.
 - **Fix:** The others stand for up to three quarters of its slack. What is owed still needs space that suits any value.
   They may also stand for all of the second slack that ends a shortage, or with shorter rows the sum stayed just short until a restart
-  (case storage/205). The tombstones of very short rows can still take the space that their merge needs, as a `known_issue_` test shows.
+  (case storage/205).
 - **Test:** `a_full_disk_has_room_again_once_most_rows_are_deleted_though_they_were_scattered` in crates/store/tests/store/space.rs.
 - **Cost:** None.

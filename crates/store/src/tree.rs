@@ -114,6 +114,11 @@ impl Version {
         self.layout.is_overdue()
     }
 
+    /// Whether a merge of some table into the tree would free more than this.
+    pub fn could_free(&self, bytes: u64) -> bool {
+        self.layout.most_dead_bytes() > bytes
+    }
+
     pub fn runs(&self) -> usize {
         self.layout.all_runs().count()
     }

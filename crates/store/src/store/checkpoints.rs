@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use super::Store;
+use super::{Store, maintenance::owed_bytes};
 use crate::{
     Error, Kind, Options, Position, Result,
     log::Cursor,
@@ -27,6 +27,8 @@ const MERGE_RETRY_US: u64 = 5_000_000;
 const LAVISH_SHARE: u64 = 4;
 /// And a step of a merge is this share of the usual one.
 const LOW_SPACE_STEP_SHARE: usize = 8;
+/// And a merge into the tree begins once it would free this share of what is left.
+const WORTHWHILE_SHARE: u64 = 4;
 
 pub(super) struct Rows {
     pub tree: Tree,
@@ -70,6 +72,13 @@ impl Store {
         Ok(())
     }
 
+    /// While space is low, what a merge must free to be worth beginning early. Otherwise the tombstones of a large table
+    /// would take all that is left long before they outweighed it.
+    fn wanted_bytes(&self) -> Option<u64> {
+        let left_bytes = || self.0.pages.file.free_bytes().min(self.0.options.reserve_bytes);
+        self.is_space_low().then(|| left_bytes() / WORTHWHILE_SHARE)
+    }
+
     /// How much log may be kept for other copies. One that is only a little behind never needs a refill for want of it.
     pub(super) fn most_kept_log_bytes(&self, tree: &Tree) -> u64 {
         let Options { kept_log_bytes, net_bytes, .. } = self.0.options;
@@ -99,6 +108,7 @@ impl Store {
             (position.expect("an epoch has an entry"), members.unwrap_or(header.members));
         net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
+        draft.wanted_bytes = self.wanted_bytes();
         if self.is_space_low() && !is_frugal {
             self.ration(&mut draft, |free_bytes| free_bytes / LAVISH_SHARE)?;
         }
@@ -128,7 +138,10 @@ impl Store {
             *arrears = tree.version().arrears().min(*arrears);
         }
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
-        let is_wanted = self.0.has_merges.load(Relaxed) || self.have_scans_been_slow();
+        let wanted_bytes = self.wanted_bytes();
+        let is_wanted = self.0.has_merges.load(Relaxed)
+            || self.have_scans_been_slow()
+            || wanted_bytes.is_some_and(|bytes| tree.version().could_free(bytes));
         if !is_wanted || (epochs > 0 && *arrears == 0) || must_wait {
             return Ok(false);
         }
@@ -139,9 +152,11 @@ impl Store {
         let Header { position, log_start, members, .. } = tree.version().header.clone();
         let mut draft = tree.draft(self.0.log.pace(epochs + tree.version().arrears()))?;
         let mut options = self.0.options;
+        draft.wanted_bytes = wanted_bytes;
         if self.is_space_low() {
-            // What the reserve gave up is for checkpoints and the log first.
-            self.ration(&mut draft, |free_bytes| free_bytes.saturating_sub(self.0.log.bytes_to_drain()) / 2)?;
+            // What the reserve gave up is for checkpoints, the log and the kernel's unfinished work first.
+            let needed_bytes = self.0.log.bytes_to_drain().saturating_add(owed_bytes(tree));
+            self.ration(&mut draft, |free_bytes| free_bytes.saturating_sub(needed_bytes) / 2)?;
             options.merge_bytes = options.merge_bytes.div_ceil(LOW_SPACE_STEP_SHARE);
         }
         draft.merge(&options, is_owed)?;

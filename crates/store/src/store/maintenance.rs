@@ -5,7 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use vatkeep_wire::record::OWED_KEY;
 
 use super::{Rows, STATE_FILE, Store};
-use crate::{Error, Result, reserve::Needs, tree::ROWS_FILE, tree::View, upkeep::SLICE_BYTES};
+use crate::{
+    Error, Result,
+    reserve::Needs,
+    tree::{ROWS_FILE, Tree, View},
+    upkeep::SLICE_BYTES,
+};
 
 struct Round<'a> {
     store: &'a Store,
@@ -84,6 +89,14 @@ impl Round<'_> {
             result => Ok(result?),
         }
     }
+}
+
+/// What the kernel's unfinished work may add, as of the checkpoint.
+pub(super) fn owed_bytes(tree: &Tree) -> u64 {
+    let mut bytes = 0;
+    // Damage is for the background check to report, or for the read that cannot do without the page.
+    _ = View::bulk(tree.version()).get(OWED_KEY, &mut |row| bytes = postcard::from_bytes(row).unwrap_or(0));
+    bytes
 }
 
 impl Store {
@@ -176,13 +189,9 @@ impl Store {
 
     fn needs(&self) -> Result<Needs> {
         let (tree, log) = (&self.0.rows.lock().tree, &self.0.log);
-        let (version, mut owed_bytes) = (tree.version(), 0_u64);
-        let uncovered_bytes = log.bytes_after(version.header.position.index);
-        // Damage is for the background check to report, or for the read that cannot do without the page.
-        _ = View::bulk(version).get(OWED_KEY, &mut |row| owed_bytes = postcard::from_bytes(row).unwrap_or(0));
         Ok(Needs {
-            owed_bytes,
-            uncovered_bytes,
+            owed_bytes: owed_bytes(tree),
+            uncovered_bytes: log.bytes_after(tree.version().header.position.index),
             rows_bytes: tree.file_bytes(),
             log_bytes: log.bytes_to_drain(),
             free_in_rows_bytes: tree.free_bytes()?,

@@ -37,9 +37,11 @@ impl Draft {
                 .set_aside(table, self.layout.runs(tag.into()))?;
             if table.aside().first.is_some() {
                 let mut run = Run::default();
-                self.append(&mut run, table.aside())?;
+                let dead_bytes = self.append(&mut run, table.aside())?;
                 weight += run.weight();
-                self.layout.tables.entry(tag).or_default().runs.insert(0, run);
+                let runs = self.layout.tables.entry(tag).or_default();
+                runs.runs.insert(0, run);
+                runs.dead_bytes += dead_bytes;
             }
         }
         self.flush()?;
@@ -66,7 +68,7 @@ impl Draft {
         self.layout.tables.iter_mut().try_for_each(|(&tag, runs)| {
             let passed = &source.pages.passed[usize::from(tag)];
             let wasted_bytes = passed.load(Relaxed) * tombstone_bytes;
-            runs.begin_merge(|| {
+            runs.begin_merge(self.wanted_bytes, || {
                 root.map_or(Ok(0), |root| Ok(table_bytes(source, root, tag)?.saturating_sub(wasted_bytes)))
             })?;
             if runs.draining > 0 {
@@ -89,14 +91,15 @@ impl Draft {
         Ok(value_bytes(&self.source, root, &keys)? / keys.len())
     }
 
-    /// Adds a piece after the run's last.
-    fn append(&mut self, run: &mut Run, edits: Edits<'_>) -> Result<()> {
-        let (mut hashes, mut weight, mut last) = (Vec::new(), 0, &[][..]);
-        // Twice, so that the runs outweigh a tree of which half is dead.
-        let tombstone_weight = 2 * self.mean_hidden_bytes(edits.clone())?;
+    /// Adds a piece after the run's last. Returns about what its tombstones and the rows that they hide take.
+    fn append(&mut self, run: &mut Run, edits: Edits<'_>) -> Result<u64> {
+        let (mut hashes, mut weight, mut dead_bytes, mut last) = (Vec::new(), 0, 0, &[][..]);
+        let hidden_bytes = self.mean_hidden_bytes(edits.clone())?;
         for edit @ (key, value) in edits.clone() {
             hashes.push(KeyHash::of(key));
-            let least = if value.is_none() { tombstone_weight } else { 0 };
+            // Twice, so that the runs outweigh a tree of which half is dead.
+            let least = if value.is_none() { 2 * hidden_bytes } else { 0 };
+            dead_bytes += if value.is_none() { (2 * key.len() + hidden_bytes) as u64 } else { 0 };
             (weight, last) = (weight + self.weight(edit).max(least) as u64, key);
         }
         let first = edits.first.expect("a piece has rows").0.into();
@@ -105,7 +108,7 @@ impl Draft {
         run.pieces = run.pieces.iter().cloned().chain([piece]).collect();
         run.filter_bytes += u64::from(filter.bytes);
         run.list.take().into_iter().for_each(|list| self.free(list));
-        Ok(())
+        Ok(dead_bytes)
     }
 
     fn merge_runs(&mut self, Merge { table, sources, into_tree }: Merge) -> Result<()> {
@@ -125,7 +128,7 @@ impl Draft {
         }
         match into_tree {
             true => self.apply(edits.sorted())?,
-            false => self.append(&mut runs.runs[sources.end], edits.sorted())?,
+            false => _ = self.append(&mut runs.runs[sources.end], edits.sorted())?,
         }
 
         let unapplied = self.unapplied.take();

@@ -49,6 +49,8 @@ pub(crate) struct Draft {
     ahead: Ahead,
     /// It fails as on a full disk rather than write past here.
     pub most_file_bytes: u64,
+    /// Space is low, so it uses any free page before it lengthens the file, and begins a merge that would free this much.
+    pub wanted_bytes: Option<u64>,
     /// What is left of the stretch being filled, and of earlier ones.
     stretches: Vec<Extent>,
     /// The pages so far of the piece being written, if one is.
@@ -86,6 +88,7 @@ impl Draft {
             rewritten_bytes: 0,
             ahead: Ahead::default(),
             most_file_bytes: u64::MAX,
+            wanted_bytes: None,
             stretches: Vec::new(),
             piece: None,
             levels: Vec::new(),
@@ -297,7 +300,11 @@ impl Draft {
             return self.space.take(pages);
         }
         if self.stretches.last().is_none_or(|(_, left)| *left < pages) {
-            self.stretches.push(self.space.take_stretch(pages, pages.max(STRETCH_PAGES)));
+            self.stretches.push(self.space.take_stretch(
+                pages,
+                pages.max(STRETCH_PAGES),
+                self.wanted_bytes.is_some(),
+            ));
         }
         let (next, left) = self.stretches.last_mut().expect("there is one with room");
         let first = std::mem::replace(next, *next + pages);

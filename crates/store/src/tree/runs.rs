@@ -42,6 +42,9 @@ pub(super) struct Runs {
     /// They have since come to weigh far more than that.
     #[serde(skip)]
     is_overdue: bool,
+    /// About what the tombstones would free that have come since the store was opened, and are not being merged.
+    #[serde(skip)]
+    pub dead_bytes: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -118,6 +121,10 @@ impl Layout {
         merges.min_by_key(|(generation, _)| *generation).map(|(_, merge)| merge)
     }
 
+    pub fn most_dead_bytes(&self) -> u64 {
+        self.tables.values().map(|table| table.dead_bytes).max().unwrap_or(0)
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.tables.values().any(|table| table.is_overdue)
     }
@@ -139,8 +146,12 @@ impl Layout {
 
 impl Runs {
     /// Runs go into the tree once they weigh as much as the table does there. So the tree is rewritten once for each
-    /// doubling, and dead rows take at most about half of the space.
-    pub fn begin_merge(&mut self, tree_bytes: impl FnOnce() -> Result<u64>) -> Result<()> {
+    /// doubling, and dead rows take at most about half of the space. They go sooner if that frees `wanted_bytes`.
+    pub fn begin_merge(
+        &mut self,
+        wanted_bytes: Option<u64>,
+        tree_bytes: impl FnOnce() -> Result<u64>,
+    ) -> Result<()> {
         let idle = match self.runs.iter().position(|run| run.sources > 0) {
             Some(at) => at - self.runs[at].sources,
             None => self.runs.len() - self.draining,
@@ -149,9 +160,10 @@ impl Runs {
             (self.tree_bytes, self.is_overdue) = (Some(tree_bytes()?), false);
         }
         let weight = self.runs.iter().map(Run::weight).sum::<u64>();
-        self.is_overdue |= Some(weight / OVERDUE_FACTOR) > self.tree_bytes;
-        if idle == self.runs.len() && Some(weight) >= self.tree_bytes {
-            self.draining = idle;
+        let frees_enough = |share: u64| wanted_bytes.is_some_and(|bytes| self.dead_bytes / share > bytes);
+        self.is_overdue |= Some(weight / OVERDUE_FACTOR) > self.tree_bytes || frees_enough(OVERDUE_FACTOR);
+        if idle == self.runs.len() && (Some(weight) >= self.tree_bytes || frees_enough(1)) {
+            (self.draining, self.dead_bytes) = (idle, 0);
             return Ok(());
         }
         let mut end = 0;

@@ -44,10 +44,10 @@ impl Space {
     }
 
     /// Takes `wanted` pages in a row, so that they can be written and read together. It makes do with `least` rather
-    /// than lengthen a file of which an eighth is free.
-    pub fn take_stretch(&mut self, least: u64, wanted: u64) -> Extent {
+    /// than lengthen a file of which an eighth is free, or on a disk that `is_full`.
+    pub fn take_stretch(&mut self, least: u64, wanted: u64, is_full: bool) -> Extent {
         (self.take_free(wanted, wanted))
-            .or_else(|| self.is_sparse.then(|| self.take_free(least, wanted))?)
+            .or_else(|| (self.is_sparse || is_full).then(|| self.take_free(least, wanted))?)
             .unwrap_or_else(|| self.extend(wanted))
     }
 

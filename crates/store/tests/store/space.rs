@@ -51,19 +51,19 @@ fn a_store_that_fills_its_disk_says_so_and_can_still_drain() {
 
 #[test]
 fn a_full_disk_has_room_again_once_most_rows_are_deleted_though_they_were_scattered() {
-    [200, 250, 400, 1200].into_iter().for_each(fill_and_delete_most_rows);
+    [200, 250, 400, 1200].into_iter().for_each(|length| fill_and_delete_most_rows(length, 600_000));
 }
 
-/// Their tombstones take the space that a merge would need.
+/// Their tombstones would take more than is left before they outweighed the table.
 #[test]
-#[should_panic(expected = "rows of 100 bytes")]
-fn known_issue_a_full_disk_stays_full_after_scattered_deletes_of_very_short_rows() {
-    fill_and_delete_most_rows(100);
+fn that_is_so_for_very_short_rows_and_on_a_disk_that_is_many_times_its_reserve() {
+    [0, 20, 50, 100].into_iter().for_each(|length| fill_and_delete_most_rows(length, 600_000));
+    [20, 400].into_iter().for_each(|length| fill_and_delete_most_rows(length, 5_000_000));
 }
 
-fn fill_and_delete_most_rows(length: usize) {
+fn fill_and_delete_most_rows(length: usize, capacity: u64) {
     let disk = SimDisk::new(1);
-    disk.set_capacity(Some(600_000));
+    disk.set_capacity(Some(capacity));
     let options = Options { reserve_bytes: 128 << 10, ..Options::tiny() };
     let store = Store::open(Arc::new(disk.clone()), options).unwrap();
     let mut count = 0;
