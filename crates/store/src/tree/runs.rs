@@ -21,7 +21,7 @@ use crate::{File, Result, keys::compare};
 
 /// So many runs of one generation are merged into one of the next.
 const FAN_IN: usize = 6;
-/// Runs are overdue once they weigh this many times what would bring on a merge into the tree.
+/// Runs are overdue once they weigh this many times the live rows of the tree.
 const OVERDUE_FACTOR: u64 = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,10 +36,10 @@ pub(super) struct Runs {
     pub runs: Vec<Run>,
     /// How many of the oldest are being merged into the tree.
     pub draining: usize,
-    /// What the table weighed in the tree when no merge was last under way, or when the store was opened.
+    /// What the table's live rows weighed in the tree when no merge was last under way, or when the store was opened.
     #[serde(skip)]
-    tree_bytes: Option<u64>,
-    /// They have since come to weigh far more than that.
+    live_bytes: Option<u64>,
+    /// They came to weigh far more than that, and a merge has been due ever since.
     #[serde(skip)]
     is_overdue: bool,
     /// About what the tombstones would free that have come since the store was opened, and are not being merged.
@@ -156,16 +156,17 @@ impl Runs {
             Some(at) => at - self.runs[at].sources,
             None => self.runs.len() - self.draining,
         };
-        if idle == self.runs.len() || self.tree_bytes.is_none() {
-            (self.tree_bytes, self.is_overdue) = (Some(tree_bytes()?), false);
-        }
+        let is_idle = idle == self.runs.len();
+        let tree_bytes = (is_idle || self.live_bytes.is_none()).then(tree_bytes).transpose()?;
+        self.live_bytes = tree_bytes.map(|bytes| bytes.saturating_sub(self.dead_bytes)).or(self.live_bytes);
         let weight = self.runs.iter().map(Run::weight).sum::<u64>();
         let frees_enough = |share: u64| wanted_bytes.is_some_and(|bytes| self.dead_bytes / share > bytes);
-        self.is_overdue |= Some(weight / OVERDUE_FACTOR) > self.tree_bytes || frees_enough(OVERDUE_FACTOR);
-        if idle == self.runs.len() && (Some(weight) >= self.tree_bytes || frees_enough(1)) {
+        self.is_overdue |= Some(weight / OVERDUE_FACTOR) > self.live_bytes || frees_enough(OVERDUE_FACTOR);
+        if is_idle && (Some(weight) >= tree_bytes || frees_enough(1)) {
             (self.draining, self.dead_bytes) = (idle, 0);
             return Ok(());
         }
+        self.is_overdue &= !is_idle;
         let mut end = 0;
         let full =
             self.runs[..idle].chunk_by(|newer, older| newer.generation == older.generation).find(|runs| {

@@ -166,6 +166,14 @@ fn the_space_of_long_rows_under_random_keys_is_used_again() {
     }
 }
 
+fn checkpoint_and_no_more(store: &Store) {
+    store.commit(store.sync().unwrap());
+    let checkpoints = store.stats().checkpoints;
+    while store.stats().checkpoints == checkpoints {
+        store.maintain().unwrap();
+    }
+}
+
 #[test]
 fn the_space_of_deleted_rows_is_used_again_though_a_checkpoint_is_always_waiting() {
     let disk = SimDisk::new(1);
@@ -174,14 +182,26 @@ fn the_space_of_deleted_rows_is_used_again_though_a_checkpoint_is_always_waiting
     for first in (0..12_000).step_by(30) {
         store.append_record(change(first..first + 30, None));
         store.append_record(change(first + 500..first + 530, Some(&value)));
-        store.commit(store.sync().unwrap());
-        let checkpoints = store.stats().checkpoints;
-        while store.stats().checkpoints == checkpoints {
-            store.maintain().unwrap();
-        }
+        checkpoint_and_no_more(&store);
     }
     let (used, live) = (disk.used_bytes(), 500 * value.len() as u64);
     assert!(used < 6 * live, "{used} bytes for {live}");
+}
+
+/// Such rows go straight into the tree, so it has grown by the time that their tombstones' merge can begin.
+#[test]
+fn dead_rows_of_a_page_each_take_at_most_twice_the_live_ones_though_a_checkpoint_is_always_waiting() {
+    let (disk, value) = (SimDisk::new(1), [7; 4000]);
+    let options = Options { merge_bytes: 256 << 10, scattered_pages: 16, ..Options::default() };
+    let store = Store::open(Arc::new(disk.clone()), options).unwrap();
+    write(&store, 0..2000, Some(&value));
+    for first in (0..16_000).step_by(200) {
+        store.append_record(change(first..first + 200, None));
+        store.append_record(change(first + 2000..first + 2200, Some(&value)));
+        checkpoint_and_no_more(&store);
+    }
+    let (used, live) = (disk.open("rows").unwrap().size().unwrap(), 2000 * value.len() as u64);
+    assert!(used < 3 * live, "{used} bytes for {live}");
 }
 
 #[test]
