@@ -3,6 +3,9 @@
 //! Copies of two releases work together during an upgrade. A copy ignores a kind of message that it does not know, and
 //! any bytes after those that it does, so the format grows only by new kinds and by what follows a report.
 
+#[cfg(test)]
+mod released;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;

@@ -1,5 +1,6 @@
 //! A kernel must be able to talk to one of release 0.1.0. `released.hex` is what that release wrote for every kind of
-//! frame and entry, a line each. Never record it again: add to the protocol instead.
+//! frame and entry, a line each, and `released-2.hex` is what 0.4.0 wrote for those of version 2. Never record either
+//! again: add to the protocol instead.
 
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
@@ -134,19 +135,31 @@ fn frames() -> [Frame; 9] {
 
 #[test]
 fn every_frame_and_entry_is_written_and_read_as_the_first_release_did() {
-    let mut lines = include_str!("released.hex").lines().map(|line| hex::decode(line).unwrap());
-    let mut decoder = Decoder::default();
-    let preface = lines.next().unwrap();
-    assert_eq!(preface, PREFACE);
-    assert_eq!(decoder.next(&mut &preface[..], u64::MAX).unwrap(), None);
+    let (preface, rest) = include_str!("released.hex").split_once('\n').unwrap();
+    assert_eq!(hex::decode(preface).unwrap(), PREFACE);
+    compare(rest, frames().into(), entries());
+}
 
-    for frame in frames() {
+#[test]
+fn what_version_2_added_is_written_and_read_as_its_release_did() {
+    let frames =
+        vec![Frame::Known { ms: 300 }, Frame::Timed { at_us: 1 << 40 }, Frame::Echo { at_us: 1 << 41 }];
+    let expired = Entry::Expired { result: 6, refs: [Reference::Mine(OBJECT)].into_iter().collect() };
+    compare(include_str!("released-2.hex"), frames, vec![expired]);
+}
+
+fn compare(released: &str, frames: Vec<Frame>, entries: Vec<Entry<'_>>) {
+    let mut lines = released.lines().map(|line| hex::decode(line).unwrap());
+    let mut decoder = Decoder::default();
+    assert_eq!(decoder.next(&mut &PREFACE[..], u64::MAX).unwrap(), None);
+
+    for frame in frames {
         let (released, mut written) = (lines.next().unwrap(), Vec::new());
         frame.encode(&mut written);
         assert_eq!(written, released, "{frame:?}");
         assert_eq!(decoder.next(&mut &released[..], u64::MAX).unwrap(), Some(frame));
     }
-    for entry in entries() {
+    for entry in entries {
         let (released, mut written) = (lines.next().unwrap(), Vec::new());
         record::append(&mut written, &entry);
         assert_eq!(written, released, "{entry:?}");

@@ -8,7 +8,7 @@ use vatkeep_wire::record::Change;
 
 use crate::model::*;
 
-/// The same on every machine and in every release, since `format-1` holds such keys.
+/// The same on every machine and in every release, since `format-1` and `format-2` hold such keys.
 pub fn random_key(number: u64) -> Vec<u8> {
     [&[1 + number as u8 % 2][..], &xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes()].concat()
 }
@@ -251,8 +251,12 @@ fn damage_anywhere_in_a_run_is_found_in_the_background() {
 /// Written by release 0.3.0 with [`Options::tiny`]: 1,000 random keys in its tree, and 50 more in its log, one of them
 /// with 1,500 zeros.
 fn format_1(seed: u64) -> SimDisk {
+    released("format-1", seed)
+}
+
+fn released(name: &str, seed: u64) -> SimDisk {
     let disk = SimDisk::new(seed);
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1")).unwrap().flatten() {
+    for file in std::fs::read_dir(format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap().flatten() {
         let copy = disk.open(file.file_name().to_str().unwrap()).unwrap();
         copy.write_at(0, &std::fs::read(file.path()).unwrap()).unwrap();
         copy.sync().unwrap();
@@ -285,4 +289,24 @@ fn a_store_of_format_1_opens_whole_and_gains_fingerprints_whenever_power_is_lost
             return assert!(step > 30);
         }
     }
+}
+
+/// Release 0.4.0 wrote it with [`Options::tiny`], and stopped in the middle of a merge, with tombstones in its runs.
+#[test]
+fn a_store_of_format_2_opens_whole_and_finishes_its_merges() {
+    let value = |number| match number {
+        200..400 => vec![8; 20],
+        1500 => vec![0; 1500],
+        _ => vec![7; 20],
+    };
+    let rows: Rows = (200..1550).map(|number| (random_key(number), value(number))).collect();
+    let store = open(&released("format-2", 1)).unwrap();
+    let runs = store.stats().runs;
+    assert!(recovered(&store).unwrap() == rows);
+    let reader = store.recover().0;
+    for key in (0..1500).map(random_key) {
+        assert_eq!(get(&reader, &key).as_ref(), rows.get(&key));
+    }
+    settle(&store).unwrap();
+    assert!(store.stats().runs < runs && recovered(&store).unwrap() == rows);
 }
