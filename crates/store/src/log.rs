@@ -194,8 +194,7 @@ impl Log {
             let seed = segment.seed(end.offset + buffer.len() as u64);
             frame::encode(buffer, seed, entry, end.number + u64::from(nth), nth);
         }
-        segment.write(end.offset, buffer)?;
-        segment.home.file.sync()?;
+        segment.write_and_sync(end.offset, buffer)?;
         reach.write(end.number + group.len() as u64, is_only_copy)?;
         self.leisure.logged(group_bytes as usize);
         buffer.clear();

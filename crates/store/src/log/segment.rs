@@ -184,6 +184,21 @@ impl Segment {
         Ok(self.home.file.write_at(self.place(offset), bytes)?)
     }
 
+    /// A file system may refuse to read what it failed to add to a file, and only now is that known to be unconfirmed. So it is cut off,
+    /// as a loss of power might have done. What a full disk did take is kept for the next try.
+    pub fn write_and_sync(&self, offset: u64, bytes: &mut Vec<u8>) -> Result<()> {
+        let file = &self.home.file;
+        let size = (offset + bytes.len() as u64 > self.capacity()).then(|| file.size()).transpose()?;
+        let result = match self.write(offset, bytes) {
+            Err(error) if error.is_disk_full() => return Err(error),
+            written => written.and_then(|()| Ok(file.sync()?)),
+        };
+        if let (Err(_), Some(size)) = (&result, size) {
+            _ = file.truncate(size);
+        }
+        result
+    }
+
     pub fn read(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
         let until = if self.is_stamped { end.next_multiple_of(PAYLOAD_BYTES as u64) } else { end };
         let length = (self.place(until) - self.place(start)) as usize;

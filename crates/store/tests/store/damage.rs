@@ -248,6 +248,24 @@ fn a_log_file_that_cannot_be_read_keeps_the_store_closed_only_if_it_may_hold_ent
 }
 
 #[test]
+fn a_failed_write_that_grew_a_segment_does_not_keep_the_store_closed() {
+    for seed in 0..20 {
+        let disk = SimDisk::new(seed);
+        let store = open(&disk).unwrap();
+        store.append_record(put(b"key", b"confirmed", false));
+        let last = store.sync().unwrap();
+        disk.spoil("log.0", disk.open("log.0").unwrap().size().unwrap());
+
+        store.append_record(put(b"key", &[7; 100_000], false));
+        disk.fail_next_sync();
+        assert!(store.sync().is_err());
+        drop(store);
+
+        assert_eq!(open(&disk).unwrap().last().index, last);
+    }
+}
+
+#[test]
 fn a_count_of_synced_entries_that_cannot_be_read_does_not_keep_the_store_closed() {
     let disk = SimDisk::new(1);
     let (_, rows) = filled(&disk, 1, 30);
