@@ -53,6 +53,8 @@ impl Coin {
 }
 
 impl Vat for Actor {
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+
     fn start(_: Args) -> Result<Ref<Self>> {
         Ok(Ref::new(Self::default()))
     }
