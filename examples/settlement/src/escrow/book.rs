@@ -199,8 +199,10 @@ impl Escrow {
     }
 
     pub(super) fn show(&self, number: u64, record: Record) -> Status {
+        let is_waiting = record.funded && record.outcome == Outcome::Pending;
+        let is_trusted = is_waiting && self.trusts_holds(number) && !self.has_former_ledger(number, &record);
         let status = record.status();
-        Status { funded: status.funded && self.trusts_holds(number), ..status }
+        Status { funded: status.funded && is_trusted, ..status }
     }
 
     pub(super) fn status_of(&self, found: Found) -> Status {

@@ -66,6 +66,9 @@ pub struct Escrow {
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
+    /// For each name that was disconnected or given another mandate, the last settlement before its next one.
+    #[map(name = "former")]
+    former: Map<String, u64>,
     /// The ledger that each known number stands for.
     names: Map<u64, String>,
     /// The call that waits for room at each ledger that has refused one, by its number.
@@ -123,6 +126,7 @@ impl Escrow {
             doubts: Map::new(),
             resolutions: Map::new(),
             ledgers: Map::new(),
+            former: Map::new(),
             names: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
@@ -217,7 +221,9 @@ impl Escrow {
         let greetings: Vec<_> = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None, None)).collect()
+            ledgers
+                .map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None, None, None))
+                .collect()
         });
         _ = timeout(PATIENCE, join_all(&greetings)).await;
     }
@@ -237,10 +243,14 @@ impl Escrow {
         this.read(Escrow::check_named)?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
         let (name, is_ready, has_met, is_vouched_for) = this.read(|escrow| {
-            let has_met = escrow.ledgers.contains(&ledger) || escrow.is_heir() && escrow.is_unreconciled();
+            let has_met = escrow.ledgers.contains(&ledger)
+                || escrow.former.contains(&ledger)
+                || escrow.is_heir() && escrow.is_unreconciled();
             (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.restores.is_vouched_for)
         });
-        let mut greeted = mandate.greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for)).await;
+        let witness = Some(this.read(|escrow| escrow.witness.cast()));
+        let mut greeted =
+            mandate.greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for), witness).await;
         let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
         if !counts_legs {
             greeted = mandate.call("greet", (&name,)).await;
@@ -264,7 +274,9 @@ impl Escrow {
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub fn disconnect(&mut self, ledger: String) {
-        self.ledgers.remove(&ledger);
+        if self.ledgers.remove(&ledger).is_some() && !self.former.contains(&ledger) {
+            self.former.insert(&ledger, &0);
+        }
     }
 
     /// Says which connected ledger the direct legs with this number are at, or with `None` that theirs is gone for good.

@@ -3,7 +3,8 @@
 //! A restored ledger is put right from `outcomes`, which is read after that `connect`. So a settlement that was open at
 //! a `connect` must not commit later on a hold that was lost, and checks its holds first. So does one that was open when a
 //! mandate broke. The escrow's kernel knows by then which have broken, so silence means that a hold stands. Direct legs
-//! need no `connect`, so they check whenever they have waited, and need every ledger's answer.
+//! need no `connect`, so they check whenever they have waited, and need every ledger's answer. So does a settlement whose
+//! ledger's name now has another mandate.
 
 use vatkeep_sdk::prelude::*;
 
@@ -151,9 +152,10 @@ impl Run {
         }
         let checked = this.read(Escrow::connections);
         let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
-        let is_direct = self.stale_at.is_some();
+        let needs_all = self.stale_at.is_some()
+            || this.read(|escrow| escrow.has_former_ledger(self.number, &escrow.kept(self.number, &self.id)));
         let soon = Moment::now() + CHECK_PATIENCE;
-        _ = timeout_at(if is_direct { due.max(soon) } else { soon }, join_all(&answers)).await;
+        _ = timeout_at(if needs_all { due.max(soon) } else { soon }, join_all(&answers)).await;
         for (leg, answer) in answers.iter().enumerate() {
             let loss = match answer.settled() {
                 Some(Ok(Standing { open: false, .. })) => {
@@ -166,7 +168,7 @@ impl Run {
         }
         let is_silent = |answer: &Promise<Standing>| answer.settled().is_none_or(|it| is_backpressure(&it));
         let left_ms = due.0.saturating_sub(Moment::now().0);
-        if (is_direct || left_ms == 0) && answers.iter().any(is_silent) {
+        if (needs_all || left_ms == 0) && answers.iter().any(is_silent) {
             return self.refund(this, "timed out".to_owned()).await;
         }
         tail!(Escrow::decide(this, self, left_ms, Some(checked)))

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Leg};
+use super::{Escrow, Label, Leg, Record};
 use crate::{Accounts, Mandate};
 
 /// The right to name one ledger in one escrow's settlements.
@@ -60,6 +60,9 @@ impl Escrow {
         self.note_connection(
             known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
         );
+        if known.as_ref().map_or_else(|| self.former.contains(name), |it| it.mandate != mandate) {
+            self.former.insert(name, &self.counts.admitted);
+        }
         mandate.object().inspect(|mandate| mandate.watch(this));
         self.names.insert(&mandate.fingerprint(), &name.to_owned());
         let teller = match known {
@@ -69,6 +72,12 @@ impl Escrow {
         self.ledgers
             .insert(name, &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs });
         teller
+    }
+
+    /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.
+    pub(super) fn has_former_ledger(&self, number: u64, record: &Record) -> bool {
+        let is_former = |name: &str| self.former.get(name).is_some_and(|last| number <= last);
+        record.postings().iter().any(|leg| matches!(&leg.ledger, Label::Connected(name) if is_former(name)))
     }
 
     pub(super) fn new_teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {

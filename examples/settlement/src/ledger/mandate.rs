@@ -191,9 +191,10 @@ impl Mandate {
         is_ready: Option<bool>,
         has_met: Option<bool>,
         is_vouched_for: Option<bool>,
+        witness: Option<Ref>,
     ) -> Result<Option<String>> {
         let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
-        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for))
+        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for, witness))
     }
 
     /// As [`Ledger::recall`].

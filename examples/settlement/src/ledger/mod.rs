@@ -247,14 +247,23 @@ impl Ledger {
     /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
     /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
     /// if it was connected to one of this name before, or may have forgotten that. A new name is refused while an earlier
-    /// escrow is missing, unless it `is_vouched_for` as taking no other's place.
+    /// escrow is missing, unless it `is_vouched_for` as taking no other's place. An earlier escrow of the
+    /// same name and another `witness` counts as lost unless it answers.
     pub async fn greet(
         this: Ref<Self>,
         escrow: String,
         is_ready: Option<bool>,
         has_met: Option<bool>,
         is_vouched_for: Option<bool>,
+        witness: Option<Ref>,
     ) -> Result<Option<String>> {
+        if let Some(witness) = witness {
+            for gone in
+                this.read(|ledger| ledger.call_on_namesakes(&escrow, witness)).silent_witnesses().await
+            {
+                this.update(|ledger| ledger.escrow_lost(this, gone, "another has taken its name".into()));
+            }
+        }
         let is_vouched_for = is_vouched_for == Some(true);
         if !is_vouched_for
             && let Some(absent) = this.read(|ledger| ledger.call_the_roll(&escrow)).absentee(this).await

@@ -18,21 +18,38 @@ const MOST_WITNESSES: usize = 1000;
 #[record]
 pub(super) struct RollCall {
     escrows: Vec<EscrowNo>,
-    asked: Vec<(EscrowNo, Promise<Any>)>,
+    asked: Vec<(EscrowNo, Ref, Promise<Any>)>,
+}
+
+/// A witness has no methods, and saying so is its answer.
+fn is_present(answer: Promise<Any>) -> bool {
+    answer.settled().is_some_and(|it| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod)))
 }
 
 impl RollCall {
-    /// The name of an escrow that has not answered. A witness has no methods, and saying so is its answer.
-    pub async fn absentee(&self, ledger: Ref<Ledger>) -> Option<String> {
-        let answers: Vec<_> = self.asked.iter().map(|(_, answer)| *answer).collect();
+    async fn wait(&self) {
+        let answers: Vec<_> = self.asked.iter().map(|(.., answer)| *answer).collect();
         if !answers.is_empty() {
             _ = timeout(PATIENCE, join_all(&answers)).await;
         }
-        let is_there = |it: Result<Any>| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod));
-        let present = self.asked.iter().filter(|(_, answer)| answer.settled().is_some_and(is_there));
-        let present: BTreeSet<_> = present.map(|(escrow, _)| *escrow).collect();
+    }
+
+    /// The name of an escrow that has not answered.
+    pub async fn absentee(&self, ledger: Ref<Ledger>) -> Option<String> {
+        self.wait().await;
+        let present = self.asked.iter().filter(|(.., answer)| is_present(*answer));
+        let present: BTreeSet<_> = present.map(|(escrow, ..)| *escrow).collect();
         let absent = *self.escrows.iter().find(|escrow| !present.contains(escrow))?;
         ledger.read(|ledger| ledger.escrow_name(absent))
+    }
+
+    pub async fn silent_witnesses(&self) -> Vec<Ref> {
+        self.wait().await;
+        self.asked
+            .iter()
+            .filter(|(.., answer)| !is_present(*answer))
+            .map(|(_, witness, _)| *witness)
+            .collect()
     }
 }
 
@@ -62,7 +79,7 @@ impl PutOff {
         let Self {
             leg: (id, leg, account, amount), witness, escrow: (number, name), timeout_ms, legs, ..
         } = self;
-        let roll_call = this.read(|ledger| ledger.call_on(self.rivals.clone()));
+        let roll_call = this.read(|ledger| ledger.call_on(self.rivals.clone(), None));
         if let Some(absent) = roll_call.absentee(this).await {
             return Err(closure::for_now(format!("`{id}` may have been paid: {}", refusal(&name, &absent))));
         }
@@ -79,26 +96,32 @@ impl PutOff {
 }
 
 impl Ledger {
-    fn call_on(&self, escrows: Vec<EscrowNo>) -> RollCall {
+    fn call_on(&self, escrows: Vec<EscrowNo>, except: Option<Ref>) -> RollCall {
         let wanted: BTreeSet<_> = escrows.iter().collect();
+        let witnesses = self.escrows.iter().take(MOST_WITNESSES);
         let witnesses =
-            self.escrows.iter().take(MOST_WITNESSES).filter(|(_, it)| wanted.contains(&it.escrow));
+            witnesses.filter(|(witness, it)| wanted.contains(&it.escrow) && Some(*witness) != except);
         let ask = |witness: Ref| witness.with_expiry(PATIENCE).call("standing", ());
         RollCall {
-            asked: witnesses.map(|(witness, caller)| (caller.escrow, ask(witness))).collect(),
+            asked: witnesses.map(|(witness, it)| (it.escrow, witness, ask(witness))).collect(),
             escrows,
         }
+    }
+
+    /// Those who had this name before it came with this witness. Their kernel may be dead, and so never break them.
+    pub(super) fn call_on_namesakes(&self, name: &str, witness: Ref) -> RollCall {
+        self.call_on(self.escrow_numbers.get(name).into_iter().collect(), Some(witness))
     }
 
     /// Nobody is asked for the sake of a name that is known.
     pub(super) fn call_the_roll(&self, newcomer: &str) -> RollCall {
         let earlier = if self.escrow_numbers.contains(newcomer) { 0 } else { self.counts.named_escrows };
-        let mut roll_call = self.call_on((1..=earlier).take(MOST_WITNESSES + 1).collect());
+        let mut roll_call = self.call_on((1..=earlier).take(MOST_WITNESSES + 1).collect(), None);
         let is_whole =
             roll_call.escrows.len() <= MOST_WITNESSES && self.escrows.iter().nth(MOST_WITNESSES).is_none();
         // If no witness was lost, an escrow that has none has only greeted.
         if is_whole && !self.wary {
-            roll_call.escrows = roll_call.asked.iter().map(|(escrow, _)| *escrow).collect();
+            roll_call.escrows = roll_call.asked.iter().map(|(escrow, ..)| *escrow).collect();
         }
         roll_call
     }

@@ -182,3 +182,30 @@ fn an_escrow_that_had_no_name_in_its_backup_comes_to_the_same_one_and_counts_as_
     assert_eq!(market.alarms(market.hub), [("unreconciled".to_owned(), 1)]);
     market.assert_nothing_frozen_once_reconciled();
 }
+
+#[test]
+fn a_ledger_that_is_replaced_while_its_kernel_is_only_silent_is_closed_and_its_holds_are_not_believed() {
+    for is_disconnected_first in [false, true] {
+        let world = World::new();
+        let mut market = Market::native(&world);
+        let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+        market
+            .escrow
+            .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 250) });
+        world.run();
+        world.crash(market.banks[0]);
+        if is_disconnected_first {
+            market.escrow.disconnect(NAMES[0]).wait().unwrap();
+        }
+        [market.banks[0]] = world.kernels();
+        market.ledgers[0] = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+        market.connect(market.escrow);
+        assert_eq!(market.alarms(market.banks[0]), [("closed_ledger".to_owned(), 1)]);
+
+        let status = || market.escrow.status("x").wait().unwrap().unwrap();
+        assert!(!status().funded);
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.advance(Duration::from_secs(70));
+        assert_eq!((status().outcome, market.open_holds(1)), (Outcome::Refunded, 0));
+    }
+}

@@ -94,3 +94,22 @@ fn a_new_ledger_that_an_heir_connects_may_be_a_replacement_too() {
     market.escrow.connect("north", ledger.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap();
     assert!(market.alarms(market.hub).contains(&("closed_ledger".to_owned(), 1)));
 }
+
+#[test]
+fn the_holds_of_an_escrow_are_listed_once_it_is_replaced_though_its_kernel_is_only_silent() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let name = market.escrow.name().wait().unwrap();
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
+    world.run();
+    market.connect(market.escrow);
+    let listed = |ledger: Remote<'_, Ledger>| ledger.in_doubt(None, None).wait().unwrap().rows.len();
+    assert_eq!(market.ledgers.map(listed), [0, 0]);
+
+    world.crash(market.hub);
+    let market = market.with_another_escrow();
+    market.escrow.replace(name).wait().unwrap();
+    market.connect(market.escrow);
+    assert_eq!(market.ledgers.map(listed), [1, 1]);
+    assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
+}
