@@ -37,8 +37,8 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_name, check_note,
-    feed::Feed, id::IdKey, is_default,
+    Accounts, Cursor, Decision, Hold, HoldCalls, Mandate, MandateCalls, PATIENCE, Page, Pruned, SLICE_ROWS,
+    check_name, check_note, feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
@@ -263,7 +263,28 @@ impl Escrow {
         })?;
         let teller =
             this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
-        tail!(Self::finish_connecting(this, teller, 0u64))
+        tail!(Self::pass_on_doubts(this, teller, None::<LegId>))
+    }
+
+    /// Earlier code listed legs with no decision without telling their holds, and an earlier ledger could not be told.
+    async fn pass_on_doubts(
+        this: Ref<Self>,
+        teller: Ref<Teller>,
+        after: Option<LegId>,
+    ) -> Result<Ref<Teller>> {
+        let last = this.read(|escrow| {
+            let slice: Vec<_> = escrow.doubts.iter_after(after.as_ref()).take(SLICE_ROWS).collect();
+            slice
+                .iter()
+                .filter(|(_, (doubt, _))| doubt.decision.is_none())
+                .for_each(|(_, (_, hold))| _ = hold.doubt());
+            slice.into_iter().nth(SLICE_ROWS - 1).map(|(key, _)| key)
+        });
+        if last.is_none() {
+            tail!(Self::finish_connecting(this, teller, 0u64));
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::pass_on_doubts(this, teller, last))
     }
 
     async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, after: u64) -> Result<Ref<Teller>> {

@@ -21,7 +21,11 @@ impl Escrow {
             }
             escrow.name = escrow.upgraded_name();
             (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
-            escrow.note_reconciled();
+            if vatkeep_sdk::kernel_may_have_lost_state() {
+                escrow.set_restore_alarm()
+            } else {
+                escrow.note_reconciled()
+            }
             this.notify().upkeep(None)
         })
     }

@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{EscrowNo, Ledger};
+use super::{EscrowNo, Ledger, newcomers::MOST_ESCROWS};
 
 const CLOSED: Alarm = Alarm::new(
     "closed_ledger",
@@ -26,6 +26,18 @@ pub(crate) fn is_closed(refusal: &Error) -> bool {
 }
 
 impl Ledger {
+    /// For a ledger that has kept no note of its history: a new one, or one of version 0.3.
+    pub(super) fn first_open_in() -> u64 {
+        if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() }
+    }
+
+    /// Earlier code kept no note of which escrows have greeted it since it closed, so each must do that again.
+    pub(super) fn await_every_escrow(&mut self) {
+        if !self.is_open() && !self.deployed.contains(&0) {
+            (1..=self.counts.named_escrows).take(MOST_ESCROWS).for_each(|it| self.note_readiness(it, false));
+        }
+    }
+
     pub(super) fn is_open(&self) -> bool {
         self.counts.open_in == incarnation()
     }
@@ -54,8 +66,8 @@ impl Ledger {
     pub(super) fn check_escrows_are_ready(&self) -> Result<()> {
         match self.unready.iter().find(|(_, history)| *history == incarnation() && !self.is_open()) {
             Some((escrow, _)) => bail!(
-                "the escrow `{}` cannot list every leg that this ledger may have lost. If it is of version 0.4, upgrade it \
-                 and begin the steps again. Otherwise check the statements, and call its `reconciled`. If it is gone for \
+                "the escrow `{}` cannot list every leg that this ledger may have lost. If it is of version 0.4, upgrade it; \
+                 then, or if this ledger was upgraded since its `connect`, begin the steps again. Otherwise check the statements, and call its `reconciled`. If it is gone for \
                  good, call `force_reopen`",
                 self.escrow_name(escrow).unwrap_or_default()
             ),

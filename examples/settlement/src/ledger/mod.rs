@@ -151,8 +151,7 @@ impl Vat for Ledger {
 impl Ledger {
     /// It starts closed wherever it may be taking the place of one that was lost.
     pub fn create(currency: Option<String>) -> Ref<Self> {
-        let open_in = if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() };
-        let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
+        let counts = Counts { salt: random() | 1, open_in: Self::first_open_in(), ..Counts::default() };
         let ledger = Self { counts, currency, ..Self::default() };
         ledger.set_closure_alarm();
         let this = Ref::new(ledger);

@@ -12,7 +12,7 @@ use super::{EscrowNo, Hold, Ledger, LedgerCalls, Request, closure};
 use crate::{PATIENCE, id::Id};
 
 /// More cannot be asked in a crank, and count as silent.
-const MOST_WITNESSES: usize = 1000;
+pub(super) const MOST_ESCROWS: usize = 1000;
 
 /// A question to each witness of some escrows.
 #[record]
@@ -98,7 +98,7 @@ impl PutOff {
 impl Ledger {
     fn call_on(&self, escrows: Vec<EscrowNo>, except: Option<Ref>) -> RollCall {
         let wanted: BTreeSet<_> = escrows.iter().collect();
-        let witnesses = self.escrows.iter().take(MOST_WITNESSES);
+        let witnesses = self.escrows.iter().take(MOST_ESCROWS);
         let witnesses =
             witnesses.filter(|(witness, it)| wanted.contains(&it.escrow) && Some(*witness) != except);
         let ask = |witness: Ref| witness.with_expiry(PATIENCE).call("standing", ());
@@ -116,9 +116,9 @@ impl Ledger {
     /// Nobody is asked for the sake of a name that is known.
     pub(super) fn call_the_roll(&self, newcomer: &str) -> RollCall {
         let earlier = if self.escrow_numbers.contains(newcomer) { 0 } else { self.counts.named_escrows };
-        let mut roll_call = self.call_on((1..=earlier).take(MOST_WITNESSES + 1).collect(), None);
+        let mut roll_call = self.call_on((1..=earlier).take(MOST_ESCROWS + 1).collect(), None);
         let is_whole =
-            roll_call.escrows.len() <= MOST_WITNESSES && self.escrows.iter().nth(MOST_WITNESSES).is_none();
+            roll_call.escrows.len() <= MOST_ESCROWS && self.escrows.iter().nth(MOST_ESCROWS).is_none();
         // If no witness was lost, an escrow that has none has only greeted.
         if is_whole && !self.wary {
             roll_call.escrows = roll_call.asked.iter().map(|(escrow, ..)| *escrow).collect();

@@ -44,13 +44,14 @@ impl Ledger {
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS)?;
             }
+            ledger.await_every_escrow();
             ledger.set_closure_alarm();
             ledger.begin_upkeep(this)
         })
     }
 
     fn take_over(&mut self) {
-        (self.counts.salt, self.counts.open_in) = (random() | 1, incarnation());
+        (self.counts.salt, self.counts.open_in) = (random() | 1, Self::first_open_in());
         self.feed.note_incarnation();
         (self.unmarked, self.unreviewed) = (self.feed.last(), Some(0));
         self.wary = self.lost_escrows.iter().next().is_some();

@@ -452,3 +452,49 @@ fn a_move_is_an_alarm_for_a_module_of_the_last_version_whichever_release_install
         assert_eq!(alarms(), [alarm]);
     }
 }
+
+#[test]
+fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
+    let world = sandboxed();
+    let market = Market::old(&world);
+    market.commit("x", 5);
+    [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
+    _ = [1, 2, 0].map(|part| market.upgrade(part));
+    let alarms = [market.hub, market.banks[0], market.banks[1]].map(|kernel| market.alarms(kernel));
+    assert_eq!(alarms, [vec![("unreconciled".to_owned(), 1)], vec![("closed_ledger".to_owned(), 1)], vec![]]);
+}
+
+#[test]
+fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escrow() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
+    market.connect(market.escrow);
+    market.upgrade(1);
+    market.ledgers[0].reopen().wait().unwrap_err();
+    market.connect(market.escrow);
+    market.escrow.reconciled().wait().unwrap();
+    market.ledgers[0].reopen().wait().unwrap();
+}
+
+#[test]
+fn a_hold_beside_its_escrow_is_listed_though_earlier_code_put_it_in_doubt() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LEDGER);
+    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
+    own.open_accounts(1, 1, OPENING, None).wait().unwrap();
+    let connect =
+        || market.escrow.connect("own", own.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap();
+    let legs = vec![Leg::new(connect(), 1, -5), Leg::new(market.tellers[1], 1, 5)];
+    world.cut(market.hub, market.banks[1]);
+    market.escrow.settle(Settlement::new("x", legs));
+    world.run();
+    world.restore(market.hub, &world.backup(market.hub));
+    world.heal();
+    world.advance(Duration::from_secs(70));
+    market.upgrade(0);
+    world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
+    connect();
+    world.run();
+    assert_eq!(own.in_doubt(None, None).wait().unwrap().rows.len(), 1);
+}
