@@ -216,16 +216,20 @@ impl Escrow {
     }
 
     /// The operator's word that, since a restore, each settlement's legs add up in the ledgers' statements.
-    /// It passes that on to each connected ledger, which may then `reopen`.
+    /// It passes that on to each connected ledger, which may then `reopen`. One that answers counts as connected again.
     pub async fn reconciled(this: Ref<Self>) {
-        let greetings: Vec<_> = this.update(|escrow| {
+        let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            ledgers
-                .map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None, None, None))
-                .collect()
+            let greet = |mandate: Ref<Mandate>| mandate.greet(&escrow.name, Some(true), None, None, None);
+            ledgers.map(|(name, it)| ((name, it.mandate), greet(it.mandate))).unzip()
         });
         _ = timeout(PATIENCE, join_all(&greetings)).await;
+        for ((name, mandate), greeting) in greeted.into_iter().zip(greetings) {
+            if matches!(greeting.settled(), Some(Ok(_))) {
+                this.update(|escrow| escrow.keep_connection(&name, mandate));
+            }
+        }
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {

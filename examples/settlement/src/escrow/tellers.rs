@@ -74,6 +74,16 @@ impl Escrow {
         teller
     }
 
+    /// For a mandate that has shown that it outlasted a restore.
+    pub(super) fn keep_connection(&mut self, name: &str, mandate: Ref<Mandate>) {
+        let renew = |it: &mut Connected| {
+            it.mandate == mandate && std::mem::replace(&mut it.incarnation, incarnation()) != it.incarnation
+        };
+        if self.ledgers.update(name, renew) == Some(true) {
+            self.note_connection(true);
+        }
+    }
+
     /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.
     pub(super) fn has_former_ledger(&self, number: u64, record: &Record) -> bool {
         let is_former = |name: &str| self.former.get(name).is_some_and(|last| number <= last);

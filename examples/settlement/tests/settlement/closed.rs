@@ -209,3 +209,13 @@ fn a_ledger_that_is_replaced_while_its_kernel_is_only_silent_is_closed_and_its_h
         assert_eq!((status().outcome, market.open_holds(1)), (Outcome::Refunded, 0));
     }
 }
+
+#[test]
+fn once_an_escrow_is_reconciled_its_tellers_work_wherever_their_mandates_do() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.resume_from(market.hub, &world.backup(market.hub));
+    market.settle("x", 250).wait().unwrap_err();
+    market.assert_nothing_frozen_once_reconciled();
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+}
