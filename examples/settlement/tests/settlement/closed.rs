@@ -219,3 +219,16 @@ fn once_an_escrow_is_reconciled_its_tellers_work_wherever_their_mandates_do() {
     market.assert_nothing_frozen_once_reconciled();
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
 }
+
+#[test]
+fn a_payment_that_comes_between_a_ledgers_restore_and_its_connect_can_be_repeated() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.restore(market.banks[0], &world.backup(market.banks[0]));
+    world.advance(Duration::from_secs(1));
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("may be repeated"));
+    market.connect(market.escrow);
+    market.ledgers[0].reopen().wait().unwrap();
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    market.assert_nothing_frozen();
+}
