@@ -16,7 +16,7 @@ use file::{Kernel, NetworkFile};
 use part::Part;
 use serde::Serialize;
 use vatkeep_client::{Code, Trust};
-use vatkeep_node::{Config, History, Roster, Withdrawn};
+use vatkeep_node::{Config, History, Member, Roster, Withdrawn};
 
 use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
@@ -133,7 +133,7 @@ impl Apply {
             );
         }
 
-        let changes = write_roster(operator, file.roster(), self.adopt)?;
+        let changes = write_roster(operator, file.roster(), self.adopt, report)?;
         let has_new_roster = !changes.is_empty();
         report.changed.extend(changes);
         let listening =
@@ -182,10 +182,24 @@ impl Apply {
 }
 
 /// Returns what it changed, in words.
-fn write_roster(operator: &Operator, mut roster: Roster, is_adopting: bool) -> Result<Vec<String>> {
+fn write_roster(
+    operator: &Operator,
+    mut roster: Roster,
+    is_adopting: bool,
+    report: &mut Report,
+) -> Result<Vec<String>> {
     let history = operator.history().ok();
     if let Some(history) = &history {
+        let lacking: Vec<_> =
+            history.withdrawn_in(&roster).into_iter().map(|(name, _)| name.to_owned()).collect();
         leave_out_withdrawn(history, &mut roster);
+        for Member { name, .. } in
+            roster.members.iter().filter(|it| it.keys.is_empty() && lacking.contains(&it.name))
+        {
+            report.waiting.push(format!(
+                "every key that the file gives {name} has been withdrawn; list a new one, or see `vatkeep member set --add-key`."
+            ));
+        }
         for member in &mut roster.members {
             member.keys.retain(|_| !history.is_retired(member.id));
         }

@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use vatkeep_abi::Code;
-use vatkeep_client::{Admin, Client, Effect, Options, Ref, Trust, new_key};
+use vatkeep_client::{Admin, Client, Code::TimedOut, Effect, Options, Ref, Trust, new_key};
 use vatkeep_kernel::admin::{Command, Origin, OriginInfo};
 use vatkeep_wire::Name;
 
@@ -85,14 +86,20 @@ impl<'a> Source<'a> {
 
     async fn call(&mut self, method: &str, trust: Option<Trust>) -> Result<Ref> {
         let Origin { url, made_by, calling } = self.info.origin.clone();
+        let address = self.admin.info().await?.client_address.parse()?;
+        let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
         let (key, made_by) = match calling {
             Some((call, key)) if call == self.info.call => (key, made_by),
-            Some(_) => (new_key(), None),
+            // If it ended after the new one, it would undo that.
+            Some((_, key)) => match client.await_outcome::<IgnoredAny>(self.root, &key).await {
+                Err(error) if error.code == TimedOut || error.retry && !error.is_backpressure() => {
+                    return Err(error.into());
+                }
+                _ => (new_key(), None),
+            },
             None => (new_key(), made_by),
         };
-        let address = self.admin.info().await?.client_address.parse()?;
         self.save(Origin { url, made_by, calling: Some((self.info.call, key.clone())) }).await?;
-        let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
         let outcome = client.call_with_key(self.root, method, &self.args, &key).await;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.is_outcome()) {
             let made_by = made_by.filter(|_| error.effect == Effect::DidNotRun);

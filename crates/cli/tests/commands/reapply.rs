@@ -3,7 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use vatkeep_client::Admin;
+use vatkeep_kernel::admin::Command;
 use vatkeep_local::Process;
+use vatkeep_node::Dir;
 
 use crate::harness::{At, Workshop};
 use crate::network_file::{PARTS, entry};
@@ -216,4 +219,47 @@ async fn what_was_revoked_or_withdrawn_with_no_record_is_not_adopted() {
     pair.edit(&own, &lacking);
     pair.beta.refuses(format_args!("{APPLY} --adopt"), "If that key was withdrawn").await;
     assert!(!pair.beta.ok("member list").await.contains(&lacking));
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_must_end_before_another_is_made_for_its_reference() {
+    let pair = Pair::new().await;
+    pair.join().await;
+    pair.beta.ok("stop").await;
+    pair.alpha.put("network.toml", pair.file.replace(r#"["beta", {"#, r#"["slip", {"#));
+    assert!(pair.alpha.run(APPLY).await.out.contains("has not ended"));
+    let prompt = pair
+        .file
+        .replace(r#"["beta", { "$ref" = "beta-mandate" }]"#, "[]")
+        .replace("\"connect\"", "\"desk\"");
+    pair.alpha.put("network.toml", prompt);
+    let ran = pair.alpha.run(APPLY).await;
+    assert!(ran.code == Some(3) && ran.out.contains("has not ended"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_file_that_leaves_a_member_with_no_key_is_not_complete() {
+    let pair = Pair::new().await;
+    let (old, new) = (pair.alpha.ok("key show").await, pair.alpha.ok("key prepare").await);
+    pair.edit(&old, &new);
+    pair.beta.ok(APPLY).await;
+    pair.edit("", "");
+    let ran = pair.beta.run(APPLY).await;
+    assert!(ran.code == Some(3) && ran.out.contains("has been withdrawn"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_retirement_that_only_the_store_has_outlasts_a_restore_once_the_kernel_has_started_on_it() {
+    let mut pair = Pair::new().await;
+    let key = pair.beta.ok("key show").await;
+    pair.alpha.ok("backup backup").await;
+    let peer = Dir::new(&pair.beta.0).config().unwrap().id;
+    Admin::new(Dir::new(&pair.alpha.0).admin_socket()).kernel(Command::RetirePeer { peer }).await.unwrap();
+    for lines in [&["stop"][..], &["stop", "restore backup --yes", "incarnation new --yes"]] {
+        for line in lines {
+            pair.alpha.ok(line).await;
+        }
+        pair.running.push(pair.shop.run(&pair.alpha).await);
+    }
+    assert!(!pair.alpha.ok("member list").await.contains(&key));
 }

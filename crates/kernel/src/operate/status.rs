@@ -93,6 +93,11 @@ impl Kernel {
         peers
     }
 
+    /// Those that this kernel has retired.
+    pub fn retired_peers(&self) -> Vec<KernelId> {
+        self.peers.by_id.iter().filter(|(_, peer)| peer.row.retired).map(|(id, _)| *id).collect()
+    }
+
     fn describe_peer(&self, id: KernelId, peer: &Peer) -> PeerInfo {
         let sum = |figure: fn(&Pair) -> u64| peer.pairs().map(|pair| figure(&self.peers[pair])).sum();
         let live = peer.live.map(|pair| &self.peers[pair]);

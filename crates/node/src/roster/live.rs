@@ -12,6 +12,7 @@ use std::{
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatkeep_engine::{Committer, Engine};
+use vatkeep_wire::KernelId;
 
 use super::{History, amendments::Amendments};
 use crate::{
@@ -199,6 +200,15 @@ impl Shared {
         amendments
     }
 
+    /// An earlier release, or a command that was cut short, left these in the store alone, where a restore would lose them.
+    fn note_retirements(self: &Arc<Self>, mut retired: Vec<KernelId>) {
+        let History { mut amendments, file, .. } = lock(&self.roster.0).history.clone();
+        retired.retain(|id| !amendments.retired.contains(id));
+        retired.sort_unstable();
+        retired.into_iter().for_each(|id| amendments.retire(&file, id));
+        self.amend(amendments, false);
+    }
+
     fn enforce(&self, state: &State) {
         let members = state.members();
         let changes = members.changes_since(&self.members());
@@ -249,6 +259,7 @@ impl Row {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
             shared.amend(shared.vet_if_restored(&amendments), false);
+            shared.note_retirements(engine.kernel_mut().retired_peers());
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
             amendments
