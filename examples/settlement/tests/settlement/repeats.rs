@@ -227,3 +227,24 @@ fn an_exchange_whose_count_fails_at_a_ledger_does_not_commit() {
     assert_eq!(status.outcome, Outcome::Refunded);
     market.assert_nothing_frozen();
 }
+
+#[test]
+fn step_4_brings_back_what_an_escrow_has_from_a_history_that_was_given_up() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let before = [market.hub, market.banks[0], market.banks[1]].map(|kernel| (kernel, world.backup(kernel)));
+    market.settle("x", 250).wait().unwrap();
+    let after = world.backup(market.hub);
+    before.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+    _ = market.ledgers.map(|ledger| ledger.reopen().wait().unwrap());
+    world.restore(market.hub, &after);
+    market.connect(market.escrow);
+    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [1000, 1000]));
+
+    let legs = market.escrow.outcomes(None, None, None).wait().unwrap().rows.pop().unwrap().legs;
+    for (Posting { leg, account, amount, .. }, ledger) in legs.into_iter().zip(market.ledgers) {
+        ledger.adjust("x", leg, account, amount, "lost", None, None, Some(2)).wait().unwrap();
+    }
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_nothing_frozen_once_reconciled();
+}

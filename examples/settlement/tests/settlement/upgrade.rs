@@ -498,3 +498,24 @@ fn a_hold_beside_its_escrow_is_listed_though_earlier_code_put_it_in_doubt() {
     world.run();
     assert_eq!(own.in_doubt(None, None).wait().unwrap().rows.len(), 1);
 }
+
+#[test]
+#[should_panic = "the money was spent twice"]
+fn known_issue_a_restored_ledger_of_0_4_takes_direct_legs_until_it_is_upgraded() {
+    let world = sandboxed();
+    let market = Market::direct(&world, ESCROW, LEDGER);
+    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
+    own.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    let backup = world.backup(market.hub);
+    let spend = |id, payee: Ref<Ledger>| {
+        let legs = vec![Leg::new(own.reference(), 1, -OPENING), Leg::new(payee, 2, OPENING)];
+        market
+            .escrow
+            .settle(Settlement::new(id, legs))
+            .wait()
+            .is_ok_and(|it| it.outcome == Outcome::Committed)
+    };
+    assert!(spend("x", market.ledgers[0].reference()));
+    world.restore(market.hub, &backup);
+    assert!(!spend("y", own.reference()), "the money was spent twice");
+}
