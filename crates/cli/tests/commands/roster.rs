@@ -121,7 +121,7 @@ async fn apply_names_what_it_changes_and_an_old_network_file_does_not_bring_back
     let north = shop.init("north").await;
     let [card, south] = [north.json("member card").await, shop.init("south").await.json("member card").await];
     let (stolen, next) = (south["keys"][0].as_str().unwrap(), Key::generate().public().to_string());
-    let apply = async |south_key: Option<&str>| {
+    let apply = async |south_key: Option<&str>, code| {
         let kernel = |name, id, key: &str, machines| {
             format!("[[kernel]]\nname = '{name}'\nid = {id}\nkeys = ['{key}']\n{machines}\n")
         };
@@ -135,19 +135,19 @@ async fn apply_names_what_it_changes_and_an_old_network_file_does_not_bring_back
         );
         north.put("network.toml", text);
         let ran = north.run("apply network.toml --copy 1").await;
-        assert_eq!(ran.code, Some(0), "{ran:#?}");
+        assert_eq!(ran.code, Some(code), "{ran:#?}");
         ran
     };
-    let out = apply(Some(stolen)).await.out;
+    let out = apply(Some(stolen), 0).await.out;
     assert!(
         out.contains("Added member south") && out.contains(&format!("Added south's key {stolen}")),
         "{out}"
     );
-    let out = apply(Some(&next)).await.out;
+    let out = apply(Some(&next), 0).await.out;
     assert!(out.contains(&format!("Withdrew south's key {stolen}")), "{out}");
-    assert!(apply(Some(stolen)).await.err.contains("was withdrawn and stays so"));
+    assert!(apply(Some(stolen), 3).await.err.contains("was withdrawn and stays so"));
     assert!(!north.ok("member list").await.contains(stolen));
-    assert!(apply(None).await.out.contains("Removed member south"));
+    assert!(apply(None, 0).await.out.contains("Removed member south"));
 }
 
 /// A stopped kernel that knows two others, and the key of the first.

@@ -82,11 +82,6 @@ fn made_no_hold(refusal: &Error) -> bool {
     refusal.effect() == Some(Effect::DidNotRun) || refusal.code() == Some(Code::Threw)
 }
 
-/// Its teller will lead to the restored ledger, or to the one that takes its place.
-fn met_a_lost_ledger(refusal: &Error) -> bool {
-    refusal.code() == Some(Code::PeerRestarted { state_lost: true }) && made_no_hold(refusal)
-}
-
 #[tails]
 pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
     let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, direct))? {
@@ -184,10 +179,6 @@ impl Run {
             },
             Ok(Err((leg, error))) if is_closed(&error) => {
                 return self.withdraw(this, format!("leg {leg}: {error}"), due).await;
-            }
-            Ok(Err((leg, error))) if self.stale_at.is_none() && met_a_lost_ledger(&error) => {
-                let reason = format!("leg {leg}: its ledger has not been connected again ({error})");
-                return self.withdraw(this, reason, due).await;
             }
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),

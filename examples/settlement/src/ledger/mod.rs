@@ -66,6 +66,9 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
+    /// The witness with which each has last greeted since one was lost. It shows that a restored escrow is back.
+    #[map(name = "greeters")]
+    greeters: Map<EscrowNo, Ref>,
     /// The escrows that came with no greeting, each with the earlier ones that have answered since.
     strangers: Map<EscrowNo, BTreeSet<EscrowNo>>,
     /// The escrows that bar `reopen`, each with the history in which it does.
@@ -274,6 +277,9 @@ impl Ledger {
                 ledger.close_if_new();
             }
             let number = ledger.meet_escrow(&escrow)?;
+            if let Some(witness) = witness.filter(|_| ledger.wary) {
+                ledger.greeters.insert(&number, &witness);
+            }
             if is_vouched_for {
                 ledger.strangers.remove(&number);
             }

@@ -98,12 +98,13 @@ impl PutOff {
 impl Ledger {
     fn call_on(&self, escrows: Vec<EscrowNo>, except: Option<Ref>) -> RollCall {
         let wanted: BTreeSet<_> = escrows.iter().collect();
-        let witnesses = self.escrows.iter().take(MOST_ESCROWS);
+        let callers = self.escrows.iter().map(|(witness, caller)| (caller.escrow, witness));
+        let witnesses = callers.chain(self.greeters.iter()).take(MOST_ESCROWS);
         let witnesses =
-            witnesses.filter(|(witness, it)| wanted.contains(&it.escrow) && Some(*witness) != except);
+            witnesses.filter(|(escrow, witness)| wanted.contains(escrow) && Some(*witness) != except);
         let ask = |witness: Ref| witness.with_expiry(PATIENCE).call("standing", ());
         RollCall {
-            asked: witnesses.map(|(witness, it)| (it.escrow, witness, ask(witness))).collect(),
+            asked: witnesses.map(|(escrow, witness)| (escrow, witness, ask(witness))).collect(),
             escrows,
         }
     }

@@ -113,3 +113,11 @@ fn the_holds_of_an_escrow_are_listed_once_it_is_replaced_though_its_kernel_is_on
     assert_eq!(market.ledgers.map(listed), [1, 1]);
     assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
 }
+
+#[test]
+fn an_escrow_that_was_restored_and_has_connected_again_is_not_missing() {
+    let world = World::new();
+    let market = repeats::forgetful(&world).with_another_escrow();
+    let market = Market { tellers: market.connect(market.escrow), ..market };
+    assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
+}

@@ -163,10 +163,7 @@ fn settlement<'a>(
         || has_been_restored && said("may have forgotten")
     {
         verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
-    } else if said("has not called `reopen`") && asked.iter().any(is_closed)
-        || said("its ledger has not been connected again")
-            && asked.iter().any(|leg| is_closed(leg) || is_lost(leg))
-    {
+    } else if said("has not called `reopen`") && asked.iter().any(is_closed) {
         verdict.require(
             Money,
             "a settlement that meets a closed ledger leaves nothing",
