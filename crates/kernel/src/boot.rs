@@ -198,9 +198,6 @@ impl Kernel {
             self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
             self.raise_alarms_of_a_restore();
         }
-        if start == Start::Copied {
-            self.record_action("start on a backup or a copy of the store".to_owned());
-        }
         match start {
             Start::Resume if self.is_running() => {}
             Start::Resume | Start::Copied => self.await_confirmation(),

@@ -83,6 +83,23 @@ async fn a_card_that_would_replace_a_members_key_needs_consent() {
 }
 
 #[tokio::test]
+async fn a_restore_is_recorded_though_a_new_incarnation_follows() {
+    let mut shop = Workshop::new();
+    let alpha = shop.init("alpha").await;
+    let _running = shop.run(&alpha).await;
+    for line in ["backup saved", "stop", "restore saved --yes", "incarnation new --yes"] {
+        alpha.ok(line).await;
+    }
+
+    for _ in 0..2 {
+        let _running = shop.run(&alpha).await;
+        let record = alpha.ok("action export").await;
+        assert_eq!(record.matches("start on a backup").count(), 1, "{record}");
+        alpha.ok("stop").await;
+    }
+}
+
+#[tokio::test]
 async fn what_is_done_to_a_stopped_kernel_is_recorded_once_at_its_next_start() {
     let mut shop = Workshop::new();
     let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
