@@ -93,8 +93,8 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
     stage.go_back(B, &early_ledger).await?;
     upgrade_examples(&stage.site, B, [false, true]).await?;
     stage.adjust_all(&market, &ids).await?;
-    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
     stage.site.connect(&market.escrow, &market.ledgers[PAYER], &wide_terms()).await?;
+    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
     stage.expect_listed(&market.ledgers[PAYER], "statement", &ids).await?;
     stage.expect_each_paid(&market, &ids, "a restored ledger takes back an ID of any shape once").await?;
 
