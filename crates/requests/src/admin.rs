@@ -351,7 +351,6 @@ pub struct PeerInfo {
     pub id: KernelId,
     pub incarnation: Incarnation,
     pub connected: bool,
-    /// Either kernel has retired the other.
     pub retired: bool,
     /// What is outstanding with it, whether or not it is on the roster.
     pub want: Want,

@@ -256,20 +256,27 @@ async fn a_hold_whose_escrow_lost_its_disk_is_listed_and_can_be_released() {
 
 #[tokio::test]
 async fn a_kernel_that_was_retired_and_removed_while_it_was_down_is_told_so_and_frees_its_money() {
-    let world = World::new().await;
-    world.settle("first", 5).await;
-    world.network.kill(2);
-    strand(&world).await.abort();
-    world.network.kill(0);
-    world.restart(2).await;
-    world.at(2).ok("peer retire k0 --yes").await;
-    world.at(2).ok("member remove k0 --yes").await;
+    for loses_its_store in [false, true] {
+        let world = World::new().await;
+        world.settle("first", 5).await;
+        world.network.kill(2);
+        strand(&world).await.abort();
+        world.network.kill(0);
+        world.restart(2).await;
+        world.at(2).ok("peer retire k0 --yes").await;
+        world.at(2).ok("member remove k0 --yes").await;
+        if loses_its_store {
+            world.network.wipe(2).unwrap();
+            world.at(2).ok("incarnation new --yes").await;
+            world.restart(2).await;
+        }
 
-    world.restart(0).await;
+        world.restart(0).await;
 
-    crate::harness::eventually("it was refunded", async || world.account(0).await == (-5, 0)).await;
-    assert_eq!(world.at(0).json("peer show k2").await["state"], "retired");
-    assert!(world.at(0).ok("dead-letter list").await.contains("PeerRetired"));
+        crate::harness::eventually("it was refunded", async || world.account(0).await == (-5, 0)).await;
+        world.at(0).until("peer show k2", "has retired this kernel").await;
+        assert!(world.at(0).ok("dead-letter list").await.contains("PeerRetired"));
+    }
 }
 
 #[tokio::test]

@@ -106,7 +106,7 @@ impl Kernel {
             id,
             incarnation: peer.row.latest,
             connected: live.is_some_and(|pair| pair.link.is_some()),
-            retired: peer.has_parted(),
+            retired: peer.row.retired,
             want: self.want_if_member(id),
             sent: of_live(|pair| pair.row.sent),
             acknowledged: of_live(|pair| pair.row.acknowledged),

@@ -85,14 +85,15 @@ impl Kernel {
         self.canvass(members.into_iter().collect());
     }
 
-    /// Adds these to the members that must answer in this round, and leaves out those that we have parted with.
+    /// Adds these to the members that must answer in this round, and leaves out those that have been retired. One that
+    /// has retired us is not excused: it still runs, and its outboxes may hold what it has handed on.
     pub(super) fn canvass(&mut self, members: Vec<KernelId>) {
         let Peers { canvass, by_id, .. } = &mut self.peers;
         if canvass.kept.is_empty() {
             return;
         }
         canvass.unheard.extend(members.iter().map(|member| (*member, None)));
-        canvass.unheard.retain(|member, _| !by_id.get(member).is_some_and(super::Peer::has_parted));
+        canvass.unheard.retain(|member, _| !by_id.get(member).is_some_and(|peer| peer.row.retired));
         members.iter().for_each(|member| self.put_question(*member));
         self.peers.announced.extend(members);
         let canvass = &mut self.peers.canvass;

@@ -6,22 +6,17 @@
 use vatkeep_abi::Code;
 use vatkeep_wire::{Incarnation, KernelId, Retirement};
 
-use super::Peer;
 use crate::{Kernel, LinkError};
 
-impl Peer {
-    /// Whether its latest incarnation has retired us.
-    pub fn has_retired_us(&self) -> bool {
-        self.retired_us_as == Some(self.row.latest)
-    }
-
-    /// Whether either of us has retired the other.
-    pub fn has_parted(&self) -> bool {
-        self.row.retired || self.has_retired_us()
-    }
-}
-
 impl Kernel {
+    /// The node knows of a retirement that this store may have lost.
+    pub fn recall_retirement(&mut self, peer: KernelId) {
+        if self.is_running() && peer != self.identity.id && self.refusal_of_retired(peer).is_none() {
+            self.retire(peer);
+            self.record_action(format!("retire peer {peer} again, as the roster's history says"));
+        }
+    }
+
     pub(crate) fn retire(&mut self, peer: KernelId) {
         self.change_peer(peer, |row| row.retired = true);
         self.close_link(peer, self.refusal_of_retired(peer).expect("it has just been retired"));

@@ -265,6 +265,7 @@ impl Row {
             amendments
         });
         let amendments = shared.roster.amendments();
+        amendments.retired.iter().for_each(|peer| engine.kernel_mut().recall_retirement(*peer));
         if *stored != amendments {
             // A running kernel records each change as it comes into force.
             let unrecorded = if is_boot { amendments.changes_since(stored) } else { Vec::new() };

@@ -361,6 +361,23 @@ fn a_lost_givers_delayed_message_brings_no_reference_that_its_home_has_let_go() 
 }
 
 #[test]
+fn a_reference_that_is_on_its_way_outlives_its_givers_retiring_its_home() {
+    let (mut world, [home, giver, taker]) = World::of(1);
+    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+    world.order_retirement(home.kernel, world.rogue());
+    world.cut(giver.kernel, taker.kernel);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(2000);
+
+    world.order_retirement(giver.kernel, home.kernel);
+    world.run_for_ms(60_000);
+    world.heal();
+    world.run_for_ms(10_000);
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+}
+
+#[test]
 fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
     let (mut world, [home, first, second, taker]) = World::of(1);
     let object = world.share_object(home, first);
