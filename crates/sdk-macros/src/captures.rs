@@ -25,6 +25,7 @@ pub fn trace(signature: &mut Signature, body: &mut Block, has_trail: bool) {
             },
         }
     }
+    walk.arguments = walk.variables.len();
     walk.visit_block_mut(body);
 }
 
@@ -34,10 +35,12 @@ struct Walk {
     has_trail: bool,
     /// Those in scope, the innermost last, and whether each might differ on replay.
     variables: Vec<(Ident, bool)>,
+    /// How many of them are arguments, whose types are stated.
+    arguments: usize,
     /// Within a step's closure, how many of them are outside it.
     outside: Option<usize>,
-    /// Each of those, or field of one, that it names, and whether that might differ.
-    captured: Vec<(Expr, bool)>,
+    /// Each of those, or field of one, that it names, and its place among them.
+    captured: Vec<(Expr, usize)>,
     /// The function's own macros, which can name its variables.
     macros: Vec<(Ident, TokenStream)>,
     /// How many closures have been changed.
@@ -62,7 +65,7 @@ impl Walk {
     fn note(&mut self, place: &Expr) {
         let nth = self.variables.iter().rposition(|(name, _)| Some(name) == variable_of(place));
         if let Some(nth) = nth.filter(|nth| Some(*nth) < self.outside) {
-            self.captured.push((place.clone(), self.variables[nth].1));
+            self.captured.push((place.clone(), nth));
         }
     }
 
@@ -72,14 +75,20 @@ impl Walk {
         self.visit_expr_closure_mut(closure);
         self.outside = None;
         let captured = Some(std::mem::take(&mut self.captured)).filter(|all| !all.is_empty())?;
-        let capture = |(place, _): &(Expr, bool)| quote!((&&&::vatkeep_sdk::__private::Capture(&#place)));
-        let traced = captured.iter().filter(|(_, may_differ)| self.has_trail && *may_differ).map(capture);
+        let capture = |(place, _): &(Expr, usize)| quote!((&&&::vatkeep_sdk::__private::Capture(&#place)));
+        let traced = captured.iter().filter(|(_, nth)| self.has_trail && self.variables[*nth].1).map(capture);
         let all = captured.iter().map(capture);
+        let may_change = captured.iter().map(|it @ (place, nth)| {
+            let is_plain =
+                crate::plain::ask(&quote!(&#place), &quote!(::vatkeep_sdk::__private::Claim::Plain));
+            let capture = capture(it);
+            if *nth < self.arguments { quote!(!#is_plain) } else { quote!(#capture.may_change()) }
+        });
         let [trail, guard, result] =
             ["trail", "_guard", "result"].map(|name| Ident::new(name, Span::mixed_site()));
         let body = &closure.body;
         closure.body = parse_quote!({
-            let #guard = ::vatkeep_sdk::__private::Unchanged::new(|#trail| { #(if #all.may_change() { #all.add_to(#trail); })* });
+            let #guard = ::vatkeep_sdk::__private::Unchanged::new(|#trail| { #(if #may_change { #all.add_to(#trail); })* });
             #[allow(clippy::let_unit_value, clippy::diverging_sub_expression, unused_braces)]
             let #result = #body;
             #[allow(unreachable_code)]
@@ -87,6 +96,7 @@ impl Walk {
         });
         self.watched += 1;
         Some(parse_quote!({
+            #[allow(unused_imports)]
             use ::vatkeep_sdk::__private::{MayChange as _, TraceCapture as _};
             #(#traced.trace();)*
             #closure

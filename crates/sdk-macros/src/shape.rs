@@ -68,6 +68,9 @@ fn of_field(field: &Field<'_>) -> TokenStream {
     field.attrs.deserialize_with().map_or_else(|| of_type(field.ty), read_with)
 }
 
+/// A struct's default is one function, whose name says nothing of any one field. The SDK knows this text.
+const OF_THE_WHOLE: &str = "?";
+
 /// A field of a struct or tuple, with any default that it or its struct states.
 fn of_defaulted(field: &Field<'_>, whole: &Container<'_>) -> TokenStream {
     let (of, own, member) = (of_field(field), field.ty, &field.member);
@@ -78,10 +81,10 @@ fn of_defaulted(field: &Field<'_>, whole: &Container<'_>) -> TokenStream {
         (attr::Default::Path(function), _) => (named(function), quote!(#function())),
         (attr::Default::Default, _) => (String::new(), quote!(::core::default::Default::default())),
         (_, attr::Default::Path(function)) => {
-            (named(function), quote!({ let __whole: Self = #function(); __whole.#member }))
+            (OF_THE_WHOLE.to_owned(), quote!({ let __whole: Self = #function(); __whole.#member }))
         }
         (_, attr::Default::Default) => {
-            (String::new(), quote!(<Self as ::core::default::Default>::default().#member))
+            (OF_THE_WHOLE.to_owned(), quote!(<Self as ::core::default::Default>::default().#member))
         }
     };
     // The function may need bounds that only serde's code has.
@@ -125,8 +128,14 @@ fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> Token
 }
 
 fn of_struct(kind: &str, fields: &[Field<'_>], whole: &Container<'_>) -> TokenStream {
-    let parts = fields.iter().filter(|field| !field.attrs.skip_deserializing()).map(|field| {
+    let is_stored = |field: &&Field<'_>| !field.attrs.skip_deserializing() || !field.attrs.skip_serializing();
+    let parts = fields.iter().filter(is_stored).map(|field| {
         let attrs = &field.attrs;
+        if attrs.skip_deserializing() {
+            let name = attrs.name().serialize_name();
+            let usage = quote!(__Usage::Field { has_default: true, may_be_skipped: true });
+            return quote!(__Part { is_stated: true, ..__Part::new(&[#name], #usage, || __Shape::leaf("a field that is never read")) });
+        }
         let (names, of, may_be_skipped) =
             (attrs.aliases(), of_defaulted(field, whole), attrs.skip_serializing_if().is_some());
         let (names, is_stated) = (names.iter(), is_renamed(&field.original.attrs));
@@ -147,6 +156,7 @@ fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
         let of = variant.attrs.deserialize_with();
         let of = of.map_or_else(|| of_fields(variant.style, &variant.fields, whole), read_with);
         let of = if variant.attrs.untagged() { quote!(|| (#of)().meaning("untagged")) } else { of };
+        let of = if variant.attrs.other() { quote!(|| (#of)().meaning("any other variant")) } else { of };
         let is_stated = is_renamed(&variant.original.attrs);
         quote!(__Part { names: &[#(#names),*], written_as: #written_as, is_stated: #is_stated, usage: __Usage::Variant, of: #of })
     });

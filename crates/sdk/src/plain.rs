@@ -69,6 +69,9 @@ macro_rules! plain {
 plain!(u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize);
 plain!((), bool, char, str, String, Bytes, Time, Moment, Any);
 
+/// Serde grows a longer list by doubling, so its reader may need more memory than its writer had.
+const EXACT_BYTES: usize = 1 << 20;
+
 // A `BTreeMap` or `BTreeSet` is not among them, since its order may depend on a field that is skipped.
 plain! {
     [] f64 => |_, _| true;
@@ -78,7 +81,8 @@ plain! {
     [T: Plain + ?Sized] &T => |inner, claim| T::proves(inner, claim);
     [T: Plain] Box<T> => |inner, claim| T::proves(inner, claim);
     [T: Plain] Option<T> => |option, claim| option.as_ref().is_none_or(|inner| inner.proves(claim));
-    [T: Plain] Vec<T> => |items, claim| items.iter().all(|item| item.proves(claim));
+    [T: Plain] [T] => |items, claim| size_of_val(items) <= EXACT_BYTES && items.iter().all(|item| item.proves(claim));
+    [T: Plain] Vec<T> => |items, claim| items.as_slice().proves(claim);
     [A: Plain, B: Plain] (A, B) => |(a, b), claim| a.proves(claim) && b.proves(claim);
     [A: Plain, B: Plain, C: Plain] (A, B, C) => |(a, b, c), claim| a.proves(claim) && b.proves(claim) && c.proves(claim);
 }

@@ -195,14 +195,14 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
     new.iter().enumerate().filter(|(_, place)| place.is_untagged()).filter_map(complain).collect()
 }
 
-/// Each place at which a value could not be read back, or be shown to be the same.
-pub(super) fn unsound(places: &[Place]) -> Vec<Complaint> {
+/// The first place at which a value could not be read back, or be shown to be the same.
+pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option<Complaint> {
     let complain = |place: &Place| {
         let what = match &*place.kind {
             "u128" | "i128" if place.is_copied => {
                 "which serde cannot read within a tagged, untagged or flattened type"
             }
-            _ if place.hides_variants && place.is_written => {
+            _ if place.is_written && place.hides_variants.is_some_and(|search| search()) => {
                 "and has an untagged enum that could be read as another variant unseen. Make that a #[record]. In that \
                  upgrade, or if no two of its variants are ever written alike, list the place in `Vat::UNCHECKED`"
             }
@@ -210,5 +210,5 @@ pub(super) fn unsound(places: &[Place]) -> Vec<Complaint> {
         };
         Some((place.path.clone(), format!("is {}, {what}", place.kind)))
     };
-    places.iter().filter_map(complain).collect()
+    places.find_map(complain)
 }

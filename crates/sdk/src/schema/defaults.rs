@@ -56,9 +56,14 @@ impl<T: Data> Fill<T> for &Filled<T> {
 pub(super) fn changed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
     let complain = |place: &Place| {
         let before = old.get(&place.path).filter(|old| !old.default.is_empty())?;
-        let what = "is a field that a record may lack, and would then have another default";
-        (place.kind != "Any" && place.filler?(&before.default) != before.default)
-            .then(|| (place.path.clone(), what.to_owned()))
+        let what = match place.filler.filter(|_| place.kind != "Any")?(&before.default) {
+            default if default == by_name("?") => {
+                "is a field that a record may lack, and its struct's default cannot be saved; give it one of its own"
+            }
+            default if default == before.default => return None,
+            _ => "is a field that a record may lack, and would then have another default",
+        };
+        Some((place.path.clone(), what.to_owned()))
     };
     new.places().filter_map(complain).collect()
 }

@@ -80,6 +80,12 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
             "`{path}` {what}. Use another name. If no record can be affected, list the place in `Vat::UNCHECKED`"
         );
     }
+    if let Some((path, what)) = first(&renames::beside_any_name(&old, &new), excused, &[]) {
+        bail!(
+            "`{path}` {what}. Give the object or map value a `version` and a `from`. If no record can be affected, \
+             list the place in `Vat::UNCHECKED`"
+        );
+    }
     if let Some((path, what)) = first(&defaults::changed(&may_be_missing, &new), excused, &[]) {
         bail!(
             "`{path}` {what}. Keep the default, or give the object or map value a `version` and a `from`. If such \
@@ -142,7 +148,9 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
         });
     };
     let mut new = places::of_classes(crank::with(|crank| crank.classes.get()));
-    if let Some((path, what)) = first(&compare::unsound(&new), excused, &[]) {
+    if let Some((path, what)) =
+        compare::unsound(new.iter().filter(|place| !is_among(&place.path, excused.stored)))
+    {
         bail!("`{path}` {what}");
     }
     if !is_upgrade {

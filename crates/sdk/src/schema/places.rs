@@ -8,9 +8,11 @@
 use super::{
     defaults::{self, Filler},
     is_within,
-    shape::{MapField, Part, Shape, TUPLE, Type, Usage},
+    shape::{MapField, Part, SET, Shape, TUPLE, Type, Usage},
 };
 use crate::vat::Class;
+
+const FLATTENED: &str = "flattened";
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) enum Role {
@@ -35,8 +37,8 @@ pub(super) struct Place {
     pub meaning: Option<String>,
     /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
     pub is_copied: bool,
-    /// It has an untagged enum that is no `#[record]`. This is not stored.
-    pub hides_variants: bool,
+    /// Whether it has an untagged enum that is no `#[record]`. Asking runs the type's own code. This is not stored.
+    pub hides_variants: Option<fn() -> bool>,
     /// Its author has stated its name. This is not stored.
     pub is_stated: bool,
     /// The paths, from this, of parts under `#[cfg]`, and whether only tests have each. This is not stored.
@@ -86,6 +88,20 @@ impl Place {
     fn copies(&self) -> bool {
         let has_tag_inside = self.kind.starts_with("an enum tagged by") && !self.kind.contains("` beside `");
         self.is_copied || has_tag_inside || self.is_untagged()
+    }
+
+    /// Whether it is a set, or a `BTreeMap`'s key, that has `inner` in it.
+    pub fn is_key_of_entries(&self, inner: &str) -> bool {
+        is_within(inner, &self.path) && (self.name() == "[key]" || self.means(SET))
+    }
+
+    /// Whether it is flattened, and is or may be a map.
+    pub fn takes_any_name(&self) -> bool {
+        self.means(FLATTENED) && !self.kind.contains("enum") && !self.kind.starts_with("a struct")
+    }
+
+    fn means(&self, meaning: &str) -> bool {
+        self.meaning.as_ref().is_some_and(|all| all.split(", ").any(|it| it == meaning))
     }
 
     pub fn name(&self) -> &str {
@@ -321,7 +337,7 @@ impl Lister {
                     // One that is no plain struct is checked as if it were a field.
                     Usage::Flattened => Place {
                         is_required: true,
-                        meaning: Some("flattened".to_owned()),
+                        meaning: Some(FLATTENED.to_owned()),
                         ..new(name, Role::Field)
                     },
                     Usage::Variant => Place { names: names(), ..new(name, Role::Variant) },

@@ -32,10 +32,12 @@ pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
             before.names.contains(name) != place.names.contains(name)
                 && old.get(&path(name)).and(new.get(&path(name))).is_some()
         };
-        // An alias may join two variants, since a value has only one.
-        let name = before.names.iter().chain(place.names.iter().filter(|_| !is_variant)).find(has_moved)?;
+        // An alias may join two variants, since a value has only one, unless they tell entries apart.
+        let may_join = is_variant && !new.places().any(|outer| outer.is_key_of_entries(&place.path));
+        let name = before.names.iter().chain(place.names.iter().filter(|_| !may_join)).find(has_moved)?;
         let were = match (is_variant, before.names.contains(name)) {
-            (true, _) => "one variant, and would be two",
+            (true, true) => "one variant, and would be two",
+            (true, false) => "two keys, and would be one",
             (_, true) => "one field, and would be two",
             _ => "two fields, and would be one",
         };
@@ -43,6 +45,25 @@ pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
     };
     let named = new.places().filter(|place| has_stored_name(place));
     named.filter_map(|place| Some((place.path.clone(), complain(place)?))).collect()
+}
+
+/// Each field that comes or goes beside a flattened map, which holds every name that is no field.
+pub(super) fn beside_any_name(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let mut complaints = Vec::new();
+    for map in new.places().filter(|place| place.takes_any_name()) {
+        let mut complain = |from: &Index<'_>, other: &Index<'_>, what: &str| {
+            let only =
+                from.places().filter(|it| it.parent() == map.parent() && other.get(&it.path).is_none());
+            complaints.extend(
+                only.map(|it| (it.path.clone(), [what, " the flattened `", map.name(), "`"].concat())),
+            );
+        };
+        complain(old, new, "is gone, and its data would be an entry of");
+        if old.get(&map.path).is_some() {
+            complain(new, old, "is new, and would take any entry of its name from");
+        }
+    }
+    complaints
 }
 
 /// Whether `part`, which ends with its own place, would read all that `old` has stored at `other`.

@@ -21,8 +21,8 @@ pub enum Shape {
     Default(Filler, Type),
     /// Stored as the other type is, but not to be taken for it.
     Meaning(&'static str, Box<Shape>),
-    /// A type that does not describe itself: its name, its size, and whether an untagged enum has been found in it.
-    Opaque(&'static str, usize, bool),
+    /// A type that does not describe itself: its name, its size, and how to search it for an untagged enum.
+    Opaque(&'static str, usize, Option<fn() -> bool>),
     /// A [`Map`]'s key and value.
     Map(Type, Type),
     Record {
@@ -123,13 +123,13 @@ pub trait DescribeHeld {
 
 impl<T> DescribeHeld for Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), false)
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), None)
     }
 }
 
 impl<T: Data> DescribeHeld for &Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), probe::has_untagged_enum::<T>())
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), Some(probe::has_untagged_enum::<T>))
     }
 }
 

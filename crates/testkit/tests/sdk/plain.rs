@@ -3,8 +3,9 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use vatkeep_sdk::{
+    __private::{Claim, Plain},
     prelude::*,
-    serde::{Deserialize, Deserializer, Serialize},
+    serde::{Deserialize, Deserializer, Serialize, Serializer},
 };
 use vatkeep_testkit::World;
 
@@ -86,9 +87,35 @@ fn count_read() {
     READS.fetch_add(1, Relaxed);
 }
 
+static WRITES: AtomicU32 = AtomicU32::new(0);
+
+/// It passes for plain, and counts how often it is written.
+#[derive(Deserialize)]
+#[serde(crate = "vatkeep_sdk::serde")]
+pub struct Counted(u8);
+
+impl Serialize for Counted {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        WRITES.fetch_add(1, Relaxed);
+        self.0.serialize(to)
+    }
+}
+
+impl Plain for Counted {
+    fn proves(&self, _: Claim) -> bool {
+        true
+    }
+}
+
+#[record]
+pub struct Hall {
+    seats: Vec<Option<Entry>>,
+}
+
 #[object]
 #[derive(Default)]
 pub struct Shelf {
+    halls: Map<u8, Hall>,
     things: Map<u8, Thing>,
     entries: Map<u8, Entry>,
 }
@@ -111,6 +138,20 @@ impl Shelf {
 
     async fn take(_this: Ref<Self>, _thing: Thing) {}
 
+    pub fn lay_out(&mut self, empty_seats: usize) {
+        let mut seats = vec![Some(Entry { name: "Ann".to_owned(), count: 9, _read: () })];
+        seats.resize_with(1 + empty_seats, || None);
+        self.halls.insert(&0, &Hall { seats });
+    }
+
+    pub async fn step_through(this: Ref<Self>, items: Vec<Counted>) -> u32 {
+        let before = WRITES.load(Relaxed);
+        for nth in 0..items.len() {
+            this.read(|_| items.get(nth).map(|item| item.0));
+        }
+        WRITES.load(Relaxed) - before
+    }
+
     pub fn enter(&mut self, count: u8) {
         self.entries.insert(&0, &Entry { name: "Ann".to_owned(), count, _read: () });
     }
@@ -131,5 +172,17 @@ fn only_a_value_that_is_shown_to_come_back_is_spared_the_reading() {
     for count in [0, 9] {
         shelf.enter(count).wait().unwrap();
     }
+    shelf.lay_out(100).wait().unwrap();
     assert_eq!(READS.load(Relaxed), 0);
+    // Its reader may need more memory than its writer.
+    shelf.lay_out(100_000).wait().unwrap();
+    assert_ne!(READS.load(Relaxed), 0);
+}
+
+#[test]
+fn a_step_does_not_pay_for_a_plain_argument_that_it_names() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let shelf = world.deploy::<Shelf>(kernel, "shelf", run, ());
+    assert_eq!(shelf.step_through((0..10).map(Counted).collect::<Vec<_>>()).wait(), Ok(0));
 }

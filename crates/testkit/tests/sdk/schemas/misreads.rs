@@ -225,3 +225,118 @@ fn an_untagged_enum_that_is_no_record_cannot_be_stored() {
     }
     assert_eq!(refusal(&[bare::run, recorded_sum::run], false), None);
 }
+
+no_records! {
+    #[derive(Clone)]
+    #[serde(from = "String", into = "String")]
+    pub struct Address(String, String);
+}
+
+impl From<String> for Address {
+    fn from(text: String) -> Self {
+        let (user, host) = text.split_once('@').unwrap();
+        Self(user.to_owned(), host.to_owned())
+    }
+}
+
+impl From<Address> for String {
+    fn from(Address(user, host): Address) -> Self {
+        format!("{user}@{host}")
+    }
+}
+
+vat_beside!(address, { address: Option<Address> }; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1.address"];);
+
+#[test]
+fn an_unchecked_place_is_not_searched() {
+    assert_eq!(refusal(&[address::run, address::run], false), None);
+}
+
+type Takings = Vec<(Ref<bare::Desk>, Sum)>;
+vat_beside!(takings, { takings: Option<Takings> });
+
+#[test]
+#[should_panic = "it was not found"]
+fn known_issue_an_untagged_enum_after_a_reference_is_not_found() {
+    refusal(&[bare::run, takings::run], false).expect("it was not found");
+}
+
+vat_beside!(charges, { #[serde(flatten)] charges: BTreeMap<String, u64> }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip"];);
+vat_beside!(tip_and_charges, { tip: Option<u64>, #[serde(flatten)] charges: BTreeMap<String, u64> });
+
+#[test]
+fn no_field_comes_or_goes_beside_a_flattened_map() {
+    assert_refused(&[charges::run, tip_and_charges::run], false, "tip` is new, and would take any entry");
+    assert_refused(
+        &[tip_and_charges::run, charges::run],
+        false,
+        "tip` is gone, and its data would be an entry",
+    );
+    assert_eq!(refusal(&[tip_and_charges::run, tip_and_charges::run], true), None);
+}
+
+macro_rules! vats_joining {
+    ($old:ident, $new:ident, $pots:ty) => {
+        vat_beside!($old, { pots: $pots }, #[record] #[derive(PartialEq, Eq, PartialOrd, Ord)] pub enum Pot { Savings, Deposit });
+        vat_beside!($new, { pots: $pots }, #[record] #[derive(PartialEq, Eq, PartialOrd, Ord)] pub enum Pot { #[serde(alias = "Deposit")] Savings });
+    };
+}
+
+vats_joining!(two_keys, one_key, BTreeMap<Pot, u64>);
+vats_joining!(two_items, one_item, BTreeSet<(u8, Pot)>);
+vats_joining!(two_values, one_value, BTreeMap<u64, Pot>);
+
+#[test]
+fn variants_that_tell_entries_apart_are_not_joined() {
+    assert_refused(&[two_keys::run, one_key::run], false, "were two keys");
+    assert_refused(&[two_items::run, one_item::run], false, "were two keys");
+    assert_eq!(refusal(&[two_values::run, one_value::run], false), None);
+}
+
+macro_rules! vat_opening {
+    ($module:ident, $overdraft:expr) => {
+        vat_beside!(
+            $module,
+            { account: Option<Account> },
+            #[record] #[serde(default)]
+            pub struct Account { opened: Time, #[serde(skip_serializing_if = "Option::is_none")] overdraft: Option<u64> },
+            impl Default for Account { fn default() -> Self { Self { opened: now(), overdraft: $overdraft } } }
+        );
+    };
+}
+
+vat_opening!(opened_without, None);
+vat_opening!(opened_with, Some(500));
+
+#[test]
+fn a_structs_default_that_uses_the_sdk_vouches_for_no_field() {
+    assert_refused(&[opened_without::run, opened_with::run], false, "its struct's default cannot be saved");
+}
+
+vat_beside!(unread_tax, { #[serde(skip_deserializing)] tax: f64 });
+vat_beside!(whole_tax, { tax: Option<u32> });
+
+#[test]
+fn a_field_that_is_written_and_never_read_keeps_its_name() {
+    assert_refused(&[unread_tax::run, whole_tax::run], false, "tax` is a field that is never read");
+    assert_eq!(refusal(&[bare::run, unread_tax::run, unread_tax::run], true), None);
+}
+
+macro_rules! vat_carried {
+    ($module:ident, $($serde:tt)*) => {
+        vat_beside!(
+            $module,
+            { carrier: Option<Carrier> },
+            #[record] pub enum Known { Post, #[serde($($serde)*)] Unknown },
+            #[record] #[serde(untagged)] pub enum Carrier { Known(Known), Named(String) }
+        );
+    };
+}
+
+vat_carried!(known_carriers,);
+vat_carried!(any_carrier, other);
+
+#[test]
+fn a_variant_does_not_come_to_take_every_other_name() {
+    assert_refused(&[known_carriers::run, any_carrier::run], false, "(any other variant)");
+}
