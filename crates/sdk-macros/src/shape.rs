@@ -59,13 +59,15 @@ fn of_tuple(items: impl Iterator<Item = TokenStream>) -> TokenStream {
     quote!(|| __Shape::tuple(&[#(#items),*]))
 }
 
-fn read_with(function: &ExprPath) -> TokenStream {
+/// The function may be generic, so the type that it makes counts too.
+fn read_with(function: &ExprPath, made: &TokenStream) -> TokenStream {
     let kind = format!("whatever `{}` reads", function.to_token_stream()).replace(" :: ", "::");
-    quote!(|| __Shape::leaf(#kind))
+    quote!(|| __Shape::read_with(#kind, #made))
 }
 
 fn of_field(field: &Field<'_>) -> TokenStream {
-    field.attrs.deserialize_with().map_or_else(|| of_type(field.ty), read_with)
+    let own = of_type(field.ty);
+    field.attrs.deserialize_with().map(|function| read_with(function, &own)).unwrap_or(own)
 }
 
 /// A struct's default is one function, whose name says nothing of any one field. The SDK knows this text.
@@ -153,8 +155,8 @@ fn of_struct(kind: &str, fields: &[Field<'_>], whole: &Container<'_>) -> TokenSt
 fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
     let parts = variants.iter().filter(|variant| !variant.attrs.skip_deserializing()).map(|variant| {
         let (names, written_as) = (variant.attrs.aliases().iter(), variant.attrs.name().serialize_name());
-        let of = variant.attrs.deserialize_with();
-        let of = of.map_or_else(|| of_fields(variant.style, &variant.fields, whole), read_with);
+        let own = of_fields(variant.style, &variant.fields, whole);
+        let of = variant.attrs.deserialize_with().map(|function| read_with(function, &own)).unwrap_or(own);
         let of = if variant.attrs.untagged() { quote!(|| (#of)().meaning("untagged")) } else { of };
         let of = if variant.attrs.other() { quote!(|| (#of)().meaning("any other variant")) } else { of };
         let is_stated = is_renamed(&variant.original.attrs);

@@ -2,7 +2,7 @@
 
 use super::{
     places::{Place, Role, parts_of},
-    shape::SET,
+    shape::{MADE, SET},
 };
 
 pub(super) const COMPACT: &str = "a compact struct of";
@@ -199,6 +199,7 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
 pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option<Complaint> {
     let complain = |place: &Place| {
         let what = match &*place.kind {
+            _ if place.path.contains(MADE) => return None,
             "u128" | "i128" if place.is_copied => {
                 "which serde cannot read within a tagged, untagged or flattened type"
             }

@@ -80,6 +80,11 @@ impl Shape {
         Self::Of(kind, Vec::new())
     }
 
+    #[inline(never)]
+    pub fn read_with(kind: &'static str, made: Type) -> Self {
+        Self::Of(kind, vec![Part::new(&[MADE], Usage::Item, made)])
+    }
+
     pub fn meaning(self, meaning: &'static str) -> Self {
         Self::Meaning(meaning, Box::new(self))
     }
@@ -108,6 +113,8 @@ impl Shape {
 }
 
 pub(super) const TUPLE: &str = "a tuple";
+/// The item that a `deserialize_with` function makes, which need not be stored as its type would be.
+pub(super) const MADE: &str = "made by a function";
 pub(super) const SET: &str = "a set";
 
 pub trait Described {

@@ -340,3 +340,28 @@ vat_carried!(any_carrier, other);
 fn a_variant_does_not_come_to_take_every_other_name() {
     assert_refused(&[known_carriers::run, any_carrier::run], false, "(any other variant)");
 }
+
+fn or_default<'de, D: vatkeep_sdk::serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(Option::deserialize(from)?.unwrap_or_default())
+}
+
+macro_rules! vat_priced {
+    ($module:ident, $field:ident) => {
+        vat_beside!(
+            $module,
+            { #[serde(deserialize_with = "or_default")] price: Price },
+            #[record] #[derive(Default)] pub struct Price { $field: Option<u64> }
+        );
+    };
+}
+
+vat_priced!(priced_as_sum, sum);
+vat_priced!(priced_in_cents, cents);
+
+#[test]
+fn the_type_that_a_function_reads_is_checked() {
+    assert_refused(&[priced_as_sum::run, priced_in_cents::run], false, "lacks the field");
+    assert_eq!(refusal(&[priced_as_sum::run, priced_as_sum::run], true), None);
+}
