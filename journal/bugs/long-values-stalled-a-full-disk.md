@@ -8,5 +8,5 @@
 - **Still open:** the entries behind an answer that does not fit wait too. To take it needs room, to pass it breaks order, and to fail it loses a true
   result. Room cannot be set aside for it, since any call may return 2 MiB. References and errors are still copied, and 3 MiB of them stall the kernel.
 - **Test:** lab/sim/tests/scenarios/small_disks.rs, with two `known_issue_` tests. 2,000 seeds also passed with every value of over 8 bytes lent.
-- **Cost:** two tables in row format 4. A lent value keeps its references alive until it is acknowledged, or its key expires. Of the dead letters that share
+- **Cost:** four tables in row format 4. A lent value keeps its references alive until it is acknowledged. Of the dead letters that share
   one, only the last has it.

@@ -7,7 +7,7 @@
 //! - an outbox entry is stored in a chunk of its own with no body, and is made whole as it is sent;
 //! - an outcome under a key is stored with no body, and is made whole as it is read.
 //!
-//! Each of these holds the promise.
+//! The first two hold the promise. A key must not keep its references alive, so keys share one copy of the body instead.
 
 use std::rc::Rc;
 
@@ -40,7 +40,16 @@ impl Kernel {
     }
 
     pub(crate) fn lend(&mut self, borrower: Borrower, loan: Loan) {
-        self.graph.hold(loan.owner, By::Root);
+        if let Borrower::Entry(..) = borrower {
+            self.graph.hold(loan.owner, By::Root);
+        } else if let Some(keys) = self.db.body_keys.get_mut(&loan.owner) {
+            *keys += 1;
+        } else {
+            let body = self.body_of(loan.owner).expect("only a settled promise lends");
+            self.db.bodies.create(loan.owner, body);
+            self.db.body_keys.create(loan.owner, 1);
+            self.log.room.note_rows(loan.bytes, 0);
+        }
         self.db.loans.create(borrower, loan);
     }
 
@@ -48,9 +57,17 @@ impl Kernel {
     #[inline]
     pub(crate) fn end_loan(&mut self, borrower: Borrower) -> u64 {
         let Some(Loan { owner, bytes }) = self.db.loans.remove(&borrower) else { return 0 };
-        self.graph.release(owner, By::Root);
-        if self.graph.holds(owner.into()).is_some_and(|holds| holds.rooted == 0) {
-            self.graph.defer(owner.into());
+        if let Borrower::Entry(..) = borrower {
+            self.graph.release(owner, By::Root);
+            if self.graph.holds(owner.into()).is_some_and(|holds| holds.rooted == 0) {
+                self.graph.defer(owner.into());
+            }
+        } else if let Some(keys @ 2..) = self.db.body_keys.get_mut(&owner) {
+            *keys -= 1;
+        } else {
+            self.db.body_keys.remove(&owner);
+            self.db.bodies.remove_unread(&owner);
+            self.log.room.note_rows(0, bytes);
         }
         bytes
     }
@@ -59,13 +76,23 @@ impl Kernel {
     #[inline]
     pub(crate) fn need_loan(&mut self, borrower: Borrower) -> u64 {
         let Some(&Loan { owner, bytes }) = self.db.loans.get(&borrower) else { return 0 };
-        self.need(owner);
+        match borrower {
+            Borrower::Entry(..) => self.need(owner),
+            Borrower::Key(_) => _ = (self.db.body_keys.get(&owner), self.db.bodies.get(&owner)),
+        }
         bytes
     }
 
     #[inline]
     pub(crate) fn borrowed_body(&mut self, borrower: Borrower) -> Option<Body> {
         let owner = self.db.loans.get(&borrower)?.owner;
+        match borrower {
+            Borrower::Entry(..) => self.body_of(owner),
+            Borrower::Key(_) => self.db.bodies.get(&owner).cloned(),
+        }
+    }
+
+    fn body_of(&mut self, owner: PromiseId) -> Option<Body> {
         let value = self.graph.value(owner)?.1.as_ref().as_ref();
         Some(value.expect("only a value is lent").body.clone())
     }

@@ -81,6 +81,15 @@ impl Room {
     #[inline]
     pub fn forget_outbox_bytes(&mut self, bytes: u64) {
         self.growth.outbox_bytes = self.growth.outbox_bytes.saturating_sub(bytes);
+        self.growth.copied_bytes = self.growth.copied_bytes.saturating_sub(bytes);
+    }
+
+    /// A promise's outcome has added an entry of this size, which nothing has judged.
+    #[inline]
+    pub fn note_copy(&mut self, entry_bytes: u64) {
+        if self.is_last() {
+            self.growth.copied_bytes += long_part(entry_bytes, 1);
+        }
     }
 
     fn grown_bytes(&self) -> u64 {
@@ -143,9 +152,11 @@ impl Kernel {
     }
 
     /// References and errors are not lent, and nothing may overtake a resolution that has them. So the kernel stalls if those outgrow the room.
+    /// Other long entries were judged as they were made, and stall it only if the room runs out all the same.
     #[inline]
     pub(crate) fn must_drain(&self) -> bool {
-        self.log.room.growth.outbox_bytes >= STALL_BYTES
+        let Room { bytes, growth, .. } = &self.log.room;
+        growth.outbox_bytes >= STALL_BYTES && (growth.copied_bytes >= STALL_BYTES || *bytes < FLOOR_BYTES / 2)
     }
 
     /// Whether a peer with no room for long messages may still be sent a little.

@@ -100,7 +100,7 @@ impl Kernel {
                 Borrower::Entry(pair, _) => {
                     hold(Holder::Peer(pair, "an answer owed to"), &[loan.owner.into()])
                 }
-                Borrower::Key(_) => hold(Holder::Url, &[loan.owner.into()]),
+                Borrower::Key(_) => {}
             })
             || db.suspended.read_frozen(limit, |id, call| {
                 hold(Holder::Call(*id), &call.state.slots);

@@ -108,12 +108,16 @@ impl Kernel {
         }
         sequel.is_nested = matches!(question, Question::Passed(_));
         let loan = owner.and_then(|owner| self.loan_of(owner, outcome));
+        let before_bytes = self.peers[pair].row.outbox_bytes + loan.map_or(0, |loan| loan.bytes);
         match (outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone), loan) {
             (Ok(Payload { refs, .. }), Some(loan)) => {
                 let outcome = Ok(Payload { body: &[], refs });
                 self.send_on_loan(pair, &Entry::Resolve { question, outcome, keep }, loan)
             }
             (outcome, _) => _ = self.send(pair, &Entry::Resolve { question, outcome, keep }),
+        }
+        if owner.is_some() {
+            self.log.room.note_copy(self.peers[pair].row.outbox_bytes.saturating_sub(before_bytes));
         }
         self.counters.resolutions_sent += 1;
     }

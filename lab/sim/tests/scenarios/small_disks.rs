@@ -1,5 +1,7 @@
 //! One long value goes to so many callers that the copies would fill the disk twice.
 
+use vatkeep_sim::Crank;
+
 use crate::*;
 
 const DISK_BYTES: u64 = 30 << 20;
@@ -628,4 +630,64 @@ fn known_issue_megabytes_of_references_for_a_peer_that_is_away_stall_the_kernel(
     world.run_for_ms(5000);
 
     assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
+}
+
+/// The first kernel is in the last of its room, and its second peer can tell whether it answers.
+fn near_the_end(world: &mut World, [a, _, c]: [Vat; 3]) -> Id {
+    let root = world.introduce(a, c);
+    let used = world.disk(a.kernel).used_bytes();
+    world.disk(a.kernel).set_capacity(Some(used + (11 << 20)));
+    world.lose_power_and_recover(a.kernel);
+    root
+}
+
+#[test]
+fn long_sends_that_fit_do_not_stall_the_kernel() {
+    for is_pipelined in [false, true] {
+        let (mut world, [a, b, c]) = small_disks(0);
+        let (away, gate) = (world.introduce(b, a), open(&mut world, a, Some(DAY_S)));
+        let post = move |vat: &mut Crank<'_>, target| {
+            let target = vat.get(target);
+            vat.padding = 1_700_000;
+            (0..2).for_each(|_| _ = vat.notify(target, "post", &[], Task::Nothing));
+            vat.padding = 0;
+            Finish::DONE
+        };
+        let first = world.script(move |vat| match is_pipelined {
+            true => post(vat, gate),
+            false => Finish::wait_for(&[vat.get(gate)], vat.script(move |vat| post(vat, away))),
+        });
+        world.crank(a, move |vat| _ = vat.notify(vat.root, "begin", &[], first));
+        world.run_for_ms(5000);
+        let root = near_the_end(&mut world, [a, b, c]);
+        world.cut(a.kernel, b.kernel);
+
+        fulfil(&mut world, a, gate, Some(away));
+        world.run_for_ms(5000);
+
+        assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.outbox_bytes > 3 << 20));
+        assert_eq!(ping(&mut world, c, root), FULFILLED);
+    }
+}
+
+#[test]
+fn a_key_keeps_a_long_value_and_nothing_that_it_refers_to() {
+    let (mut world, [a, b, c]) = small_disks(0);
+    near_the_end(&mut world, [a, b, c]);
+    let before = world.rows(a.kernel);
+    let answer = world.script(|vat| {
+        let object = vat.create(&[]);
+        vat.padding = 1000;
+        Finish::Return(Answer::Value(vec![object]))
+    });
+    let (call, request) = world.prepare_call(world.root(a), &[], answer, true);
+    let reply = world.ask(a.kernel, request.clone());
+
+    let urls = world.read_reply(a.kernel, call, reply.clone(), false).expect("it was fulfilled");
+    world.ask(a.kernel, vatkeep_kernel::Request::Revoke(urls[0].token));
+    world.run_for_ms(5000);
+
+    let after = world.rows(a.kernel);
+    assert_eq!((after.objects, after.promises), (before.objects, before.promises));
+    assert_eq!(format!("{:?}", world.ask(a.kernel, request)), format!("{reply:?}"));
 }

@@ -9,6 +9,8 @@ use crate::state::{KeyHash, PairId, PromiseId, key_via};
 pub(crate) struct Growth {
     /// Never more than the outboxes of live pairs hold, so that draining them ends it.
     pub outbox_bytes: u64,
+    /// Of that, at most so much is references and errors that were copied from promises.
+    pub copied_bytes: u64,
     pub row_bytes: u64,
 }
 
@@ -35,7 +37,7 @@ key_via!(
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Loan {
-    /// The settled promise that has the body, and its length.
+    /// The settled promise that has the body, or for a key had it, and its length.
     pub owner: PromiseId,
     pub bytes: u64,
 }
