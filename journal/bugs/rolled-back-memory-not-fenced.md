@@ -6,7 +6,7 @@
   the same numbers as the lost.
 - **Fix:** Each mark holds a nonce that is drawn from the system's entropy for its record, and is signed for one peer. A
   kernel keeps the last 1,024 marks of a connection, and saves them when it ends. A true mark in that span that is not among
-  them fences it. Peers treat a proof as opaque, so the protocol is unchanged. Each record that changes a
+  them fences it. The protocol is unchanged (see store-of-0-4-was-never-fenced.md). Each record that changes a
   connected pair also saves the marks since the peer was last heard, as its old connection brings nothing after a rollback. So a
   crash before that connection is found dead hides nothing.
 - **Test:** `each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent` and

@@ -12,6 +12,9 @@ use crate::{
 
 /// The bits of a branch's number that vouch for its incarnation; the rest are random. Each peer has one guess a boot.
 const VOUCHER: u64 = (1 << 24) - 1;
+/// The low bits of a mark's position. The rest can count 20,000 records a second for 27 years.
+const NONCE_BITS: u32 = 20;
+const NONCE: u32 = (1 << NONCE_BITS) - 1;
 
 pub(crate) struct Secrets {
     /// Keyed by this boot's entropy, so that no two branches of history draw the same numbers.
@@ -62,7 +65,7 @@ impl Secrets {
     /// What tells this history's record at `position` from another's.
     pub fn nonce(&mut self, position: u64) -> u32 {
         let drawn = self.nonce.filter(|(last, _)| *last == position);
-        let nonce = drawn.map_or_else(|| self.random() as u32, |(_, nonce)| nonce);
+        let nonce = drawn.map_or_else(|| self.random() as u32 & NONCE, |(_, nonce)| nonce);
         self.nonce.insert((position, nonce)).1
     }
 
@@ -70,10 +73,6 @@ impl Secrets {
     pub fn branch(&self) -> u32 {
         self.branches.len() as u32 - 1
     }
-}
-
-fn nonce_of(mark: Mark) -> u32 {
-    u128::from_le_bytes(mark.proof.0) as u32
 }
 
 /// What a mark that a peer handed back says about our store.
@@ -91,7 +90,7 @@ enum Purpose {
     Promise,
     Receipt,
     Fingerprint,
-    MarkWithNonce,
+    Mask,
 }
 
 impl Kernel {
@@ -148,53 +147,57 @@ impl Kernel {
         hasher.finish()
     }
 
-    /// The mark of a record of this boot, for `peer`.
+    /// The mark of a record of this boot, for `peer`. Its nonce and its peer are folded into its two numbers, and its
+    /// proof is as every release has made it, so a store that still runs an earlier one can tell that it is true.
     pub(crate) fn mark(&self, peer: KernelId, (position, nonce): (u64, u32)) -> Mark {
-        let branch = self.secrets.branches[self.secrets.branch() as usize].id;
-        Mark {
-            branch,
-            position,
-            proof: self.prove(self.identity.incarnation, peer, (branch, position), nonce),
-        }
+        let (branch, position) = (self.branch_for(peer), position << NONCE_BITS | u64::from(nonce));
+        Mark { branch, position, proof: self.sign(Purpose::Mark, branch, position) }
     }
 
-    /// The nonce, and then 96 bits of signature.
-    fn prove(
-        &self,
-        incarnation: Incarnation,
-        peer: KernelId,
-        (branch, position): (u64, u64),
-        nonce: u32,
-    ) -> Tag {
-        let mut hasher = self.signer(Purpose::MarkWithNonce);
+    /// This boot's branch, as that peer's marks name it.
+    pub(crate) fn branch_for(&self, peer: KernelId) -> u64 {
+        let masked = self.secrets.branches[self.secrets.branch() as usize].id ^ self.mask(peer);
+        self.secrets.vouched(masked, self.identity.id, self.identity.incarnation)
+    }
+
+    fn mask(&self, peer: KernelId) -> u64 {
+        let mut hasher = self.signer(Purpose::Mask);
         hasher.write(&peer.0);
-        for part in [incarnation.0, branch, position, nonce.into()] {
-            hasher.write_u64(part.to_le());
-        }
-        Tag((hasher.finish128().as_u128() << 32 | u128::from(nonce)).to_le_bytes())
+        hasher.finish()
     }
 
-    /// Whether that incarnation made the mark for `peer`, on this store or on one that began from a backup of it.
-    pub(crate) fn is_mark_of(&self, incarnation: Incarnation, peer: KernelId, mark: Mark) -> bool {
-        mark.proof == self.prove(incarnation, peer, (mark.branch, mark.position), nonce_of(mark))
-            // A peer keeps one that was made before release 0.5 until it is sent another.
-            || mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
+    /// The index of the mark's branch, if it is in this history and the mark was made for `peer`.
+    fn unmask(&self, peer: KernelId, mark: Mark) -> Option<usize> {
+        let id = mark.branch ^ self.mask(peer);
+        self.secrets.branches.iter().rposition(|branch| (branch.id ^ id) & !VOUCHER == 0)
+    }
+
+    /// Whether that incarnation made the mark, on this store or on one that began from a backup of it.
+    pub(crate) fn is_mark_of(&self, incarnation: Incarnation, mark: Mark) -> bool {
+        mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
     }
 
     /// `given` is what this history gave the peer on their last connection.
     pub(crate) fn check_mark(&self, peer: KernelId, mark: Mark, given: Option<&Given>) -> MarkCheck {
-        if !self.is_mark_of(self.identity.incarnation, peer, mark) {
+        if !self.is_mark_of(self.identity.incarnation, mark) {
             return MarkCheck::Forged;
         }
-        if given.is_some_and(|given| given.rules_out(mark.position, nonce_of(mark))) {
-            return MarkCheck::OutsideHistory;
-        }
         let branches = &self.secrets.branches;
-        let end = |index: usize| branches.get(index + 1).map_or(self.meta.position, |next| next.start);
-        match branches.iter().rposition(|branch| branch.id == mark.branch) {
-            Some(index) if mark.position <= end(index) => MarkCheck::InHistory,
-            _ => MarkCheck::OutsideHistory,
-        }
+        let is_written = |index: usize, position| {
+            position <= branches.get(index + 1).map_or(self.meta.position, |next| next.start)
+        };
+        let is_in_history = if let Some(index) = self.unmask(peer, mark) {
+            let (position, nonce) = (mark.position >> NONCE_BITS, mark.position as u32 & NONCE);
+            is_written(index, position) && !given.is_some_and(|given| given.rules_out(position, nonce))
+        } else if let Some(index) = branches.iter().rposition(|branch| branch.id == mark.branch) {
+            // A peer keeps one that was made before release 0.5 until it is sent another.
+            is_written(index, mark.position)
+        } else if self.peers.by_id.keys().any(|other| self.unmask(*other, mark).is_some()) {
+            return MarkCheck::Forged;
+        } else {
+            false
+        };
+        if is_in_history { MarkCheck::InHistory } else { MarkCheck::OutsideHistory }
     }
 
     /// Tells a repeat of a client's call from another call under the same key.

@@ -4,9 +4,13 @@
 #[allow(dead_code)]
 mod leader;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    hash::Hasher,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use leader::{Leader, NULL};
+use siphasher::sip128::{Hasher128, SipHasher24};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Time, ValueBuf, Vm};
 use vatkeep_kernel::{LinkError, Request, RequestId, admin::Command};
 use vatkeep_wire::{Ack, Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
@@ -129,4 +133,38 @@ fn one_that_goes_back_to_before_its_first_start_is_fenced_by_a_peer_that_proves_
     assert_eq!(begin_and_hear(Incarnation(0), &[mark]), Err(LinkError::Fenced));
     assert_eq!(begin_and_hear(Incarnation(1), &[mark]), Ok(()), "its operator asked for this incarnation");
     assert_eq!(begin_and_hear(Incarnation(0), &[forged, mark]), Ok(()), "a peer has one guess");
+}
+
+/// A store that is put back to before an upgrade runs that release, and takes a mark that it cannot check for a lie.
+#[test]
+fn a_mark_has_the_proof_that_release_0_4_0_expects() {
+    let mut leader = snapshot();
+    let (incarnation, mark) = (leader.kernel.greet(PEER).incarnation, claim(&mut leader, 1));
+    // The store's secret is among the first things that are drawn from its first boot's entropy.
+    let key = blake3::derive_key("vatkeep random numbers", &[1; 32]);
+    let proof = |draw: u64| {
+        let secret =
+            SipHasher24::new_with_key(key.first_chunk().unwrap()).hash(&draw.to_le_bytes()).as_bytes();
+        let mut hasher = SipHasher24::new_with_key(&secret);
+        hasher.write_u8(1);
+        [incarnation.0, mark.branch, mark.position].iter().for_each(|part| hasher.write_u64(part.to_le()));
+        Tag(hasher.finish128().as_bytes())
+    };
+    assert!((1..10).any(|draw| proof(draw) == mark.proof));
+}
+
+#[test]
+fn a_mark_that_was_made_for_another_peer_fences_no_one() {
+    let (mut leader, other) = (snapshot(), KernelId([3; 8]));
+    leader.kernel.set_roster(&[PEER, other]);
+    let greet_as_other = |leader: &mut Leader, mark| {
+        let ours = leader.kernel.greet(other);
+        let theirs = Hello { incarnation: Incarnation(1), knows: ours.incarnation, mark, ..ours };
+        leader.kernel.connect(other, ours, theirs, Protocol::NEWEST)
+    };
+    greet_as_other(&mut leader, None).unwrap();
+    leader.turn();
+    let mark = claim(&mut leader, 1);
+    assert!(matches!(greet_as_other(&mut leader, Some(mark)), Err(LinkError::Violation(_))));
+    assert_eq!(greet(&mut leader, 2, Some(mark)), Ok(()));
 }

@@ -14,8 +14,9 @@ use crate::{Incarnation, Tag};
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Mark {
     /// Each boot starts a branch. Its number is random, but for a part by which earlier incarnations know it.
+    /// It may differ for each receiver.
     pub branch: u64,
-    /// How many records the sender had committed.
+    /// It rises with the records that the sender has committed.
     pub position: u64,
     pub proof: Tag,
 }

@@ -65,7 +65,7 @@ impl Kernel {
             self.note_probe(peer);
             return false;
         }
-        let branch = self.secrets.branches[self.secrets.branch() as usize].id;
+        let branch = self.branch_for(peer);
         if theirs.knows == ours.incarnation && theirs.mark.is_some_and(|mark| mark.branch == branch) {
             self.strike_off(peer);
         }

@@ -71,7 +71,7 @@ impl Kernel {
     pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello) -> LinkError {
         let (later, is_news) = (theirs.knows, self.peers.succession.has_spoken.insert(peer));
         let is_proved = theirs.mark.is_some_and(|mark| {
-            self.is_mark_of(later, peer, mark)
+            self.is_mark_of(later, mark)
                 || is_news && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later)
         });
         if is_proved {
