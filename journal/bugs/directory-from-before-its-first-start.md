@@ -5,5 +5,7 @@
   knowledge was weighed.
 - **Fix:** A store that began as the kernel's first is fenced by a peer that shows a mark of an earlier incarnation, made with the kernel's key. That peer has by then
   taken it for a successor, so the way on is `incarnation new`, on a backup or an empty store. Until it meets such a peer, this is lone-disk-rolled-back.md.
-- **Test:** `one_that_goes_back_to_before_its_first_start_is_fenced_by_a_peer_that_proves_it` in crates/kernel/tests/clones.rs.
-- **Cost:** None.
+  The peer shows that mark until the new incarnation has given one, since a greeting may be lost (case core/541).
+- **Test:** `a_peers_earlier_incarnation_is_shown_until_the_new_one_has_given_a_mark` and
+  `one_that_goes_back_to_before_its_first_start_is_fenced_by_a_peer_that_proves_it` in crates/kernel/tests/clones.rs.
+- **Cost:** Until then, the earlier incarnation is refused by that peer without being told of its successor.

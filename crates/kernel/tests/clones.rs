@@ -168,3 +168,29 @@ fn a_mark_that_was_made_for_another_peer_fences_no_one() {
     assert!(matches!(greet_as_other(&mut leader, Some(mark)), Err(LinkError::Violation(_))));
     assert_eq!(greet(&mut leader, 2, Some(mark)), Ok(()));
 }
+
+/// The greeting that a first store needs, to learn that it is not the first, may be lost.
+#[test]
+fn a_peers_earlier_incarnation_is_shown_until_the_new_one_has_given_a_mark() {
+    let mut leader = snapshot();
+    let marks = [1, 2].map(|branch| Mark { branch, position: 1, proof: Tag([0; 16]) });
+    leader.kernel.acknowledge(PEER, Ack { received: 1, mark: marks[0] }).unwrap();
+    for _ in 0..100 {
+        let ours = leader.kernel.greet(PEER);
+        assert_eq!((ours.knows, ours.mark), (Incarnation(1), Some(marks[0])));
+        let theirs = Hello {
+            incarnation: Incarnation(2),
+            knows: Incarnation(0),
+            received: 0,
+            acknowledged: 0,
+            mark: None,
+            probe: false,
+        };
+        leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST).unwrap();
+        leader.turn();
+    }
+    leader.kernel.outgoing(PEER, 1 << 16).expect("a link begins with a marker");
+    leader.kernel.acknowledge(PEER, Ack { received: 1, mark: marks[1] }).unwrap();
+    let ours = leader.kernel.greet(PEER);
+    assert_eq!((ours.knows, ours.mark), (Incarnation(2), Some(marks[1])));
+}

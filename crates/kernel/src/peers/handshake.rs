@@ -27,14 +27,26 @@ impl Kernel {
         // The peer must be checked against every acknowledgement that we will act on.
         self.peers.live(peer).into_iter().for_each(|pair| self.save_acknowledgement(pair));
         let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
+        let shown = row.map(|row| self.predecessor_to_show(row).unwrap_or(row));
         Hello {
             incarnation: self.identity.incarnation,
-            knows: row.map_or(self.latest_incarnation(peer), |row| row.incarnation),
+            knows: shown.map_or(self.latest_incarnation(peer), |row| row.incarnation),
             received: row.map_or(0, |row| row.received),
             acknowledged: row.map_or(0, |row| row.acknowledged),
-            mark: row.or_else(|| self.last_ended_pair(peer)).and_then(|row| row.mark),
+            mark: shown.or_else(|| self.last_ended_pair(peer)).and_then(|row| row.mark),
             probe: self.only_probes(),
         }
+    }
+
+    /// A new incarnation that has given no mark may not have read our greeting, so it is greeted as it first was. That
+    /// shows it its predecessor, [which it may not know of](Self::check_predecessor). A store that awaits confirmation
+    /// must say whom it knows.
+    fn predecessor_to_show(&self, live: &PairRow) -> Option<&PairRow> {
+        if live.mark.is_some() || !self.is_running() {
+            return None;
+        }
+        let mut rows = self.peers.pairs.iter().map(|pair| &pair.row);
+        rows.rfind(|row| row.peer == live.peer && row.incarnation < live.incarnation && row.mark.is_some())
     }
 
     /// Our own new incarnation ended this pair, but its mark can still show the peer that it has been rolled back.
@@ -64,7 +76,7 @@ impl Kernel {
         if !self.weigh_hello(peer, ours, theirs) {
             return Err(LinkError::Probe);
         }
-        if theirs.incarnation != ours.knows && !self.charge_incarnation(peer) {
+        if theirs.incarnation != self.latest_incarnation(peer) && !self.charge_incarnation(peer) {
             return Err(LinkError::Violation("it has begun too many incarnations, and must wait".to_owned()));
         }
         self.drop_dispute(peer);
