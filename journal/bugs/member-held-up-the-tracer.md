@@ -9,8 +9,7 @@
   batches with a deadline run beside it. Each peer also keeps a share of the room for kernels.
 - **Test:** `a_member_that_always_has_more_to_say_holds_up_no_promise_cycle_that_it_is_not_on` and the two after it in
   lab/sim/tests/scenarios/false_traces.rs. `a_cycle_that_crosses_a_long_link_many_times_is_rejected` in deadlocks.rs holds the slow case.
-- **Cost:** up to twice the traces while one is slow. Release 0.4 takes part in only one at a time, so a cycle through it that takes
-  over 10 s to trace may wait for its upgrade.
+- **Cost:** up to twice the traces while one is slow.
 - **Later:** a cycle that needed a whole trace, or over 5 s, still waited for hours. Such waits now get a whole trace beside the overdue one. It asks
   for 25 s, but only for 5 s of those that the overdue one is waiting for. The two tests before the last in false_traces.rs show it. A second such
   member can now delay a small cycle by 30 s.

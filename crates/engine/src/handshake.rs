@@ -106,6 +106,9 @@ impl Engine {
         };
         let protocol = self.sessions[&conn].link.protocol();
         self.kernel_mut().connect(peer, ours, theirs.hello, protocol).map_err(Closing::Kernel)?;
+        if self.sessions[&conn].link.is_with_an_earlier_release() {
+            self.kernel.note_earlier_release(peer);
+        }
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];

@@ -58,7 +58,7 @@ pub enum Frame {
     Pong,
     /// The last frame. The reason is for operators.
     Goodbye(String),
-    /// Release 0.4 sends it just before a greeting. It is ignored.
+    /// Release 0.4 sends it just before a greeting, and is known by that.
     Known {
         ms: u64,
     },

@@ -43,6 +43,7 @@ pub struct Link {
     inflow: Inflow,
     outflow: Outflow,
     is_greeted: bool,
+    has_heard_known: bool,
     has_said_goodbye: bool,
     /// Durable batches that the credit does not yet cover, each with the backlog behind it.
     waiting: VecDeque<(Batch, u64)>,
@@ -69,6 +70,7 @@ impl Link {
             inflow: Inflow::new(&settings),
             outflow: Outflow::default(),
             is_greeted: false,
+            has_heard_known: false,
             has_said_goodbye: false,
             waiting: VecDeque::new(),
             backlog: 0,
@@ -79,6 +81,11 @@ impl Link {
             outbound: PREFACE.to_vec(),
             written_bytes: 0,
         }
+    }
+
+    /// Whether the peer, which has greeted us, runs a release before 0.5.
+    pub fn is_with_an_earlier_release(&self) -> bool {
+        self.has_heard_known || self.protocol == Protocol::V1
     }
 
     pub fn protocol(&self) -> Protocol {
@@ -147,7 +154,7 @@ impl Link {
                 self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Known { .. } if !self.is_greeted => {}
+            Frame::Known { .. } if !self.is_greeted => self.has_heard_known = true,
             Frame::Greeting(_) | Frame::Known { .. } => return Err(Violation::OutOfTurn),
             Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
             Frame::Timed { .. } => {}

@@ -167,6 +167,12 @@ impl Kernel {
             return true;
         }
         let asked_us = if lane == Lane::Hasty && !trace.confirming { now - trace.began_us } else { 0 };
+        let patient = self.cycles.traces.at(quarry, Lane::Patient).as_ref();
+        let would_oust_patient = |pair: PairId| {
+            let is_there = |other: &Member| other.pair == Some(pair) && other.part != Part::Silent;
+            self.peers[pair].link.as_ref().is_some_and(|link| link.has_one_lane)
+                && patient.is_some_and(|patient| patient.members.all.iter().any(is_there))
+        };
         for member in &mut trace.members.all {
             let is_laggard = || member.pair.is_some_and(|pair| trace.laggards.contains(&pair));
             let is_late = || {
@@ -184,6 +190,7 @@ impl Kernel {
                         false => Part::Silent,
                     }
                 }
+                Part::New if member.pair.is_some_and(would_oust_patient) => Part::Silent,
                 _ if member.pair.is_some() && member.needs_asking() && is_late() => {
                     trace.truncated |= quarry == Quarry::Deadlock && !is_laggard();
                     Part::Silent

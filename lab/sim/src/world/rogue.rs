@@ -128,6 +128,9 @@ impl World {
         let hello = change(Hello { incarnation, knows, received, acknowledged, mark: None, probe: false });
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
+        if self.setup.has_old_rogue {
+            Frame::Known { ms: 0 }.encode(&mut bytes);
+        }
         Frame::Greeting(Greeting { hello, serial, window_bytes: 1 << 20 }).encode(&mut bytes);
         Frame::Ack(Ack { received: hello.received, mark: ROGUE_MARK }).encode(&mut bytes);
         frames.iter().for_each(|frame| frame.encode(&mut bytes));

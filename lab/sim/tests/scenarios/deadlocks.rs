@@ -115,6 +115,18 @@ fn a_cycle_that_crosses_a_long_link_many_times_is_rejected() {
     assert!(world.counters().get("promise cycles") > 0);
 }
 
+/// Each crossing takes a question and its answer.
+#[test]
+#[should_panic = "it is late"]
+fn known_issue_a_cycle_that_crosses_a_long_link_hundreds_of_times_is_rejected_late() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 100_000, ..large(Limits::default()) });
+    let call = crate::cycles::knot(&mut world, &[a, b].repeat(400), None);
+    // By then the last of its calls has begun to wait.
+    world.run_for_ms(90_000);
+
+    assert!(world.run_until(60_000, |world| world.outcome(call).is_some()), "it is late");
+}
+
 #[test]
 fn a_cycle_is_rejected_over_a_link_that_has_a_standing_queue() {
     let mut setup = Setup { latency_us: 50_000, ..large(Limits::default()) };

@@ -285,6 +285,19 @@ fn a_member_that_always_has_more_to_say_holds_up_no_promise_cycle_that_it_is_not
     }
 }
 
+/// It would forget the first trace, which could then never find a slow cycle through it.
+#[test]
+fn a_slow_peer_of_0_4_is_asked_by_no_second_trace() {
+    let (mut world, [a]) = World::with_setup(1, Setup { has_old_rogue: true, ..large(Limits::default()) });
+    follow_the_rogue(&mut world, a);
+
+    dawdle(&mut world, 60, |_| false);
+
+    let asked = world.asked_of_rogue(0);
+    assert!(asked.len() > 10);
+    assert_eq!(asked.iter().filter(|it| matches!(it, Trace::Explore { first: true, .. })).count(), 1);
+}
+
 #[test]
 fn a_member_that_always_has_more_to_say_holds_up_no_garbage_that_it_does_not_hold() {
     let (mut world, [a, _]) = wide_world();
