@@ -29,6 +29,8 @@ struct KernelModel {
     is_space_low: bool,
     /// The end of its last time without space that is over.
     lacked_space_at_us: Option<u64>,
+    /// `all_made_bytes` when its disk was first full.
+    made_before_full_bytes: Option<usize>,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,
 }
@@ -53,8 +55,9 @@ pub struct Oracle {
     pub made: Made,
     /// The bytes of all the messages and records that cranks have made.
     all_made_bytes: usize,
-    /// A call that was declined for its long message, so its kernel's outboxes must have had their share.
-    pub declined_for_backlog: Option<Id>,
+    /// A call that was declined for its long message, so its kernel's outboxes must have had their share, and
+    /// whether its disk was full, which makes that share small.
+    pub declined_for_backlog: Option<(Id, bool)>,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,

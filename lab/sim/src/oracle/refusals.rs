@@ -47,6 +47,9 @@ impl Oracle {
         if std::mem::replace(&mut kernel.is_space_low, is_low) {
             kernel.lacked_space_at_us = Some(self.now_us);
         }
+        if is_low {
+            kernel.made_before_full_bytes.get_or_insert(self.all_made_bytes);
+        }
         self.has_lacked_space |= is_low;
     }
 
@@ -88,7 +91,9 @@ impl Oracle {
                 false => adds || self.made.may_follow || growth > FLAG_BYTES,
             };
             let may_not_fit = growth + self.made.answer_bytes as i64 > FINISHING_BYTES
-                && self.all_made_bytes >= GRACE_BYTES;
+                && self.kernels[kernel]
+                    .made_before_full_bytes
+                    .is_some_and(|before| self.all_made_bytes - before >= GRACE_BYTES);
             if !(is_low && (is_new_work && !is_local || may_not_fit)) {
                 let why = match (is_local, removes) {
                     (true, _) => "no peer sent",
@@ -96,7 +101,7 @@ impl Oracle {
                     _ => "needs no room",
                 };
                 assert!(self.made.has_long_message, "backpressure: k{kernel} declined {id:?}, which {why}");
-                self.declined_for_backlog = Some(id);
+                self.declined_for_backlog = Some((id, is_low));
             }
         }
         self.abort(kernel, savepoint);
