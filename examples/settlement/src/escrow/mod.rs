@@ -27,7 +27,7 @@ use book::{EARLIER, EarlierRecord, Record, Verdict};
 pub use closer::Closer;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
-use restores::Restores;
+use restores::{Restores, Review};
 use run::{Attempt, Run};
 use tellers::Connected;
 pub use tellers::{Connection, Teller};
@@ -37,8 +37,8 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Hold, HoldCalls, Mandate, MandateCalls, PATIENCE, Page, Pruned, SLICE_ROWS,
-    check_name, check_note, feed::Feed, id::IdKey, is_default,
+    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_name, check_note,
+    feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
@@ -69,6 +69,9 @@ pub struct Escrow {
     /// For each name that was disconnected or given another mandate, the last settlement before its next one.
     #[map(name = "former")]
     former: Map<String, u64>,
+    /// The number of the mandate that each name had when it was last disconnected.
+    #[map(name = "disconnected")]
+    disconnected: Map<String, u64>,
     /// The ledger that each known number stands for.
     names: Map<u64, String>,
     /// The call that waits for room at each ledger that has refused one, by its number.
@@ -127,6 +130,7 @@ impl Escrow {
             resolutions: Map::new(),
             ledgers: Map::new(),
             former: Map::new(),
+            disconnected: Map::new(),
             names: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
@@ -191,6 +195,7 @@ impl Escrow {
             ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
             (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
+            self.end_connections();
         }
         self.set_restore_alarm();
         Ok(())
@@ -221,14 +226,19 @@ impl Escrow {
         let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            let greet = |mandate: Ref<Mandate>| mandate.greet(&escrow.name, Some(true), None, None, None);
+            let greet =
+                |mandate: Ref<Mandate>| mandate.greet(&escrow.name, Some(true), Some(true), None, None);
             ledgers.map(|(name, it)| ((name, it.mandate), greet(it.mandate))).unzip()
         });
         _ = timeout(PATIENCE, join_all(&greetings)).await;
+        let mut has_connected = false;
         for ((name, mandate), greeting) in greeted.into_iter().zip(greetings) {
             if matches!(greeting.settled(), Some(Ok(_))) {
-                this.update(|escrow| escrow.keep_connection(&name, mandate));
+                has_connected |= this.update(|escrow| escrow.keep_connection(&name, mandate));
             }
+        }
+        if has_connected {
+            tail!(Self::finish_reconciling(this, Review::Doubts(None)));
         }
     }
 
@@ -267,39 +277,26 @@ impl Escrow {
         })?;
         let teller =
             this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
-        tail!(Self::pass_on_doubts(this, teller, None::<LegId>))
+        tail!(Self::finish_connecting(this, teller, Review::Doubts(None)))
     }
 
-    /// Earlier code listed legs with no decision without telling their holds, and an earlier ledger could not be told.
-    async fn pass_on_doubts(
-        this: Ref<Self>,
-        teller: Ref<Teller>,
-        after: Option<LegId>,
-    ) -> Result<Ref<Teller>> {
-        let last = this.read(|escrow| {
-            let slice: Vec<_> = escrow.doubts.iter_after(after.as_ref()).take(SLICE_ROWS).collect();
-            slice
-                .iter()
-                .filter(|(_, (doubt, _))| doubt.decision.is_none())
-                .for_each(|(_, (_, hold))| _ = hold.doubt());
-            slice.into_iter().nth(SLICE_ROWS - 1).map(|(key, _)| key)
-        });
-        if last.is_none() {
-            tail!(Self::finish_connecting(this, teller, 0u64));
-        }
+    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, review: Review) -> Result<Ref<Teller>> {
+        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return Ok(teller) };
         sleep(Duration::ZERO).await;
-        tail!(Self::pass_on_doubts(this, teller, last))
+        tail!(Self::finish_connecting(this, teller, review))
     }
 
-    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, after: u64) -> Result<Ref<Teller>> {
-        let Some(after) = this.update(|escrow| escrow.wake_restored(after)) else { return Ok(teller) };
+    async fn finish_reconciling(this: Ref<Self>, review: Review) {
+        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return };
         sleep(Duration::ZERO).await;
-        tail!(Self::finish_connecting(this, teller, after))
+        tail!(Self::finish_reconciling(this, review))
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub fn disconnect(&mut self, ledger: String) {
-        if self.ledgers.remove(&ledger).is_some() && !self.former.contains(&ledger) {
+        let Some(Connected { mandate, .. }) = self.ledgers.remove(&ledger) else { return };
+        self.disconnected.insert(&ledger, &mandate.fingerprint());
+        if !self.former.contains(&ledger) {
             self.former.insert(&ledger, &0);
         }
     }

@@ -8,8 +8,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Run, Status, book::Verdict, room::is_backpressure};
-use crate::{HoldCalls, ledger::Standing};
+use super::{Escrow, LegId, Run, Status, book::Verdict, room::is_backpressure};
+use crate::{HoldCalls, SLICE_ROWS, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
     "unreconciled",
@@ -52,7 +52,31 @@ impl Restores {
     }
 }
 
+/// Where the work that follows a connection goes on from.
+#[record]
+pub(super) enum Review {
+    Doubts(Option<LegId>),
+    Waiting(u64),
+}
+
 impl Escrow {
+    /// Tells the holds of legs that are listed with no decision, which earlier code did not, and then wakes restored calls.
+    pub(super) fn review_slice(&mut self, review: &Review) -> Option<Review> {
+        let after = match review {
+            Review::Doubts(after) => after,
+            Review::Waiting(after) => return self.wake_restored(*after).map(Review::Waiting),
+        };
+        let slice: Vec<_> = self.doubts.iter_after(after.as_ref()).take(SLICE_ROWS).collect();
+        slice
+            .iter()
+            .filter(|(_, (doubt, _))| doubt.decision.is_none())
+            .for_each(|(_, (_, hold))| _ = hold.doubt());
+        match slice.into_iter().nth(SLICE_ROWS - 1) {
+            Some((last, _)) => Some(Review::Doubts(Some(last))),
+            None => self.review_slice(&Review::Waiting(0)),
+        }
+    }
+
     pub(super) fn note_connection(&mut self, is_replacement: bool) {
         if is_replacement {
             self.restores.sound_from = self.counts.admitted + 1;

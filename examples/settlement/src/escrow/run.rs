@@ -12,7 +12,8 @@ use super::{
     room::{is_backpressure, is_room, pause_if_refused},
 };
 use crate::{
-    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default, ledger::is_closed,
+    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default,
+    ledger::{found_no_room, is_closed},
 };
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
@@ -79,7 +80,9 @@ impl Sent {
 }
 
 fn made_no_hold(refusal: &Error) -> bool {
-    refusal.effect() == Some(Effect::DidNotRun) || refusal.code() == Some(Code::Threw)
+    refusal.effect() == Some(Effect::DidNotRun)
+        || refusal.code() == Some(Code::Threw)
+        || found_no_room(refusal)
 }
 
 #[tails]

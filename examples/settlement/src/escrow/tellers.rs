@@ -60,7 +60,11 @@ impl Escrow {
         self.note_connection(
             known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
         );
-        if known.as_ref().map_or_else(|| self.former.contains(name), |it| it.mandate != mandate) {
+        let is_as_left = self.disconnected.remove(name) == Some(mandate.fingerprint());
+        if known
+            .as_ref()
+            .map_or_else(|| self.former.contains(name) && !is_as_left, |it| it.mandate != mandate)
+        {
             self.former.insert(name, &self.counts.admitted);
         }
         mandate.object().inspect(|mandate| mandate.watch(this));
@@ -74,14 +78,22 @@ impl Escrow {
         teller
     }
 
-    /// For a mandate that has shown that it outlasted a restore.
-    pub(super) fn keep_connection(&mut self, name: &str, mandate: Ref<Mandate>) {
+    /// For an escrow that takes another name, under which no ledger has been greeted.
+    pub(super) fn end_connections(&mut self) {
+        let names: Vec<_> = self.ledgers.iter().map(|(name, _)| name).collect();
+        names.iter().for_each(|name| _ = self.ledgers.update(name, |it| it.incarnation = 0));
+    }
+
+    /// For a mandate that has shown that it outlasted a restore. Returns whether that is news.
+    pub(super) fn keep_connection(&mut self, name: &str, mandate: Ref<Mandate>) -> bool {
         let renew = |it: &mut Connected| {
             it.mandate == mandate && std::mem::replace(&mut it.incarnation, incarnation()) != it.incarnation
         };
-        if self.ledgers.update(name, renew) == Some(true) {
+        let is_renewed = self.ledgers.update(name, renew) == Some(true);
+        if is_renewed {
             self.note_connection(true);
         }
+        is_renewed
     }
 
     /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.

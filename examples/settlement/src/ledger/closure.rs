@@ -22,7 +22,12 @@ pub(super) fn for_now(refusal: String) -> Error {
 
 /// Whether a reserve was declined only for now.
 pub(crate) fn is_closed(refusal: &Error) -> bool {
-    refusal.data::<String>().is_some_and(|data| data == DATA)
+    refusal.data::<String>().is_some_and(|data| data == DATA) || found_no_room(refusal)
+}
+
+/// Whether a reserve was put off for a roll call, and then met backpressure. It has made no hold.
+pub(crate) fn found_no_room(refusal: &Error) -> bool {
+    refusal.effect() == Some(Effect::Ran) && refusal.code().is_some_and(Code::is_backpressure)
 }
 
 impl Ledger {

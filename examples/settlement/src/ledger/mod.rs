@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 use account::Account;
 pub use account::Balance;
-pub(crate) use closure::is_closed;
+pub(crate) use closure::{found_no_room, is_closed};
 use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
 use mandate::{Grant, Sums};
@@ -66,7 +66,7 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
-    /// The witness with which each has last greeted since one was lost. It shows that a restored escrow is back.
+    /// The witness with which each has last greeted. Once one was lost, it shows that an idle or restored escrow is there.
     #[map(name = "greeters")]
     greeters: Map<EscrowNo, Ref>,
     /// The escrows that came with no greeting, each with the earlier ones that have answered since.
@@ -277,7 +277,7 @@ impl Ledger {
                 ledger.close_if_new();
             }
             let number = ledger.meet_escrow(&escrow)?;
-            if let Some(witness) = witness.filter(|_| ledger.wary) {
+            if let Some(witness) = witness {
                 ledger.greeters.insert(&number, &witness);
             }
             if is_vouched_for {

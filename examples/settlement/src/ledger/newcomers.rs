@@ -31,6 +31,8 @@ impl RollCall {
         let answers: Vec<_> = self.asked.iter().map(|(.., answer)| *answer).collect();
         if !answers.is_empty() {
             _ = timeout(PATIENCE, join_all(&answers)).await;
+            // An error in the crank of a question that was refused would pass for backpressure, and lose its data.
+            sleep(Duration::ZERO).await;
         }
     }
 
@@ -99,7 +101,8 @@ impl Ledger {
     fn call_on(&self, escrows: Vec<EscrowNo>, except: Option<Ref>) -> RollCall {
         let wanted: BTreeSet<_> = escrows.iter().collect();
         let callers = self.escrows.iter().map(|(witness, caller)| (caller.escrow, witness));
-        let witnesses = callers.chain(self.greeters.iter()).take(MOST_ESCROWS);
+        let witnesses =
+            callers.chain(self.wary.then(|| self.greeters.iter()).into_iter().flatten()).take(MOST_ESCROWS);
         let witnesses =
             witnesses.filter(|(escrow, witness)| wanted.contains(escrow) && Some(*witness) != except);
         let ask = |witness: Ref| witness.with_expiry(PATIENCE).call("standing", ());

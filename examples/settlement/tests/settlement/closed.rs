@@ -221,6 +221,39 @@ fn once_an_escrow_is_reconciled_its_tellers_work_wherever_their_mandates_do() {
 }
 
 #[test]
+fn a_restored_deal_is_listed_though_only_reconciled_connects_its_ledger() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ledger = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
+    ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    let mandate = ledger.mandate("hub", any_terms()).wait().unwrap();
+    let teller = market.escrow.connect("north", mandate).wait().unwrap();
+    let deal = Settlement::new("x", vec![Leg::new(teller, 1, -5), Leg::new(teller, 2, 5)]);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..deal });
+    world.run();
+    world.restore(market.hub, &world.backup(market.hub));
+    market.escrow.reconciled().wait().unwrap();
+    world.advance(Duration::from_secs(2));
+    let status = market.escrow.status("x").wait().unwrap().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+    assert_eq!(ledger.in_doubt(None, None).wait().unwrap().rows.len(), 2);
+}
+
+#[test]
+fn a_deal_stays_funded_if_its_ledger_is_disconnected_and_connected_with_the_same_mandate() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 250) });
+    world.run();
+    for (mandate, is_funded) in [("hub", true), ("another", false)] {
+        market.escrow.disconnect(NAMES[0]).wait().unwrap();
+        let mandate = market.ledgers[0].mandate(mandate, any_terms()).wait().unwrap();
+        market.escrow.connect(NAMES[0], mandate).wait().unwrap();
+        assert_eq!(market.escrow.status("x").wait().unwrap().unwrap().funded, is_funded);
+    }
+}
+
+#[test]
 #[should_panic = "the ID is used up"]
 fn known_issue_a_payment_that_comes_between_a_ledgers_restore_and_its_connect_is_refunded() {
     let world = World::new();

@@ -1,5 +1,9 @@
 //! An escrow that comes to a ledger under a new name, at a kernel that knows of no loss.
 
+use std::time::Duration;
+
+use vatkeep_sdk::abi::{Delivery, End, Host};
+
 use super::*;
 
 /// Once `x` is paid, the escrow's kernel is wiped or only vanishes. Another kernel then has a new escrow.
@@ -120,4 +124,77 @@ fn an_escrow_that_was_restored_and_has_connected_again_is_not_missing() {
     let market = repeats::forgetful(&world).with_another_escrow();
     let market = Market { tellers: market.connect(market.escrow), ..market };
     assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
+}
+
+#[test]
+fn a_paid_id_is_refused_and_not_refunded_however_long_its_escrow_has_been_away() {
+    let world = World::new();
+    let (market, name) = after_a_loss(&world, false);
+    for _ in 0..3 {
+        let refusal = market.settle("x", 250).wait().unwrap_err();
+        assert!(refusal.message().contains(&name) && !refusal.message().contains("OutboxFull"), "{refusal}");
+        assert_eq!(market.escrow.status("x").wait(), Ok(None));
+        world.advance(Duration::from_secs(11));
+    }
+    market.assert_nothing_frozen();
+    market.escrow.replace(name).wait().unwrap();
+}
+
+#[test]
+fn nor_is_it_refunded_if_the_reserve_that_waits_for_that_escrow_meets_backpressure() {
+    let world = World::new();
+    // A call that throws after a refused send ends as backpressure, as one does that a full queue sheds.
+    let hasty = |delivery: Delivery<'_>, host: &mut dyn Host| {
+        let is_put_off = matches!(delivery, Delivery::Call { method: "reserve_after_roll_call", .. });
+        let end = ledger::run(delivery, host);
+        if is_put_off { End::Throw { message: String::new(), data: Vec::new() } } else { end }
+    };
+    let market = Market::new(&world, escrow::run, hasty);
+    market.settle("x", 250).wait().unwrap();
+    world.crash(market.hub);
+    let market = market.with_another_escrow();
+    // The ledgers then have something that waits for the lost escrow's kernel.
+    let mandates = market.ledgers.map(|ledger| ledger.mandate("new", any_terms()).wait().unwrap());
+    _ = mandates.map(|mandate| market.escrow.connect("-", mandate).wait().unwrap_err());
+    world.advance(Duration::from_secs(11));
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("OutboxFull (ran)"));
+    assert_eq!(market.escrow.status("x").wait(), Ok(None));
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn an_escrow_that_has_only_connected_is_not_missing_once_another_has_been_restored() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let [other] = world.kernels();
+    market.connect(world.deploy::<Escrow>(other, "idle", escrow::run, ()));
+    market.settle("x", 250).wait().unwrap();
+    world.restore(market.hub, &world.backup(market.hub));
+    market.connect(market.escrow);
+    market.connect(world.deploy::<Escrow>(other, "third", escrow::run, ()));
+}
+
+#[test]
+fn a_ledger_that_was_connected_before_replace_takes_no_leg_until_it_is_reopened() {
+    for is_connected_again in [true, false] {
+        let world = World::new();
+        let (market, name) = after_a_loss(&world, true);
+        let ledger = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
+        ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
+        let mandate = ledger.mandate("hub", any_terms()).wait().unwrap();
+        let connect = || market.escrow.connect("north", mandate).wait().unwrap();
+        let teller = connect();
+        let legs = vec![Leg::new(teller, 1, -5), Leg::new(teller, 2, 5)];
+        let pay = || market.escrow.settle(Settlement::new("y", legs.clone())).wait();
+        market.escrow.replace(name).wait().unwrap();
+        assert!(pay().unwrap_err().message().contains("has not been connected again"));
+
+        if is_connected_again {
+            connect();
+        }
+        market.escrow.reconciled().wait().unwrap();
+        assert!(pay().unwrap_err().message().contains("`reopen`"));
+        ledger.reopen().wait().unwrap();
+        assert_eq!(pay().unwrap().outcome, Outcome::Committed);
+    }
 }
