@@ -5,4 +5,4 @@
 - **Fix:** The ID's suffix is a keyed hash of the deal's, and the key is the arbiter's fingerprint of itself, which every backup has.
   An `open` whose `status` call meets backpressure now asks again, since giving up would use up the ID.
 - **Test:** `a_deal_that_is_repeated_after_a_restore_is_paid_once` in examples/arbiter/tests/three_days.rs.
-- **Cost:** None. A lost deal that earlier code opened had a random ID, and an arbiter that is deployed anew has another key: neither is recognised.
+- **Cost:** None. A lost deal that earlier code opened had a random ID, and is not recognised.

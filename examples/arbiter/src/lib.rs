@@ -15,10 +15,24 @@ pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
 /// Longer than the escrow takes to refuse an ID that it has settled.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+const NO_KEY_ADVICE: &str = "The arbiter was deployed at a kernel that may have lost an earlier one, and opens no deal. If it \
+    takes that one's place, call `replace` with that one's key. If it is a new arbiter, call `never_restored`.";
+const NO_KEY: Alarm = Alarm::new("keyless_arbiter", NO_KEY_ADVICE);
+
 #[object]
 pub struct Arbiter {
     escrow: Ref<Desk>,
     deals: Map<String, Open>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key: Option<Key>,
+}
+
+/// What its settlements' IDs are made with, if not its own fingerprint.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Key {
+    Awaited,
+    Inherited(u64),
 }
 
 #[record]
@@ -81,7 +95,11 @@ impl Vat for Arbiter {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;
         args.finish()?;
-        Ok(Ref::new(Self { escrow, deals: Map::new() }))
+        let key = vatkeep_sdk::kernel_may_have_lost_state().then_some(Key::Awaited);
+        if key.is_some() {
+            NO_KEY.raise("arbiter");
+        }
+        Ok(Ref::new(Self { escrow, deals: Map::new(), key }))
     }
 }
 
@@ -133,7 +151,7 @@ impl Arbiter {
     /// Also asks for the settlement's status, which is answered after the escrow has taken or refused it.
     fn submit(&mut self, this: Ref<Self>, id: &str, legs: &[Leg]) -> Result<(Open, Promise<Option<Status>>)> {
         // The escrow's other clients cannot guess this ID. It is the same after a restore, so a repeat pays nothing.
-        let suffix = SipHasher13::new_with_keys(this.fingerprint(), 0).hash(id.as_bytes());
+        let suffix = SipHasher13::new_with_keys(self.key_bits(this)?, 0).hash(id.as_bytes());
         let mut settlement = Settlement::new(format!("{id}-{suffix:016x}"), legs.to_vec());
         if let Some(earlier) = self.deals.get(id) {
             ensure!(earlier.is_refused(), "there is already a deal `{id}`");
@@ -152,6 +170,41 @@ impl Arbiter {
         let open = Open { deal, resolver, outcome, attempt: random() };
         self.deals.insert(id, &open);
         Ok((open, status))
+    }
+
+    fn key_bits(&self, this: Ref<Self>) -> Result<u64> {
+        match self.key {
+            None => Ok(this.fingerprint()),
+            Some(Key::Inherited(key)) => Ok(key),
+            Some(Key::Awaited) => bail!("{NO_KEY_ADVICE}"),
+        }
+    }
+
+    /// The secret that an arbiter needs to take this one's place.
+    pub fn key(&self, this: Ref<Self>) -> Result<String> {
+        Ok(format!("{:016x}", self.key_bits(this)?))
+    }
+
+    /// Gives an arbiter that has no deal the key of the lost one whose place it takes.
+    pub fn replace(&mut self, key: String) -> Result<()> {
+        let bits = u64::from_str_radix(&key, 16).ok().filter(|_| key.len() == 16);
+        let key = Some(Key::Inherited(bits.ok_or("a key has 16 hexadecimal digits")?));
+        let is_unused = matches!(self.key, None | Some(Key::Awaited)) && self.deals.iter().next().is_none();
+        ensure!(is_unused || self.key == key, "this arbiter has another key; deploy a new one");
+        self.key = key;
+        NO_KEY.clear("arbiter");
+        Ok(())
+    }
+
+    /// The operator's word that this arbiter replaces no other.
+    pub fn never_restored(&mut self) {
+        self.key.take_if(|key| *key == Key::Awaited);
+        NO_KEY.clear("arbiter");
+    }
+
+    /// Takes a new desk of the same escrow, since a restore of either's kernel breaks the old one.
+    pub fn connect(&mut self, escrow: Ref<Desk>) {
+        self.escrow = escrow;
     }
 
     fn check_party(&self, id: &str, attempt: u64) -> Result<()> {

@@ -247,3 +247,57 @@ fn a_deal_that_meets_a_closed_ledger_can_be_opened_again_for_new_parties_only() 
     second.release().wait().unwrap();
     assert_eq!(sale.spendable(), [250, 50]);
 }
+
+impl Sale<'_> {
+    /// Opens and releases a deal for 50.
+    fn buy_a_bell(&self, world: &World, arbiter: Remote<'_, Arbiter>) -> Result<(), vatkeep_sdk::Error> {
+        let teller = |name| self.escrow.teller(name, Accounts::all()).wait().unwrap();
+        let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+        world.remote(arbiter.open("bell", legs).wait()?.buyer).release().wait()
+    }
+}
+
+#[test]
+fn a_restored_arbiter_takes_a_new_desk_and_still_knows_a_repeat() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let backup = world.backup(sale.kernels[0]);
+    sale.buy_a_bell(&world, sale.arbiter).unwrap();
+    world.restore(sale.kernels[0], &backup);
+    sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    assert!(sale.buy_a_bell(&world, sale.arbiter).unwrap_err().message().contains("was used"));
+    assert_eq!(sale.spendable()[1], 50);
+}
+
+#[test]
+fn an_arbiter_that_is_deployed_after_a_loss_opens_no_deal_until_its_operator_says_whose_place_it_takes() {
+    for is_heir in [true, false] {
+        let world = World::new();
+        let sale @ Sale { kernels: [court, ..], .. } = Sale::open(&world);
+        let key = sale.arbiter.key().wait().unwrap();
+        sale.buy_a_bell(&world, sale.arbiter).unwrap();
+        world.wipe(court);
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
+        assert!(sale.buy_a_bell(&world, arbiter).unwrap_err().message().contains("`replace`"));
+        assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
+
+        if is_heir { arbiter.replace(&key).wait() } else { arbiter.never_restored().wait() }.unwrap();
+        assert_eq!(sale.buy_a_bell(&world, arbiter).is_ok(), !is_heir);
+        assert_eq!(sale.spendable()[1], if is_heir { 50 } else { 100 });
+        assert!(world.status(court).alarms.is_empty());
+        arbiter.replace("0123456789abcdef").wait().unwrap_err();
+    }
+}
+
+#[test]
+#[should_panic = "paid twice"]
+fn known_issue_a_replacement_at_a_kernel_with_a_new_id_pays_a_deal_again_unless_it_is_given_the_key() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    sale.buy_a_bell(&world, sale.arbiter).unwrap();
+    world.crash(sale.kernels[0]);
+    let [court] = world.kernels();
+    let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
+    _ = sale.buy_a_bell(&world, arbiter);
+    assert_eq!(sale.spendable()[1], 50, "paid twice");
+}

@@ -6,6 +6,7 @@ mod conditions;
 mod cost;
 mod early;
 mod faults;
+mod left_by_0_4;
 mod lost_disks;
 mod model;
 mod newcomers;
