@@ -101,7 +101,7 @@ impl Oracle {
                     _ => "needs no room",
                 };
                 assert!(self.made.has_long_message, "backpressure: k{kernel} declined {id:?}, which {why}");
-                self.declined_for_backlog = Some((id, is_low));
+                self.declined_for_backlog = Some((id, self.kernels[kernel].made_before_full_bytes.is_some()));
             }
         }
         self.abort(kernel, savepoint);

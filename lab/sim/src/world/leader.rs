@@ -253,9 +253,11 @@ impl World {
 
     /// A call may be declined for a long message only once the outboxes have had their share. They shrink only in a seal.
     fn check_backlog(&mut self, machine: usize) {
-        let Some((call, is_low)) = self.stage.borrow_mut().oracle.declined_for_backlog.take() else { return };
+        let Some((call, was_full)) = self.stage.borrow_mut().oracle.declined_for_backlog.take() else {
+            return;
+        };
         let share_bytes =
-            (self.setup.limits.peer_outbox_bytes / 2).min(if is_low { 1 << 20 } else { u64::MAX });
+            (self.setup.limits.peer_outbox_bytes / 2).min(if was_full { 1 << 20 } else { u64::MAX });
         let status = self.without_counting_waits(machine, |world| {
             world.peek(machine, |engine| engine.kernel_mut().status())
         });
