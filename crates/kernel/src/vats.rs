@@ -45,8 +45,6 @@ pub(crate) struct Vat {
     pub overtaking: Option<Overtaking>,
     /// The `steady_us` at which it has served the delay that it owes.
     throttled_until_us: u64,
-    /// It refuses new calls that would change anything.
-    pub awaits_upgrade: bool,
     pub cranks: u64,
     pub rolled_back: u64,
 }
@@ -64,7 +62,6 @@ impl Vat {
             shedding: None,
             overtaking: None,
             throttled_until_us: 0,
-            awaits_upgrade: false,
             cranks: 0,
             rolled_back: 0,
         }

@@ -251,18 +251,6 @@ impl Kernel {
         Ok(())
     }
 
-    fn refusal_until_upgrade(
-        &self,
-        draft: &Draft,
-        cause: Cause<'_>,
-        ending: &draft::Ending,
-    ) -> Option<Rejection> {
-        let is_read = || draft.has_only_read() && matches!(ending, draft::Ending::Return(_));
-        let text = "the vat was restored with code from before 0.5, and takes no new work until `vatkeep vat upgrade`";
-        (self.vats[draft.vat].awaits_upgrade && matches!(cause, Cause::Call { .. }) && !is_read())
-            .then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
-    }
-
     /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed, and the error
     /// is the vat's verdict only if it is a rejection.
     pub(crate) fn crank(
@@ -330,9 +318,7 @@ impl Kernel {
 
         let result = match concluded {
             Ok(ref ending)
-                if let Some(error) = self
-                    .refusal_until_upgrade(&draft, cause, ending)
-                    .or_else(|| self.refusal_for_room(&draft, cause, (reply, ending), unsendable)) =>
+                if let Some(error) = self.refusal_for_room(&draft, cause, (reply, ending), unsendable) =>
             {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.counters.cranks_rolled_back += 1;

@@ -22,12 +22,10 @@ pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
 /// [`REPLACED`], or else the history in which the operator last chose code that cannot say what a restore has stopped.
 pub(super) const OLD_CODE: u8 = 3;
-/// It has this row while it [awaits an upgrade](Kernel::await_upgrades).
-const AWAITS_UPGRADE: u8 = 4;
 const REPLACED: [u8; 32] = [0xff; 32];
 const OLD_CODE_ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
-    say what that has stopped. A ledger refunds payments until `reopen`, and in a new incarnation no call may change anything. \
-    Upgrade the vat, and follow docs/operations.md. To keep its code, run `vatkeep vat upgrade` with the module that it has.";
+    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
+    its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
@@ -118,22 +116,7 @@ impl Kernel {
             self.db.installs.put((vat, OLD_CODE), history);
             self.record_action(format!("keep the code of vat {name} after a restore"));
         }
-        if std::mem::take(&mut self.vats[vat].awaits_upgrade) {
-            self.db.installs.remove(&(vat, AWAITS_UPGRADE));
-        }
         Ok(Answer::Done)
-    }
-
-    /// After a loss that peers may have seen, code of an earlier release takes no new work until its operator has seen to it.
-    /// A ledger of that time would let the money of a lost leg be spent again.
-    pub(crate) fn await_upgrades(&mut self, is_new_incarnation: bool) {
-        for vat in Vec::from_iter(self.vats.by_name.values().copied()) {
-            if is_new_incarnation && self.is_restored_on_old_code(vat) {
-                let history = self.history_hash();
-                self.db.installs.put((vat, AWAITS_UPGRADE), history);
-            }
-            self.vats[vat].awaits_upgrade = self.db.installs.get(&(vat, AWAITS_UPGRADE)).is_some();
-        }
     }
 
     fn note_code(&mut self, vat: VatId, module: &[u8]) {
