@@ -136,7 +136,7 @@ fn of_struct(kind: &str, fields: &[Field<'_>], whole: &Container<'_>) -> TokenSt
         if attrs.skip_deserializing() {
             let name = attrs.name().serialize_name();
             let usage = quote!(__Usage::Field { has_default: true, may_be_skipped: true });
-            return quote!(__Part { is_stated: true, ..__Part::new(&[#name], #usage, || __Shape::leaf("a field that is never read")) });
+            return quote!(__Part { is_stated: true, ..__Part::new(&[#name], #usage, __Shape::unread) });
         }
         let (names, of, may_be_skipped) =
             (attrs.aliases(), of_defaulted(field, whole), attrs.skip_serializing_if().is_some());

@@ -2,6 +2,7 @@
 
 use super::{
     places::{Place, Role, parts_of},
+    sdk4,
     shape::{MADE, SET},
 };
 
@@ -181,11 +182,16 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
         (&place.path, &place.kind, place.options, place.is_required)
     }
     let complain = |(at, place): (usize, &Place)| {
-        let before = parts_of(old, old.iter().position(|old| old.path == place.path && !old.is_retired)?);
+        let was_at = old.iter().position(|old| old.path == place.path && !old.is_retired)?;
+        let (before, is_listed) =
+            (parts_of(old, was_at), |part: &&Place| !sdk4::left_out(&old[was_at], part));
         let now = parts_of(new, at);
         let (last, others) = before.split_last()?;
         let name = |variant: &[Place]| variant.last().map(|place| place.path.clone());
-        let is_kept = others.iter().zip(&now).all(|(old, new)| old.iter().map(form).eq(new.iter().map(form)))
+        let is_kept = others
+            .iter()
+            .zip(&now)
+            .all(|(old, new)| old.iter().map(form).eq(new.iter().filter(is_listed).map(form)))
             && now.get(others.len()).is_none_or(|new| name(new) == name(last));
         let what =
             "is read by the order of its variants, of which only the last may change or be followed by more";

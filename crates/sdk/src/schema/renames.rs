@@ -6,6 +6,7 @@ use super::{
     compare::{self, COMPACT, Complaint, Index},
     is_within,
     places::{Place, Role, parts_of},
+    sdk4,
 };
 
 fn has_stored_name(place: &Place) -> bool {
@@ -51,16 +52,15 @@ pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
 pub(super) fn beside_any_name(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
     let mut complaints = Vec::new();
     for map in new.places().filter(|place| place.takes_any_name()) {
-        let mut complain = |from: &Index<'_>, other: &Index<'_>, what: &str| {
-            let only =
-                from.places().filter(|it| it.parent() == map.parent() && other.get(&it.path).is_none());
-            complaints.extend(
-                only.map(|it| (it.path.clone(), [what, " the flattened `", map.name(), "`"].concat())),
-            );
+        let gone = old.places().filter(|it| new.get(&it.path).is_none());
+        let is_new = |it: &&Place| {
+            old.get(&it.path).is_none() && old.get(&map.path).is_some_and(|was| !sdk4::left_out(was, it))
         };
-        complain(old, new, "is gone, and its data would be an entry of");
-        if old.get(&map.path).is_some() {
-            complain(new, old, "is new, and would take any entry of its name from");
+        let changes = gone.map(|it| (it, "is gone, and its data would be an entry of")).chain(
+            new.places().filter(is_new).map(|it| (it, "is new, and would take any entry of its name from")),
+        );
+        for (field, what) in changes.filter(|(it, _)| it.parent() == map.parent()) {
+            complaints.push((field.path.clone(), [what, " the flattened `", map.name(), "`"].concat()));
         }
     }
     complaints

@@ -4,7 +4,13 @@ use super::{
     compare::Index,
     is_within,
     places::{Place, Role},
+    shape::{MADE, UNREAD},
 };
+
+/// Whether SDK 0.4 saved `whole`, and so listed nothing like `part` in it.
+pub(super) fn left_out(whole: &Place, part: &Place) -> bool {
+    whole.meaning.is_none() && (part.kind == UNREAD || part.path.contains(MADE))
+}
 
 /// Corrects `old` by what the `new` code says of the same places.
 pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
@@ -49,6 +55,9 @@ pub(super) fn unsaved<'a>(old: &Index<'_>, new: &Index<'a>) -> impl Iterator<Ite
         let before = old.get(&place.path).filter(|old| old.meaning.is_none())?;
         let what = match place.meaning.as_deref() {
             _ if place.kind == "Any" => return None,
+            _ if new.get(&Place::new(&place.path, MADE, Role::Item).path).is_some() => {
+                "this type, with all that is in it"
+            }
             Some(meaning) if !meaning.is_empty() => meaning,
             _ if before.role == Role::Field && !before.is_required && !place.is_required => "this default",
             _ if before.kind.contains("u64") => "no Moment",

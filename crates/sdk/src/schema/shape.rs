@@ -85,6 +85,10 @@ impl Shape {
         Self::Of(kind, vec![Part::new(&[MADE], Usage::Item, made)])
     }
 
+    pub fn unread() -> Self {
+        Self::leaf(UNREAD)
+    }
+
     pub fn meaning(self, meaning: &'static str) -> Self {
         Self::Meaning(meaning, Box::new(self))
     }
@@ -115,6 +119,7 @@ impl Shape {
 pub(super) const TUPLE: &str = "a tuple";
 /// The item that a `deserialize_with` function makes, which need not be stored as its type would be.
 pub(super) const MADE: &str = "made by a function";
+pub(super) const UNREAD: &str = "a field that is never read";
 pub(super) const SET: &str = "a set";
 
 pub trait Described {

@@ -491,7 +491,7 @@ fn a_call_that_is_kept_for_a_retry_holds_back_an_upgrade_too() {
 }
 
 /// Runs `code`, and leaves its schema as SDK 0.4 would have saved it: with no meanings, defaults or variants'
-/// names, and no `Option` required.
+/// names, no `Option` required, no field that is never read, and nothing under `deserialize_with`.
 fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
     let end = code(delivery, host);
     if let (Delivery::Start { .. }, End::Return(root)) = (delivery, &end) {
@@ -509,7 +509,9 @@ fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
             }
             texts.join("\x1f") + "\x1e"
         };
-        let schema: String = saved.split_terminator('\x1e').map(restate).collect();
+        let is_listed =
+            |place: &&str| !place.contains("made by a function") && !place.contains("is never read");
+        let schema: String = saved.split_terminator('\x1e').filter(is_listed).map(restate).collect();
         host.map_set(map, key, Some(Value { body: schema.as_bytes(), refs: &[] })).unwrap();
     }
     end

@@ -365,3 +365,21 @@ fn the_type_that_a_function_reads_is_checked() {
     assert_refused(&[priced_as_sum::run, priced_in_cents::run], false, "lacks the field");
     assert_eq!(refusal(&[priced_as_sum::run, priced_as_sum::run], true), None);
 }
+
+vat_beside!(
+    unlisted_parts,
+    { offer: Option<Offer>, #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")] tax: Option<u64>, #[serde(flatten)] charges: BTreeMap<String, u64> },
+    #[record] #[serde(untagged)] pub enum Offer {
+        Priced { #[serde(deserialize_with = "or_default")] sum: u32, #[serde(skip_deserializing)] tax: f64 },
+        Free(bool),
+    };
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+);
+
+#[test]
+fn what_sdk_4_did_not_list_is_no_change_but_needs_its_authors_word() {
+    let old: Run = |delivery, host| as_sdk_4(unlisted_parts::run, delivery, host);
+    assert_eq!(refusal(&[old, unlisted_parts::run, unlisted_parts::run], false), None);
+    let old: Run = |delivery, host| as_sdk_4(priced_as_sum::run, delivery, host);
+    assert_refused(&[old, priced_in_cents::run], false, "price` (this type, with all that is in it)");
+}
