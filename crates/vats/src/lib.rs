@@ -13,6 +13,8 @@ pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
 pub const QUESTIONS: &[u8] = include_bytes!("../wasm/questions.wasm");
 /// What tests upgrade [`LEDGER`] to.
 pub const NEXT_LEDGER: &[u8] = include_bytes!("../wasm/next_ledger.wasm");
+/// A test vat with a large schema.
+pub const MANY_PLACES: &[u8] = include_bytes!("../wasm/many_places.wasm");
 /// The vat of `vatkeep-lab bench`.
 pub const BENCH: &[u8] = include_bytes!("../wasm/bench.wasm");
 /// The vat that the clients' tests call.

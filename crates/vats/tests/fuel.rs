@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::{abi::MAX_BODY_BYTES, prelude::*};
 use vatkeep_testkit::{Limits, World};
-use vatkeep_vats::PROBE;
+use vatkeep_vats::{MANY_PLACES, PROBE};
 
 fn world() -> World {
     world_with(Limits::default())
@@ -72,4 +72,13 @@ fn one_allocation_may_take_most_of_the_memory() {
     let allocate = |mib: u32| probe.call::<u64>("add_with_memory", (mib << 20,)).wait();
     assert_eq!([allocate(65), allocate(120)], [Ok(1), Ok(2)]);
     assert_eq!(allocate(128).unwrap_err().code(), Some(Code::OutOfMemory));
+}
+
+#[test]
+fn a_vat_with_a_large_schema_can_be_upgraded() {
+    let world = world();
+    let [kernel] = world.kernels();
+    world.deploy::<Any>(kernel, "books", MANY_PLACES, ());
+    let with_an_empty_section = [MANY_PLACES, &[0, 1, 0]].concat();
+    world.upgrade(kernel, "books", &with_an_empty_section[..], ()).unwrap();
 }

@@ -34,8 +34,9 @@ pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
                 && old.get(&path(name)).and(new.get(&path(name))).is_some()
         };
         // An alias may join two variants, since a value has only one, unless they tell entries apart.
-        let may_join = is_variant && !new.places().any(|outer| outer.is_key_of_entries(&place.path));
-        let name = before.names.iter().chain(place.names.iter().filter(|_| !may_join)).find(has_moved)?;
+        let may_join = || is_variant && !new.places().any(|outer| outer.is_key_of_entries(&place.path));
+        let joined = || place.names.iter().find(has_moved).filter(|_| !may_join());
+        let name = before.names.iter().find(has_moved).or_else(joined)?;
         let were = match (is_variant, before.names.contains(name)) {
             (true, true) => "one variant, and would be two",
             (true, false) => "two keys, and would be one",
@@ -97,9 +98,9 @@ pub(super) fn maybe_renamed(old: &[Place], new: &[Place]) -> Vec<Complaint> {
             families.push(parts_of(new, at));
         }
     }
-    let complain = |family: &[&[Place]], nth: usize| {
-        let place = family[nth].last().filter(|place| has_stored_name(place) && !place.is_stated)?;
-        let before = index.get(&place.path);
+    let complain = |family: &[(&[Place], Option<&Place>)], nth: usize| {
+        let (part, before) = family[nth];
+        let place = part.last().filter(|place| has_stored_name(place) && !place.is_stated)?;
         let is_alias =
             || place.names.iter().any(|name| index.get(&[place.parent(), name].join(".")).is_some());
         let others = match before {
@@ -107,15 +108,16 @@ pub(super) fn maybe_renamed(old: &[Place], new: &[Place]) -> Vec<Complaint> {
             None if is_alias() => return None,
             None => family,
         };
-        let other = others.iter().filter_map(|other| other.last()).find(|other| {
-            index.get(&other.path).is_some_and(|was| {
+        let other = others.iter().find_map(|(other, was)| {
+            let was = (*was)?;
+            other.last().filter(|other| {
                 // Both are in `old`, which is in the order of declaration.
                 let has_passed = |before: &Place| {
                     ptr::from_ref(was) < ptr::from_ref(before)
                         && !other.is_stated
                         && !place.names.iter().any(|name| name == other.name())
                 };
-                before.is_none_or(has_passed) && could_be(family[nth], was, old)
+                before.is_none_or(has_passed) && could_be(part, was, old)
             })
         })?;
         let attribute = match place.role {
@@ -130,5 +132,11 @@ pub(super) fn maybe_renamed(old: &[Place], new: &[Place]) -> Vec<Complaint> {
         );
         Some((place.path.clone(), what))
     };
-    families.iter().flat_map(|family| (0..family.len()).filter_map(|nth| complain(family, nth))).collect()
+    // Every pair in a family is looked at, so each member is looked up only once.
+    let of_family = |family: Vec<&[Place]>| {
+        let family: Vec<_> =
+            family.into_iter().map(|part| (part, part.last().and_then(|it| index.get(&it.path)))).collect();
+        (0..family.len()).filter_map(|nth| complain(&family, nth)).collect::<Vec<_>>()
+    };
+    families.into_iter().flat_map(of_family).collect()
 }
