@@ -97,6 +97,7 @@ fn gets_past_a_peers_queue(kernel: usize) -> bool {
         world.run_for_ms(200);
         if let Some((request, is_done)) = relayed.take() {
             world.submit(caller.kernel, request, move |world, reply, _| {
+                assert!(matches!(reply, Reply::Outcome(Ok(_))), "{reply:?}");
                 is_done.set(true);
                 world.read_reply(caller.kernel, id, reply, false);
             });
