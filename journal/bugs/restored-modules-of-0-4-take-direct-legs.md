@@ -1,11 +1,12 @@
-# A restored ledger of 0.4 takes direct legs until it is upgraded (open)
+# A restored ledger of 0.4 took direct legs until it was upgraded
 - **Found by:** the independent test of the operator's tools (case money/510).
 - **How it showed:** A backup with 0.4's modules was restored, and a client called before `vat upgrade`. Money that a lost leg had spent was spent again, and a paid ID was "refunded".
-- **Cause:** 0.4's ledger closes only to mandates, and 0.3's not at all. Their code cannot be changed.
-- **Not fixed:** The kernel could park every vat that has `restored_on_old_code` until its `vat upgrade`. It cannot tell which old vats need that: 0.3's ledger does not even
-  read the mark of the history. So after any move, every deployed module of an earlier release would stop, with its promises open past their 60 s. That was not built.
-  The manual says to keep clients away until the upgrade.
-- **Tried and undone:** In a new incarnation, refusing such a vat every new call that would change anything. The independent test of that fix
-  (cases operator/600 and 601) showed that it broke off the begun calls of every old vat, whose sends to itself were refused, and that 0.4's ledger then spun.
-  A queued call does not say which vat sent it. Left to try: in a new incarnation only, run none of the vat's tasks until its upgrade.
-- **Test:** `known_issue_a_restored_ledger_of_0_4_takes_direct_legs_until_it_is_upgraded` in examples/settlement/tests/settlement/upgrade.rs.
+- **Cause:** 0.4's ledger closes only to mandates, and 0.3's not at all. Their code cannot be changed, and a vat cannot be upgraded before its kernel serves.
+- **Fix:** A new incarnation parks each vat whose module is from before 0.5, until its `vat upgrade`. Its tasks wait in order, and only clients' new calls are refused.
+  A move or a confirmed backup stops nothing, since no peer saw what it may lack. A module now counts as old even if it never reads the mark of the history, as 0.3's ledger does not.
+- **Tried and undone:** Refusing every new call that would change such a vat. That broke off its begun calls, whose sends to itself were refused, and made 0.4's ledger spin
+  (cases operator/600 and 601).
+- **Test:** examples/settlement/tests/settlement/stopped.rs.
+- **Cost:** The kernel cannot tell which old vats need this, so each needs a `vat upgrade`, if only to the module that it has. Until then it answers no reads,
+  and what waits on it can pass the 60 s, which is a known issue. Running those calls could spend money twice, and rejecting them would leave them half done.
+  An operator who keeps an old ledger's module, against the alarm's advice, has the old fault.

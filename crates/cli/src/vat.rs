@@ -95,10 +95,11 @@ impl VatVerb {
                 output.done(format_args!("Upgraded {name}."))
             }
             Self::List => {
-                let heads = &["NAME", "CODE", "ROOT", "QUEUED", "CRANKS", "ROLLED BACK", "SLOW"];
+                let heads = &["NAME", "CODE", "ROOT", "QUEUED", "CRANKS", "ROLLED BACK", "SLOW", "STOPPED"];
                 output.rows(heads, &admin.vats().await?, |vat: &VatInfo| {
                     let (code, slow) = (format!("{:.12}", vat.code), if vat.slow { "yes" } else { "no" });
-                    cells![vat.name, code, vat.root, vat.queued, vat.cranks, vat.rolled_back, slow]
+                    let stopped = if vat.stopped { "until `vat upgrade`" } else { "no" };
+                    cells![vat.name, code, vat.root, vat.queued, vat.cranks, vat.rolled_back, slow, stopped]
                 })
             }
             Self::Url { name } => operator.print_url(admin.root(&name).await?).await,

@@ -198,6 +198,7 @@ impl Kernel {
             self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
             self.raise_alarms_of_a_restore();
         }
+        self.stop_old_code(matches!(start, Start::NewIncarnation { .. }));
         match start {
             Start::Resume if self.is_running() => {}
             Start::Resume | Start::Copied => self.await_confirmation(),

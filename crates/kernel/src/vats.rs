@@ -78,6 +78,10 @@ impl Vat {
         self.average_ns > SLOW_NS
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.parked == Some(Parked::Stopped)
+    }
+
     pub fn note_crank(&mut self, cost_ns: u64) {
         self.cranks += 1;
         self.average_ns = (3 * self.average_ns + cost_ns) / 4;
@@ -401,6 +405,7 @@ impl Kernel {
         let (name, root) = (row.name.clone(), row.root);
         self.vats.by_name.remove(&name);
         self.graph.release(root, By::Root);
+        self.end_stop(id);
         self.scheduler.wake(Source::Vat(id));
         self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
     }

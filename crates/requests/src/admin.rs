@@ -333,6 +333,9 @@ pub struct VatInfo {
     pub rolled_back: u64,
     /// Its cranks keep running long, so its calls queue apart.
     pub slow: bool,
+    /// It was restored with code from before 0.5, and runs nothing until its upgrade.
+    #[serde(default)]
+    pub stopped: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -214,6 +214,11 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         world.at(1).ok("restore k1.backup").await;
         world.at(1).ok("incarnation new --yes").await;
         world.network.start_all().await.unwrap();
+        let leader = world.at(world.network.ready(1).await.unwrap());
+        let checked = leader.run("check").await;
+        assert!(checked.code == Some(2) && checked.out.contains("is stopped until"), "{}", checked.out);
+        assert!(leader.run("vat list").await.out.contains("until `vat upgrade`"));
+        upgrade(&world, 1, "ledger").await;
         assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
     }
 }

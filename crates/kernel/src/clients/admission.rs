@@ -68,6 +68,7 @@ impl Kernel {
 
     /// Judges a new call at the head of its line, so that those which have waited longest are the ones to go.
     pub(super) fn admit_new_call(&mut self, way: Way, load: Load, is_late: bool) -> Result<(), Busy> {
+        self.refuse_if_stopped(way)?;
         self.admit_new_rows()?;
         if is_late || self.would_pile_up(way) {
             return Err(Busy::new(

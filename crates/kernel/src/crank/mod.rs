@@ -508,7 +508,7 @@ impl Kernel {
         draft.log_lines.drain(..).for_each(|(level, text)| self.log_line(draft.vat, level, &text));
     }
 
-    fn log_line(&mut self, vat: VatId, level: Level, text: &str) {
+    pub(crate) fn log_line(&mut self, vat: VatId, level: Level, text: &str) {
         self.outputs.push(Output::Log {
             vat: self.vats[vat].row.name.clone(),
             level,

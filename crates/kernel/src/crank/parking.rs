@@ -45,6 +45,8 @@ pub(crate) enum Parked {
     Aside,
     Cold,
     Loading,
+    /// Until its operator upgrades it. See `operate::old_code`.
+    Stopped,
 }
 
 impl fmt::Display for Obstacle {
@@ -170,7 +172,7 @@ impl Kernel {
             }
             Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
             Some(Parked::Loading) => half,
-            Some(Parked::Failed | Parked::Aside) | None => return false,
+            Some(Parked::Failed | Parked::Aside | Parked::Stopped) | None => return false,
         };
         self.holds_back_past(vat, source, most_entries, self.limits.vat_queue_bytes / 2)
     }

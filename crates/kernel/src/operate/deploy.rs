@@ -1,12 +1,12 @@
 //! Deploying and upgrading vats. Either is one crank on the new code, and changes nothing unless that commits.
 
-use vatkeep_abi::{CodeId, LATER_HISTORY};
+use vatkeep_abi::CodeId;
 use vatkeep_wire::Token;
 
 use super::{Answered, refuse};
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, Answer, VatAlarm},
+    admin::{AdminError, Answer},
     clients::check_size,
     crank::Cause,
     state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Task, VatId, VatRow},
@@ -20,23 +20,13 @@ const MAX_NAME_BYTES: usize = 64;
 pub(super) const DEPLOYED: u8 = 0;
 pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
-/// [`REPLACED`], or else the history in which the operator last chose code that cannot say what a restore has stopped.
+/// What is known of [code from before 0.5](super::old_code).
 pub(super) const OLD_CODE: u8 = 3;
-const REPLACED: [u8; 32] = [0xff; 32];
-const OLD_CODE_ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
-    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
-    its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
 fn code_id(module: &[u8]) -> CodeId {
     CodeId(*blake3::hash(module).as_bytes())
-}
-
-/// Whether it can see a restore, and was built with an SDK that has no alarm for one.
-fn is_mute_on_restore(module: &[u8]) -> bool {
-    let has = |entry: &[u8]| module.windows(entry.len()).any(|window| window == entry);
-    !has(b"\x19vatkeep_alarms_on_restore") && has(b"\x07vatkeep\x0bincarnation")
 }
 
 impl Kernel {
@@ -112,41 +102,10 @@ impl Kernel {
         if is_other_code {
             self.note_code(vat, module);
         } else if self.is_restored_on_old_code(vat) {
-            let history = self.history_hash();
-            self.db.installs.put((vat, OLD_CODE), history);
+            self.note_code(vat, module);
             self.record_action(format!("keep the code of vat {name} after a restore"));
         }
         Ok(Answer::Done)
-    }
-
-    fn note_code(&mut self, vat: VatId, module: &[u8]) {
-        let row = if is_mute_on_restore(module) { self.history_hash() } else { REPLACED };
-        self.db.installs.put((vat, OLD_CODE), row);
-    }
-
-    fn history_hash(&mut self) -> [u8; 32] {
-        *blake3::hash(&self.history_mark().to_le_bytes()).as_bytes()
-    }
-
-    fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
-        self.history_mark() & LATER_HISTORY != 0 && {
-            let heeded = [REPLACED, self.history_hash()];
-            self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
-        }
-    }
-
-    /// Code of an earlier release sees the mark of the history change, but can have left no alarm for that.
-    pub(super) fn alarms_for_old_code(&mut self) -> Vec<VatAlarm> {
-        let mut vats = self.vats.by_name.clone();
-        vats.retain(|_, vat| self.is_restored_on_old_code(*vat));
-        let alarm = |vat: String| VatAlarm {
-            subjects: vec![vat.clone()],
-            vat,
-            name: "restored_on_old_code".to_owned(),
-            advice: OLD_CODE_ADVICE.to_owned(),
-            count: 1,
-        };
-        vats.into_keys().map(alarm).collect()
     }
 
     pub(super) fn is_of_an_earlier_release(&mut self, vat: VatId) -> bool {

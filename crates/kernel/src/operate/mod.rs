@@ -6,6 +6,7 @@ mod audit;
 mod deploy;
 mod listings;
 mod needs;
+mod old_code;
 mod references;
 mod settled;
 mod status;

@@ -135,6 +135,7 @@ impl Kernel {
                 cranks: vat.cranks,
                 rolled_back: vat.rolled_back,
                 slow: vat.is_slow(),
+                stopped: vat.is_stopped(),
             }
         };
         self.vats.by_name.iter().map(describe).collect()

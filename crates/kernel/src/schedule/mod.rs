@@ -246,8 +246,8 @@ impl Kernel {
                 .zip(&self.peers.pairs)
                 .filter(|(_, pair)| pair.link.is_some() || lateness::has_lost_promises(pair));
             let peers = linked.map(|(id, pair)| (Source::Peer(PairId(id)), lateness::entries_to_take(pair)));
-            let vats =
-                (0..).zip(&self.vats.all).map(|(id, vat)| (Source::Vat(VatId(id)), vat.queue().entries));
+            let running = (0..).zip(&self.vats.all).filter(|(_, vat)| !vat.is_stopped());
+            let vats = running.map(|(id, vat)| (Source::Vat(VatId(id)), vat.queue().entries));
             let times_us =
                 peers.chain(vats).map(|(source, entries)| scheduler.lanes.time_for(source, entries) / 1000);
             scheduler.lanes.is_late =

@@ -14,6 +14,7 @@ mod once;
 mod repeats;
 mod room;
 mod settling;
+mod stopped;
 mod upgrade;
 mod waiting;
 

@@ -8,7 +8,7 @@ use vatkeep_vats::{ESCROW, LEDGER};
 use super::{conditions::ConditionsCalls, *};
 
 const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
-const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
+pub const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
 pub const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
 pub const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
 
@@ -191,9 +191,7 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
     for (upgraded, outcome) in [(false, Outcome::Refunded), (true, Outcome::Committed)] {
         world.restore(market.hub, &backup);
         world.run();
-        if upgraded {
-            market.upgrade(0);
-        }
+        world.upgrade(market.hub, "escrow", if upgraded { ESCROW } else { OLD_ESCROW }, ()).unwrap();
         market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
         assert_eq!(market.settle("x", 250).wait().unwrap().outcome, outcome);
         assert_eq!(market.balances(), [750, 1250]);
@@ -309,6 +307,7 @@ fn a_sound_deal_of_the_last_version_stays_funded_though_its_escrow_was_once_rest
     let world = sandboxed();
     let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
     world.restore(market.hub, &world.backup(market.hub));
+    world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
     market.connect(market.escrow);
     market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
     world.run();
@@ -338,6 +337,7 @@ fn deals_of_earlier_versions_are_taken_over_and_refunded_once_a_hold_is_lost() {
             market.upgrade(0);
         }
         world.restore(market.banks[0], &backup);
+        market.upgrade(1);
         world.advance(Duration::from_secs(1));
         if is_lost_first {
             market.upgrade(0);
@@ -364,6 +364,7 @@ fn a_settlement_of_an_earlier_version_does_not_commit_on_a_hold_that_was_lost_wh
         world.run();
         market.upgrade(0);
         world.restore(market.banks[0], &backup);
+        market.upgrade(1);
         world.advance(Duration::from_secs(5));
         world.heal();
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
@@ -469,6 +470,7 @@ fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escr
     let world = sandboxed();
     let market = Market::new(&world, ESCROW, LAST_LEDGER);
     [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
+    world.upgrade(market.banks[0], "ledger", LAST_LEDGER, ()).unwrap();
     market.connect(market.escrow);
     market.upgrade(1);
     market.ledgers[0].reopen().wait().unwrap_err();
@@ -478,7 +480,11 @@ fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escr
 }
 
 #[test]
-fn a_hold_beside_its_escrow_is_listed_though_earlier_code_put_it_in_doubt() {
+fn a_hold_beside_its_escrow_is_listed_whether_or_not_earlier_code_put_it_in_doubt() {
+    [false, true].into_iter().for_each(list_a_hold_beside_its_escrow);
+}
+
+fn list_a_hold_beside_its_escrow(runs_old_code: bool) {
     let world = sandboxed();
     let market = Market::new(&world, LAST_ESCROW, LEDGER);
     let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
@@ -490,6 +496,10 @@ fn a_hold_beside_its_escrow_is_listed_though_earlier_code_put_it_in_doubt() {
     market.escrow.settle(Settlement::new("x", legs));
     world.run();
     world.restore(market.hub, &world.backup(market.hub));
+    if runs_old_code {
+        world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
+        world.upgrade(market.hub, "ledger", LAST_LEDGER, ()).unwrap();
+    }
     world.heal();
     world.advance(Duration::from_secs(70));
     market.upgrade(0);
@@ -497,25 +507,4 @@ fn a_hold_beside_its_escrow_is_listed_though_earlier_code_put_it_in_doubt() {
     connect();
     world.run();
     assert_eq!(own.in_doubt(None, None).wait().unwrap().rows.len(), 1);
-}
-
-#[test]
-#[should_panic = "the money was spent twice"]
-fn known_issue_a_restored_ledger_of_0_4_takes_direct_legs_until_it_is_upgraded() {
-    let world = sandboxed();
-    let market = Market::direct(&world, ESCROW, LEDGER);
-    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
-    own.open_accounts(1, 2, OPENING, None).wait().unwrap();
-    let backup = world.backup(market.hub);
-    let spend = |id, payee: Ref<Ledger>| {
-        let legs = vec![Leg::new(own.reference(), 1, -OPENING), Leg::new(payee, 2, OPENING)];
-        market
-            .escrow
-            .settle(Settlement::new(id, legs))
-            .wait()
-            .is_ok_and(|it| it.outcome == Outcome::Committed)
-    };
-    assert!(spend("x", market.ledgers[0].reference()));
-    world.restore(market.hub, &backup);
-    assert!(!spend("y", own.reference()), "the money was spent twice");
 }

@@ -1,0 +1,89 @@
+//! Vats whose code is from before 0.5, after a restore or a move.
+//!
+//! Such code cannot say what a restore has stopped, so the kernel raises an alarm for it. A new incarnation has also lost what peers
+//! may have seen, and a ledger of that time would let the money of a lost leg be spent again. So there the vat is *stopped*: it is
+//! parked until its operator upgrades it. Its tasks wait in order, and only clients' new calls, which nothing has saved, are refused.
+
+use vatkeep_abi::{LATER_HISTORY, Level};
+
+use super::deploy::OLD_CODE;
+use crate::{Busy, Kernel, Shortage, admin::VatAlarm, crank::Parked, route::Way, state::VatId};
+
+/// What a vat's [`OLD_CODE`] row may be, other than the history in which the operator last chose such code.
+const REPLACED: [u8; 32] = [0xff; 32];
+const STOPPED: [u8; 32] = [0xfe; 32];
+
+const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
+    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
+    its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
+const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
+    has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/operations.md. To let its code go on from the \
+    older state, give that command the module that it has. Never do so for an escrow or a ledger: money could be spent twice.";
+
+/// Whether it was built with an SDK that has no alarm for a restore.
+fn is_old(module: &[u8]) -> bool {
+    let entry = b"\x19vatkeep_alarms_on_restore";
+    module.starts_with(b"\0asm") && !module.windows(entry.len()).any(|window| window == entry)
+}
+
+impl Kernel {
+    /// The operator has given the vat this module.
+    pub(super) fn note_code(&mut self, vat: VatId, module: &[u8]) {
+        let row = if is_old(module) { self.history_hash() } else { REPLACED };
+        self.db.installs.put((vat, OLD_CODE), row);
+        self.end_stop(vat);
+    }
+
+    fn history_hash(&mut self) -> [u8; 32] {
+        *blake3::hash(&self.history_mark().to_le_bytes()).as_bytes()
+    }
+
+    pub(super) fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
+        self.history_mark() & LATER_HISTORY != 0 && {
+            let heeded = [REPLACED, self.history_hash()];
+            self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
+        }
+    }
+
+    /// At each boot, before any step.
+    pub(crate) fn stop_old_code(&mut self, is_new_incarnation: bool) {
+        for vat in Vec::from_iter(self.vats.by_name.values().copied()) {
+            if is_new_incarnation && self.is_restored_on_old_code(vat) {
+                self.db.installs.put((vat, OLD_CODE), STOPPED);
+            }
+            if self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED) {
+                self.vats[vat].parked = Some(Parked::Stopped);
+                self.log_line(vat, Level::Error, STOPPED_ADVICE);
+            }
+        }
+    }
+
+    pub(crate) fn end_stop(&mut self, vat: VatId) {
+        if self.vats[vat].is_stopped() {
+            self.unpark(vat);
+        }
+    }
+
+    /// Judges a client's new call.
+    pub(crate) fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {
+        let text =
+            "the vat was restored with code from before 0.5, and is stopped until `vatkeep vat upgrade`";
+        match way {
+            Way::Vat(vat, _) if self.vats[vat].is_stopped() => Err(Busy::new(Shortage::QueueFull, text)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn alarms_for_old_code(&mut self) -> Vec<VatAlarm> {
+        let mut vats = self.vats.by_name.clone();
+        vats.retain(|_, vat| self.is_restored_on_old_code(*vat));
+        let alarm = |(vat, id): (String, VatId)| VatAlarm {
+            subjects: vec![vat.clone()],
+            vat,
+            name: "restored_on_old_code".to_owned(),
+            advice: if self.vats[id].is_stopped() { STOPPED_ADVICE } else { ADVICE }.to_owned(),
+            count: 1,
+        };
+        vats.into_iter().map(alarm).collect()
+    }
+}

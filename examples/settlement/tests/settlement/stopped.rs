@@ -1,0 +1,136 @@
+//! In a new incarnation, a module from before 0.5 runs nothing until its upgrade.
+
+use std::time::Duration;
+
+use vatkeep_testkit::admin::{Answer, Command, VatInfo};
+use vatkeep_vats::{ESCROW, LEDGER};
+
+use super::{
+    upgrade::{LAST_ESCROW, LAST_LEDGER, OLD_LEDGER},
+    *,
+};
+
+fn listed(world: &World, kernel: Kernel, name: &str) -> VatInfo {
+    let Ok(Answer::Vats(vats)) = world.admin(kernel, Command::Vats) else { panic!("no list") };
+    vats.into_iter().find(|vat| vat.name == name).unwrap()
+}
+
+fn assert_waits_idle(world: &World, kernel: Kernel, name: &str) {
+    for _ in 0..2 {
+        world.advance(Duration::from_secs(100));
+        let vat = listed(world, kernel, name);
+        assert!(vat.cranks == 0 && vat.queued > 0, "{vat:?}");
+        world.crash_and_restart(kernel);
+    }
+}
+
+/// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and a second payment of that money.
+fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Status>) {
+    let market = Market::direct(world, ESCROW, LEDGER);
+    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
+    own.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    let backup = world.backup(market.hub);
+    let spend = |id, payee: Ref<Ledger>| {
+        let legs = vec![Leg::new(own.reference(), 1, -OPENING), Leg::new(payee, 2, OPENING)];
+        market.escrow.settle(Settlement::new(id, legs))
+    };
+    assert_eq!(spend("x", market.ledgers[0].reference()).wait().unwrap().outcome, Outcome::Committed);
+    world.restore(market.hub, &backup);
+    let second = spend("y", own.reference());
+    world.run();
+    (market, own, second)
+}
+
+#[test]
+fn a_restored_ledger_of_0_4_takes_no_direct_leg() {
+    let world = sandboxed();
+    let (market, own, second) = spend_twice(&world);
+    world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
+    assert!(second.wait().is_err(), "the money was spent twice");
+    world.run();
+    assert_eq!([1, 2].map(|account| own.balance(account).wait().unwrap().balance), [OPENING; 2]);
+    assert_eq!(own.summary().wait().unwrap().open_holds, 0);
+}
+
+#[test]
+#[should_panic = "it is still open"]
+fn known_issue_a_call_waits_at_a_stopped_vat_for_as_long_as_its_operator_does() {
+    let world = sandboxed();
+    let (_, _, second) = spend_twice(&world);
+    world.advance(Duration::from_secs(61));
+    assert!(second.poll().is_some(), "it is still open");
+}
+
+#[test]
+fn a_stop_is_told_and_lasts_through_a_restart_a_move_and_a_failed_upgrade() {
+    for module in [OLD_LEDGER, LAST_LEDGER] {
+        let world = sandboxed();
+        let [bank] = world.kernels();
+        let ledger = world.deploy::<Ledger>(bank, "ledger", module, ());
+        let open = || ledger.call::<u64>("open_accounts", (1, 1, 0)).wait();
+        world.resume_from(bank, &world.backup(bank));
+        assert!(!listed(&world, bank, "ledger").stopped);
+
+        let steps: [&dyn Fn(); 4] = [
+            &|| world.restore(bank, &world.backup(bank)),
+            &|| world.crash_and_restart(bank),
+            &|| world.resume_from(bank, &world.backup(bank)),
+            &|| _ = world.upgrade(bank, "ledger", &module[..100], ()).unwrap_err(),
+        ];
+        for step in steps {
+            step();
+            assert!(open().unwrap_err().message().contains("stopped until `vatkeep vat upgrade`"));
+            assert!(listed(&world, bank, "ledger").stopped);
+            assert!(world.status(bank).alarms[0].advice.contains("is stopped"));
+        }
+        assert!(world.logs().iter().any(|line| line.contains("is stopped")));
+
+        world.upgrade(bank, "ledger", module, ()).unwrap();
+        assert_eq!(open(), Ok(1));
+        world.crash_and_restart(bank);
+        assert!(!listed(&world, bank, "ledger").stopped && world.status(bank).alarms.is_empty());
+    }
+}
+
+#[test]
+fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_keeps() {
+    let world = sandboxed();
+    let [hub, bank] = world.kernels();
+    let escrow = world.deploy::<Escrow>(hub, "escrow", ESCROW, ());
+    let ledger = world.deploy::<Ledger>(bank, "ledger", LAST_LEDGER, ());
+    ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    world.restore(bank, &world.backup(bank));
+    let legs = vec![Leg::new(ledger.reference(), 1, -5), Leg::new(ledger.reference(), 2, 5)];
+    let settling = escrow.settle(Settlement { timeout_ms: Some(600_000), ..Settlement::new("x", legs) });
+
+    assert_waits_idle(&world, bank, "ledger");
+    world.upgrade(bank, "ledger", LAST_LEDGER, ()).unwrap();
+
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!([1, 2].map(|account| ledger.balance(account).wait().unwrap().balance), [995, 1005]);
+}
+
+#[test]
+fn a_begun_call_of_a_stopped_vat_resumes_after_its_upgrade_and_no_sooner() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    world.cut(market.hub, market.banks[1]);
+    market.settle("x", 5);
+    world.run();
+    world.restore(market.hub, &world.backup(market.hub));
+
+    assert_waits_idle(&world, market.hub, "escrow");
+    world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
+
+    world.run();
+    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows.len(), 2);
+}
+
+#[test]
+fn the_calls_that_wait_at_a_stopped_vat_fail_once_it_is_terminated() {
+    let world = sandboxed();
+    let (market, _, second) = spend_twice(&world);
+    world.admin(market.hub, Command::Terminate { vat: "ledger".to_owned() }).unwrap();
+    world.run();
+    assert_eq!((world.status(market.hub).queued, second.poll().is_some()), (0, true));
+}
