@@ -56,8 +56,8 @@ pub struct Oracle {
     /// The bytes of all the messages and records that cranks have made.
     all_made_bytes: usize,
     /// A call that was declined for its long message, so its kernel's outboxes must have had their share, and
-    /// whether its disk has been full. That share is then small until there is room to spare, also after a restart.
-    pub declined_for_backlog: Option<(Id, bool)>,
+    /// whether its disk was full just now, which makes that share small. A suspended call has no ID here.
+    pub declined_for_backlog: Option<(Option<Id>, bool)>,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,

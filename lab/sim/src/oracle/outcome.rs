@@ -108,7 +108,7 @@ impl Oracle {
 
     /// A kernel that has yet to hear of a loss still sends to what was lost, and a promise shares the doubt of one that it
     /// follows. Only promises made `before` are asked about as targets, so that a ring of them ends.
-    fn may_lead_to_lost_state(&self, id: Id, before: Id) -> bool {
+    pub(super) fn may_lead_to_lost_state(&self, id: Id, before: Id) -> bool {
         let is_old = |end| matches!(end, Decision::Object(id) if self.may_meet_lost_state(id));
         let is_sent_there = |link: Id| {
             let Origin::Call(call) = &self.promise(link).origin else { return false };
@@ -281,6 +281,16 @@ impl Oracle {
                     || has_lost(self.object(call.target.id).vat))
     }
 
+    /// A one-way sender whose own kernel has lost nothing is told of a message that never ran, whatever became of its peer.
+    fn must_hear_of_loss(&self, id: Id, call: &Call) -> bool {
+        let is_intact = |vat: Vat| {
+            let may_forget = self.kernels[vat.kernel].has_lost_state && self.may_meet_lost_state(id);
+            !(may_forget || self.doomed.contains(&vat))
+        };
+        let has_run = call.ran_in_lost_history || call.delivery.is_some_and(|delivery| delivery.committed);
+        call.one_way && !has_run && call.sender.is_some_and(is_intact)
+    }
+
     /// The first thing that is still owed to a vat: a wake-up, or a delivery or the news of its failure.
     pub fn first_debt(&self) -> Option<String> {
         let alive = |vat: &Vat| !self.doomed.contains(vat);
@@ -292,11 +302,15 @@ impl Oracle {
         let unaccounted = |&(id, call): &(Id, &Call)| {
             let has_run = call.delivery.is_some_and(|delivery| delivery.committed);
             let is_rejected = |end| matches!(end, Decision::Rejected(_));
-            let failed_later =
-                || call.one_way && !self.has_lost_state() && self.may_end(id, ALL_SEEING, is_rejected);
+            let is_intact = |&link: &Id| !self.may_be_cut_off(link);
+            let failed_later = || {
+                call.one_way
+                    && self.may_end(id, ALL_SEEING, is_rejected)
+                    && (!self.has_lost_state() || self.chain(id, ALL_SEEING).iter().all(is_intact))
+            };
             let is_unheard = matches!(call.sent, Sent::At(_)) && self.promise(id).seen.is_empty();
             let owed = is_unheard && (!has_run || failed_later());
-            if !owed || self.may_be_lost(id, call) {
+            if !owed || self.may_be_lost(id, call) && !self.must_hear_of_loss(id, call) {
                 return false;
             }
             if call.one_way && call.sender.as_ref().is_some_and(alive) {

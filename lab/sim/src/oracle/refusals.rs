@@ -12,6 +12,8 @@ use super::{
 
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
+/// A kernel may take this long to see that its disk has room again.
+const LOOK_US: u64 = 2_000_000;
 /// What a call that finishes something may add to a full disk.
 const FINISHING_BYTES: i64 = 16 << 10;
 /// A value of this size is paid for by the reserve.
@@ -77,6 +79,8 @@ impl Oracle {
     /// over 16 KiB once the store can have grown. Otherwise the call must have a long message, and the world checks the outboxes.
     pub fn decline(&mut self, kernel: usize, savepoint: usize, call: Option<Id>) {
         let is_low = self.kernels[kernel].is_space_low;
+        let was_full = is_low
+            || self.kernels[kernel].lacked_space_at_us.is_some_and(|at_us| self.now_us < at_us + LOOK_US);
         assert!(
             is_low || self.made.has_long_message,
             "backpressure: k{kernel} has room, but declined {call:?}"
@@ -101,8 +105,10 @@ impl Oracle {
                     _ => "needs no room",
                 };
                 assert!(self.made.has_long_message, "backpressure: k{kernel} declined {id:?}, which {why}");
-                self.declined_for_backlog = Some((id, self.kernels[kernel].made_before_full_bytes.is_some()));
+                self.declined_for_backlog = Some((call, was_full));
             }
+        } else if !is_low {
+            self.declined_for_backlog = Some((call, was_full));
         }
         self.abort(kernel, savepoint);
         if let Some(id) = call {
@@ -144,7 +150,9 @@ impl Oracle {
             let made_us = Some(self.call(id).made_us);
             self.kernels.get(*kernel).is_some_and(|it| it.is_space_low || it.lacked_space_at_us >= made_us)
         };
-        self.has_lacked_space && (self.has_lost_state() || self.severance.kernels(id).iter().any(was_full))
+        self.has_lacked_space
+            && (self.may_lead_to_lost_state(id, Id(u32::MAX))
+                || self.severance.kernels(id).iter().any(was_full))
     }
 
     /// The crank returns this, or fulfils a promise with it.
@@ -248,6 +256,19 @@ mod tests {
     fn an_expiry_excuses_an_unobserved_call_only_if_it_can_have_been_withdrawn() {
         assert_eq!(debt_if_the_next_call_arrives_at(20_000), None);
         assert!(debt_if_the_next_call_arrives_at(5000).is_some_and(|debt| debt.starts_with("delivery: #1")));
+    }
+
+    #[test]
+    fn a_lost_peer_excuses_no_silence_about_a_one_way_send_but_a_lost_sender_does() {
+        let is_owed = [1, 0].map(|lost| {
+            let mut oracle = Oracle::default();
+            (0..2).for_each(|_| oracle.add_kernel());
+            let object = oracle.create(FAR);
+            oracle.send(Some(NEAR), Label::new(object, Kind::Object), "go", true);
+            oracle.lose_state(lost);
+            oracle.first_debt().is_some()
+        });
+        assert_eq!(is_owed, [true, false]);
     }
 
     /// Kernel 1 declines the first call, whose crank creates an object and perhaps revokes another.

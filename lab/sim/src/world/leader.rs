@@ -256,8 +256,10 @@ impl World {
         let Some((call, was_full)) = self.stage.borrow_mut().oracle.declined_for_backlog.take() else {
             return;
         };
+        let leader = self.machines[machine].leader.as_ref();
+        let is_short = was_full || leader.is_none_or(|leader| leader.reader.room_bytes() < 8 << 20);
         let share_bytes =
-            (self.setup.limits.peer_outbox_bytes / 2).min(if was_full { 1 << 20 } else { u64::MAX });
+            (self.setup.limits.peer_outbox_bytes / 2).min(if is_short { 1 << 20 } else { u64::MAX });
         let status = self.without_counting_waits(machine, |world| {
             world.peek(machine, |engine| engine.kernel_mut().status())
         });

@@ -655,19 +655,25 @@ fn a_retired_kernel_is_told_so_and_its_promises_settle() {
 #[test]
 fn a_kernel_that_was_retired_refuses_only_the_incarnation_that_said_so() {
     let (mut world, [a, b]) = World::of(1);
-    let object = world.share_object(b, a);
+    let (object, theirs) = (world.share_object(b, a), world.share_object(a, b));
     world.run_until_settled();
     let old = world.image(a.kernel).expect("it is running");
     world.order_retirement(a.kernel, b.kernel);
     world.run_for_ms(1000);
+    let times_told = |world: &World| {
+        world.alarms(b.kernel).iter().filter(|it| it.contains("has retired this kernel")).count()
+    };
+    assert_eq!(times_told(&world), 1);
     world.lose_power_and_recover(b.kernel);
 
     world.restore(a.kernel, &old, Restore::Unnoticed);
     world.start(a.kernel);
     world.notify(a, object, "unwelcome");
     world.run_for_ms(10_000);
-    assert!(world.peer(b.kernel, a.kernel).is_some_and(|peer| !peer.connected));
+    assert!(world.peer(b.kernel, a.kernel).is_some_and(|peer| !peer.retired && !peer.connected));
     assert_eq!(world.deliveries(object), Vec::<&str>::new());
+    // It remembers, though the other has forgotten.
+    assert_eq!(ping(&mut world, b, theirs), rejected(Code::PeerRetired, Effect::DidNotRun));
 
     world.wipe(a.kernel);
     world.start(a.kernel);
