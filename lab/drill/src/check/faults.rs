@@ -44,6 +44,8 @@ struct Loss {
     touches_from: Micros,
     /// What had ended by then is still on its disk.
     intact_until: Micros,
+    /// The end of its last loss. What began later cannot have run in the history that was lost.
+    gone_by: Micros,
     /// What began after this used its last incarnation alone.
     whole_from: Micros,
 }
@@ -90,7 +92,7 @@ impl Faults {
                         restarts,
                     });
                     if workload.loses_state(fault) {
-                        faults.lose(kernel, *t, hit.kind, events);
+                        faults.lose(kernel, (*t, until), hit.kind, events);
                     }
                 }
                 Event::Resumed { t, since, kernels } => {
@@ -111,8 +113,12 @@ impl Faults {
             let last_sign = tracks.iter().filter(its_own).filter_map(|track| track.sent).max();
             let kernels = kernels_on(*machine);
             if workload.copies == 1 {
-                let loss =
-                    || Loss { touches_from: last_sign.unwrap_or(0), intact_until: -NEVER, whole_from: NEVER };
+                let loss = || Loss {
+                    touches_from: last_sign.unwrap_or(0),
+                    intact_until: -NEVER,
+                    gone_by: NEVER,
+                    whole_from: NEVER,
+                };
                 faults.lost.extend(kernels.map(|kernel| (kernel, loss())));
             } else if let Some(t) = last_sign {
                 faults.outage(kernels, t, t, true);
@@ -144,7 +150,7 @@ impl Faults {
         }));
     }
 
-    fn lose(&mut self, kernel: usize, at: Micros, kind: FaultKind, events: &[Event]) {
+    fn lose(&mut self, kernel: usize, (at, until): (Micros, Micros), kind: FaultKind, events: &[Event]) {
         let backups = events.iter().filter_map(|event| match event {
             Event::Fault { t, hit } if hit.kind == FaultKind::Backup && hit.kernel == kernel && *t <= at => {
                 Some(*t)
@@ -159,8 +165,10 @@ impl Faults {
         let loss = self.lost.entry(kernel).or_insert(Loss {
             touches_from: NEVER,
             intact_until: NEVER,
+            gone_by: 0,
             whole_from: 0,
         });
+        loss.gone_by = loss.gone_by.max(until);
         loss.touches_from = loss.touches_from.min(backup.unwrap_or(at - SECOND));
         loss.intact_until = loss.intact_until.min(backup.unwrap_or(-NEVER));
         loss.whole_from = loss.whole_from.max(relinks.max().filter(|_| backup.is_none()).unwrap_or(NEVER));
@@ -194,6 +202,11 @@ impl Faults {
             || self.on_path(&track.op).any(holds_up);
         let has_no_record = kernel == track.op.legs[0].kernel && loss.intact_until == -NEVER;
         track.op.at <= loss.whole_from && (was_on_its_way || has_no_record)
+    }
+
+    /// Whether the message may have run in a history that `kernel` lost. If not, its sender is owed the news of its failure.
+    pub fn may_have_run_unseen(&self, track: &Track, kernel: usize) -> bool {
+        self.excuses_message(track, kernel) && track.op.at <= self.lost[&kernel].gone_by
     }
 
     /// Whether `kernel` may have lost what was durable on it at `t`, in a workload that allows that.

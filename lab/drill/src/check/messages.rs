@@ -65,7 +65,10 @@ pub fn check(run: &Run, findings: &mut Findings) {
             }
             Some(Answer::Value(_)) => {
                 let unread = !run.ledgers.contains_key(&(target.kernel, target.ledger));
-                let fine = failure.is_some() || unread || may_be_lost;
+                let fine = failure.is_some()
+                    || unread
+                    || run.faults.excuses_message(track, op.origin)
+                    || run.faults.may_have_run_unseen(track, target.kernel);
                 findings.require(fine, 3, "a saved message was lost", example);
             }
             None if track.gave_up.is_none() => {}

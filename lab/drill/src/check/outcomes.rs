@@ -96,7 +96,11 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
         op.release.unwrap_or(op.at) + micros(run.workload.streams[op.stream].get_ref().deadline_s());
     let called_for = match op.kind {
         Kind::Refund => reason.contains("no account"),
-        Kind::Throw => reason.contains("thrown on purpose"),
+        // Its thrower's own `adjust` throws first while the ledger goes through a lost escrow's holds.
+        Kind::Throw => {
+            reason.contains("thrown on purpose")
+                || run.faults.any_may_differ() && reason.contains("still reading its statement and holds")
+        }
         _ => false,
     };
     let fine = called_for || ended + CLOCK_SLACK >= deadline || reason.contains(NO_FUNDS);

@@ -17,6 +17,32 @@ enum Lane {
     Promise { sender: u64, errand: usize },
 }
 
+/// The send that passes a promise on has no label, so one report of its decline could otherwise excuse many.
+fn declines_suffice(facts: &Facts, verdict: &mut Verdict) {
+    let mut unheard = BTreeMap::<_, Vec<_>>::new();
+    for (&id, call) in &facts.calls {
+        if let Some(to) = call.sender.and_then(|(_, _, errand)| errand.tell)
+            && let Some(told) = facts.find(id, |deed| *deed == Deed::Told)
+            && !facts.is_lost(told)
+            && !facts.lost_during(call, to)
+            && facts.find(id, |deed| matches!(deed, Deed::Overheard(_))).is_none()
+        {
+            unheard.entry(told.life).or_default().push(id);
+        }
+    }
+    for (life, ids) in unheard {
+        let declines =
+            facts.about(0).filter(|it| (it.life, it.line.deed) == (life, Deed::Failed(DECLINED))).count();
+        let example = || format!("life {life} had {declines} declines for {ids:?}");
+        verdict.require(
+            Settling,
+            "a promise that is passed on settles there too",
+            ids.len() <= declines,
+            example,
+        );
+    }
+}
+
 pub fn judge(facts: &Facts, verdict: &mut Verdict) {
     for (id, seen) in facts.lines.iter().flat_map(|(id, lines)| lines.iter().map(move |seen| (id, seen))) {
         let example = || format!("{seen:?}");
@@ -39,6 +65,7 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             );
         }
     }
+    declines_suffice(facts, verdict);
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
     for call in facts.calls.values() {
         once(facts, call, verdict);
@@ -106,9 +133,9 @@ fn once(facts: &Facts, call: &Call, verdict: &mut Verdict) {
     }
     if errand.one_way {
         let reports = count(|deed| matches!(deed, Deed::Failed(_)));
-        let succeeded = runs > 0 && call.plan.end == End::Return;
-        // A kernel that had taken the send may have been lost before it could say that the send failed.
-        let told = reports == 1 || reports == 0 && (succeeded || facts.lost_during(call, call.kernel));
+        // A lost kernel's diary lacks its last runs. It excuses no silence about a send that cannot have succeeded.
+        let may_have_run = runs > 0 || facts.lost_during(call, call.kernel);
+        let told = reports == 1 || reports == 0 && may_have_run && call.plan.end == End::Return;
         verdict.require(Delivery, "a one-way send runs, or its sender is told once", told, example);
         return;
     }

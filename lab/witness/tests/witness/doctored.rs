@@ -151,6 +151,19 @@ pub const ANY_RECORD: &[Doctoring] = &[
 ];
 
 pub const AFTER_LOSSES: &[Doctoring] = &[
+    ("a one-way send runs, or its sender is told once", |it| {
+        // A receiver's loss excuses no silence about a send that fails.
+        let wipe = it.faults.iter_mut().find(|it| it.kind == FaultKind::Wipe).unwrap();
+        wipe.until_ms = u64::MAX;
+        let lost = wipe.kernel;
+        let plans =
+            it.requests.iter().filter_map(|it| if let Ask::Act(plan) = &it.ask { Some(plan) } else { None });
+        let errands = plans.flat_map(|plan| &plan.errands).filter(|errand| errand.to == lost);
+        let ids: Vec<u64> = errands.flat_map(|errand| &errand.plans).map(|plan| plan.id).collect();
+        for life in &mut it.lives {
+            life.diary.retain(|line| !(matches!(line.deed, Deed::Failed(_)) && ids.contains(&line.id)));
+        }
+    }),
     ("only a lost disk breaks a call", |it| {
         it.faults.iter_mut().filter(|it| it.kind == FaultKind::Wipe).for_each(|wipe| wipe.until_ms = 0);
     }),
