@@ -43,7 +43,7 @@ def parser() -> argparse.ArgumentParser:
     flag("prepare local", "--kernels", type=int, default=3)
     flag("prepare local", "--copies", type=int, default=3, choices=(1, 3))
     flag("prepare local", "--port", type=int, default=12000, help="the first of the ports to use")
-    flag("prepare local judge", "--limit", action="append", default=[], metavar="KEY=N", help="a line of [limits]; also memory_bytes and links.KEY")
+    flag("prepare local judge doctor", "--limit", action="append", default=[], metavar="KEY=N", help="a line of [limits]; also memory_bytes and links.KEY")
     flag("start", "--host", required=True)
     flag("start", "--data", type=path, required=True, help="where the kernels live")
     flag("start", "--logs", type=path, required=True)
@@ -75,11 +75,12 @@ def settings(args: argparse.Namespace) -> load.Settings:
 
 def main() -> bool:
     args = parser().parse_args()
+    limits = {key: int(value) for key, value in (limit.split("=") for limit in getattr(args, "limit", []))}
     if args.command in ("judge", "doctor"):
         events, struck = history.read_events(args.history), json.loads(args.faults.read_text()) if args.faults else []
         if args.command == "doctor":
-            return doctor.run(events, struck)
-        return judge.report(history.assemble(events, struck), args.outage)
+            return doctor.run(events, struck, limits)
+        return judge.report(history.assemble(events, struck, limits), args.outage)
     if args.command == "start":
         network.start(network.Program(args.vatkeep), args.net / args.host, args.data, args.logs)
         return True
@@ -90,7 +91,6 @@ def main() -> bool:
     if args.kernels < 2 or (args.command == "prepare" and len(set(hosts)) < args.copies):
         sys.exit("it takes two kernels or more, and a host for each copy")
     plan, program = network.place(hosts, args.kernels, args.copies, args.port), network.Program(args.vatkeep)
-    limits = {key: int(value) for key, value in (limit.split("=") for limit in args.limit)}
     if args.command == "prepare":
         network.prepare(program, args.net, plan, limits)
         for host in hosts:

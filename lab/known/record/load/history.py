@@ -97,8 +97,9 @@ class History:
     before: Json
     after: Json
     faults: list[Fault]
+    queue_entries: int
 
-    def outcomes(self, *methods: str) -> list[Outcome]:
+    def outcomes(self, *methods: str | None) -> list[Outcome]:
         return [outcome for op in self.ops if op.method in methods for outcome in op.outcomes]
 
 
@@ -111,7 +112,7 @@ def read_events(path: Path) -> list[Event]:
         return [json.loads(line) for line in lines]
 
 
-def assemble(events: list[Event], faults: list[Json]) -> History:
+def assemble(events: list[Event], faults: list[Json], limits: dict[str, int]) -> History:
     ops: dict[int, Op] = {}
     states = {}
     first_sent: dict[str, float] = {}
@@ -154,4 +155,4 @@ def assemble(events: list[Event], faults: list[Json]) -> History:
         )
         for f in faults
     ]
-    return History(head, list(ops.values()), states["before"], states.get("after"), struck)
+    return History(head, list(ops.values()), states["before"], states.get("after"), struck, limits.get("vat_queue_entries", 100_000))

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 import judge_money
 import judge_objects
+import judge_queues
 from evidence import BACKPRESSURE, Verdict
 from history import Fault, History, Op, Outcome, is_final
 
@@ -79,6 +80,7 @@ def examine(history: History, outage_s: float = 0) -> Verdict:
     if verdict.claim("the final state can be read", history.after, "a kernel gave no answer for 60 s"):
         judge_money.check(history, verdict)
         judge_objects.check(history, verdict)
+        judge_queues.check(history, verdict)
     return verdict
 
 

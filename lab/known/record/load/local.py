@@ -127,7 +127,7 @@ def run(
         for disk in box.disks.values():
             machine.sh("umount", disk.place)
     (folder / "faults.json").write_text(json.dumps(log, indent=1))
-    held = judge.report(history.assemble(history.read_events(folder / "history.gz"), log), settings.outage)
+    held = judge.report(history.assemble(history.read_events(folder / "history.gz"), log, limits), settings.outage)
     if held:
         for copy in plan.copies:
             shutil.rmtree(folder / copy.host)
