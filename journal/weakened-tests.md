@@ -1,0 +1,46 @@
+# The tests that had been loosened
+
+Each was read again by someone who had written none of them. [An earlier pass](bugs/tests-excused-too-much.md) made most of them strict.
+
+## Made stricter in this reading
+
+| Judge | It let through | Now |
+|---|---|---|
+| Oracle | Silence about a one-way send once its peer was lost or retired, though [the contract](../docs/guarantees.md#1-delivery) now reports that | A sender whose own kernel has lost nothing must hear of a send that never ran. |
+| Oracle | Silence about a one-way call's rejected promise, anywhere, once any state was lost | Only if that call, or a promise that it follows, can have met the loss. |
+| Oracle | `QueueFull` for any pipelined call, once some disk had been full and some state lost | Only if the call can lead to what was lost. |
+| Oracle | A decline at 1 MiB in the outboxes, for ever after a full disk | Only while the store has under 8 MiB of room, or the disk was full in the last 2 s. |
+| Oracle | A suspended call with a long message that waited, with no check of the outboxes | They must have had their share, as for a new call. |
+| Scenario of a retired kernel | It no longer showed that the kernel remembers being retired | It is told once, and after a power loss its calls still fail as `PeerRetired`. |
+| Drill | Silence about a one-way message that was sent after its receiver's disk had gone | Its sender must be told. |
+| Witness | Silence about a one-way send that must fail, if its receiver was lost | The same. |
+| Witness | One declined send as the excuse for any number of promises that were not passed on | One for each. |
+| The record's load | Any `QueueFull` with a small queue limit; and in any run, one that met a one-way send, a tour, a loan, a chain or a leg | It needs a full disk, a wait of 30 s, or more calls under way to that vat than its queue holds. |
+
+From outside, a sleeping call looks like a queued one. So the last check says little at limits under about 100.
+
+## Excuses that stay
+
+| Judge | Excuse | Why the contract allows it |
+|---|---|---|
+| Oracle | A call runs after "did not run", following a rollback | It says so of a single copy. It is a known issue. |
+| Oracle | A decline on a full disk, by the rules of [storage](../docs/storage.md#a-full-disk) | `QueueFull` arises when a disk or a queue is full. The call did not run, and its sender is told. |
+| Oracle | Either side of a retirement sees `PeerRetired` | The table of rejections says so. |
+| Oracle | Doubt about a call that leads to a forged name | A kernel cannot tell such a name from one of a lost incarnation. Doubt claims nothing that is false. |
+| Oracle | A repeat runs again once its key can have expired | A key lasts for 24 hours. |
+| Simulator | Unsynced records while outcomes expire | Nothing that depends on them leaves, and no other count may change. |
+| Simulator | One unknown URL for each lost answer to an import | A pinned URL is a root, so its object is not garbage. |
+| Drill | A message that may have run in a lost history | The record of its arrival went with the disk, and its sender was rightly told nothing. |
+| Drill | Probes in outboxes, and kernels that are not quiet at one instant | Tables must match and garbage must go, and both are checked. The collector need not rest. |
+| Drill | After a lost disk, a leg that is meant to throw does so in its `adjust` | The ledger asks for a repeat while it goes through a lost escrow's holds. The leg had to fail, and must still leave nothing. |
+| Drill | The audit asks again if the lead has moved | A failover is a restart, and every answer is still checked. |
+| Witness | A send with an expiry is refused | Promise 9 refuses it behind a late outbox. Clients cannot see that lateness, so the overload scenarios check it. |
+| Witness | A restored escrow gives up an ID with an error | It says "refunded" only on a ledger's word. It must keep nothing, and give a reason that would excuse a refund. |
+| Scheduler | A late drain ends by 56 s | The promise is 60 s. |
+
+These bound only speed or needless elections, and are as loose as they were: the simulator's count of cold reads, the stalls that a leader survives,
+a long link's rate, `bench storm`, `bench hub`, the load of `bench backlog --load payments`, and the limits of the two drop storms.
+The limit on a swap's fuel has risen from 140,000 to 250,000, as a cost of the SDK's fixes.
+
+Three judges still take a refusal on trust: the oracle in seeds with tiny limits, the drill for a one-way message's `QueueFull`, and the
+record's load for `OutboxFull`. Each checks that the call did not run, and that its sender was told.
