@@ -15,6 +15,7 @@ Each keeps its check, still shows its bug on 0.4.0, and now has a right outcome,
 | money/13 | The old settlement comes before the upgrade, since an old teller is refused after it. Its `unplaced` leg is put back too. |
 | leads/03 | The old settlement begins before the ledgers' upgrade, and the restored ledger is upgraded before its `connect`. `reconciled` comes before `reopen`. |
 | clients/18 | Its vat is rebuilt with the present SDK. |
+| leads/08, leads/16, peers/08 | `vat upgrade`, to the same module, follows `incarnation new`, which stops a vat from before 0.5. |
 | money/15, money/16 | An escrow [refuses a ledger of 0.3](bugs/old-modules-beside-new.md), so they begin with the modules of 0.4, which are then upgraded. |
 
 vats/16 had been right, and [showed its bug again](bugs/rename-check-used-up-an-upgrades-fuel.md).
