@@ -23,7 +23,7 @@ From outside, a sleeping call looks like a queued one. So the last check says li
 
 | Judge | Excuse | Why the contract allows it |
 |---|---|---|
-| Oracle | A call runs after "did not run", following a rollback | It says so of a single copy. It is a known issue. |
+| Oracle | A call runs after "did not run", following a rollback | It says so of a single copy. It is a known issue. The excuse covers a call that the lost history declined for want of room, whether its sender hears before or after the old disk runs it. |
 | Oracle | A decline on a full disk, by the rules of [storage](../docs/storage.md#a-full-disk) | `QueueFull` arises when a disk or a queue is full. The call did not run, and its sender is told. |
 | Oracle | Either side of a retirement sees `PeerRetired` | The table of rejections says so. |
 | Oracle | Doubt about a call that leads to a forged name | A kernel cannot tell such a name from one of a lost incarnation. Doubt claims nothing that is false. |

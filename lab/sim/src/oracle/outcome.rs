@@ -139,11 +139,13 @@ impl Oracle {
             }
     }
 
-    /// An old disk may still queue a call that the lost history rejected, whether by its program or by ending its vat.
+    /// An old disk may still queue a call that the lost history rejected, by its program, by ending its vat, or for want of room.
     fn ran_on_old_disk(&self, id: Id, call: &Call, code: Code) -> bool {
         let vat_came_back = code == Code::VatTerminated
             && call.delivery.is_some_and(|delivery| self.ran_in_revived_vat(delivery));
-        self.predates_rollback(id) && (vat_came_back || !self.promise(id).lost_decisions.is_empty())
+        let was_declined = code == Code::QueueFull && matches!(call.declined, Some(Declined::InLostHistory));
+        self.predates_rollback(id)
+            && (vat_came_back || was_declined || !self.promise(id).lost_decisions.is_empty())
     }
 
     /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.
