@@ -85,22 +85,25 @@ struct Tip {
     branched_after: u64,
 }
 
-/// A cursor, taken apart: `NUMBER-TIME`, and `-MARK.START` for each branch up to that row.
+/// A cursor, taken apart: `NUMBER-TIME`, `.BEHIND` if the row's stamp has that, and `-MARK.START` for each branch up to
+/// that row.
 struct Place {
     number: u64,
-    at: Time,
+    stamp: Stamp,
     branches: Vec<Branch>,
 }
 
 impl Place {
     fn parse(text: &str) -> Option<Self> {
         let mut parts = text.split('-');
-        let (number, at) = (parts.next()?.parse().ok()?, Time(parts.next()?.parse().ok()?));
+        let (number, time) = (parts.next()?.parse().ok()?, parts.next()?);
+        let (at, behind) = time.split_once('.').unwrap_or((time, "0"));
+        let stamp = Stamp(Time(at.parse().ok()?), behind.parse().ok()?);
         let branch = |part: &str| {
             let (incarnation, start) = part.split_once('.')?;
             Some((incarnation.parse().ok()?, start.parse().ok()?))
         };
-        Some(Self { number, at, branches: parts.map(branch).collect::<Option<_>>()? })
+        Some(Self { number, stamp, branches: parts.map(branch).collect::<Option<_>>()? })
     }
 }
 
@@ -146,14 +149,17 @@ impl Feed {
         }
     }
 
-    fn time_of<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Option<Time> {
+    fn stamp_of<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Option<Stamp> {
         let key = (number > 0).then_some(if number == self.tip.pruned { LAST_PRUNED } else { number })?;
-        rows.get(&key).map(|row| row.stamp().0)
+        rows.get(&key).map(|row| row.stamp())
     }
 
     fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {
-        let at = self.time_of(rows, number).map_or(0, |at| at.0);
+        let Stamp(Time(at), behind) = self.stamp_of(rows, number).unwrap_or_default();
         let mut text = format!("{number}-{at}");
+        if behind > 0 {
+            _ = write!(text, ".{behind}");
+        }
         for (incarnation, start) in self.branches().into_iter().take_while(|(_, start)| *start < number) {
             _ = write!(text, "-{incarnation}.{start}");
         }
@@ -179,7 +185,7 @@ impl Feed {
         if self.tip.writer != incarnation() {
             own.push((incarnation(), self.tip.last));
         }
-        let Place { number, at, branches } = match *cursor {
+        let Place { number, stamp: Stamp(at, behind), branches } = match *cursor {
             Cursor::Text(ref text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
             Cursor::Number(number) => {
                 // A history that wrote no row before its backup has left no branch.
@@ -192,8 +198,10 @@ impl Feed {
         let end = |branches: &[Branch]| branches.get(common).map_or(number, |&(_, start)| start);
         let shared = number.min(end(&branches)).min(end(&own));
         // A disk that is rolled back underneath its kernel keeps its mark. The rows that it then writes are younger.
-        let differs = |own| if shared == number { own != at } else { own > at };
-        let is_replaced = at != Time(0) && self.time_of(rows, shared).is_some_and(differs);
+        // So is the row that a clock was set back from, but the cursor has that row's time.
+        let differs =
+            |Stamp(own, _)| if shared == number { own != at } else { own > at && own.0 - at.0 != behind };
+        let is_replaced = at != Time(0) && self.stamp_of(rows, shared).is_some_and(differs);
         ensure!(shared <= self.tip.last && !is_replaced, "{UNKNOWN}");
         if shared == number {
             return Ok(number);

@@ -246,3 +246,21 @@ fn a_number_is_refused_after_a_restore_to_before_the_first_row() {
     assert_eq!(settle_and_follow(["a", "b"]).unwrap().rows.len(), 1);
     assert!(settle_and_follow(["c", "d"]).unwrap_err().message().contains("history that was lost"));
 }
+
+#[test]
+fn a_clock_that_is_set_back_after_the_backup_does_not_hide_where_the_histories_part() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+    world.skew_clock(kernel, 60_000);
+    ledger.open_accounts(1, 2, 1, None).wait().unwrap();
+    let backup = world.backup(kernel);
+    world.skew_clock(kernel, 0);
+    ledger.open_accounts(10, 4, 1, None).wait().unwrap();
+    let cursor = ledger.statement(None, None).wait().unwrap().next;
+    assert!(ledger.statement(&cursor, None).wait().unwrap().rows.is_empty());
+
+    world.restore(kernel, &backup);
+    let refusal = ledger.statement(&cursor, None).wait().unwrap_err();
+    assert_eq!(refusal.data::<Parted>().expect("where the histories part").last_shared, 2);
+}
