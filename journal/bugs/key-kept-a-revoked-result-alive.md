@@ -4,4 +4,4 @@
 - **Cause:** in the fix in long-values-stalled-a-full-disk.md, a key held the whole promise, though it needs only the body.
 - **Fix:** keys share one counted copy of the body, and hold nothing.
 - **Test:** `a_key_keeps_a_long_value_and_nothing_that_it_refers_to` in lab/sim/tests/scenarios/small_disks.rs.
-- **Cost:** one more copy of each such value. Nothing judges that copy, so many different values use up the last room, and begun calls then wait (case core/604, open).
+- **Cost:** one more copy of each such value. See keys-copied-long-values-on-a-full-disk.md.

@@ -120,6 +120,14 @@ impl Kernel {
         }
         match slot {
             Slot::Object(id) => self.collect_object(id, is_watched),
+            // Its stored body moves, so it waits for a step with room.
+            Slot::Promise(id)
+                if self.lends_to_keys(id)
+                    && self.is_step_full()
+                    && self.graph.unlogged_outcome(id).is_none() =>
+            {
+                self.graph.defer(slot)
+            }
             Slot::Promise(id) => self.collect_promise(id),
         }
     }
@@ -128,6 +136,7 @@ impl Kernel {
         if let Some(outcome) = self.graph.unlogged_outcome(id) {
             self.log.uncount_written(outcome_bytes(outcome));
         }
+        self.leave_body_to_keys(id);
         let promise = self.graph.remove_promise(id);
         if let PromiseState::Settled(outcome) = &promise.state {
             self.log.room.note_rows(0, outcome_bytes(outcome));

@@ -7,7 +7,7 @@
 //! - an outbox entry is stored in a chunk of its own with no body, and is made whole as it is sent;
 //! - an outcome under a key is stored with no body, and is made whole as it is read.
 //!
-//! The first two hold the promise. A key must not keep its references alive, so keys share one copy of the body instead.
+//! The first two hold the promise. A key must not keep its references alive, so a promise that goes first leaves its body to its keys.
 
 use std::rc::Rc;
 
@@ -45,12 +45,26 @@ impl Kernel {
         } else if let Some(keys) = self.db.body_keys.get_mut(&loan.owner) {
             *keys += 1;
         } else {
-            let body = self.body_of(loan.owner).expect("only a settled promise lends");
-            self.db.bodies.create(loan.owner, body);
             self.db.body_keys.create(loan.owner, 1);
-            self.log.room.note_rows(loan.bytes, 0);
         }
         self.db.loans.create(borrower, loan);
+    }
+
+    #[inline]
+    pub(crate) fn lends_to_keys(&mut self, id: PromiseId) -> bool {
+        self.db.body_keys.get(&id).is_some()
+    }
+
+    /// The promise is about to be emptied or collected.
+    #[inline]
+    pub(crate) fn leave_body_to_keys(&mut self, id: PromiseId) {
+        if self.lends_to_keys(id)
+            && let Some(body) = self.body_of(id)
+        {
+            self.log.count_written(body.len() as u64);
+            self.log.room.note_rows(body.len() as u64, 0);
+            self.db.bodies.create(id, body);
+        }
     }
 
     /// Returns the bytes that it had borrowed. It may be called between steps.
@@ -66,8 +80,9 @@ impl Kernel {
             *keys -= 1;
         } else {
             self.db.body_keys.remove(&owner);
-            self.db.bodies.remove_unread(&owner);
-            self.log.room.note_rows(0, bytes);
+            if self.db.bodies.remove(&owner).is_some() {
+                self.log.room.note_rows(0, bytes);
+            }
         }
         bytes
     }
@@ -78,7 +93,7 @@ impl Kernel {
         let Some(&Loan { owner, bytes }) = self.db.loans.get(&borrower) else { return 0 };
         match borrower {
             Borrower::Entry(..) => self.need(owner),
-            Borrower::Key(_) => _ = (self.db.body_keys.get(&owner), self.db.bodies.get(&owner)),
+            Borrower::Key(_) => _ = (self.lends_to_keys(owner), self.body_for_keys(owner)),
         }
         bytes
     }
@@ -88,13 +103,17 @@ impl Kernel {
         let owner = self.db.loans.get(&borrower)?.owner;
         match borrower {
             Borrower::Entry(..) => self.body_of(owner),
-            Borrower::Key(_) => self.db.bodies.get(&owner).cloned(),
+            Borrower::Key(_) => self.body_for_keys(owner),
         }
     }
 
+    fn body_for_keys(&mut self, owner: PromiseId) -> Option<Body> {
+        self.db.bodies.get(&owner).cloned().or_else(|| self.body_of(owner))
+    }
+
+    /// One that was on a garbage cycle has none left.
     fn body_of(&mut self, owner: PromiseId) -> Option<Body> {
-        let value = self.graph.value(owner)?.1.as_ref().as_ref();
-        Some(value.expect("only a value is lent").body.clone())
+        Some(self.graph.value(owner)?.1.as_ref().as_ref().ok()?.body.clone())
     }
 
     /// Whether the entry's dead letter may have a copy of what it borrowed: there is room, or nothing else has that value.

@@ -188,6 +188,7 @@ impl Kernel {
             Slot::Object(id) => matches!(self.graph.objects().get(&id)?.kind, Kind::Local(_))
                 .then(|| self.empty_object(id, code)),
             Slot::Promise(id) => {
+                self.leave_body_to_keys(id);
                 let promise = self.graph.promise_mut(id)?;
                 let slots = promise.slots().to_vec();
                 promise.state = PromiseState::Settled(Err(crate::objects::broken(code)).into());

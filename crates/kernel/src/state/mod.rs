@@ -217,7 +217,7 @@ tables! {
     68 loans: Borrower => Loan, ordered false;
     /// One row, at 0.
     69 growth: u8 => Growth, ordered false;
-    /// The bodies that keys borrow, under the IDs of the promises that had them, and how many keys each has.
+    /// The bodies that promises have left to the keys that borrow them, and how many keys borrow each promise's.
     70 bodies: PromiseId => Body, ordered false, numbered();
     71 body_keys: PromiseId => u64, ordered false, numbered();
 }
