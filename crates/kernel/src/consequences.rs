@@ -21,7 +21,7 @@ impl Consequence {
             Self::Settle(_, outcome) => {
                 outcome.iter().flat_map(|value| &value.slots).copied().for_each(visit)
             }
-            Self::Tell(id) => visit((*id).into()),
+            Self::Tell(id) | Self::Move(id, _) => visit((*id).into()),
             Self::Send { target, call, .. } => {
                 call.args.slots.iter().chain([target]).copied().for_each(visit)
             }
@@ -69,8 +69,8 @@ impl Kernel {
                 self.log.count_written(outcome_bytes(outcome));
             }
             Consequence::Send { call, .. } => self.log.count_written(call.args.size_bytes()),
-            // Telling a promise's listeners is the rest of settling it, so it goes ahead of what was waiting for that.
-            Consequence::Tell(_) if let Some(place) = self.vacant_place.take() => {
+            // Moving a promise's calls and telling its listeners are the rest of settling it, so they go ahead of what was waiting for that.
+            Consequence::Move(..) | Consequence::Tell(_) if let Some(place) = self.vacant_place.take() => {
                 return self.db.consequences.create(place, consequence);
             }
             _ => {}
@@ -144,7 +144,12 @@ impl Kernel {
                 {
                     pending.queued_bytes = 0;
                     let queued = std::mem::take(&mut pending.queued_calls);
-                    self.forward_queue(id, queued);
+                    self.forward_queue(id, 0..queued);
+                }
+            }
+            Consequence::Move(id, places) => {
+                if self.forward_queue(id, places) && self.graph.pending(id).is_none() {
+                    self.put_off(Consequence::Tell(id));
                 }
             }
             Consequence::Tell(id) => {

@@ -3,6 +3,8 @@
 //! Routing never refuses for a full outbox or vat queue. Whoever brings in new work asks [`Kernel::way`] and checks
 //! for room first. Calls that move on from a promise have an overdraft of their own at each outbox.
 
+use std::ops::Range;
+
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::{Entry, Question, Receipt, Target};
 
@@ -11,12 +13,12 @@ use crate::{
     graph::By,
     objects::broken,
     state::{
-        Call, Decider, Kind, Load, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task,
-        VatId,
+        Call, Consequence, Decider, Kind, Load, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot,
+        Standing, Task, VatId,
     },
 };
 
-/// The most bytes of calls that may wait for one promise. They all move in the step that settles it.
+/// The most bytes of calls that may wait for one promise. No other step runs while they move on.
 const PROMISE_QUEUE_BYTES: u64 = 16 << 20;
 
 /// The account for calls that were sent to a promise here, and that move on to another kernel.
@@ -142,9 +144,15 @@ impl Kernel {
         self.db.behind.create((id, place), call);
     }
 
-    /// Sends on the first `count` calls that waited for the promise, which no longer counts them as queued.
-    pub(crate) fn forward_queue(&mut self, id: PromiseId, count: u32) {
-        for place in 0..count {
+    /// Sends on the calls that waited for the promise, which no longer counts them as queued. Once the step is full the rest
+    /// are put off, unless something would then come between. Returns whether all have gone.
+    pub(crate) fn forward_queue(&mut self, id: PromiseId, places: Range<u32>) -> bool {
+        let may_put_off = !self.has_put_off() || self.vacant_place.is_some();
+        for place in places.clone() {
+            if place > places.start && may_put_off && self.is_step_full() {
+                self.put_off(Consequence::Move(id, place..places.end));
+                return false;
+            }
             let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
             // One that is only failed has had to be read.
             self.log.count_written(call.args.size_bytes());
@@ -168,6 +176,7 @@ impl Kernel {
                 false => self.send_along(Way::Broken(Code::OutboxFull), call),
             }
         }
+        true
     }
 
     /// Makes room in any outbox that a call to a promise goes on to.

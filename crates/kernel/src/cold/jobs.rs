@@ -48,6 +48,13 @@ impl Kernel {
                 self.need_way(target.into());
                 self.need_to_settle(id, &[target.into()]);
             }
+            Consequence::Move(id, ref places) => {
+                self.need_way(id.into());
+                let leader = self.last_leader(id);
+                let mut value = self.need_value_of(leader);
+                value.push(leader.into());
+                self.need_to_move(id, places.clone(), &value, super::needs::MAX_DEPTH);
+            }
             Consequence::Tell(id) => {
                 let value = self.need_value_of(id);
                 self.need_to_notify_more(id, &value, 2);

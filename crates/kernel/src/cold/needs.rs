@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// How far a chain of promises is followed.
-const MAX_DEPTH: u32 = 8;
+pub(super) const MAX_DEPTH: u32 = 8;
 
 pub(crate) type Slots = SmallVec<[Slot; 8]>;
 
@@ -172,7 +172,24 @@ impl Kernel {
         if is_waiter {
             self.graph.suspects(Quarry::Deadlock).get(&id.into());
         }
-        for place in 0..queued {
+        self.need_to_move(id, 0..queued, value, depth);
+        if let Some(listener) = listener {
+            self.need_to_notify(listener, value, depth - 1);
+        }
+        if has_more {
+            self.need_to_notify_more(id, value, depth.min(2) - 1);
+        }
+    }
+
+    /// For the calls at these places of the promise's queue, which go on to `value`.
+    pub(super) fn need_to_move(
+        &mut self,
+        id: PromiseId,
+        places: std::ops::Range<u32>,
+        value: &[Slot],
+        depth: u32,
+    ) {
+        for place in places {
             let Some(call) = self.db.behind.get(&(id, place)) else { continue };
             let (args, reply) = (Slots::from_slice(&call.args.slots), call.reply);
             match value.first().and_then(|target| self.pair_of(*target)) {
@@ -182,12 +199,6 @@ impl Kernel {
             if let ReplyTo::Promise(result) = reply {
                 self.need_to_settle_within(result, &[], depth - 1);
             }
-        }
-        if let Some(listener) = listener {
-            self.need_to_notify(listener, value, depth - 1);
-        }
-        if has_more {
-            self.need_to_notify_more(id, value, depth.min(2) - 1);
         }
     }
 
@@ -334,6 +345,7 @@ impl Kernel {
             Slot::Promise(id) if self.holds_only_warm(id.0) => return,
             Slot::Promise(id) => {
                 self.need_value_of(id);
+                self.lends_to_keys(id);
                 return self.need_to_disown(id);
             }
         };

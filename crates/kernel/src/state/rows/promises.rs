@@ -59,6 +59,8 @@ pub(crate) enum Consequence {
         expiry: Option<Moment>,
     },
     Revoke(ObjectId),
+    /// The calls at these places of the promise's queue have yet to move on.
+    Move(PromiseId, std::ops::Range<u32>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
