@@ -5,14 +5,15 @@
 //!
 //! Nor can a reserve hold the long values that begun work may yet bring. So in the last of the room a long value is stored only
 //! [once](crate::loans), and is judged before it is stored at all. If it does not fit, a call is declined, a suspended call is
-//! [withheld](crate::withheld), and a peer's answer waits in its stream. None of those has changed anything yet, so no order is lost.
+//! [withheld](crate::withheld), a notice parks its vat, and a peer's answer waits in its stream. None of those has changed anything yet, so no order is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Kernel,
+    crank::Parked,
     schedule::Source,
-    state::{Chunk, Growth, Message, PairId, PromiseState, Slot, outcome_bytes},
+    state::{Chunk, Growth, Message, PairId, PromiseState, Slot, VatId, outcome_bytes},
 };
 
 /// A kernel may log twelve epochs' bytes before it stalls.
@@ -46,11 +47,19 @@ pub(crate) struct Room {
     growth: Growth,
     /// The pairs whose next entry is an answer that does not fit, with its bytes and the peer that it goes on to.
     answers: BTreeMap<PairId, (u64, Option<PairId>)>,
+    /// The vats that were parked for a notice that does not fit.
+    pub vats: BTreeSet<VatId>,
 }
 
 impl Room {
     pub fn new(bytes: u64) -> Self {
-        Self { bytes, looked_at_us: 0, growth: Growth::default(), answers: BTreeMap::new() }
+        Self {
+            bytes,
+            looked_at_us: 0,
+            growth: Growth::default(),
+            answers: BTreeMap::new(),
+            vats: BTreeSet::new(),
+        }
     }
 
     #[inline]
@@ -120,6 +129,15 @@ impl Kernel {
             self.log.room.growth = Growth::default();
         }
         self.wake_withheld();
+        for vat in std::mem::take(&mut self.log.room.vats) {
+            match self.vats[vat].parked {
+                Some(Parked::NoRoom(bytes)) if self.log.room.is_last() && !self.has_room_to_store(bytes) => {
+                    self.log.room.vats.insert(vat);
+                }
+                Some(Parked::NoRoom(_)) => self.unpark(vat),
+                _ => {}
+            }
+        }
         for (pair, (bytes, onward)) in std::mem::take(&mut self.log.room.answers) {
             if !self.peers[pair].has_ended() && self.has_room_for_answer(pair, bytes, onward) {
                 self.scheduler.wake(Source::Peer(pair));
@@ -200,7 +218,11 @@ impl Kernel {
     #[inline]
     pub(crate) fn is_out_of_room(&self) -> bool {
         let room = &self.log.room;
-        room.is_last() && (!room.answers.is_empty() || self.withholds_for_store() || self.is_crammed())
+        room.is_last()
+            && (!room.answers.is_empty()
+                || !room.vats.is_empty()
+                || self.withholds_for_store()
+                || self.is_crammed())
     }
 
     /// Whether long messages have had their share of the last room.

@@ -405,7 +405,7 @@ impl Kernel {
         let (name, root) = (row.name.clone(), row.root);
         self.vats.by_name.remove(&name);
         self.graph.release(root, By::Root);
-        self.end_stop(id);
+        self.unpark_changed(id);
         self.scheduler.wake(Source::Vat(id));
         self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
     }

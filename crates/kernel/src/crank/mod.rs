@@ -297,6 +297,10 @@ impl Kernel {
             _ if let (Ok(ending), Cause::Resume { .. } | Cause::TakeOver { .. }) = (&concluded, cause) => {
                 self.want_of_room(&draft, cause, ending, unsendable).map(Obstacle::NoRoom)
             }
+            // Its whole vat waits with a notice, so that never waits for a peer.
+            _ if let (Ok(ending), Cause::SendFailed { .. } | Cause::Broken { .. }) = (&concluded, cause) => {
+                self.want_of_room(&draft, cause, ending, None).map(Obstacle::NoRoom)
+            }
             _ => None,
         };
         if let Some(obstacle) = obstacle {

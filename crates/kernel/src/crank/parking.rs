@@ -35,7 +35,7 @@ pub(crate) enum Obstacle {
     Loading,
     /// The crank is running aside, and needs another turn.
     Aside,
-    /// A suspended call's crank has a long value that there is no room for. Only that call waits.
+    /// The crank has a long value that there is no room for. A suspended call waits alone, and a notice parks its vat.
     NoRoom(Want),
 }
 
@@ -45,6 +45,8 @@ pub(crate) enum Parked {
     Aside,
     Cold,
     Loading,
+    /// Until the store can take so many bytes more.
+    NoRoom(u64),
     /// Until its operator upgrades it. See `operate::old_code`.
     Stopped,
 }
@@ -116,7 +118,12 @@ impl Kernel {
             }
             Obstacle::Cold => Parked::Cold,
             Obstacle::Loading => Parked::Loading,
-            Obstacle::NoRoom(_) => unreachable!("the call is withheld, and its task is done"),
+            Obstacle::NoRoom(Want::Store(bytes)) => {
+                self.let_sources_go(vat);
+                self.log.room.vats.insert(vat);
+                Parked::NoRoom(bytes)
+            }
+            Obstacle::NoRoom(Want::Outbox(_)) => unreachable!("the call is withheld, and its task is done"),
         });
         if self.misses().any() {
             self.wait_for_misses(Source::Vat(vat).into());
@@ -127,6 +134,13 @@ impl Kernel {
     pub(crate) fn unpark(&mut self, vat: VatId) {
         self.vats[vat].parked = None;
         self.scheduler.wake(Source::Vat(vat));
+    }
+
+    /// The vat has been upgraded or terminated, so what it was parked for may no longer matter.
+    pub(crate) fn unpark_changed(&mut self, vat: VatId) {
+        if matches!(self.vats[vat].parked, Some(Parked::NoRoom(_) | Parked::Stopped)) {
+            self.unpark(vat);
+        }
     }
 
     /// Whether the vat's first task can be taken off its queue. If not, the vat is parked.
@@ -172,7 +186,9 @@ impl Kernel {
             }
             Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
             Some(Parked::Loading) => half,
-            Some(Parked::Failed | Parked::Aside | Parked::Stopped) | None => return false,
+            Some(Parked::Failed | Parked::Aside | Parked::NoRoom(_) | Parked::Stopped) | None => {
+                return false;
+            }
         };
         self.holds_back_past(vat, source, most_entries, self.limits.vat_queue_bytes / 2)
     }

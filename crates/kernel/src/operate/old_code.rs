@@ -31,7 +31,7 @@ impl Kernel {
     pub(super) fn note_code(&mut self, vat: VatId, module: &[u8]) {
         let row = if is_old(module) { self.history_hash() } else { REPLACED };
         self.db.installs.put((vat, OLD_CODE), row);
-        self.end_stop(vat);
+        self.unpark_changed(vat);
     }
 
     fn history_hash(&mut self) -> [u8; 32] {
@@ -55,12 +55,6 @@ impl Kernel {
                 self.vats[vat].parked = Some(Parked::Stopped);
                 self.log_line(vat, Level::Error, STOPPED_ADVICE);
             }
-        }
-    }
-
-    pub(crate) fn end_stop(&mut self, vat: VatId) {
-        if self.vats[vat].is_stopped() {
-            self.unpark(vat);
         }
     }
 
