@@ -42,6 +42,8 @@ pub struct Stage {
     pub vats: Vec<(Vat, Option<Id>)>,
     /// The references that vats have been told are broken, and why.
     pub breaks: Vec<(Id, Code)>,
+    /// The only vat that is told of breaks or of sends that failed, if it does more than note them.
+    pub on_notice: Option<(Vat, Task)>,
     /// The kernels whose machines can neither load nor run a vat.
     pub sick: std::collections::BTreeSet<usize>,
     /// Burnt by cranks since the last lap of a meter.

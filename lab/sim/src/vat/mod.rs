@@ -160,11 +160,11 @@ impl NativeVm {
             }
             Delivery::Resume { state, timed_out, .. } => crank.resume(savepoint, state, Some(timed_out)),
             Delivery::Cancel { state, .. } => crank.resume(savepoint, state, None),
-            Delivery::SendFailed { label, error, .. } => {
+            Delivery::SendFailed { root, label, error, .. } => {
                 let id = Id(label as u32);
                 crank.stage.say(format_args!("k{} is told that {id:?} failed: {error}", self.kernel));
                 crank.see(id, Seen::Rejected(error.code, error.effect));
-                nothing()
+                crank.take_notice(root)
             }
             Delivery::Broken { watcher, target, error, .. } => {
                 crank.hear_of_break(watcher, target, error.code)
@@ -311,6 +311,16 @@ impl Crank<'_> {
         );
         self.stage.breaks.push((id, code));
         self.stage.count("watchers told of a break");
+        self.take_notice(watcher)
+    }
+
+    fn take_notice(&mut self, object: Handle) -> End {
+        if let Some((vat, task)) = self.stage.on_notice {
+            let record = crank::sure(self.host.read(object)).to_buf();
+            self.vat = vat;
+            self.root = self.unpack(record.as_value()).1[0];
+            self.perform(task);
+        }
         nothing()
     }
 

@@ -43,6 +43,11 @@ impl World {
         self.stage.borrow_mut().add_script(script)
     }
 
+    /// What the vat does from now on when it is told of a break, or of a send that failed. No other may be told of any.
+    pub fn on_notice(&mut self, vat: Vat, task: Task) {
+        self.stage.borrow_mut().on_notice = Some((vat, task));
+    }
+
     /// Makes a client's call and waits for its reply.
     pub fn call(&mut self, target: Url, args: &[Url], task: Task) -> (Id, Reply) {
         let (id, request) = self.prepare_call(target, args, task, false);

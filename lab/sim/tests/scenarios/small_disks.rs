@@ -37,6 +37,16 @@ fn long_answer(world: &mut World) -> Task {
     })
 }
 
+fn long_row(world: &mut World) -> Task {
+    world.script(|vat| {
+        vat.padding = VALUE_BYTES;
+        let object = vat.create(&[]);
+        vat.padding = 0;
+        vat.keep(object);
+        Finish::DONE
+    })
+}
+
 /// Makes calls whose results are seen and not kept.
 fn make_calls(world: &mut World, caller: Vat, target: Id, task: Task) -> Vec<Id> {
     let call = |_| {
@@ -333,13 +343,7 @@ fn calls_that_have_begun_wait_to_store_long_rows_until_there_is_space() {
     let (mut world, [a, b]) = small_disks(1);
     let root = world.introduce(a, b);
     let (promise, calls) = wait_at(&mut world, a, b, |world, promise| {
-        let store = world.script(|vat| {
-            vat.padding = VALUE_BYTES;
-            let object = vat.create(&[]);
-            vat.padding = 0;
-            vat.keep(object);
-            Finish::DONE
-        });
+        let store = long_row(world);
         world.script(move |vat| Finish::wait_for(&[vat.get(promise)], store))
     });
 
@@ -635,10 +639,14 @@ fn known_issue_megabytes_of_references_for_a_peer_that_is_away_stall_the_kernel(
 /// The first kernel is in the last of its room, and its second peer can tell whether it answers.
 fn near_the_end(world: &mut World, [a, _, c]: [Vat; 3]) -> Id {
     let root = world.introduce(a, c);
-    let used = world.disk(a.kernel).used_bytes();
-    world.disk(a.kernel).set_capacity(Some(used + (11 << 20)));
-    world.lose_power_and_recover(a.kernel);
+    leave_spare(world, a, 11 << 20);
     root
+}
+
+fn leave_spare(world: &mut World, vat: Vat, bytes: u64) {
+    let used = world.disk(vat.kernel).used_bytes();
+    world.disk(vat.kernel).set_capacity(Some(used + bytes));
+    world.lose_power_and_recover(vat.kernel);
 }
 
 #[test]
@@ -690,4 +698,160 @@ fn a_key_keeps_a_long_value_and_nothing_that_it_refers_to() {
     let after = world.rows(a.kernel);
     assert_eq!((after.objects, after.promises), (before.objects, before.promises));
     assert_eq!(format!("{:?}", world.ask(a.kernel, request)), format!("{reply:?}"));
+}
+
+#[test]
+fn notices_wait_to_store_long_rows_until_there_is_space() {
+    for is_break in [false, true] {
+        let (mut world, [a, _, c]) = small_disks(1);
+        let (other, target) = (world.deploy(a.kernel), create(&mut world, a));
+        let (root, gate) = (world.introduce(other, c), open(&mut world, a, Some(DAY_S)));
+        let store = long_row(&mut world);
+        world.on_notice(a, store);
+
+        world.crank(a, move |vat| {
+            let (target, gate) = (vat.get(target), vat.get(gate));
+            for _ in 0..CALLS {
+                if is_break { vat.watch(target) } else { _ = vat.notify(gate, "fail", &[], Task::Nothing) }
+            }
+        });
+        world.crank(a, move |vat| {
+            let (target, resolver) = (vat.get(target), vat.resolver(gate));
+            vat.revoke(target);
+            vat.resolve(resolver, None);
+        });
+        world.run_for_ms(20_000);
+        assert_room_is_left(&world, a);
+        world.lose_power_and_recover(a.kernel);
+        world.run_for_ms(5000);
+
+        assert_room_is_left(&world, a);
+        assert_eq!(ping(&mut world, c, root), FULFILLED);
+        assert_refuses_clients(&mut world, other);
+        world.add_space(a.kernel);
+        world.run_for_ms(30_000);
+        let status = world.status(a.kernel).expect("it is running");
+        assert!(status.queued == 0 && status.rows.objects > CALLS as u64, "{status:?}");
+    }
+}
+
+#[test]
+fn keys_copy_no_long_value_until_its_promise_is_collected() {
+    const VALUES: u64 = 30;
+    let (mut world, [a, c]) = small_disks(0);
+    let (root, (gate, open_gate)) = (world.introduce(a, c), promise_to_settle_later(&mut world, a, 0));
+    let (mut values, mut requests) = (Vec::new(), Vec::new());
+    for _ in 0..VALUES {
+        let (value, finish) = promise_to_settle_later(&mut world, a, 1_000_000);
+        world.call(world.root(a), &[], finish);
+        let follow = following(&mut world, value);
+        let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], follow));
+        let (_, request) = world.prepare_call(world.root(a), &[], wait, true);
+        let id = world.submit(a.kernel, request.clone(), |_, _, _| {});
+        world.run_for_ms(500);
+        world.hang_up(id);
+        values.push(value);
+        requests.push(request);
+    }
+    world.run_for_ms(10_000);
+    leave_spare(&mut world, a, 0);
+    let store = long_row(&mut world);
+    while let (_, vatkeep_kernel::Reply::Outcome(_)) = world.call(world.root(a), &[], store) {
+        world.run_for_ms(200);
+    }
+    let logged = world.status(a.kernel).expect("it is running").counters.record_bytes;
+    let ask = |world: &mut World| {
+        Vec::from_iter(requests.iter().map(|request| match world.ask(a.kernel, request.clone()) {
+            vatkeep_kernel::Reply::Outcome(Ok(value)) if value.body.len() > 1_000_000 => value.body,
+            other => panic!("{other:?}"),
+        }))
+    };
+
+    world.send(c, root, "open", &[], open_gate);
+    world.run_for_ms(20_000);
+
+    let status = world.status(a.kernel).expect("it is running");
+    assert!(
+        status.rows.suspended_calls == 0 && status.counters.record_bytes - logged < 1 << 20,
+        "{status:?}"
+    );
+    let bodies = ask(&mut world);
+    let forget = world.script(move |vat| {
+        values.iter().for_each(|value| vat.forget(*value));
+        Finish::DONE
+    });
+    world.send(c, root, "forget", &[], forget);
+    world.run_for_ms(30_000);
+    world.lose_power_and_recover(a.kernel);
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+    assert_eq!(world.rows(a.kernel).promises, status.rows.promises - VALUES);
+    assert!(ask(&mut world) == bodies);
+}
+
+#[test]
+fn a_key_keeps_a_long_value_whose_promise_was_on_a_garbage_cycle() {
+    let (mut world, [a, b, c]) = small_disks(0);
+    near_the_end(&mut world, [a, b, c]);
+    let before = world.rows(a.kernel).promises;
+    let answer = world.script(|vat| {
+        let (promise, resolver) = vat.open(None);
+        let object = vat.create(&[promise]);
+        vat.padding = 1000;
+        vat.resolve(resolver, Some(Answer::Value(vec![object])));
+        vat.padding = 0;
+        Finish::with(promise)
+    });
+    let (call, request) = world.prepare_call(world.root(a), &[], answer, true);
+    let reply = world.ask(a.kernel, request.clone());
+
+    let urls = world.read_reply(a.kernel, call, reply.clone(), false).expect("it was fulfilled");
+    world.ask(a.kernel, vatkeep_kernel::Request::Revoke(urls[0].token));
+    world.run_for_ms(30_000);
+
+    assert_eq!(world.rows(a.kernel).promises, before);
+    assert_eq!(format!("{:?}", world.ask(a.kernel, request)), format!("{reply:?}"));
+}
+
+/// The oracle checks that each runs once, and in order.
+#[test]
+fn a_long_queue_moves_on_from_its_promise_within_the_room_that_is_left() {
+    for (is_remote, follows) in [(false, false), (true, false), (true, true)] {
+        let (mut world, [a, b, c]) = small_disks(0);
+        let (root, gate) = (world.introduce(a, c), open(&mut world, a, Some(DAY_S)));
+        let target = if is_remote { world.introduce(b, a) } else { create(&mut world, a) };
+        let post = move |vat: &mut Crank<'_>, method| {
+            let gate = vat.get(gate);
+            vat.notify(gate, method, &[], Task::Nothing);
+        };
+        for _ in 0..75 {
+            world.crank(a, move |vat| {
+                vat.padding = VALUE_BYTES;
+                post(vat, "post");
+                vat.padding = 0;
+            });
+        }
+        let itself = world.script(|vat| Finish::with(vat.this));
+        let finish = world.script(move |vat| {
+            let (resolver, target) = (vat.resolver(gate), vat.get(target));
+            let value = if follows { vat.call(target, "itself", &[], itself) } else { target };
+            vat.resolve(resolver, Some(Answer::Just(value)));
+            post(vat, "last");
+            Finish::DONE
+        });
+        world.run_for_ms(15_000);
+        leave_spare(&mut world, a, 6 << 20);
+        world.cut(a.kernel, b.kernel);
+
+        world.send(c, root, "finish", &[], finish);
+        world.run_for_ms(500);
+        world.lose_power_and_recover(a.kernel);
+        world.run_for_ms(20_000);
+
+        assert_eq!(ping(&mut world, c, root), FULFILLED);
+        world.join(a.kernel, b.kernel);
+        world.run_for_ms(60_000);
+        let delivered = world.deliveries(target);
+        assert_eq!(delivered.iter().filter(|method| **method == "post").count(), 75);
+        assert_eq!(delivered.last(), Some(&"last"));
+    }
 }
