@@ -12,7 +12,9 @@
   under `#[methods]` or `#[tails]` are [checked too](closure-changed-a-lock-unseen.md), with their arguments (case vats/91).
 - **Left:** A closure in any other helper may change an atomic unseen. No macro sees its text, and `&AtomicBool` has every stable
   auto trait, so no bound excludes it. Comparing the call's memory around the closure would read padding, and would have to take in the heap,
-  which a step rightly changes. Refusing every such closure that captures anything would stop most helpers.
+  which a step rightly changes. Refusing every such closure that captures anything would stop most helpers. Refusing the words `Mutex` and
+  `Atomic` in a method misses one that a helper makes. The only full cure is to run each closure again on replay, over all that it read the first time. A call would then save
+  every record that it opened, and a sound one that reads a large object a few times would pass the limit of 8 MiB.
 - **Test:** `a_hash_table_cannot_be_used_where_it_would_be_replayed` and `a_closure_cannot_change_its_methods_variables`
   in crates/testkit/tests/sdk/mistakes.rs, with `known_issue_a_closure_that_no_macro_sees_changes_an_atomic`; `an_argument_and_a_steps_result_are_the_same_after_a_wait` in values.rs
   beside it.

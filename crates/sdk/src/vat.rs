@@ -32,8 +32,9 @@ pub trait Vat: Object {
     /// Code built with SDK 0.3 or earlier did not save its types, so an upgrade from it is refused unless this says that
     /// each type that it stored is unchanged, or has only had a change that the manual allows.
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = false;
-    /// SDK 0.4 did not save fields' defaults, nor which places hold a set, a `Moment`, an untagged variant or a nested record of
-    /// a later version. An upgrade from it that could have changed any of those is refused, unless this says that it has not.
+    /// SDK 0.4 did not save fields' defaults, the types under `deserialize_with` or `with`, or which places hold a set, a
+    /// `Moment`, an untagged variant or a nested record of a later version. An upgrade from it that could have changed any of
+    /// those is refused, unless this says that it has not. Nothing checks that word.
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = false;
 
     /// Is offered each call that is open on earlier code: soon after the upgrade, and before that call resumes. It leaves

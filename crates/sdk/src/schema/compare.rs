@@ -205,8 +205,7 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
 pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option<Complaint> {
     let complain = |place: &Place| {
         let what = match &*place.kind {
-            _ if place.path.contains(MADE) => return None,
-            "u128" | "i128" if place.is_copied => {
+            "u128" | "i128" if place.is_copied && !place.path.contains(MADE) => {
                 "which serde cannot read within a tagged, untagged or flattened type"
             }
             _ if place.is_written && place.hides_variants.is_some_and(|search| search()) => {

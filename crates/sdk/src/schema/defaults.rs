@@ -52,11 +52,16 @@ impl<T: Data> Fill<T> for &Filled<T> {
     }
 }
 
-/// Each field whose default is another in `new` than in `old`.
+/// Said of a field whose old default is unknown, so that no new code can be shown to keep it.
+pub(super) const UNSAVED: &str =
+    "is a field that a record may lack, and the old code could not save its struct's default";
+
+/// Each field whose default is, or may be, another in `new` than in `old`.
 pub(super) fn changed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
     let complain = |place: &Place| {
         let before = old.get(&place.path).filter(|old| !old.default.is_empty())?;
         let what = match place.filler.filter(|_| place.kind != "Any")?(&before.default) {
+            _ if before.default == by_name("?") => UNSAVED,
             default if default == by_name("?") => {
                 "is a field that a record may lack, and its struct's default cannot be saved; give it one of its own"
             }

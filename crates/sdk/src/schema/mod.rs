@@ -87,6 +87,11 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
         );
     }
     if let Some((path, what)) = first(&defaults::changed(&may_be_missing, &new), excused, &[]) {
+        ensure!(
+            what != defaults::UNSAVED,
+            "`{path}` {what}. Give the field that value as a default of its own, and list the place in \
+             `Vat::UNCHECKED` for this one upgrade"
+        );
         bail!(
             "`{path}` {what}. Keep the default, or give the object or map value a `version` and a `from`. If such \
              records are to have the new one, list the place in `Vat::UNCHECKED`"
@@ -98,9 +103,10 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
     }
     ensure!(
         unsaved.is_empty() || excused.unsaved_meanings,
-        "the old code was built with SDK 0.4, which did not save defaults, or which places are a `Moment`, a set, an \
-         untagged variant or a nested record's version. Set `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked \
-         that none of those has changed, nor what `#[cfg]` leaves out. It too must have had{}",
+        "the old code was built with SDK 0.4, which did not save defaults, the types under `deserialize_with` or `with`, or \
+         which places are a `Moment`, a set, an untagged variant or a nested record's version. Set \
+         `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked that none of those has changed, nor what `#[cfg]` \
+         leaves out: a change there is then not refused, and may lose data. The old code too must have had{}",
         &unsaved[1..]
     );
     Ok(())

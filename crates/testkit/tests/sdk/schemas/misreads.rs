@@ -212,11 +212,12 @@ no_records! {
 
 vat_beside!(sum, { sum: Option<Sum> });
 vat_beside!(deep_sum, { sum: Option<Foreign<Sum>> });
+vat_beside!(sum_by_function, { #[serde(deserialize_with = "or_default")] sum: Option<Sum> });
 vat_beside!(recorded_sum, { sum: Option<Foreign<Recorded>> });
 
 #[test]
 fn an_untagged_enum_that_is_no_record_cannot_be_stored() {
-    for code in [sum::run as Run, deep_sum::run] {
+    for code in [sum::run as Run, deep_sum::run, sum_by_function::run] {
         assert_refused(
             &[bare::run, code],
             false,
@@ -294,23 +295,36 @@ fn variants_that_tell_entries_apart_are_not_joined() {
 }
 
 macro_rules! vat_opening {
-    ($module:ident, $overdraft:expr) => {
+    ($module:ident, $overdraft:expr $(, $own:ident)? $(; $($constant:tt)*)?) => {
         vat_beside!(
             $module,
             { account: Option<Account> },
             #[record] #[serde(default)]
-            pub struct Account { opened: Time, #[serde(skip_serializing_if = "Option::is_none")] overdraft: Option<u64> },
+            pub struct Account { opened: Time, #[serde(skip_serializing_if = "Option::is_none" $(, $own)?)] overdraft: Option<u64> },
             impl Default for Account { fn default() -> Self { Self { opened: now(), overdraft: $overdraft } } }
+            $(; $($constant)*)?
         );
     };
 }
 
 vat_opening!(opened_without, None);
 vat_opening!(opened_with, Some(500));
+vat_opening!(own_overdraft, None, default);
+vat_opening!(excused_overdraft, None, default; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1.account.overdraft"];);
 
 #[test]
 fn a_structs_default_that_uses_the_sdk_vouches_for_no_field() {
-    assert_refused(&[opened_without::run, opened_with::run], false, "its struct's default cannot be saved");
+    assert_refused(&[opened_without::run, opened_with::run], false, "could not save its struct's default");
+    assert_refused(&[own_overdraft::run, opened_with::run], false, "its struct's default cannot be saved");
+}
+
+#[test]
+fn what_the_refusal_of_such_a_default_advises_is_accepted() {
+    let advice = "a default of its own, and list the place in `Vat::UNCHECKED` for this one upgrade";
+    for code in [opened_without::run as Run, own_overdraft::run] {
+        assert_refused(&[opened_without::run, code], false, advice);
+    }
+    assert_eq!(refusal(&[opened_without::run, excused_overdraft::run, own_overdraft::run], false), None);
 }
 
 vat_beside!(unread_tax, { #[serde(skip_deserializing)] tax: f64 });
@@ -381,5 +395,8 @@ fn what_sdk_4_did_not_list_is_no_change_but_needs_its_authors_word() {
     let old: Run = |delivery, host| as_sdk_4(unlisted_parts::run, delivery, host);
     assert_eq!(refusal(&[old, unlisted_parts::run, unlisted_parts::run], false), None);
     let old: Run = |delivery, host| as_sdk_4(priced_as_sum::run, delivery, host);
-    assert_refused(&[old, priced_in_cents::run], false, "price` (this type, with all that is in it)");
+    for why in ["price` (this type, with all that is in it)", "under `deserialize_with`", "then not refused"]
+    {
+        assert_refused(&[old, priced_in_cents::run], false, why);
+    }
 }
