@@ -1,5 +1,5 @@
 # An untagged enum under `deserialize_with` was not searched for
-- **Found by:** reading [the search](untagged-enum-was-no-record.md).
+- **Found by:** reading [the search](untagged-enum-was-no-record.md), and the independent test of the SDK's fixes (case vats/622).
 - **How it showed:** A vat was accepted though such a field held an untagged enum that was no record, whose `Cents(5)` reads as `Euros(5)`.
 - **Cause:** All that a function makes was spared the search, along with the check of 128-bit numbers, since the function may read another form. But it may as well call the type's own reader.
 - **Fix:** It is spared only that check.

@@ -67,6 +67,8 @@ fn compact_can_read(read: &str, written: &str) -> bool {
 pub(super) fn can_read(reader: &Place, writer: &Place) -> bool {
     let (read, written) = (reader.kind.as_str(), writer.kind.as_str());
     let is_wider = match (integer(read), integer(written)) {
+        // Serde's copy holds no more than 64 bits.
+        (Some((65.., _)), _) if reader.is_copied => false,
         (Some(read), Some(written)) => read.0 >= written.0 && read.1 >= written.1,
         _ => matches!((read, written), ("f64", "f32") | ("String", "char")),
     };

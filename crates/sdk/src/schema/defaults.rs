@@ -6,7 +6,8 @@ use vatkeep_abi::NULL_BODY;
 
 use super::{
     compare::{Complaint, Index},
-    places::Place,
+    places::{NO_RECORD, Place},
+    sdk4,
 };
 use crate::{
     Data,
@@ -76,10 +77,20 @@ pub(super) fn changed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
 /// Marks each field of `new` that a record of earlier code may lack. `old` is empty if that saved no schema.
 pub(super) fn inherit(old: &[Place], new: &mut [Place]) {
     let index = Index::of(old, |_| true);
+    // Records may have what is around it, though the old schema could not list that.
+    let was_unlisted = |place: &Place| {
+        let mut ends = place.path.bytes().enumerate().rev().filter(|(_, byte)| matches!(byte, b'.' | b'['));
+        let around = ends.find_map(|(end, _)| index.get(&place.path[..end]));
+        around.is_some_and(|whole| whole.kind.ends_with(NO_RECORD) || sdk4::left_out(whole, place))
+    };
     for place in new {
         place.may_be_missing |= match index.get(&place.path) {
             Some(before) => before.may_be_missing,
-            None => old.is_empty() || index.get(place.parent()).is_some(),
+            None => {
+                old.is_empty()
+                    || index.get(place.parent()).is_some()
+                    || !place.is_required && was_unlisted(place)
+            }
         };
     }
 }

@@ -13,6 +13,8 @@ use super::{
 use crate::vat::Class;
 
 const FLATTENED: &str = "flattened";
+/// Ends the kind of a type that does not describe itself.
+pub(super) const NO_RECORD: &str = "and not a #[record])";
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) enum Role {
@@ -290,7 +292,7 @@ impl Lister {
                 Shape::Opaque(name, bytes, hides_variants) => {
                     place.hides_variants = hides_variants;
                     let name = without_modules(name);
-                    break (format!("{name} ({bytes} bytes, and not a #[record])"), Vec::new());
+                    break (format!("{name} ({bytes} bytes, {NO_RECORD}"), Vec::new());
                 }
                 Shape::Map(..) => break ("Map".to_owned(), Vec::new()),
             };

@@ -212,7 +212,7 @@ no_records! {
 
 vat_beside!(sum, { sum: Option<Sum> });
 vat_beside!(deep_sum, { sum: Option<Foreign<Sum>> });
-vat_beside!(sum_by_function, { #[serde(deserialize_with = "or_default")] sum: Option<Sum> });
+vat_beside!(sum_by_function, { #[serde(default, deserialize_with = "or_default")] sum: Option<Sum> });
 vat_beside!(recorded_sum, { sum: Option<Foreign<Recorded>> });
 
 #[test]
@@ -399,4 +399,66 @@ fn what_sdk_4_did_not_list_is_no_change_but_needs_its_authors_word() {
     {
         assert_refused(&[old, priced_in_cents::run], false, why);
     }
+}
+
+macro_rules! vat_crediting {
+    ($module:ident, $cents:ty) => {
+        vat_beside!(
+            $module,
+            { #[serde(deserialize_with = "or_default")] lines: Vec<Line> },
+            #[record] #[serde(tag = "kind")] pub enum Line { Credit { cents: $cents } }
+        );
+    };
+}
+
+vat_crediting!(narrow_credit, u32);
+vat_crediting!(wide_credit, u64);
+vat_crediting!(widest_credit, u128);
+
+#[test]
+fn a_number_under_a_function_is_not_widened_past_what_serde_can_copy() {
+    assert_refused(&[wide_credit::run, widest_credit::run], false, "is u64, and would be read as u128");
+    assert_eq!(refusal(&[narrow_credit::run, wide_credit::run], false), None);
+    // The function may read it as text.
+    assert_eq!(refusal(&[widest_credit::run, widest_credit::run], true), None);
+}
+
+macro_rules! vat_charging {
+    ($module:ident, $fee:literal) => {
+        vat_beside!(
+            $module,
+            { #[serde(deserialize_with = "or_default")] price: Price },
+            #[record] #[derive(Default)] pub struct Price { #[serde(default = "fee")] fee: u32 },
+            fn fee() -> u32 { $fee };
+            const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+        );
+    };
+}
+
+vat_charging!(low_fee, 10);
+vat_charging!(high_fee, 90);
+
+no_records! {
+    #[derive(Default)]
+    pub struct Unlisted { prices: Vec<low_fee::Price> }
+}
+
+vat_beside!(unlisted_prices, { list: Unlisted });
+
+macro_rules! vat_listing {
+    ($module:ident, $price:ty $(; $($constant:tt)*)?) => {
+        vat_beside!($module, { list: List }, #[record] #[derive(Default)] pub struct List { prices: Vec<$price> } $(; $($constant)*)?);
+    };
+}
+
+vat_listing!(low_prices, low_fee::Price; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1.list"];);
+vat_listing!(high_prices, high_fee::Price);
+
+#[test]
+fn a_record_may_lack_any_field_that_an_earlier_schema_could_not_list() {
+    let old: Run = |delivery, host| as_sdk_4(low_fee::run, delivery, host);
+    assert_refused(&[old, low_fee::run, high_fee::run], false, ANOTHER_DEFAULT);
+    assert_refused(&[unlisted_prices::run, low_prices::run, high_prices::run], false, ANOTHER_DEFAULT);
+    assert_eq!(refusal(&[old, low_fee::run, low_fee::run], true), None);
+    assert_eq!(refusal(&[low_fee::run, low_fee::run, high_fee::run], false), None);
 }
