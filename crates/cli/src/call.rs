@@ -54,13 +54,24 @@ pub struct Target {
 }
 
 impl Target {
-    async fn open(&self, global: &Global) -> Result<(Client, Ref, Address)> {
+    /// `has_key` says whether the user has given a key, which may have been used before.
+    async fn open(&self, global: &Global, has_key: bool) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
         let (address, target): (Address, Ref) = if text.contains("://") {
             (text.parse()?, text.parse()?)
         } else {
             let operator = Operator::open(global)?;
-            (operator.admin.info().await?.client_address.parse()?, operator.reference(&text).await?)
+            let mut target = operator.reference(&text).await?;
+            if has_key && text.parse::<Ref>().is_err() {
+                let latest = std::mem::replace(&mut target, operator.admin.root_for_key(&text).await?);
+                if target != latest {
+                    eprintln!(
+                        "A key belongs to one URL, and this vat's was revoked lately. To use a new key, give the URL from \
+                         `vatkeep vat url` in place of the name."
+                    );
+                }
+            }
+            (operator.admin.info().await?.client_address.parse()?, target)
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
@@ -86,7 +97,7 @@ pub struct Call {
 impl Call {
     pub async fn run(self, global: &Global) -> Result<Exit> {
         let arguments = self.arguments.json()?;
-        let (client, target, address) = self.target.open(global).await?;
+        let (client, target, address) = self.target.open(global, self.key.is_some()).await?;
         if self.read {
             return print_outcome(global, client.read(target, &self.method, &arguments).await?, &address);
         }
@@ -118,7 +129,7 @@ pub struct Outcome {
 
 impl Outcome {
     pub async fn run(self, global: &Global) -> Result<Exit> {
-        let (client, target, address) = self.target.open(global).await?;
+        let (client, target, address) = self.target.open(global, self.key.is_some()).await?;
         let outcome = match (&self.key, self.wait) {
             (Some(key), true) => Some(client.await_outcome(target, key).await?),
             (Some(key), false) => client.outcome(target, key).await?,
@@ -158,12 +169,12 @@ impl UrlVerb {
     pub async fn run(self, global: &Global) -> Result<()> {
         match self {
             Self::Pin(target) => {
-                let (client, url, _) = target.open(global).await?;
+                let (client, url, _) = target.open(global, false).await?;
                 client.pin(url).await?;
                 global.output().done("Pinned.")
             }
             Self::Revoke { target, consent } => {
-                let (client, url, _) = target.open(global).await?;
+                let (client, url, _) = target.open(global, false).await?;
                 consent.ask(
                     "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.",
                 )?;

@@ -43,7 +43,12 @@ pub enum Command {
     /// [`Answer::Done`]. The name is free again at once.
     Terminate { vat: String },
     /// [`Answer::Url`]: the pinned URL of a vat's root; a new one if that was revoked.
-    Root { vat: String },
+    Root {
+        vat: String,
+        /// A key belongs to one URL, so give the revoked one for as long as a key may have been used there.
+        #[serde(default)]
+        for_key: bool,
+    },
     /// [`Answer::Vats`].
     Vats,
     /// [`Answer::Calls`]: suspended calls, oldest first. `stuck` keeps those that trapped or are on old code.

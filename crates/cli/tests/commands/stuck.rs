@@ -92,6 +92,26 @@ async fn an_outcome_is_found_by_its_key_after_the_caller_gave_up() {
 }
 
 #[tokio::test]
+async fn a_repeat_by_a_vats_name_does_not_run_again_once_its_url_is_revoked() {
+    let world = World::new().await;
+    let bank = world.at(1);
+    let call = "call ledger reader --key once";
+    bank.ok(call).await;
+    bank.ok(format_args!("url revoke {} --yes", bank.ok("vat url ledger").await)).await;
+
+    for _ in 0..2 {
+        let ran = bank.run(call).await;
+        assert!(
+            ran.code == Some(3) && ran.err.contains("UrlRevoked") && ran.err.contains("vat url"),
+            "{ran:?}"
+        );
+        assert!(bank.run("outcome ledger once").await.err.contains("UrlRevoked"));
+        bank.ok("call ledger summary").await;
+    }
+    bank.ok(format_args!("call {} summary --key new", bank.ok("vat url ledger").await)).await;
+}
+
+#[tokio::test]
 async fn revoking_a_url_and_terminating_a_vat_give_holders_distinct_errors() {
     let world = World::new().await;
     let bank = world.at(1);

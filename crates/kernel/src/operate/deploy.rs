@@ -5,7 +5,7 @@ use vatkeep_wire::Token;
 
 use super::{Answered, refuse};
 use crate::{
-    ClientValue, Kernel,
+    ClientValue, Kernel, Refusal,
     admin::{AdminError, Answer},
     clients::check_size,
     crank::Cause,
@@ -22,6 +22,8 @@ pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
 /// What is known of [code from before 0.5](super::old_code).
 pub(super) const OLD_CODE: u8 = 3;
+/// The URL that its root had before the present one.
+const EARLIER_URL: u8 = 4;
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
@@ -203,8 +205,19 @@ impl Kernel {
     pub(super) fn root_url(&mut self, vat: VatId) -> Token {
         let VatRow { url, root, .. } = self.vats[vat].row;
         if url == Token::default() || self.url(url).is_err() {
+            if url != Token::default() {
+                let mut row = [0; 32];
+                row[..url.0.len()].copy_from_slice(&url.0);
+                self.db.installs.put((vat, EARLIER_URL), row);
+            }
             self.vat_mut(vat).row.url = self.new_url(root.into(), true);
         }
         self.vats[vat].row.url
+    }
+
+    /// The root's earlier URL, for as long as a key may have been used there.
+    pub(super) fn revoked_root_url(&mut self, vat: VatId) -> Option<Token> {
+        let url = Token(*self.db.installs.get(&(vat, EARLIER_URL))?.first_chunk()?);
+        (self.url(url) == Err(Refusal::UrlRevoked)).then_some(url)
     }
 }

@@ -131,7 +131,11 @@ impl Kernel {
                 self.record_action(format!("delete dead letters through {through}"));
                 Answer::Done
             }
-            Command::Root { ref vat } => Answer::Url(self.root_url(self.vat_named(vat)?)),
+            Command::Root { ref vat, for_key } => {
+                let vat = self.vat_named(vat)?;
+                let url = self.root_url(vat);
+                Answer::Url(self.revoked_root_url(vat).filter(|_| for_key).unwrap_or(url))
+            }
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),

@@ -17,7 +17,7 @@ impl Kernel {
                 self.need_vat(vat);
                 args.refs.iter().for_each(|token| _ = self.need_url(*token));
             }
-            Command::Terminate { ref vat } | Command::Root { ref vat } => self.need_vat(vat),
+            Command::Terminate { ref vat } | Command::Root { ref vat, .. } => self.need_vat(vat),
             Command::RetryCall { id } | Command::CancelCall { id } => {
                 self.need_to_wake(CallId(id));
                 self.need_suspended(CallId(id));
@@ -45,5 +45,6 @@ impl Kernel {
         self.takes_over(vat);
         self.need(root);
         self.need_url(url);
+        self.revoked_root_url(vat);
     }
 }
