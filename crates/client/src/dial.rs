@@ -1,17 +1,25 @@
 //! Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 use vatkeep_api::{Code, Error, stream};
 
 use crate::Address;
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A standby writes nothing while it waits, so only a probe draws a reset from a machine that has rebooted.
+const PROBES: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(30);
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
@@ -67,15 +75,25 @@ pub(crate) async fn dial(
     })
 }
 
+async fn connect(address: &Address, is_standby: bool) -> io::Result<TcpStream> {
+    let connecting = TcpStream::connect((address.bare_host(), address.port));
+    // During a cut the system tries ever more seldom.
+    let tcp = if is_standby { timeout(CONNECT_TIMEOUT, connecting).await?? } else { connecting.await? };
+    tcp.set_nodelay(true)?;
+    // Otherwise the system goes on sending after a close, and a request that was given up runs when a cut heals.
+    tcp.set_zero_linger()?;
+    if is_standby {
+        SockRef::from(&tcp).set_tcp_keepalive(&PROBES)?;
+    }
+    Ok(tcp)
+}
+
 async fn upgrade(
     address: &Address,
     trust: Option<&Trust>,
     after: Option<u64>,
 ) -> io::Result<Result<Upgraded, Error>> {
-    let tcp = TcpStream::connect((address.bare_host(), address.port)).await?;
-    tcp.set_nodelay(true)?;
-    // Otherwise the system goes on sending after a close, and a request that was given up runs when a cut heals.
-    tcp.set_zero_linger()?;
+    let tcp = connect(address, after.is_some()).await?;
     let mut socket: Box<dyn Socket> = match trust {
         Some(Trust(config)) => {
             let name = ServerName::try_from(address.bare_host().to_owned()).map_err(io::Error::other)?;
@@ -115,4 +133,21 @@ async fn upgrade(
         }
     }
     Err(io::Error::other("it closed the connection without an answer"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// To make a machine forget a connection takes root.
+    #[tokio::test]
+    async fn a_standby_probes_its_copy_every_second() {
+        let copy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("http://{}", copy.local_addr().unwrap()).parse().unwrap();
+        let tcp = connect(&address, true).await.unwrap();
+        let socket = SockRef::from(&tcp);
+        assert!(socket.keepalive().unwrap());
+        let spans = [socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()];
+        assert_eq!(spans.map(|span| span.unwrap().as_secs()), [1, 1]);
+    }
 }

@@ -18,9 +18,8 @@ use tokio::{
 };
 use vatkeep_api::{Code, Error, stream::STANDBY};
 
-use crate::{Address, Connection, Trust};
+use crate::{Address, Connection, Trust, dial::CONNECT_TIMEOUT};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a failed search stands for later requests.
 const SEARCH_GAP: Duration = Duration::from_millis(20);
 const PROBE_GAP: Duration = Duration::from_millis(25);
