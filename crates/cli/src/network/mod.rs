@@ -127,6 +127,13 @@ impl Apply {
         let config = file.configure(kernel, copy, &operator.config);
         let config = config.with_context(|| format!("the file gives {} no copy {copy}", kernel.name))?;
         vatkeep_node::Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
+        if let (Some(before), Some(after)) = (&operator.config.copies, &config.copies) {
+            ensure!(
+                before.listen == after.listen || !operator.is_running().await,
+                "the file moves this copy to {}, so nothing was changed. Stop it, apply again, and start it",
+                after.listen
+            );
+        }
         if config.copies.is_some() && file.spans_machines() && kernel.client_tls.is_none() {
             eprintln!(
                 "Without `client_tls`, a client can reach only the copy on its own machine, which may not lead."

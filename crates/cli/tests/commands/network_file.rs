@@ -120,7 +120,8 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
             std::process::Command::new("cp").arg("-a").args([&first.0, &copy.0]).status().unwrap().success()
         );
     }
-    let kernel = entry(&first, &format!("machines = ['a', 'b', 'c']\nport = {}", shop.ports(3))).await;
+    let port = shop.ports(3);
+    let kernel = entry(&first, &format!("machines = ['a', 'b', 'c']\nport = {port}")).await;
     let vat = "[[vat]]\nkernel = 'alpha'\nname = 'ledger'\nmodule = 'example:ledger'";
     first.put(
         "network.toml",
@@ -151,6 +152,12 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
         copy.ok("apply network.toml").await;
     }
     copies[old].ok("call ledger open_accounts 1 1 500").await;
+
+    let (file, roster) =
+        (std::fs::read_to_string(first.0.join("network.toml")).unwrap(), first.ok("member list").await);
+    first.put("moved.toml", file.replace(&format!("port = {port}"), &format!("port = {}", shop.ports(3))));
+    first.refuses("apply moved.toml", "Stop it, apply again").await;
+    assert_eq!(first.ok("member list").await, roster);
 
     drop(running.remove(old));
     let new = &copies[tokio::time::timeout(crate::harness::PATIENCE, leader(&copies)).await.unwrap()];
