@@ -84,6 +84,8 @@ impl<T> Copy for Remote<'_, T> {}
 
 impl<'w, T> Remote<'w, T> {
     /// For passing as an argument, to a vat on any kernel. Like URLs, two that a test got separately are unequal.
+    /// Each is imported at a kernel once, and that import breaks for good when either loses its state. To import the object
+    /// anew, get it anew, as by repeating its deploy.
     pub fn reference(self) -> Ref<T> {
         self.reference
     }

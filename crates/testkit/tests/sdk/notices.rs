@@ -59,3 +59,21 @@ fn a_failure_after_a_wait_names_the_method_that_was_sent() {
         }
     }
 }
+
+#[test]
+fn an_import_stays_broken_after_a_restore_and_a_repeated_deploy_gives_a_fresh_one() {
+    let world = World::new();
+    let kernels = world.kernels::<2>();
+    let deploy = |kernel| world.deploy::<Sender>(kernel, "sender", run, ());
+    let [near, far] = kernels.map(deploy);
+    let fails = |to: Ref<Sender>| {
+        near.send(to, "take_failed").wait().unwrap();
+        world.advance(Duration::from_secs(10));
+        !near.take_failed().wait().unwrap().is_empty()
+    };
+    assert!(!fails(far.reference()));
+    world.restore(kernels[1], &world.backup(kernels[1]));
+    world.advance(Duration::from_secs(10));
+    assert!(fails(far.reference()));
+    assert!(!fails(deploy(kernels[1]).reference()));
+}
