@@ -153,8 +153,10 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     }
     copies[old].ok("call ledger open_accounts 1 1 500").await;
 
-    let (file, roster) =
-        (std::fs::read_to_string(first.0.join("network.toml")).unwrap(), first.ok("member list").await);
+    let (file, roster) = (
+        std::fs::read_to_string(first.0.with_file_name("network.toml")).unwrap(),
+        first.ok("member list").await,
+    );
     first.put("moved.toml", file.replace(&format!("port = {port}"), &format!("port = {}", shop.ports(3))));
     first.refuses("apply moved.toml", "Stop it, apply again").await;
     assert_eq!(first.ok("member list").await, roster);
