@@ -108,6 +108,12 @@ impl Kernel {
         }
     }
 
+    fn need_claims(&mut self, pair: PairId, limit: usize) {
+        for key in self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair) {
+            self.db.claims.get(&key).inspect(|claim| _ = self.db.unconfirmed.get(&claim.import));
+        }
+    }
+
     fn need_to_sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64, limit: usize) {
         let mut held = Slots::new();
         match step {
@@ -130,11 +136,7 @@ impl Kernel {
                 targets.dedup();
                 targets.into_iter().for_each(|target| self.need_watches(target, self.limits.slice_rows));
             }
-            EndStep::Claims => {
-                for key in self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair) {
-                    self.db.claims.get(&key).inspect(|claim| _ = self.db.unconfirmed.get(&claim.import));
-                }
-            }
+            EndStep::Claims => self.need_claims(pair, limit),
             EndStep::Passed => {
                 for key in self.db.passed.keys(&(pair, 0), limit, |key| key.0 == pair) {
                     held.extend(self.db.passed.get(&key).map(|id| (*id).into()));
@@ -146,6 +148,7 @@ impl Kernel {
                 }
             }
             EndStep::Pins => {
+                self.need_claims(pair, limit);
                 for key in self.db.pins.keys(&(pair, 0), limit, |key| key.0 == pair) {
                     held.extend(self.db.pins.get(&key).map(|id| (*id).into()));
                 }

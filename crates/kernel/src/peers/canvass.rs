@@ -62,7 +62,7 @@ impl Kernel {
     /// The pair has ended, and all that it held is among its pins. Earlier answers may be from before its end.
     pub(super) fn keep_pins(&mut self, pair: PairId) {
         let row = &self.peers[pair].row;
-        if row.held == 0 {
+        if row.held == 0 && !row.keeps_claims() {
             return;
         }
         if row.has_lost_our_incarnation() {

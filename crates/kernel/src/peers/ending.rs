@@ -24,6 +24,12 @@ impl PairRow {
         self.left == u64::MAX
     }
 
+    /// The home outlives a retirement, and we may have handed its objects on while only our givers' pins held them. So
+    /// those are released with our own, after a [`super::canvass`].
+    pub(super) fn keeps_claims(&self) -> bool {
+        self.claims > 0 && self.standing == Standing::Ended(Code::PeerRetired)
+    }
+
     /// The error for our entry `number`, or with zero for a promise that the peer passed, once the pair has ended.
     pub(crate) fn loss(&self, number: u64) -> Rejection {
         let Standing::Ended(code) = self.standing else { unreachable!("only an ended pair loses anything") };
@@ -89,11 +95,8 @@ impl Kernel {
             EndStep::Promises => (self.reject_lost_promises(pair, from), EndStep::Outbox),
             EndStep::Outbox => (self.keep_dead_letters(pair), EndStep::Watches),
             EndStep::Watches => (self.fire_lost_watches(pair, from), EndStep::Claims),
-            EndStep::Claims => {
-                let keys = self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair);
-                keys.iter().for_each(|(_, number)| self.end_claim(pair, *number, true));
-                (again(keys.len()), EndStep::Passed)
-            }
+            EndStep::Claims if self.peers[pair].row.keeps_claims() => (None, EndStep::Passed),
+            EndStep::Claims => (again(self.end_claims(pair, limit)), EndStep::Passed),
             EndStep::Passed => {
                 let keys = self.db.passed.keys(&(pair, 0), limit, |key| key.0 == pair);
                 keys.iter().for_each(|(_, number)| self.forget_passed(pair, *number));
@@ -108,7 +111,7 @@ impl Kernel {
             EndStep::Pins => {
                 let keys = self.db.pins.keys(&(pair, 0), limit, |key| key.0 == pair);
                 keys.iter().for_each(|(_, pin)| self.unpin(pair, *pin));
-                (again(keys.len()), EndStep::Exports)
+                (again(keys.len().max(self.end_claims(pair, limit))), EndStep::Exports)
             }
             EndStep::Exports => (self.sweep_exports(pair, from), EndStep::Imports),
             EndStep::Imports => {
@@ -124,6 +127,13 @@ impl Kernel {
             step: if resume.is_some() { step } else { next_step },
             from: resume.unwrap_or(0),
         })
+    }
+
+    /// Returns how many there were.
+    fn end_claims(&mut self, pair: PairId, limit: usize) -> usize {
+        let keys = self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair);
+        keys.iter().for_each(|(_, number)| self.end_claim(pair, *number, true));
+        keys.len()
     }
 
     fn list_breaks(&mut self, pair: PairId, kind: BreakKind, locals: Vec<u64>) {

@@ -10,7 +10,7 @@
 //!    once for each giver.
 //! 7. A claim makes a missing export with no mention, and leaves an existing one alone.
 //! 8. Once the home has answered the claim, the taker releases the pin, even if it has dropped the object since.
-//! 9. A peer that is lost keeps its exports and pins until a [`super::canvass`] is done.
+//! 9. A peer that is lost keeps its exports and pins until a [`super::canvass`] is done. A retirement keeps the claims too.
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;

@@ -378,6 +378,56 @@ fn a_reference_that_is_on_its_way_outlives_its_givers_retiring_its_home() {
 }
 
 #[test]
+fn a_reference_outlives_a_retirement_between_its_home_and_a_kernel_that_had_handed_it_on_unclaimed() {
+    for (is_told, is_on_its_way) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, [home, giver, middle, taker]) = World::of(1);
+        let object = world.share_object(home, giver);
+        let (middle_root, taker_root) = (world.introduce(middle, giver), world.introduce(taker, middle));
+        world.order_retirement(middle.kernel, world.rogue());
+        world.cut(middle.kernel, home.kernel);
+        world.cut(taker.kernel, if is_on_its_way { middle.kernel } else { home.kernel });
+        for (vat, root) in [(giver, middle_root), (middle, taker_root)] {
+            give(&mut world, vat, root, object);
+            world.run_for_ms(1000);
+            world.forget(vat, object);
+        }
+
+        let (first, second) = if is_told { (home, middle) } else { (middle, home) };
+        world.order_retirement(first.kernel, second.kernel);
+        world.run_for_ms(1000);
+        world.join(middle.kernel, home.kernel);
+        world.run_for_ms(30_000);
+        world.lose_power_and_recover(middle.kernel);
+        world.run_for_ms(30_000);
+        world.heal();
+        world.run_for_ms(30_000);
+
+        assert_eq!(ping(&mut world, taker, object), FULFILLED);
+        world.order_retirement(second.kernel, first.kernel);
+        world.run_until_settled();
+        assert_eq!([giver, middle].map(|vat| world.rows(vat.kernel).in_flight), [0, 0]);
+    }
+}
+
+#[test]
+#[should_panic = "it was collected"]
+fn known_issue_a_reference_that_is_on_its_way_dies_when_its_home_retires_its_only_giver() {
+    let (mut world, [home, giver, taker]) = World::of(1);
+    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+    world.order_retirement(home.kernel, world.rogue());
+    world.cut(giver.kernel, taker.kernel);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(2000);
+
+    world.order_retirement(home.kernel, giver.kernel);
+    world.run_for_ms(60_000);
+    world.heal();
+    world.run_for_ms(10_000);
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED, "it was collected");
+}
+
+#[test]
 fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
     let (mut world, [home, first, second, taker]) = World::of(1);
     let object = world.share_object(home, first);
