@@ -196,6 +196,7 @@ impl Kernel {
             // Never zero, and far above any incarnation's number.
             let mark = self.secrets.random() >> 2 | 1 << 62;
             self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
+            self.db.history.put(1, self.meta.last_id);
             self.raise_alarms_of_a_restore();
         }
         self.stop_old_code(matches!(start, Start::NewIncarnation { .. }));
@@ -221,6 +222,11 @@ impl Kernel {
     /// What vats tell one history from another by. Only a start that may have lost something changes it.
     pub(crate) fn history_mark(&mut self) -> u64 {
         self.db.history.get(&0).copied().unwrap_or(self.identity.incarnation.0)
+    }
+
+    /// Whether this ID is from before the last restore or move, so that a lost history may have had it too.
+    pub(crate) fn predates_restore(&mut self, id: u64) -> bool {
+        self.db.history.get(&1).is_some_and(|last| id <= *last)
     }
 
     pub(crate) fn set_mode(&mut self, mode: Mode) {

@@ -5,6 +5,8 @@
 //!
 //! Backpressure may turn a call back after it was admitted. Its key keeps that refusal for look-ups, until a repeat of the
 //! call replaces it. Only a call that no one can have been told is pending leaves no record.
+//!
+//! A call that was open in a backup, or turned back there, may have run in the history that was lost. Its key does not say otherwise.
 
 use vatkeep_abi::{Code, Effect, Rejection};
 
@@ -130,7 +132,12 @@ impl Kernel {
         if self.call_ended_at(key.0, promise).is_err() {
             return self.free_key(&key);
         }
-        let (loan, outcome) = (self.loan_of(owner, outcome), self.for_clients(outcome));
+        let (loan, mut outcome) = (self.loan_of(owner, outcome), self.for_clients(outcome));
+        if let Err(Rejection { effect: effect @ Effect::DidNotRun, .. }) = &mut outcome
+            && self.predates_restore(promise.0)
+        {
+            *effect = Effect::InDoubt;
+        }
         if is_unannounced && outcome.as_ref().is_err_and(is_turned_back) {
             self.free_key(&key);
         } else {

@@ -89,6 +89,12 @@ impl Kernel {
         self.recorded_under(key).is_some_and(|recorded| !recorded.was_turned_back())
     }
 
+    /// Whether its call had ended before the last restore or move.
+    pub(super) fn is_key_restored(&mut self, key: &OutcomeKey) -> bool {
+        let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&hash(key)) else { return false };
+        self.predates_restore(timer)
+    }
+
     /// A probe for what a request with this key will read.
     pub(super) fn need_key(&mut self, key: &OutcomeKey) {
         self.db.open_calls.get(&key.0);

@@ -167,7 +167,11 @@ impl Kernel {
                 self.judge_call(target, method, args, key.as_deref(), is_late)
             }
             Request::Outcome { target, key, wait } => {
-                let Some(recorded) = self.recorded(&outcome_key(target, &key)?)? else {
+                let key = outcome_key(target, &key)?;
+                let recorded = self.recorded(&key)?;
+                let Some(recorded) =
+                    recorded.filter(|it| !(it.was_turned_back() && self.is_key_restored(&key)))
+                else {
                     self.url(target)?;
                     return Err(Refusal::UnknownKey);
                 };

@@ -183,6 +183,7 @@ tables! {
     48 markers: PairId => (u64, u64, u64), ordered true;
     49 keys: KeyHash => KeyRow, ordered false;
     /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
+    /// At 1, the last ID that was given out before it began.
     50 history: u8 => u64, ordered false;
     /// What earlier steps had no room for, oldest first.
     52 consequences: u64 => Consequence, ordered true;

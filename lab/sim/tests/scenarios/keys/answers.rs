@@ -2,8 +2,9 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vatkeep_abi::{Code, Effect};
 use vatkeep_kernel::{Refusal, Reply, Request};
-use vatkeep_sim::Url;
+use vatkeep_sim::{Backup, Restore, Url};
 use vatkeep_wire::Token;
 
 use super::outcome;
@@ -67,6 +68,77 @@ fn a_pending_call_that_is_turned_back_keeps_its_refusal_until_it_is_repeated() {
     // The refusal's time to expire passes, and the outcome's does not.
     world.run_for_ms(18_000);
     assert_eq!(outcome(world.ask(a.kernel, call)), ran);
+}
+
+/// Puts the backup back, and begins an incarnation on it if it `is_new`.
+fn restore(world: &mut World, kernel: usize, backup: &Backup, is_new: bool) {
+    world.restore(kernel, backup, Restore::Copied);
+    if is_new {
+        world.order_new_incarnation(kernel);
+    }
+    world.start(kernel);
+    world.run_for_ms(5000);
+}
+
+fn effect(reply: Reply) -> Effect {
+    outcome(reply).unwrap_err().effect
+}
+
+#[test]
+fn a_call_that_was_open_in_a_backup_is_never_told_that_it_did_not_run() {
+    for is_new in [false, true] {
+        let (mut world, [vat]) = World::of(1);
+        world.order_retirement(vat.kernel, world.rogue());
+        let (object, promise) = (create(&mut world, vat), open(&mut world, vat, Some(100)));
+        let (target, refuse) =
+            (url_of(&mut world, vat, promise), world.script(|_| Finish::Fail(Code::Threw)));
+        let (_, ended) = world.prepare_call(world.root(vat), &[], refuse, true);
+        assert_eq!(effect(world.ask(vat.kernel, ended.clone())), Effect::DidNotRun);
+        let (_, call) = world.prepare_call(target, &[], Task::Nothing, true);
+        let first = world.submit(vat.kernel, call.clone(), |_, _, _| {});
+        assert!(matches!(world.ask(vat.kernel, look_up(&call)), Reply::Pending));
+        world.hang_up(first);
+        let backup = world.back_up(vat.kernel).expect("it is running");
+        fulfil(&mut world, vat, promise, Some(object));
+        assert!(outcome(world.ask(vat.kernel, call.clone())).is_ok());
+
+        restore(&mut world, vat.kernel, &backup, is_new);
+        world.lose_power_and_recover(vat.kernel);
+        fulfil(&mut world, vat, promise, None);
+
+        for request in [look_up(&call), call] {
+            assert_eq!(effect(world.ask(vat.kernel, request)), Effect::InDoubt);
+        }
+        let (_, later) = world.prepare_call(world.root(vat), &[], refuse, true);
+        for request in [look_up(&ended), later] {
+            assert_eq!(effect(world.ask(vat.kernel, request)), Effect::DidNotRun);
+        }
+    }
+}
+
+#[test]
+fn a_refusal_in_a_backup_is_forgotten_since_the_call_may_have_been_repeated() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.promise_queue_entries = 1);
+    let (result, _) = crate::await_open_promise(&mut world, a, b, Some(100));
+    let target = url_of(&mut world, a, result);
+    for _ in 0..20 {
+        world.notify(a, result, "filler");
+        world.run_for_ms(50);
+    }
+    world.cut(a.kernel, b.kernel);
+    let (_, call) = world.prepare_call(target, &[], Task::Nothing, true);
+    let first = world.submit(a.kernel, call.clone(), |_, _, _| {});
+    assert!(matches!(world.ask(a.kernel, look_up(&call)), Reply::Pending));
+    world.hang_up(first);
+    world.heal();
+    world.run_for_ms(10_000);
+    assert!(matches!(world.ask(a.kernel, look_up(&call)), Reply::Refused(Refusal::Busy(_))));
+
+    let backup = world.back_up(a.kernel).expect("it is running");
+    restore(&mut world, a.kernel, &backup, true);
+
+    let told = world.ask(a.kernel, look_up(&call));
+    assert!(matches!(told, Reply::Refused(Refusal::UnknownKey)), "{told:?}");
 }
 
 #[test]
