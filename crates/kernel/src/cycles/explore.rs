@@ -133,6 +133,21 @@ impl Session {
     }
 }
 
+/// Returns whether there is a place for a whole trace that comes by this pair. One that has every place gives one up to
+/// another: that of a trace for garbage if it can, and otherwise a hasty one's.
+fn make_place_for_whole(sessions: &mut Vec<Session>, pair: PairId) -> bool {
+    let holder =
+        |(place, it): (usize, &Session)| Some((place, it.tracer.as_ref().filter(|_| it.is_whole())?.pair));
+    let held = Vec::from_iter(sessions.iter().enumerate().filter_map(holder));
+    if held.len() < MAX_WHOLE_SESSIONS {
+        return true;
+    }
+    let worth = |it: &Session| (it.quarry == Quarry::Deadlock, Lane::of(it.id) == Lane::Patient);
+    let is_cornered = held.iter().all(|(_, by)| *by == held[0].1 && *by != pair);
+    let least = held.iter().map(|(place, _)| *place).min_by_key(|place| worth(&sessions[*place]));
+    least.filter(|_| is_cornered).map(|place| sessions.remove(place)).is_some()
+}
+
 /// What an answer counts for against a whole trace's limit. One with no facts has taken work too.
 pub(super) fn weight(facts: &[Fact]) -> usize {
     facts.len() + 256
@@ -164,8 +179,7 @@ impl Kernel {
             (&session.tracer, session.quarry, Lane::of(session.id)) != (&tracer, quarry, Lane::of(id))
         });
         let is_whole = matches!(reach, Reach::Whole { .. });
-        let whole = sessions.iter().filter(|session| session.is_whole() && session.tracer.is_some());
-        if is_whole && tracer.is_some() && whole.count() == MAX_WHOLE_SESSIONS {
+        if is_whole && tracer.as_ref().is_some_and(|asker| !make_place_for_whole(sessions, asker.pair)) {
             return;
         }
         let mut session = Session {

@@ -365,6 +365,23 @@ fn a_member_that_always_has_more_to_say_holds_up_no_cycle_that_needs_a_whole_tra
 }
 
 #[test]
+fn a_member_that_keeps_whole_traces_open_leaves_a_place_for_another() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
+    let keep_open = |world: &mut World| {
+        let explore = |id| Entry::Trace(Trace::Explore { id, first: true, limit: u32::MAX, seeds: vec![] });
+        say(world, [1, 1 << 63].map(explore));
+    };
+    keep_open(&mut world);
+    // The last to wait, which alone can find the cycle, is at the kernel that the rogue is not talking to.
+    let call = knot(&mut world, &[b, a].repeat(20)[..39], None);
+
+    assert!((0..600).any(|_| {
+        keep_open(&mut world);
+        world.outcome(call).is_some()
+    }));
+}
+
+#[test]
 fn a_member_that_always_has_more_to_say_holds_up_no_cycle_that_is_slow_to_trace() {
     let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 100_000, ..large(Limits::default()) });
     follow_the_rogue(&mut world, a);
