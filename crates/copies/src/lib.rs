@@ -40,6 +40,8 @@ pub struct Config {
     pub wanted: Vec<u64>,
     /// This copy may begin from an empty store, if all the others are empty too. Of several, the lowest number does.
     pub may_found: bool,
+    /// If this copy founds a log, that is the kernel's first: it has never run, and no new incarnation was asked for.
+    pub is_first_run: bool,
     /// An operator has asked at this copy for an end to the incarnations up to this one. Any leader may carry that out.
     pub incarnation_to_end: Option<u64>,
     /// This process has served from the store until now, as the kernel's only copy.
@@ -57,6 +59,7 @@ impl Config {
             this,
             wanted,
             may_found: false,
+            is_first_run: false,
             incarnation_to_end: None,
             trusted: false,
             tick_us: 50_000,

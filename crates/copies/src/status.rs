@@ -19,6 +19,8 @@ pub struct Status {
     pub waiting_for: Vec<u64>,
     /// The latest [`crate::Config::incarnation_to_end`] of the other copies that answer.
     pub incarnation_to_end: Option<u64>,
+    /// The log was founded with [`crate::Config::is_first_run`].
+    pub is_first_log: bool,
     /// Set unless three copies are sound and none is waiting to be replaced. It says what to do.
     pub alarm: Option<String>,
     /// Since this process started.

@@ -136,13 +136,15 @@ pub(crate) fn boot(
     let roster = shared.members().others(config.id);
     let (is_pending, last) = (dir.has_pending_incarnation()?, dir.last_incarnation()?);
     let has_copies = copies.is_some();
+    // Only the copy that founded the log knew why it did.
+    let is_first_run = copies.as_ref().map_or(is_pending, |copies| copies.is_first_log);
     let asked_elsewhere = copies.and_then(|copies| copies.incarnation_to_end).map(Incarnation);
     let is_asked = match dir.incarnation_to_end()?.max(asked_elsewhere) {
         Some(ended) if has_copies => stored_incarnation(config, store)?.is_none_or(|stored| stored <= ended),
         asked => asked.is_some(),
     };
     // A directory that was put together again has no note of the last incarnation.
-    let has_run = Incarnation((is_asked || !is_pending).into());
+    let has_run = Incarnation((is_asked || !is_first_run).into());
     let afresh = Start::NewIncarnation { after: last.max(asked_elsewhere.unwrap_or_default()).max(has_run) };
     let start = match (is_asked, is_copied) {
         (true, _) => afresh,

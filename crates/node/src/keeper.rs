@@ -83,6 +83,7 @@ impl Keeper {
             || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
         let settings = vatkeep_copies::Config {
             may_found,
+            is_first_run: asked.is_none() && shared.dir.last_incarnation()?.0 == 0,
             // A request that names no incarnation would also end the one that it had begun.
             incarnation_to_end: asked.map(|ended| ended.0).filter(|&ended| ended < u64::MAX),
             trusted: was_alone,

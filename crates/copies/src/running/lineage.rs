@@ -39,6 +39,20 @@ pub(super) fn draw(context: &mut Context) -> Lineage {
     Lineage { founder: context.config.this, number: context.rng.u64(..) }
 }
 
+/// The top bits of the number of a kernel's first lineage. Any copy may be the first to boot from it, and must know.
+const FIRST: u64 = 0xf1257;
+const FIRST_SHIFT: u32 = 44;
+
+fn found(context: &mut Context) -> Lineage {
+    let drawn = draw(context);
+    let first = FIRST << FIRST_SHIFT | drawn.number >> (u64::BITS - FIRST_SHIFT);
+    Lineage { number: if context.config.is_first_run { first } else { drawn.number }, ..drawn }
+}
+
+pub(super) fn is_first(lineage: Lineage) -> bool {
+    lineage.number >> FIRST_SHIFT == FIRST
+}
+
 impl Running {
     pub fn held(&self) -> Held {
         Held { ballot: self.saved, durable: self.position(self.node.raft.raft_log.persisted) }
@@ -78,7 +92,7 @@ impl Running {
 
     /// For an empty store.
     pub(super) fn take_lineage(&mut self, context: &mut Context, theirs: Option<Lineage>) -> Result<()> {
-        (self.lineage, self.has_founded) = (theirs.or_else(|| Some(draw(context))), theirs.is_none());
+        (self.lineage, self.has_founded) = (theirs.or_else(|| Some(found(context))), theirs.is_none());
         let is_marked = |link: &Link| link.holds == self.lineage && !link.is_original;
         self.vouched_for = false;
         self.store().set_copied(self.links.values().any(is_marked))?;

@@ -133,6 +133,7 @@ impl Running {
             copies: numbers.into_iter().map(describe).collect(),
             waiting_for: self.rejoin.unheard(&self.own(context)),
             incarnation_to_end: requests.max().filter(|_| !context.is_incarnation_settled),
+            is_first_log: self.lineage.is_some_and(super::lineage::is_first),
             ..Status::default()
         };
         status.alarm = self.alarm(context, &status);

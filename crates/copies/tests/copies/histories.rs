@@ -227,6 +227,25 @@ fn any_copies_that_are_asked_to_found_an_empty_kernel_found_one() {
 }
 
 #[test]
+fn every_copy_knows_whether_the_founder_began_the_kernels_first_log() {
+    for is_first in [true, false] {
+        let mut world = World::empty(1, &[1, 2, 3]);
+        for copy in 1..=3 {
+            world.start_with(copy, |config| {
+                (config.may_found, config.is_first_run) = (copy == 1, (copy == 1) == is_first)
+            });
+        }
+        world.heal();
+        world.kill(1);
+        world.kill(2);
+        world.start(2);
+        world.run_ms(1000);
+
+        assert_eq!([2, 3].map(|copy| world.status(copy).is_first_log), [is_first; 2]);
+    }
+}
+
+#[test]
 fn a_copy_that_may_be_behind_does_not_vouch_for_two_whose_files_were_put_back() {
     for seed in 0..12 {
         let (is_emptied, is_restarted) = (seed % 2 == 0, seed % 4 < 2);
