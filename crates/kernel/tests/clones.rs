@@ -194,3 +194,27 @@ fn a_peers_earlier_incarnation_is_shown_until_the_new_one_has_given_a_mark() {
     let ours = leader.kernel.greet(PEER);
     assert_eq!((ours.knows, ours.mark), (Incarnation(2), Some(marks[1])));
 }
+
+/// What the peer is shown after it has greeted us as this incarnation.
+fn shown_after(leader: &mut Leader, incarnation: u64) -> (Incarnation, Option<Mark>) {
+    let (ours, incarnation) = (leader.kernel.greet(PEER), Incarnation(incarnation));
+    let theirs =
+        Hello { incarnation, knows: Incarnation(0), received: 0, acknowledged: 0, mark: None, probe: false };
+    _ = leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST);
+    leader.turn();
+    let ours = leader.kernel.greet(PEER);
+    (ours.knows, ours.mark)
+}
+
+#[test]
+fn that_earlier_incarnation_is_told_of_the_new_one_if_it_returns() {
+    let (mut leader, mark) = (snapshot(), Mark { branch: 1, position: 1, proof: Tag([0; 16]) });
+    leader.kernel.acknowledge(PEER, Ack { received: 1, mark }).unwrap();
+    assert_eq!(shown_after(&mut leader, 2), (Incarnation(1), Some(mark)));
+    leader.kernel.disconnect(PEER);
+
+    assert_eq!(shown_after(&mut leader, 1), (Incarnation(2), None));
+
+    assert_eq!(shown_after(&mut leader, 2), (Incarnation(1), Some(mark)));
+    assert!(leader.kernel.outgoing(PEER, 1 << 16).is_none(), "a greeting that lacked the mark made a link");
+}

@@ -27,36 +27,27 @@ impl Kernel {
         // The peer must be checked against every acknowledgement that we will act on.
         self.peers.live(peer).into_iter().for_each(|pair| self.save_acknowledgement(pair));
         let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
-        let shown = row.map(|row| self.predecessor_to_show(row).unwrap_or(row));
+        let shown = row.filter(|row| row.mark.is_some()).or_else(|| self.ended_pair_to_show(peer));
         Hello {
             incarnation: self.identity.incarnation,
             knows: shown.map_or(self.latest_incarnation(peer), |row| row.incarnation),
             received: row.map_or(0, |row| row.received),
             acknowledged: row.map_or(0, |row| row.acknowledged),
-            mark: shown.or_else(|| self.last_ended_pair(peer)).and_then(|row| row.mark),
+            mark: shown.and_then(|row| row.mark),
             probe: self.only_probes(),
         }
     }
 
-    /// A new incarnation that has given no mark may not have read our greeting, so it is greeted as it first was. That
-    /// shows it its predecessor, [which it may not know of](Self::check_predecessor). A store that awaits confirmation
-    /// must say whom it knows.
-    fn predecessor_to_show(&self, live: &PairRow) -> Option<&PairRow> {
-        if live.mark.is_some() || !self.is_running() {
-            return None;
-        }
-        let mut rows = self.peers.pairs.iter().map(|pair| &pair.row);
-        rows.rfind(|row| row.peer == live.peer && row.incarnation < live.incarnation && row.mark.is_some())
-    }
-
-    /// Our own new incarnation ended this pair, but its mark can still show the peer that it has been rolled back.
-    fn last_ended_pair(&self, peer: KernelId) -> Option<&PairRow> {
-        let party = Party { id: peer, incarnation: self.latest_incarnation(peer) };
-        self.peers
-            .pairs
-            .iter()
-            .rfind(|pair| pair.party() == party && pair.row.mark.is_some())
-            .map(|pair| &pair.row)
+    /// Until the live pair has a mark, the peer may not have read our greeting, so it is shown the newest mark of an ended
+    /// one. That shows it that it has been rolled back, or has a predecessor [that it may not know of](Self::check_predecessor).
+    ///
+    /// The predecessor itself must be told whom we know, and a store that awaits confirmation must say so.
+    fn ended_pair_to_show(&self, peer: KernelId) -> Option<&PairRow> {
+        let known = self.peers.by_id.get(&peer)?;
+        let rows = self.peers.pairs.iter().map(|pair| &pair.row);
+        let newest =
+            rows.filter(|row| row.peer == peer && row.mark.is_some()).max_by_key(|row| row.incarnation);
+        newest.filter(|row| row.incarnation == known.row.latest || self.is_running() && !known.was_ended_one)
     }
 
     pub(super) fn latest_incarnation(&self, peer: KernelId) -> Incarnation {
@@ -134,6 +125,9 @@ impl Kernel {
         }
         if theirs.incarnation == Incarnation(0) {
             return violation("its hello names no incarnation");
+        }
+        if let Some(known) = self.peers.by_id.get_mut(&peer) {
+            known.was_ended_one = theirs.incarnation < known.row.latest;
         }
         if theirs.knows > self.identity.incarnation {
             return Err(self.hear_of_successor(peer, theirs));

@@ -188,6 +188,8 @@ pub(crate) struct Peer {
     pub rumoured: Vec<PairId>,
     /// The last of its incarnations to say that it has retired us.
     retired_us_as: Option<Incarnation>,
+    /// Its last hello came from an incarnation that has ended.
+    was_ended_one: bool,
     /// How many unknown incarnations it has named since boot: of each home, those that it says it has met, and the rest.
     met_rumours: crate::Lookup<KernelId, usize>,
     rumours: usize,

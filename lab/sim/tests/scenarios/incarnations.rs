@@ -707,6 +707,25 @@ fn retiring_a_peer_reports_its_messages_and_refuses_it_for_good() {
 }
 
 #[test]
+fn a_peer_with_a_new_incarnation_fences_every_old_disk_that_lacks_what_it_saw() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+    world.run_for_ms(1000);
+    [a, b].iter().for_each(|vat| world.kill(vat.kernel));
+    world.order_new_incarnation(a.kernel);
+    world.start(a.kernel);
+
+    for _ in 0..2 {
+        world.restore(b.kernel, &old, Restore::Unnoticed);
+        world.start(b.kernel);
+        assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
+        world.run_for_ms(1000);
+    }
+}
+
+#[test]
 fn the_dead_letter_of_an_answer_says_that_its_call_ran() {
     let (mut world, [a, b]) = World::of(1);
     let (_, promise) = await_open_promise(&mut world, a, b, Some(DAY_S));
