@@ -1,10 +1,12 @@
-# A backup that is started beside its running original may fence both (open)
+# A backup that was started beside its idle original fenced both
 - **Found by:** the independent test of the operator's tools (case leads/513).
-- **How it shows:** The original is idle and the backup is up to date. Within milliseconds both are fenced. Nothing is lost.
+- **How it showed:** The original was idle and the backup up to date. Within milliseconds both were fenced. Nothing was lost.
 - **Cause:** The backup binds its members one by one, and a binding cannot be taken back. If the original gives any member a newer mark meanwhile, each store is
-  fenced by some member. By the logs, binding itself brings that on. The backup hangs up at a member's first batch (`be_bound`), perhaps before its own mark has
-  been saved there. The member then owes an entry, and dials the roster's address, where the original answers.
-- **Tried:** A link was kept from another process of the peer until it had brought a mark. That stops the original's own dial, but not the member's, and the
-  case showed as before in three runs of three. It was undone.
-- **Not tried:** Besides that, the backup could hang up only once its first batch has left, and a member could save a link's first mark as it arrives. A busy original could still fence both.
-- **Test:** the case, in lab/known. Stop the original first to avoid it.
+  fenced by some member. Binding itself brought that on. It closed the original's link, and the original dialled again. And the backup hung up at a member's first
+  batch, before its own mark had been saved there. The member then owed an entry, and dialled the roster's address, where the original answered.
+- **Fix:** The backup hangs up only behind its first batch. A member saves a link's first mark as it arrives. Until then, for up to 1 s, it keeps the link of a
+  process that has probed it from any other process. The last of these had been tried alone, and changed nothing.
+- **Test:** `a_backup_that_is_started_beside_its_idle_original_takes_its_place` in lab/sim/tests/scenarios/incarnations.rs.
+- **Cost:** A copied store that dies in that moment delays its next start's link by up to 1 s.
+- **Left:** An original that has work for a member between that member's last probe and its binding, or a member of release 0.4. To close that, a binding must be
+  one that can be taken back, which is a new protocol. The `known_issue_` test after that one shows it. Stop the original first to avoid it.

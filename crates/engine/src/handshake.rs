@@ -1,8 +1,10 @@
 //! Which connection a pair keeps. A peer has at most one live connection, and at most one of our dials in handshake.
 //!
 //! The dialler greets first. A greeting on an accepted connection replaces whatever we had, since the peer dials
-//! only when it has nothing, with two exceptions. When dials cross, the one made by the lower ID wins. And a
-//! greeting older than the live connection's, from the same start of the peer, was overtaken and is refused.
+//! only when it has nothing, with three exceptions. When dials cross, the one made by the lower ID wins. A
+//! greeting older than the live connection's, from the same start of the peer, was overtaken and is refused. And one
+//! from another start waits until a copied store's new connection has brought its mark: if that store and its original
+//! each won some of their members, both would be fenced.
 
 use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Greeting, Link, Message};
@@ -15,6 +17,8 @@ use crate::{
 
 /// Connections from one peer that are not live. The oldest makes way.
 const MAX_SPARE_CONNECTIONS: usize = 8;
+/// How long a copied store's connection is given to bring its first mark.
+const MARK_US: u64 = 1_000_000;
 
 impl Engine {
     /// A connection has been made and the peer has proved who it is and agreed on `protocol`. With `None`, close
@@ -104,6 +108,9 @@ impl Engine {
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes()),
         };
+        if theirs.hello.probe {
+            self.peers.get_mut(&peer).expect("made by `opened`").probed_by = Some(theirs.serial.boot);
+        }
         let protocol = self.sessions[&conn].link.protocol();
         self.kernel_mut().connect(peer, ours, theirs.hello, protocol).map_err(Closing::Kernel)?;
         if self.sessions[&conn].link.is_with_an_earlier_release() {
@@ -126,11 +133,16 @@ impl Engine {
 
     fn loses(&self, peer: KernelId, theirs: &Greeting) -> bool {
         let state = &self.peers[&peer];
-        let is_overtaken = state.live.is_some_and(|live| {
-            matches!(self.sessions[&live].stage, Stage::Live { serial, .. }
-                if serial.boot == theirs.serial.boot && serial.number > theirs.serial.number)
+        let keeps_live = state.live.is_some_and(|live| match self.sessions[&live].stage {
+            Stage::Live { serial, .. } if serial.boot == theirs.serial.boot => {
+                serial.number > theirs.serial.number
+            }
+            Stage::Live { serial, since_us } if state.probed_by == Some(serial.boot) => {
+                self.now_us - since_us < MARK_US && self.kernel.awaits_mark(peer)
+            }
+            _ => false,
         });
-        is_overtaken || (state.dialled.is_some() && self.id < peer)
+        keeps_live || (state.dialled.is_some() && self.id < peer)
     }
 
     /// Stops taking input from a connection, and closes it once our reason has passed the gate.

@@ -1,7 +1,7 @@
 //! The end of a batch. Everything that the kernel gives out enters the gate here, behind the batch's record, and
 //! leaves only in [`Engine::release`].
 
-use vatkeep_kernel::{Output, Pace};
+use vatkeep_kernel::{LinkError, Output, Pace};
 use vatkeep_link::{ConnId, Message};
 
 use crate::{
@@ -126,7 +126,9 @@ impl Engine {
         session.has_backlog = backlog > 0;
         let can_read_more = read_bytes > 0 && backlog > 0 && link.room_bytes(buffer_bytes) > 0;
         self.is_ready |= can_read_more;
-        if can_read_more {
+        if session.is_hanging_up {
+            self.refuse(conn, Closing::Kernel(LinkError::Probe));
+        } else if can_read_more {
             self.visit(conn);
         }
         self.touch(conn);

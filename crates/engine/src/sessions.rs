@@ -27,6 +27,8 @@ pub(crate) struct Session {
     pub link: Link,
     pub stage: Stage,
     pub refusal: Option<Closing>,
+    /// The kernel wants a new handshake. That waits until the next seal has offered a batch, whose mark the peer may lack.
+    pub is_hanging_up: bool,
     /// It is in [`Engine::visits`].
     pub is_listed: bool,
     /// It is counted in [`Engine::backlogged`].
@@ -37,7 +39,16 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(peer: KernelId, link: Link, stage: Stage) -> Self {
-        Self { peer, link, stage, refusal: None, is_listed: false, has_backlog: false, is_announced: false }
+        Self {
+            peer,
+            link,
+            stage,
+            refusal: None,
+            is_hanging_up: false,
+            is_listed: false,
+            has_backlog: false,
+            is_announced: false,
+        }
     }
 }
 
@@ -49,6 +60,8 @@ pub(crate) struct Peer {
     /// Every open connection, oldest first.
     pub conns: Vec<ConnId>,
     pub last_error: Option<String>,
+    /// The start of the peer that last sent a probe.
+    pub probed_by: Option<u64>,
 }
 
 impl Default for Peer {
@@ -60,6 +73,7 @@ impl Default for Peer {
             dialled: None,
             conns: Vec::new(),
             last_error: None,
+            probed_by: None,
         }
     }
 }
@@ -78,9 +92,12 @@ impl Engine {
                     session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
                     self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel)
                 }
+                Ok(Some(Event::Batch { .. })) if session.is_hanging_up => Ok(()),
                 Ok(Some(Event::Batch { batch, backlog })) => {
                     self.kernel.hear_backlog(peer, backlog);
-                    self.kernel.receive(peer, batch).map_err(Closing::Kernel)
+                    let taken = self.kernel.receive(peer, batch);
+                    session.is_hanging_up = taken == Err(LinkError::Probe);
+                    if session.is_hanging_up { Ok(()) } else { taken.map_err(Closing::Kernel) }
                 }
                 Err(violation) => Err(Closing::Violation(violation)),
             };

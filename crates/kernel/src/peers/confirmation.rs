@@ -72,6 +72,12 @@ impl Kernel {
         !theirs.probe
     }
 
+    /// The member has shown that it is still the incarnation which this store knew to have retired us. Every later
+    /// history refuses that one too, so it has seen none, and need not be bound.
+    pub(super) fn excuse(&mut self, peer: KernelId) {
+        if self.only_probes() { self.note_probe(peer) } else { self.strike_off(peer) }
+    }
+
     fn note_probe(&mut self, peer: KernelId) {
         let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return };
         let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
@@ -103,6 +109,11 @@ impl Kernel {
         }
         self.pair_mut(id).save_mark(mark);
         Err(LinkError::Probe)
+    }
+
+    /// Whether the peer's link has yet to bring a mark.
+    pub fn awaits_mark(&self, peer: KernelId) -> bool {
+        self.peers.link(peer).is_some_and(|link| !link.is_marked)
     }
 
     fn set_awaited(&mut self, mut waiting_for: Vec<KernelId>) {

@@ -86,6 +86,7 @@ impl Kernel {
             has_one_lane: false,
             first: their_received + 1,
             shown_branch: ours.mark.map(|mark| mark.branch),
+            is_marked: false,
             next: their_received + 1,
             next_chunk: (their_received == pair.row.sent).then_some(their_received + 1),
             sealed: None,

@@ -74,7 +74,12 @@ impl Kernel {
         link.expected += u64::from(batch.count);
         link.heard_at = self.meta.position;
         link.inbox_bytes += batch.entries.len();
+        let (mark, is_first) = (batch.mark, !std::mem::replace(&mut link.is_marked, true));
         link.inbox.push_back(batch);
+        if is_first {
+            // A copied store may hang up before its entry is taken.
+            self.pair_mut(id).save_mark(mark);
+        }
         self.scheduler.wake(Source::Peer(id));
         Ok(())
     }

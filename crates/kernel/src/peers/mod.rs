@@ -54,6 +54,8 @@ pub(crate) struct Link {
     first: u64,
     /// That of the peer's mark in our hello.
     shown_branch: Option<u64>,
+    /// A batch has come, and its mark is saved.
+    is_marked: bool,
     /// The next entry to hand out, and the key of the chunk that holds it, once that has been found.
     next: u64,
     next_chunk: Option<u64>,

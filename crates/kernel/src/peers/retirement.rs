@@ -34,6 +34,9 @@ impl Kernel {
     /// The peer says that it has retired us. Each time, that also ends any rumour of a later incarnation of it.
     pub fn hear_of_retirement(&mut self, peer: KernelId, Retirement { by }: Retirement) {
         let latest = self.latest_incarnation(peer);
+        if !self.is_running() && by == latest && self.has_retired_us(peer, by) {
+            return self.excuse(peer);
+        }
         let is_heeded = self.is_running() && self.peers.is_member(peer) && by >= latest.max(Incarnation(1));
         if !is_heeded || by > latest && !self.charge_incarnation(peer) {
             return;

@@ -309,6 +309,31 @@ fn retiring_a_member_does_not_confirm_a_backup_and_a_new_incarnation_gets_past_i
 }
 
 #[test]
+fn a_member_that_has_retired_a_kernel_confirms_only_a_store_that_had_heard_so_from_that_incarnation() {
+    for (has_heard, is_wiped) in [(true, false), (false, false), (true, true)] {
+        let (mut world, [a, b, _]) = World::of(1);
+        world.order_retirement(b.kernel, world.rogue());
+        world.share_object(b, a);
+        let early = world.back_up(b.kernel).expect("it is running");
+        world.order_retirement(a.kernel, b.kernel);
+        world.run_for_ms(1000);
+        let late = world.back_up(b.kernel).expect("it is running");
+        if is_wiped {
+            world.wipe(a.kernel);
+            world.start(a.kernel);
+            world.order_retirement(a.kernel, b.kernel);
+            world.run_for_ms(1000);
+        }
+
+        world.restore(b.kernel, if has_heard { &late } else { &early }, Restore::Copied);
+        world.start(b.kernel);
+        world.run_for_ms(30_000);
+
+        assert_eq!(mode(&mut world, b) == Mode::Running, has_heard && !is_wiped);
+    }
+}
+
+#[test]
 fn a_peer_that_has_lost_its_own_disk_does_not_confirm_a_backup() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);
@@ -361,6 +386,48 @@ fn once_a_backup_has_run_every_member_fences_the_store_that_it_was_taken_from() 
     world.order_import(world.root(a), b.kernel, |_, _| {});
 
     assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
+}
+
+/// Starts an up-to-date backup beside its original, which has met two of its four members. Returns whether both are fenced.
+fn fences_both(seed: u64, meanwhile: impl Fn(&mut World, Vat, Id)) -> bool {
+    let (mut world, [home, first, second, _, _]) = World::of(seed);
+    world.order_retirement(home.kernel, world.rogue());
+    let [_, object] = [first, second].map(|member| world.share_object(member, home));
+    world.run_for_ms(10_000);
+    let backup = world.back_up(home.kernel).expect("it is running");
+
+    let mode = world.with_twin(home.kernel, &backup, |world| {
+        meanwhile(world, home, object);
+        world.run_for_ms(10_000);
+    });
+
+    assert!(mode != Mode::Running || world.is_fenced(home.kernel));
+    mode != Mode::Running && world.is_fenced(home.kernel)
+}
+
+#[test]
+fn a_backup_that_is_started_beside_its_idle_original_takes_its_place() {
+    for seed in 0..20 {
+        assert!(!fences_both(seed, |_, _, _| {}), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic = "both are fenced"]
+fn known_issue_a_backup_and_an_original_that_calls_a_member_during_the_binding_are_both_fenced() {
+    for delay_ms in 0..100 {
+        let call = |world: &mut World, home: Vat, object| {
+            world.run_for_ms(delay_ms);
+            let task = world.script(move |vat| {
+                let object = vat.get(object);
+                vat.notify(object, "work", &[], Task::Nothing);
+                Finish::DONE
+            });
+            let (_, request) = world.prepare_call(world.root(home), &[], task, false);
+            world.submit(home.kernel, request, |_, _, _| {});
+        };
+        assert!(!fences_both(1, call), "both are fenced");
+    }
 }
 
 #[test]
@@ -626,6 +693,25 @@ fn a_kernel_that_only_holds_something_for_a_peer_soon_learns_that_the_peer_has_e
 }
 
 #[test]
+fn a_peer_with_a_new_incarnation_fences_every_old_disk_that_lacks_what_it_saw() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+    world.run_for_ms(1000);
+    [a, b].iter().for_each(|vat| world.kill(vat.kernel));
+    world.order_new_incarnation(a.kernel);
+    world.start(a.kernel);
+
+    for _ in 0..2 {
+        world.restore(b.kernel, &old, Restore::Unnoticed);
+        world.start(b.kernel);
+        assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
+        world.run_for_ms(1000);
+    }
+}
+
+#[test]
 fn a_retired_kernel_is_told_so_and_its_promises_settle() {
     for is_away in [false, true] {
         let (mut world, [a, b]) = World::of(1);
@@ -704,25 +790,6 @@ fn retiring_a_peer_reports_its_messages_and_refuses_it_for_good() {
     assert_eq!(dead_letters(&mut world, a.kernel).len(), 1);
     assert_eq!((world.deliveries(at_a), world.deliveries(at_b)), (vec![], vec![]));
     assert_eq!(world.rows(a.kernel).exports, 0);
-}
-
-#[test]
-fn a_peer_with_a_new_incarnation_fences_every_old_disk_that_lacks_what_it_saw() {
-    let (mut world, [a, b]) = World::of(1);
-    let object = world.share_object(b, a);
-    let old = world.image(b.kernel).expect("it is running");
-    assert_eq!(ping(&mut world, a, object), FULFILLED);
-    world.run_for_ms(1000);
-    [a, b].iter().for_each(|vat| world.kill(vat.kernel));
-    world.order_new_incarnation(a.kernel);
-    world.start(a.kernel);
-
-    for _ in 0..2 {
-        world.restore(b.kernel, &old, Restore::Unnoticed);
-        world.start(b.kernel);
-        assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
-        world.run_for_ms(1000);
-    }
 }
 
 #[test]
