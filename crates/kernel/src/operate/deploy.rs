@@ -96,10 +96,11 @@ impl Kernel {
         if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
-            if self.takes_over(vat) {
-                self.enqueue(vat, Task::Offer(CallId(0)));
-            }
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
+        }
+        // Also for the same module, since a kernel of version 0.4 may have installed it, and offered nothing.
+        if self.takes_over(vat) {
+            self.enqueue(vat, Task::Offer(CallId(0)));
         }
         if is_other_code {
             self.note_code(vat, module);
