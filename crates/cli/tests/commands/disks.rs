@@ -175,9 +175,10 @@ async fn an_ended_incarnation_that_returns_is_refused() {
     let (store, lost) = (bank.0.join("store"), bank.0.join("lost"));
     fs::rename(&store, &lost).unwrap();
     fs::create_dir(&store).unwrap();
+    let to_the_ended_one = strand(&world).await;
     bank.ok("incarnation new --yes").await;
     world.restart(2).await;
-    assert_eq!(world.submit("to the ended one", 7).await.unwrap()["outcome"], "refunded");
+    assert_eq!(to_the_ended_one.await.unwrap()["outcome"], "refunded");
     let later = escrow.json("peer show k2").await["streams"]["incarnation"].clone();
 
     world.network.kill(2);

@@ -163,7 +163,9 @@ fn settlement<'a>(
         || has_been_restored && said("may have forgotten")
     {
         verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
-    } else if said("has not called `reopen`") && asked.iter().any(is_closed) {
+    } else if (said("has not called `reopen`") || said("has not been connected again"))
+        && asked.iter().any(is_closed)
+    {
         verdict.require(
             Money,
             "a settlement that meets a closed ledger leaves nothing",
