@@ -15,9 +15,17 @@ pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
 /// Longer than the escrow takes to refuse an ID that it has settled.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-const NO_KEY_ADVICE: &str = "The arbiter was deployed at a kernel that may have lost an earlier one, and opens no deal. If it \
-    takes that one's place, call `replace` with that one's key. If it is a new arbiter, call `never_restored`.";
+const NO_KEY_ADVICE: &str = "The arbiter's kernel or escrow may have had an earlier one, so it opens no deal. If it takes that \
+    one's place, call `replace` with that one's key; if that was of version 0.4, and had none, `exclude` its \
+    deals and then call `never_restored`. If it takes no other's place, call `never_restored`.";
 const NO_KEY: Alarm = Alarm::new("keyless_arbiter", NO_KEY_ADVICE);
+
+const UNLISTED_ADVICE: &str = "The arbiter may have lost deals that version 0.4 opened, and would pay them again, so it opens none. \
+    Call `exclude` with their settlements' IDs, which are in the ledgers' statements and holds.";
+const UNLISTED: Alarm = Alarm::new("unlisted_deals", UNLISTED_ADVICE);
+
+/// Begins the key of an arbiter some of whose settlements' IDs were not made with it.
+const MIXED: &str = "0.4-";
 
 #[object]
 pub struct Arbiter {
@@ -25,14 +33,32 @@ pub struct Arbiter {
     deals: Map<String, Open>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     key: Option<Key>,
+    #[serde(default, rename = "unkeyed")]
+    unkeyed: Unkeyed,
+    /// The settlement of each lost deal that its operator has listed.
+    #[map(name = "excluded")]
+    excluded: Map<String, String>,
 }
 
-/// What its settlements' IDs are made with, if not its own fingerprint.
+/// The deals that version 0.4 opened. Their settlements' IDs are random, so only the arbiter knows a repeat.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Default)]
+enum Unkeyed {
+    /// It has yet to be upgraded.
+    #[default]
+    Unseen,
+    Known,
+    MayBeLost,
+    Never,
+}
+
+/// What its settlements' IDs are made with. Until an operator says, that is its own fingerprint.
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Key {
     Awaited,
     Inherited(u64),
+    Own,
 }
 
 #[record]
@@ -95,11 +121,21 @@ impl Vat for Arbiter {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;
         args.finish()?;
-        let key = vatkeep_sdk::kernel_may_have_lost_state().then_some(Key::Awaited);
-        if key.is_some() {
-            NO_KEY.raise("arbiter");
+        let mut arbiter =
+            Self { escrow, deals: Map::new(), key: None, unkeyed: Unkeyed::Never, excluded: Map::new() };
+        if vatkeep_sdk::kernel_may_have_lost_state() {
+            arbiter.await_key();
         }
-        Ok(Ref::new(Self { escrow, deals: Map::new(), key }))
+        Ok(Ref::new(arbiter))
+    }
+
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        this.update(|arbiter| match arbiter.unkeyed {
+            Unkeyed::Unseen if vatkeep_sdk::kernel_may_have_lost_state() => arbiter.await_lost_deals(),
+            Unkeyed::Unseen => arbiter.unkeyed = Unkeyed::Known,
+            _ => {}
+        });
+        args.finish()
     }
 }
 
@@ -107,6 +143,20 @@ impl Vat for Arbiter {
 impl Arbiter {
     /// Answers once the escrow has the settlement. If it refuses, so does this, and nothing is left.
     pub async fn open(this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Promise<Parties>> {
+        // A kernel with a new ID knows of no loss, but the escrow knows whether there can have been deals.
+        if this.read(Arbiter::may_be_an_heir) {
+            let question = this.read(|arbiter| arbiter.escrow.may_have_had_conditions());
+            match question.await {
+                Ok(false) => {}
+                Err(error) if error.code() != Some(Code::NoSuchMethod) => return Ok(question.cast()),
+                _ if this.read(Arbiter::may_be_an_heir) => {
+                    this.update(Arbiter::await_key);
+                    // An error takes back its own crank.
+                    sleep(Duration::ZERO).await;
+                }
+                _ => {}
+            }
+        }
         let (open, status) = this.update(|arbiter| arbiter.submit(this, &id, &legs))?;
         tail!(Self::finish_opening(this, id, open, status))
     }
@@ -153,6 +203,10 @@ impl Arbiter {
         // The escrow's other clients cannot guess this ID. It is the same after a restore, so a repeat pays nothing.
         let suffix = SipHasher13::new_with_keys(self.key_bits(this)?, 0).hash(id.as_bytes());
         let mut settlement = Settlement::new(format!("{id}-{suffix:016x}"), legs.to_vec());
+        ensure!(self.unkeyed != Unkeyed::MayBeLost, "{UNLISTED_ADVICE}");
+        if let Some(lost) = self.excluded.get(id) {
+            bail!("there has been a deal `{id}`, whose settlement is `{lost}`");
+        }
         if let Some(earlier) = self.deals.get(id) {
             ensure!(earlier.is_refused(), "there is already a deal `{id}`");
             earlier.resolver.reject("the escrow refused the deal");
@@ -172,9 +226,23 @@ impl Arbiter {
         Ok((open, status))
     }
 
+    fn may_be_an_heir(&self) -> bool {
+        self.key.is_none() && self.deals.iter().next().is_none()
+    }
+
+    fn await_key(&mut self) {
+        self.key = Some(Key::Awaited);
+        NO_KEY.raise("arbiter");
+    }
+
+    fn await_lost_deals(&mut self) {
+        self.unkeyed = Unkeyed::MayBeLost;
+        UNLISTED.raise("arbiter");
+    }
+
     fn key_bits(&self, this: Ref<Self>) -> Result<u64> {
         match self.key {
-            None => Ok(this.fingerprint()),
+            None | Some(Key::Own) => Ok(this.fingerprint()),
             Some(Key::Inherited(key)) => Ok(key),
             Some(Key::Awaited) => bail!("{NO_KEY_ADVICE}"),
         }
@@ -182,15 +250,23 @@ impl Arbiter {
 
     /// The secret that an arbiter needs to take this one's place.
     pub fn key(&self, this: Ref<Self>) -> Result<String> {
-        Ok(format!("{:016x}", self.key_bits(this)?))
+        let prefix = if self.unkeyed == Unkeyed::Never { "" } else { MIXED };
+        Ok(format!("{prefix}{:016x}", self.key_bits(this)?))
     }
 
     /// Gives an arbiter that has no deal the key of the lost one whose place it takes.
     pub fn replace(&mut self, key: String) -> Result<()> {
-        let bits = u64::from_str_radix(&key, 16).ok().filter(|_| key.len() == 16);
-        let key = Some(Key::Inherited(bits.ok_or("a key has 16 hexadecimal digits")?));
+        let digits = key.strip_prefix(MIXED);
+        let bits = parse_bits(digits.unwrap_or(&key)).ok_or("that is no arbiter's key")?;
+        let key = Some(Key::Inherited(bits));
+        if self.key == key {
+            return Ok(());
+        }
         let is_unused = matches!(self.key, None | Some(Key::Awaited)) && self.deals.iter().next().is_none();
-        ensure!(is_unused || self.key == key, "this arbiter has another key; deploy a new one");
+        ensure!(is_unused, "this arbiter has another key; deploy a new one");
+        if digits.is_some() {
+            self.await_lost_deals();
+        }
         self.key = key;
         NO_KEY.clear("arbiter");
         Ok(())
@@ -198,8 +274,28 @@ impl Arbiter {
 
     /// The operator's word that this arbiter replaces no other.
     pub fn never_restored(&mut self) {
-        self.key.take_if(|key| *key == Key::Awaited);
+        if !matches!(self.key, Some(Key::Inherited(_))) {
+            self.key = Some(Key::Own);
+        }
         NO_KEY.clear("arbiter");
+    }
+
+    /// Refuses the deals of these settlements from now on. Unless there are `more`, it is the operator's word that
+    /// no other deal of version 0.4 has been lost.
+    pub fn exclude(&mut self, settlements: Vec<String>, more: Option<bool>) -> Result<()> {
+        for settlement in settlements {
+            let deal = settlement.rsplit_once('-').filter(|(_, suffix)| parse_bits(suffix).is_some());
+            let (id, _) =
+                deal.ok_or_else(|| format!("`{settlement}` is not the ID of a deal's settlement"))?;
+            self.excluded.insert(id, &settlement);
+        }
+        if more == Some(true) {
+            self.await_lost_deals();
+        } else {
+            self.unkeyed = Unkeyed::Known;
+            UNLISTED.clear("arbiter");
+        }
+        Ok(())
     }
 
     /// Takes a new desk of the same escrow, since a restore of either's kernel breaks the old one.
@@ -221,15 +317,9 @@ impl Arbiter {
     }
 
     /// Answers once the money has moved.
-    pub fn outcome(&self, id: String) -> Result<Promise<Status>> {
-        let open = self.find(&id)?;
-        Ok(self.ask_again(&open).unwrap_or(open.outcome))
-    }
-
-    /// The escrow's answer is not its last word if it left the settlement to its operator.
-    fn ask_again(&self, open: &Open) -> Option<Promise<Status>> {
-        let status = open.outcome.settled()?.ok()?;
-        (status.outcome == Outcome::Pending).then(|| self.escrow.status(&status.id).cast())
+    pub async fn outcome(this: Ref<Self>, id: String) -> Result<Promise<Status>> {
+        let asked = ask_again(this, &id).await?;
+        asked.map_or_else(|| this.read(|arbiter| Ok(arbiter.find(&id)?.outcome)), Ok)
     }
 
     fn find(&self, id: &str) -> Result<Open> {
@@ -256,8 +346,31 @@ impl Arbiter {
     }
 }
 
+fn parse_bits(digits: &str) -> Option<u64> {
+    u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16)
+}
+
+/// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way.
+async fn ask_again(arbiter: Ref<Arbiter>, id: &str) -> Result<Option<Promise<Status>>> {
+    let question = arbiter.read(|arbiter| -> Result<_> {
+        let open = arbiter.find(id)?;
+        let is_unknown = match open.outcome.settled() {
+            None => false,
+            Some(Ok(status)) => status.outcome == Outcome::Pending,
+            Some(Err(_)) => !open.is_refused(),
+        };
+        Ok(is_unknown.then(|| arbiter.escrow.status(open.deal.settlement)))
+    })?;
+    let Some(question) = question else { return Ok(None) };
+    ensure!(
+        question.await != Ok(None),
+        "the escrow has no record of `{id}`, as after a restore; the ledgers' statements show whether it was paid"
+    );
+    Ok(Some(question.cast()))
+}
+
 async fn carry_out(arbiter: Ref<Arbiter>, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
-    if let Some(outcome) = arbiter.update(|arbiter| arbiter.find(id).map(|open| arbiter.ask_again(&open)))? {
+    if let Some(outcome) = ask_again(arbiter, id).await? {
         check(ruling, outcome.await)?;
         arbiter.update(|arbiter| _ = arbiter.deals.update(id, |open| open.outcome = outcome));
     }

@@ -177,6 +177,7 @@ fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
     let world = World::new();
     let Sale { kernels: [_, east, _], banks, escrow, .. } = Sale::open(&world);
     let arbiter = world.deploy::<Arbiter>(east, "arbiter", run, (escrow.desk().wait().unwrap(),));
+    arbiter.never_restored().wait().unwrap();
     let connect = || {
         let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
         escrow.connect("east", banks[0].mandate("escrow", terms).wait().unwrap()).wait().unwrap()
@@ -210,6 +211,7 @@ fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
             (court, escrow)
         };
         let arbiter = world.deploy::<Arbiter>(home, "second", run, (escrow.desk().wait().unwrap(),));
+        arbiter.never_restored().wait().unwrap();
         let backup = world.backup(home);
         let pay = || {
             let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
@@ -290,14 +292,83 @@ fn an_arbiter_that_is_deployed_after_a_loss_opens_no_deal_until_its_operator_say
 }
 
 #[test]
-#[should_panic = "paid twice"]
-fn known_issue_a_replacement_at_a_kernel_with_a_new_id_pays_a_deal_again_unless_it_is_given_the_key() {
+fn nor_does_one_at_a_kernel_with_a_new_id_if_its_escrow_may_have_had_deals() {
+    for is_heir in [true, false] {
+        let world = World::new();
+        let sale = Sale::open(&world);
+        let key = sale.arbiter.key().wait().unwrap();
+        sale.buy_a_bell(&world, sale.arbiter).unwrap();
+        world.crash(sale.kernels[0]);
+        let [court] = world.kernels();
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
+        assert!(sale.buy_a_bell(&world, arbiter).unwrap_err().message().contains("`replace`"));
+        assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
+
+        if is_heir { arbiter.replace(&key).wait() } else { arbiter.never_restored().wait() }.unwrap();
+        assert_eq!(sale.buy_a_bell(&world, arbiter).is_ok(), !is_heir);
+        assert_eq!(sale.spendable()[1], if is_heir { 50 } else { 100 });
+    }
+}
+
+#[test]
+fn a_deal_that_the_escrow_refused_does_not_count_as_one_but_one_that_it_may_have_forgotten_does() {
+    let world = World::new();
+    let [court, east] = world.kernels();
+    let escrow = world.deploy::<Escrow>(east, "escrow", escrow::run, ());
+    let [bank] = world.kernels();
+    world.wipe(bank);
+    let closed = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
+    let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
+    let teller = escrow.connect("east", closed.mandate("escrow", terms).wait().unwrap()).wait().unwrap();
+    let legs = vec![Leg::new(teller, 1, -50), Leg::new(teller, 2, 50)];
+    let refusal = |name| {
+        let arbiter = world.deploy::<Arbiter>(court, name, run, (escrow.desk().wait().unwrap(),));
+        let opened = arbiter.open("bell", &legs).wait();
+        opened.and_then(|_| arbiter.outcome("bell").wait()).unwrap_err().message().to_owned()
+    };
+    assert!(["first", "second"].map(refusal).iter().all(|it| it.contains("`reopen`")));
+    world.restore(east, &world.backup(east));
+    assert!(refusal("third").contains("`replace`"));
+}
+
+#[test]
+fn an_arbiter_that_is_restored_from_before_it_took_a_key_asks_for_it_again() {
     let world = World::new();
     let sale = Sale::open(&world);
-    sale.buy_a_bell(&world, sale.arbiter).unwrap();
-    world.crash(sale.kernels[0]);
+    let key = sale.arbiter.key().wait().unwrap();
     let [court] = world.kernels();
-    let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
-    _ = sale.buy_a_bell(&world, arbiter);
-    assert_eq!(sale.spendable()[1], 50, "paid twice");
+    let spare = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
+    let backup = world.backup(court);
+    spare.replace(&key).wait().unwrap();
+    sale.buy_a_bell(&world, spare).unwrap();
+    world.restore(court, &backup);
+    spare.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    assert!(sale.buy_a_bell(&world, spare).unwrap_err().message().contains("`replace`"));
+    assert_eq!(sale.spendable()[1], 50);
+}
+
+#[test]
+fn an_arbiter_with_a_new_desk_learns_how_the_deals_that_were_open_have_ended() {
+    let world = World::new();
+    let sale @ Sale { kernels: [court, ..], .. } = Sale::open(&world);
+    let backup = world.backup(court);
+    sale.buyer.release().wait().unwrap();
+    world.restore(court, &backup);
+    sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    assert_eq!(sale.outcome(), Outcome::Committed);
+    let refusal = sale.arbiter.rule("bicycle", Ruling::Refund, "-").wait().unwrap_err();
+    assert_eq!(refusal.message(), "the escrow has paid the seller");
+    sale.arbiter.rule("bicycle", Ruling::Release, "-").wait().unwrap();
+}
+
+#[test]
+fn it_says_so_if_the_escrow_has_forgotten_one() {
+    let world = World::new();
+    let sale @ Sale { kernels: [_, east, _], .. } = Sale::open(&world);
+    let backup = world.backup(east);
+    let teller = sale.escrow.teller("east", Accounts::all()).wait().unwrap();
+    sale.arbiter.open("bell", vec![Leg::new(teller, 1, -50), Leg::new(teller, 1, 50)]).wait().unwrap();
+    world.restore(east, &backup);
+    sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    assert!(sale.arbiter.outcome("bell").wait().unwrap_err().message().contains("has no record of `bell`"));
 }

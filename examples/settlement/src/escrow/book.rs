@@ -262,6 +262,9 @@ impl Escrow {
             at: Some(now()),
             when: settlement.when.map(fingerprint),
         };
+        if record.when.is_some() {
+            self.count_conditional(1);
+        }
         let number = self.number_anew(key);
         self.records.insert(&number, &record);
         number
@@ -281,7 +284,9 @@ impl Escrow {
     /// Frees the ID of a settlement of which no ledger has anything.
     pub(super) fn forget(&mut self, run: &Run) {
         self.numbers.remove(&self.key(&run.id));
-        self.records.remove(&run.number);
+        if self.records.remove(&run.number).is_some_and(|record| record.when.is_some()) {
+            self.count_conditional(-1);
+        }
     }
 
     pub(super) fn mark_funded(&mut self, run: &Run) {

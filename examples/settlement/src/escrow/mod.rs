@@ -7,6 +7,7 @@
 
 mod book;
 mod closer;
+mod introductions;
 mod known;
 mod names;
 mod outcomes;
@@ -25,6 +26,7 @@ mod when;
 
 use book::{EARLIER, EarlierRecord, Record, Verdict};
 pub use closer::Closer;
+use introductions::Introduction;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use restores::{Restores, Review};
@@ -74,6 +76,12 @@ pub struct Escrow {
     disconnected: Map<String, u64>,
     /// The ledger that each known number stands for.
     names: Map<u64, String>,
+    /// For each ledger that direct legs have named, by its number.
+    #[map(name = "introductions")]
+    introductions: Map<u64, Introduction>,
+    /// How many settlements with a `when` it has, or has pruned.
+    #[map(name = "conditional")]
+    conditional: Map<u8, u64>,
     /// The call that waits for room at each ledger that has refused one, by its number.
     rooms: Map<u64, Promise<()>>,
     /// The settlements that wait for their `when`, by number.
@@ -132,6 +140,8 @@ impl Escrow {
             former: Map::new(),
             disconnected: Map::new(),
             names: Map::new(),
+            introductions: Map::new(),
+            conditional: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
             counts: Counts { salt: random() | 1, born, admitted: 0 },
@@ -195,7 +205,7 @@ impl Escrow {
             ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
             (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
-            self.end_connections();
+            self.end_connections(|_| true);
         }
         self.set_restore_alarm();
         Ok(())
@@ -210,7 +220,7 @@ impl Escrow {
             self.set_restore_alarm();
             return Ok(());
         }
-        let is_upgraded = self.is_heir() && self.name == self.upgraded_name();
+        let is_upgraded = self.is_heir() && !self.is_replacement();
         ensure!(
             is_upgraded || !self.may_have_forgotten(),
             "this escrow has been restored, or took another's place"
@@ -220,17 +230,27 @@ impl Escrow {
         Ok(())
     }
 
-    /// The operator's word that, since a restore, each settlement's legs add up in the ledgers' statements.
-    /// It passes that on to each connected ledger, which may then `reopen`. One that answers counts as connected again.
+    /// The operator's word that, since a restore, every ledger has been connected, and each settlement's legs add up in
+    /// their statements. It passes that on to each connected ledger, which may then `reopen`. One that answers counts
+    /// as connected again.
     pub async fn reconciled(this: Ref<Self>) {
+        let identity = this.read(Escrow::identity);
         let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            let greet =
-                |mandate: Ref<Mandate>| mandate.greet(&escrow.name, Some(true), Some(true), None, None);
-            ledgers.map(|(name, it)| ((name, it.mandate), greet(it.mandate))).unzip()
+            let witness = Some(escrow.witness.cast());
+            let greet = |(name, Connected { mandate, .. }): (String, _)| {
+                let greeting =
+                    mandate.greet(&escrow.name, Some(true), Some(true), None, witness, Some(name.clone()));
+                ((name, mandate), greeting)
+            };
+            ledgers.map(greet).unzip()
         });
-        _ = timeout(PATIENCE, join_all(&greetings)).await;
+        // A ledger may first wait for the escrow that this one has replaced.
+        _ = timeout(2 * PATIENCE, join_all(&greetings)).await;
+        if this.read(Escrow::identity) != identity {
+            return;
+        }
         let mut has_connected = false;
         for ((name, mandate), greeting) in greeted.into_iter().zip(greetings) {
             if matches!(greeting.settled(), Some(Ok(_))) {
@@ -256,6 +276,7 @@ impl Escrow {
         check_name(&ledger, "a ledger's")?;
         this.read(Escrow::check_named)?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
+        let identity = this.read(Escrow::identity);
         let (name, is_ready, has_met, is_vouched_for) = this.read(|escrow| {
             let has_met = escrow.ledgers.contains(&ledger)
                 || escrow.former.contains(&ledger)
@@ -263,10 +284,12 @@ impl Escrow {
             (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.restores.is_vouched_for)
         });
         let witness = Some(this.read(|escrow| escrow.witness.cast()));
-        let mut greeted =
-            mandate.greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for), witness).await;
+        let mut greeted = mandate
+            .greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for), witness, Some(ledger.clone()))
+            .await;
         let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
         if !counts_legs {
+            ensure!(!this.read(Escrow::is_newcomer), "{}", introductions::OLD_LEDGER);
             greeted = mandate.call("greet", (&name,)).await;
         }
         let currency = greeted.map_err(|error| match error.code() {
@@ -275,6 +298,10 @@ impl Escrow {
             }
             _ => format!("the ledger did not accept this escrow: {error}"),
         })?;
+        ensure!(
+            this.read(Escrow::identity) == identity,
+            "the escrow was given another name or restored meanwhile; `connect` again"
+        );
         let teller =
             this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
         tail!(Self::finish_connecting(this, teller, Review::Doubts(None)))
@@ -418,7 +445,10 @@ impl Escrow {
 
     /// A mandate that was revoked is never connected again, though its ledger may yet be restored.
     #[on_broken]
-    fn mandate_lost(&mut self, _mandate: Ref, _error: Error) {
+    fn mandate_lost(&mut self, mandate: Ref, error: Error) {
+        if error.code() == Some(Code::PeerRestarted { state_lost: true }) {
+            self.end_connections(|it| it.mandate.cast() == mandate);
+        }
         self.suspect_open_holds();
     }
 }
@@ -461,11 +491,12 @@ impl Vat for Escrow {
             "an operator cancelled `{}`",
             call.method
         );
-        let run: Run = call.args.take("run")?;
+        let mut run: Run = call.args.take("run")?;
+        run.suspect_resending();
         let why = "an operator cancelled the settlement";
         this.update(|escrow| _ = escrow.waiting.remove(&run.number));
         Ok(Reply::new(&this.update(|escrow| {
-            let unpaid = !escrow.may_have_forgotten() || run.is_shown_unpaid();
+            let unpaid = !escrow.may_be_paid(&run) || run.is_shown_unpaid();
             let verdict = if unpaid { Verdict::Refund } else { Verdict::Unknown }(why.to_owned());
             let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
             let mut doubts = Vec::new();
@@ -496,6 +527,11 @@ impl Desk {
 
     pub fn status(&self, id: String) -> Option<Status> {
         self.escrow.read(|escrow| escrow.status(id.clone()))
+    }
+
+    /// False only if no settlement with a `when` has ever been taken under the escrow's name.
+    pub fn may_have_had_conditions(&self) -> bool {
+        self.escrow.read(Escrow::may_have_had_conditions)
     }
 }
 

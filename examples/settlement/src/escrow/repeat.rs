@@ -58,7 +58,7 @@ impl Run {
             tail!(Escrow::inquire(this, self, reason));
         }
         let unknown = format!(
-            "the escrow may have forgotten it in a restore, and no ledger has said whether `{}` was settled before \
+            "the escrow may have forgotten it in a restore, or taken another's place, and no ledger has said whether `{}` was settled before \
              ({reason})",
             self.id
         );
@@ -119,9 +119,11 @@ impl Escrow {
             return Err(refusal("which was committed, and is pruned").with_data(&status));
         }
         let is_pair = self.restores.has_always_counted && found.has_one_as_sent;
-        if !found.is_counted && !is_pair && !found.is_complete {
+        // Only its operator knows whether every ledger has been connected.
+        if !found.is_counted && !is_pair && (!found.is_complete || self.is_unreconciled()) {
             return Err(refusal(
-                "which had these legs and perhaps more; repeat it once every ledger is upgraded, connected and open",
+                "which had these legs and perhaps more; repeat it once every ledger is upgraded, connected and open, and the \
+                 escrow `reconciled`",
             ));
         }
         self.change(run.number, id, |record| {

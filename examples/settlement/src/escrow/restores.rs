@@ -94,6 +94,15 @@ impl Escrow {
         self.counts.born == 0
     }
 
+    pub(super) fn is_replacement(&self) -> bool {
+        self.is_heir() && self.name != self.upgraded_name()
+    }
+
+    /// A greeting holds only for the name and the history in which it was sent.
+    pub(super) fn identity(&self) -> (String, u64) {
+        (self.name(), incarnation())
+    }
+
     pub(super) fn is_unreconciled(&self) -> bool {
         self.may_have_forgotten() && self.restores.reconciled_in != incarnation()
     }

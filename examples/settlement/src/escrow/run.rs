@@ -6,6 +6,7 @@ use super::{
     Escrow, Label, Settlement, Status, WaitUntil,
     book::Verdict,
     closer::{Closer, CloserCalls},
+    introductions::OLD_LEDGER,
     known::Known,
     progress::Progress,
     restores::FRESH,
@@ -39,12 +40,15 @@ pub(super) struct Run {
 pub(super) struct Sent {
     pub ledger: Ref<Mandate>,
     pub hold: Promise<Ref<Hold>>,
-    /// Unused, but a call of version 0.4 has it, and `cancel` must read that call's arguments.
+    /// In a call of version 0.4: it will not be sent again in the form of version 0.3.
     #[serde(default, skip_serializing_if = "is_default")]
     final_form: bool,
     /// The call that told a direct leg's hold how many legs there are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     count: Option<Promise<()>>,
+    /// Version 0.4 may have sent it again, and made a hold that only its own call knew.
+    #[serde(default, skip_serializing_if = "is_default")]
+    may_be_resent: bool,
 }
 
 /// A leg's place, and the latest sending of the decision to it, or its reserve if that has yet to be answered.
@@ -75,7 +79,7 @@ impl Sent {
 
     /// Whether it is certain that the ledger made no hold.
     pub fn declined(&self) -> bool {
-        self.refusal().is_some_and(|refusal| made_no_hold(&refusal))
+        !self.may_be_resent && self.refusal().is_some_and(|refusal| made_no_hold(&refusal))
     }
 }
 
@@ -143,7 +147,9 @@ impl Escrow {
             let (witness, name, currency) = (self.witness, &self.name, &route.currency);
             let (account, amount, memo) = (leg.account, leg.amount, &leg.memo);
             let (ledger, count) = (route.ledger.cast(), legs.len());
-            let hold: Promise<Ref<Hold>> = if route.counts_legs {
+            // A ledger of version 0.4 must refuse a newcomer, and does so if there is one argument more.
+            let hold: Promise<Ref<Hold>> = if route.counts_legs || self.is_newcomer() {
+                let count = route.counts_legs.then_some(count);
                 let args = (id, place, account, amount, witness, memo, name, currency, due_ms, count);
                 send(ledger, "reserve", due_ms, args)?
             } else {
@@ -159,7 +165,10 @@ impl Escrow {
             let count = (matches!(route.label, Label::Direct(_)) && count > 2)
                 .then(|| send(hold.pipeline().cast(), "count", due_ms, (count,)))
                 .transpose()?;
-            sent.push(Sent { ledger: route.ledger, hold, final_form: false, count });
+            sent.push(Sent { ledger: route.ledger, hold, final_form: false, count, may_be_resent: false });
+        }
+        if self.is_newcomer() && matches!(routes[0].label, Label::Direct(_)) {
+            routes.iter().for_each(|route| self.introduce(this, route.ledger));
         }
         Ok(Ok((number, sent)))
     }
@@ -169,6 +178,14 @@ impl Escrow {
 impl Run {
     pub fn holds(&self) -> Vec<Promise<Ref<Hold>>> {
         self.legs.iter().map(|leg| leg.hold).collect()
+    }
+
+    /// For the arguments of another call. Returns whether any leg may have been sent again since they were saved.
+    pub fn suspect_resending(&mut self) -> bool {
+        for leg in self.legs.iter_mut().filter(|leg| !leg.final_form) {
+            leg.may_be_resent = leg.refusal().is_some_and(|it| it.code() == Some(Code::BadArguments));
+        }
+        self.legs.iter().any(|leg| leg.may_be_resent)
     }
 
     /// `checked` is what [`Escrow::connections`] gave before its holds were last found whole.
@@ -182,6 +199,11 @@ impl Run {
             },
             Ok(Err((leg, error))) if is_closed(&error) => {
                 return self.withdraw(this, format!("leg {leg}: {error}"), due).await;
+            }
+            Ok(Err((leg, error)))
+                if error.code() == Some(Code::BadArguments) && this.read(Escrow::is_newcomer) =>
+            {
+                return self.withdraw(this, format!("leg {leg}: {OLD_LEDGER} ({error})"), due).await;
             }
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),
@@ -230,7 +252,7 @@ impl Run {
     }
 
     pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
-        if self.is_repeat() || this.read(Escrow::may_have_forgotten) {
+        if self.is_repeat() || this.read(|escrow| escrow.may_be_paid(&self)) {
             tail!(Escrow::inquire(this, self, reason));
         }
         self.conclude(this, Verdict::Refund(reason)).await
@@ -305,7 +327,9 @@ impl Run {
         let is_sent = attempts.iter().all(|&(place, attempt)| !self.legs[place as usize].is_unsent(attempt));
         // After a cut many reserves have been withdrawn, so those end at once.
         let is_done = |&(place, attempt): &Attempt| match self.legs[place as usize].refusal() {
-            Some(refusal) => made_no_hold(&refusal) && self.legs[place as usize].met_before().is_none(),
+            Some(_) => {
+                self.legs[place as usize].declined() && self.legs[place as usize].met_before().is_none()
+            }
             None => matches!(attempt.settled(), Some(Ok(()))),
         };
         let is_confirmed = if is_sent {

@@ -8,6 +8,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow, Label, Run,
     book::{EARLIER, Found},
+    when::verdict,
 };
 
 impl Escrow {
@@ -25,6 +26,11 @@ impl Escrow {
         // Until it has its holds, it is left to wait out what remains of its timeout.
         let has_holds = || run.legs.iter().all(|leg| matches!(leg.hold.settled(), Some(Ok(_))));
         if when.is_none() && !has_holds() {
+            return Ok(None);
+        }
+        // Only the old code can end such a hold, and it will be offered again before it could commit. If it could
+        // commit at once, the settlement is refunded here, and that leg is listed.
+        if run.suspect_resending() && when.is_some_and(|when| !matches!(verdict(when), Some(Ok(())))) {
             return Ok(None);
         }
         let Some(number) = this.update(|escrow| escrow.number_if_undecided(&run)) else { return Ok(None) };

@@ -78,9 +78,9 @@ impl Escrow {
         teller
     }
 
-    /// For an escrow that takes another name, under which no ledger has been greeted.
-    pub(super) fn end_connections(&mut self) {
-        let names: Vec<_> = self.ledgers.iter().map(|(name, _)| name).collect();
+    /// Refuses these ledgers' tellers until they are connected again.
+    pub(super) fn end_connections(&mut self, ends: impl Fn(&Connected) -> bool) {
+        let names: Vec<_> = self.ledgers.iter().filter(|(_, it)| ends(it)).map(|(name, _)| name).collect();
         names.iter().for_each(|name| _ = self.ledgers.update(name, |it| it.incarnation = 0));
     }
 
@@ -117,6 +117,11 @@ impl Escrow {
     /// be mixed with tellers, or one that is no ledger would pay for a real one's credit.
     pub(super) fn route(&self, this: Ref<Self>, legs: &[Leg], direct: bool) -> Result<Vec<Route>> {
         let direct = direct && !legs.iter().any(|leg| leg.ledger.is_own());
+        // The ledger may have been lost with the escrow, and a new one learns that only from `connect`.
+        ensure!(
+            !(direct && self.is_unreconciled() && self.is_replacement()),
+            "the escrow has taken another's place, and takes only tellers until its operator has called `reconciled`"
+        );
         let mut routes = Vec::with_capacity(legs.len());
         for (place, leg) in legs.iter().enumerate() {
             routes.push(if direct {
@@ -151,7 +156,10 @@ impl Escrow {
         })?;
         let Connected { mandate, currency, incarnation: then, counts_legs, .. } = self.connected(&name)?;
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
-        ensure!(then == incarnation(), "the escrow was restored, and `{name}` has not been connected again");
+        ensure!(
+            then == incarnation(),
+            "the escrow or the ledger was restored, and `{name}` has not been connected again"
+        );
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }

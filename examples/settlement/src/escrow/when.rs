@@ -22,7 +22,7 @@ impl<'de> Deserialize<'de> for Unread {
     }
 }
 
-fn verdict(when: Promise) -> Option<Result<()>> {
+pub(super) fn verdict(when: Promise) -> Option<Result<()>> {
     let rejection = when.cast::<Unread>().settled()?.err().filter(|error| error.code().is_some());
     Some(rejection.map_or(Ok(()), Err))
 }
@@ -58,6 +58,17 @@ impl Lookout {
 }
 
 impl Escrow {
+    pub(super) fn count_conditional(&mut self, change: i64) {
+        let count = self.conditional.get(&0).unwrap_or(0);
+        self.conditional.insert(&0, &count.saturating_add_signed(change));
+    }
+
+    pub(super) fn may_have_had_conditions(&self) -> bool {
+        !self.restores.has_always_counted
+            || self.may_have_forgotten()
+            || self.conditional.get(&0).unwrap_or(0) > 0
+    }
+
     /// Whether a settlement's holds were made in this history. A call that version 0.4 began has left no note.
     pub(super) fn trusts_holds(&self, number: u64) -> bool {
         self.waiting

@@ -51,6 +51,14 @@ impl Ledger {
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
     }
 
+    /// Code before version 0.5 neither said nor noted under which name.
+    pub(super) fn was_connected(&self, escrow: &str, alias: &str) -> bool {
+        self.escrow_numbers.get(escrow).is_some_and(|escrow| {
+            !self.deployed.contains(&0)
+                || [alias, ""].iter().any(|&it| self.aliases.contains(&(escrow, it.to_owned())))
+        })
+    }
+
     /// For a ledger that takes the place of one that was lost at another kernel. One that is in use is left open, since any
     /// holder of a mandate can bring this about.
     pub(super) fn close_if_new(&mut self) {

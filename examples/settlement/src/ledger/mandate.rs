@@ -192,9 +192,16 @@ impl Mandate {
         has_met: Option<bool>,
         is_vouched_for: Option<bool>,
         witness: Option<Ref>,
+        knows_as: Option<String>,
     ) -> Result<Option<String>> {
         let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
-        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for, witness))
+        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for, witness, knows_as))
+    }
+
+    /// As [`Ledger::misses_no_escrow`].
+    pub async fn misses_no_escrow(this: Ref<Self>, escrow: String) -> Result<bool> {
+        let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
+        Ok(Ledger::misses_no_escrow(ledger, escrow).await)
     }
 
     /// As [`Ledger::recall`].

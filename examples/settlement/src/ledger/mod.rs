@@ -71,6 +71,12 @@ pub struct Ledger {
     greeters: Map<EscrowNo, Ref>,
     /// The escrows that came with no greeting, each with the earlier ones that have answered since.
     strangers: Map<EscrowNo, BTreeSet<EscrowNo>>,
+    /// What each escrow has connected it as, or nothing if the escrow did not say.
+    #[map(name = "aliases")]
+    aliases: Map<(EscrowNo, String), ()>,
+    /// The escrows that have taken another's name, and that name. Only a restore brings such a one back.
+    #[map(name = "renamed")]
+    renamed: Map<EscrowNo, String>,
     /// The escrows that bar `reopen`, each with the history in which it does.
     unready: Map<EscrowNo, u64>,
     /// The histories in which its operator has called `reopen`.
@@ -248,7 +254,7 @@ impl Ledger {
 
     /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
     /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
-    /// if it was connected to one of this name before, or may have forgotten that. A new name is refused while an earlier
+    /// if it was connected to one that it `knows_as` this before, or may have forgotten that. A new name is refused while an earlier
     /// escrow is missing, unless it `is_vouched_for` as taking no other's place. An earlier escrow of the
     /// same name and another `witness` counts as lost unless it answers.
     pub async fn greet(
@@ -258,8 +264,13 @@ impl Ledger {
         has_met: Option<bool>,
         is_vouched_for: Option<bool>,
         witness: Option<Ref>,
+        knows_as: Option<String>,
     ) -> Result<Option<String>> {
+        knows_as.as_deref().map_or(Ok(()), |name| check_name(name, "a ledger's"))?;
+        this.read(|ledger| ledger.check_not_renamed(&escrow))?;
         if let Some(witness) = witness {
+            // Greetings may end in another order than they came.
+            this.update(|ledger| ledger.note_renaming(witness, &escrow))?;
             for gone in
                 this.read(|ledger| ledger.call_on_namesakes(&escrow, witness)).silent_witnesses().await
             {
@@ -273,24 +284,33 @@ impl Ledger {
             bail!("{}", newcomers::refusal(&escrow, &absent));
         }
         this.update(|ledger| {
-            if has_met == Some(true) && !ledger.escrow_numbers.contains(&escrow) {
+            let alias = knows_as.clone().unwrap_or_default();
+            if has_met == Some(true) && !ledger.was_connected(&escrow, &alias) {
                 ledger.close_if_new();
             }
             let number = ledger.meet_escrow(&escrow)?;
+            ledger.aliases.insert(&(number, alias), &());
             if let Some(witness) = witness {
                 ledger.greeters.insert(&number, &witness);
             }
-            if is_vouched_for {
-                ledger.strangers.remove(&number);
-            }
+            ledger.strangers.remove(&number);
             ledger.note_readiness(number, is_ready == Some(true));
             Ok(ledger.currency.clone())
         })
     }
 
+    /// Whether every escrow that this one could be replacing still answers. It notes nothing.
+    pub async fn misses_no_escrow(this: Ref<Self>, escrow: String) -> bool {
+        this.read(|ledger| ledger.is_open() && ledger.check_not_renamed(&escrow).is_ok())
+            && this.read(|ledger| ledger.call_the_roll(&escrow)).absentee(this).await.is_none()
+    }
+
     /// The operator's word that the escrow of this name is none that this ledger knows by another.
     pub fn admit(&mut self, escrow: String) -> Result<()> {
-        self.meet_escrow(&escrow).map(|number| _ = self.strangers.remove(&number))
+        let number = self.meet_escrow(&escrow)?;
+        self.strangers.remove(&number);
+        self.renamed.remove(&number);
+        Ok(())
     }
 
     /// The ledger calls this itself.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use vatkeep_sdk::prelude::*;
 
 use super::{EscrowNo, Hold, Ledger, LedgerCalls, Request, closure};
-use crate::{PATIENCE, id::Id};
+use crate::{PATIENCE, check_name, id::Id};
 
 /// More cannot be asked in a crank, and count as silent.
 pub(super) const MOST_ESCROWS: usize = 1000;
@@ -117,9 +117,13 @@ impl Ledger {
         self.call_on(self.escrow_numbers.get(name).into_iter().collect(), Some(witness))
     }
 
-    /// Nobody is asked for the sake of a name that is known.
+    /// Nobody is asked for the sake of a name that is known, unless it is a stranger's.
     pub(super) fn call_the_roll(&self, newcomer: &str) -> RollCall {
-        let earlier = if self.escrow_numbers.contains(newcomer) { 0 } else { self.counts.named_escrows };
+        let earlier = match self.escrow_numbers.get(newcomer) {
+            Some(number) if self.strangers.contains(&number) => number - 1,
+            Some(_) => 0,
+            None => self.counts.named_escrows,
+        };
         let mut roll_call = self.call_on((1..=earlier).take(MOST_ESCROWS + 1).collect(), None);
         let is_whole =
             roll_call.escrows.len() <= MOST_ESCROWS && self.escrows.iter().nth(MOST_ESCROWS).is_none();
@@ -130,8 +134,31 @@ impl Ledger {
         roll_call
     }
 
+    /// For a witness that greets under this name.
+    pub(super) fn note_renaming(&mut self, witness: Ref, name: &str) -> Result<()> {
+        check_name(name, "an escrow's")?;
+        let own = self.escrow_numbers.get(name);
+        let greeters: Vec<_> = self.greeters.iter().take(MOST_ESCROWS).collect();
+        for (former, _) in greeters.into_iter().filter(|&(former, its)| its == witness && Some(former) != own)
+        {
+            self.renamed.insert(&former, &name.to_owned());
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_not_renamed(&self, name: &str) -> Result<()> {
+        let later = self.escrow_numbers.get(name).and_then(|former| self.renamed.get(&former));
+        later.map_or(Ok(()), |later| {
+            Err(closure::for_now(format!(
+                "the escrow `{name}` has since taken the name `{later}`, and would pay that one's IDs again: call its `replace` \
+                 once more"
+            )))
+        })
+    }
+
     /// For a name that comes with a reserve.
     pub(super) fn meet_stranger(&mut self, name: &str) -> Result<EscrowNo> {
+        self.check_not_renamed(name)?;
         let earlier = self.counts.named_escrows;
         let number = self.meet_escrow(name)?;
         if earlier > 0 && number > earlier {

@@ -97,6 +97,31 @@ fn a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopen
     }
 }
 
+#[test]
+fn so_it_is_if_that_escrow_has_first_connected_it_under_another_name_or_been_admitted() {
+    for is_admitted in [false, true] {
+        let world = World::new();
+        let mut market = Market::native(&world);
+        market.settle("all of it", OPENING).wait().unwrap();
+        world.wipe(market.banks[0]);
+        [market.banks[0]] = world.kernels();
+        let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+        heir.open_accounts(1, 3, OPENING, None).wait().unwrap();
+        market.ledgers[0] = heir;
+        if is_admitted {
+            heir.admit(market.escrow.name().wait().unwrap()).wait().unwrap();
+        } else {
+            for mandate in ["hub", "another"] {
+                let mandate = heir.mandate(mandate, any_terms()).wait().unwrap();
+                market.escrow.connect("spare", mandate).wait().unwrap();
+            }
+        }
+        assert_eq!(market.alarms(market.banks[0]), []);
+        market.connect(market.escrow);
+        assert!(market.settle("again", OPENING).wait().unwrap_err().message().contains("`reopen`"));
+    }
+}
+
 /// Each leaves the kernel without what was deployed after the backup.
 const LOSSES: [fn(&World, Kernel, &vatkeep_testkit::Backup); 2] =
     [|world, kernel, _| world.wipe(kernel), World::restore];
@@ -153,9 +178,14 @@ fn an_escrow_that_is_deployed_after_a_loss_settles_nothing_until_its_operator_sa
             .unwrap();
         assert!(market.escrow.replace("another").wait().is_err());
         market.tellers = market.connect(market.escrow);
+        if is_heir {
+            // Its lines state no count.
+            assert!(market.settle("x", 250).wait().unwrap_err().message().contains("`reconciled`"));
+            market.assert_nothing_frozen_once_reconciled();
+        }
         assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
         assert_eq!(market.balances()[0], OPENING - if is_heir { 250 } else { 500 });
-        if is_heir { market.assert_nothing_frozen_once_reconciled() } else { market.assert_nothing_frozen() }
+        market.assert_nothing_frozen();
     }
 }
 
@@ -254,13 +284,14 @@ fn a_deal_stays_funded_if_its_ledger_is_disconnected_and_connected_with_the_same
 }
 
 #[test]
-#[should_panic = "the ID is used up"]
-fn known_issue_a_payment_that_comes_between_a_ledgers_restore_and_its_connect_is_refunded() {
+fn a_payment_that_comes_between_a_ledgers_restore_and_its_connect_is_refused_and_can_be_repeated() {
     let world = World::new();
     let market = Market::native(&world);
     world.restore(market.banks[0], &world.backup(market.banks[0]));
     world.advance(Duration::from_secs(1));
-    assert!(market.settle("x", 250).wait().is_err(), "the ID is used up");
+    assert!(
+        market.settle("x", 250).wait().unwrap_err().message().contains("`east` has not been connected again")
+    );
     market.connect(market.escrow);
     market.ledgers[0].reopen().wait().unwrap();
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);

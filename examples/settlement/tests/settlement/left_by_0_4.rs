@@ -1,12 +1,9 @@
-//! Repeats that cannot be recognised, because a module of version 0.4 kept too little.
+//! Repeats that are refused, because a module of version 0.4 kept too little to recognise them.
 
 use vatkeep_sdk::record;
 use vatkeep_vats::{ARBITER, ESCROW, LEDGER};
 
-use super::{
-    upgrade::{LAST_ESCROW, LAST_LEDGER},
-    *,
-};
+use super::{upgrade::LAST_ESCROW, *};
 
 const LAST_ARBITER: &[u8] = include_bytes!("../0.4.0/arbiter.wasm");
 
@@ -45,38 +42,66 @@ fn an_arbiter_of_0_4_is_upgraded_while_a_ruling_waits_and_goes_on_opening_deals(
 }
 
 #[test]
-#[should_panic = "paid twice"]
-fn known_issue_a_lost_deal_that_an_arbiter_of_0_4_opened_is_paid_again() {
-    let world = sandboxed();
-    let market = Market::built(&world);
-    let arbiter = market.last_arbiter();
-    let backup = world.backup(market.hub);
-    let pay = || market.open_deal(arbiter, "x")?.call::<()>("release", ()).wait();
-    pay().unwrap();
-    world.restore(market.hub, &backup);
-    world.upgrade(market.hub, "arbiter", ARBITER, ()).unwrap();
-    market.connect(market.escrow);
-    _ = pay();
-    assert_eq!(market.balances(), [750, 1250], "paid twice");
+fn an_arbiter_that_may_have_lost_a_deal_of_0_4_opens_none_until_those_are_excluded() {
+    for is_replaced in [false, true] {
+        let world = sandboxed();
+        let market = Market::built(&world);
+        let mut arbiter = market.last_arbiter();
+        let backup = world.backup(market.hub);
+        let pay = |arbiter, id| market.open_deal(arbiter, id)?.call::<()>("release", ()).wait();
+        pay(arbiter, "x").unwrap();
+        if !is_replaced {
+            world.restore(market.hub, &backup);
+        }
+        world.upgrade(market.hub, "arbiter", ARBITER, ()).unwrap();
+        market.connect(market.escrow);
+        if is_replaced {
+            let key: String = arbiter.call("key", ()).wait().unwrap();
+            arbiter = world.deploy(market.hub, "heir", ARBITER, (market.escrow.desk().wait().unwrap(),));
+            arbiter.call::<()>("replace", (key,)).wait().unwrap();
+        } else {
+            arbiter.call::<()>("never_restored", ()).wait().unwrap();
+        }
+        let exclude = |ids: Vec<String>, more| arbiter.call::<()>("exclude", (ids, more)).wait();
+        let is_waiting = || pay(arbiter, "x").unwrap_err().message().contains("`exclude`");
+        assert!(is_waiting());
+        assert!(market.alarms(market.hub).contains(&("unlisted_deals".to_owned(), 1)));
+        exclude(vec!["x".to_owned()], false).unwrap_err();
+        exclude(statement(market.ledgers[0]).into_iter().filter_map(|line| line.id).collect(), true).unwrap();
+        assert!(is_waiting());
+
+        exclude(Vec::new(), false).unwrap();
+        assert!(pay(arbiter, "x").unwrap_err().message().contains("there has been a deal"));
+        pay(arbiter, "y").unwrap();
+        assert_eq!(market.balances(), [500, 1500]);
+        assert!(market.alarms(market.hub).iter().all(|(name, _)| name == "unreconciled"));
+    }
 }
 
 #[test]
-#[should_panic = "paid twice"]
-fn known_issue_a_ledger_of_0_4_lets_a_replacement_with_a_new_name_pay_an_id_again() {
+fn a_ledger_of_0_4_takes_no_leg_from_an_escrow_that_may_be_a_replacement_with_a_new_name() {
     let world = sandboxed();
-    let mut market = Market::new(&world, ESCROW, LAST_LEDGER);
+    let mut market = Market::with_last_ledgers(&world);
     market.settle("x", 250).wait().unwrap();
+    let name = market.escrow.name().wait().unwrap();
     world.wipe(market.hub);
     [market.hub] = world.kernels();
     market.escrow = world.deploy(market.hub, "escrow", ESCROW, ());
     market.tellers = market.ledgers.map(|ledger| ledger.reference().cast());
-    _ = market.settle("x", 250).wait();
-    assert_eq!(market.balances(), [750, 1250], "paid twice");
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    for refusal in [market.settle("x", 250).wait().err(), market.escrow.connect("east", mandate).wait().err()]
+    {
+        assert!(refusal.unwrap().message().contains("Upgrade the ledger"));
+    }
+    assert_eq!((market.outcome("x"), market.balances()), (None, [750, 1250]));
+
+    (1..3).for_each(|part| market.upgrade(part));
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains(&name));
+    assert_eq!(market.balances(), [750, 1250]);
 }
 
 #[test]
-#[should_panic = "half passes for the whole"]
-fn known_issue_half_of_an_exchange_of_0_4_passes_for_the_whole_if_the_other_ledger_was_never_connected() {
+fn half_of_an_exchange_of_0_4_does_not_pass_for_the_whole_while_the_other_ledger_has_yet_to_be_connected() {
     let world = sandboxed();
     let market = Market::direct(&world, LAST_ESCROW, LEDGER);
     let pair = |ledger: Ref<Teller>| [Leg::new(ledger, 1, -5), Leg::new(ledger, 2, 5)];
@@ -87,5 +112,10 @@ fn known_issue_half_of_an_exchange_of_0_4_passes_for_the_whole_if_the_other_ledg
     market.upgrade(0);
     let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
     let teller = market.escrow.connect(NAMES[0], mandate).wait().unwrap();
-    assert!(settle(pair(teller).into()).is_err(), "half passes for the whole");
+    assert!(settle(pair(teller).into()).unwrap_err().message().contains("perhaps more"));
+
+    let tellers = market.connect(market.escrow);
+    market.escrow.reconciled().wait().unwrap();
+    assert!(settle(pair(teller).into()).unwrap_err().message().contains("are not these"));
+    assert_eq!(settle(tellers.map(pair).concat()).unwrap().outcome, Outcome::Committed);
 }

@@ -73,6 +73,22 @@ impl<'w> Market<'w> {
 
     /// Its legs name the ledgers' roots.
     fn direct(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
+        Self::deployed(world, escrow, ledger).introduced()
+    }
+
+    /// A new escrow needs its operator's word before it uses a ledger of version 0.4.
+    fn vouched(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
+        let market = Self::deployed(world, escrow, ledger);
+        market.escrow.never_restored().wait().unwrap();
+        market.introduced()
+    }
+
+    fn with_last_ledgers(world: &'w World) -> Self {
+        let market = Self::vouched(world, vatkeep_vats::ESCROW, upgrade::LAST_LEDGER);
+        Self { tellers: market.connect(market.escrow), ..market }
+    }
+
+    fn deployed(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
         let [hub, east, west] = world.kernels();
         let ledgers = [east, west].map(|kernel| {
             let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger, ());
@@ -81,14 +97,17 @@ impl<'w> Market<'w> {
         });
         let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
         let tellers = ledgers.map(|ledger| ledger.reference().cast());
-        let market = Self { world, hub, banks: [east, west], escrow, ledgers, tellers };
-        // Introduces the kernels to each other, so that a test may start with a fault.
-        let nothing = ledgers.map(|ledger| Leg::new(ledger.reference(), 0, 0));
+        Self { world, hub, banks: [east, west], escrow, ledgers, tellers }
+    }
+
+    /// Introduces the kernels to each other, so that a test may start with a fault.
+    fn introduced(self) -> Self {
+        let nothing = self.ledgers.map(|ledger| Leg::new(ledger.reference(), 0, 0));
         assert_eq!(
-            escrow.settle(Settlement::new("-", nothing.into())).wait().unwrap().outcome,
+            self.escrow.settle(Settlement::new("-", nothing.into())).wait().unwrap().outcome,
             Outcome::Refunded
         );
-        market
+        self
     }
 
     /// Account 1 of the first ledger pays account 2 of the second.

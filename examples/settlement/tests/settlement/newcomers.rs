@@ -198,3 +198,137 @@ fn a_ledger_that_was_connected_before_replace_takes_no_leg_until_it_is_reopened(
         assert_eq!(pay().unwrap().outcome, Outcome::Committed);
     }
 }
+
+#[test]
+fn a_paid_id_that_no_ledger_has_read_is_not_refunded_by_a_newcomer() {
+    for has_paid_another in [false, true] {
+        let world = World::new();
+        let (market, _) = after_a_loss(&world, true);
+        if has_paid_another {
+            assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
+            world.advance(Duration::from_secs(11));
+        }
+        market.cut_off_the_hub();
+        let repeat = market.settle("x", 250);
+        world.advance(Duration::from_secs(90));
+        assert_ne!(market.outcome("x"), Some(Outcome::Refunded));
+        world.heal();
+        assert!(repeat.wait().unwrap_err().message().contains("no ledger has said whether `x` was settled"));
+        assert_eq!(market.outcome("x"), None);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn nor_does_a_direct_leg_get_a_newcomer_past_the_roll_call_of_connect() {
+    let world = World::new();
+    let (market, name) = after_a_loss(&world, true);
+    market.settle("y", 1).wait().unwrap();
+    let mandate = market.ledgers[0].mandate("new", any_terms()).wait().unwrap();
+    assert!(market.escrow.connect("east", mandate).wait().unwrap_err().message().contains(&name));
+}
+
+#[test]
+fn a_newcomer_refunds_direct_legs_unasked_once_a_ledger_has_missed_no_earlier_escrow() {
+    for is_away_at_first in [false, true] {
+        let world = World::new();
+        let first = Market::native(&world);
+        let first_hub = first.hub;
+        let market = first.with_another_escrow();
+        if is_away_at_first {
+            world.crash(first_hub);
+            market.settle("early", 1).wait().unwrap();
+            world.advance(Duration::from_secs(61));
+            world.restart(first_hub);
+            world.advance(Duration::from_secs(61));
+        }
+        market.settle("y", 1).wait().unwrap();
+        world.run();
+        market.cut_off_the_hub();
+        market.settle("z", 1);
+        world.advance(Duration::from_secs(61));
+        assert_eq!(market.outcome("z"), Some(Outcome::Refunded));
+    }
+}
+
+#[test]
+fn an_heir_sends_no_direct_leg_to_a_ledger_that_may_have_been_replaced_too() {
+    let world = World::new();
+    let (mut market, name) = after_a_loss(&world, true);
+    market.escrow.replace(&name).wait().unwrap();
+    world.crash(market.banks[0]);
+    [market.banks[0]] = world.kernels();
+    let ledger = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+    ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
+    (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
+    let spend_everything = || market.settle("y", OPENING).wait();
+    assert!(spend_everything().unwrap_err().message().contains("`reconciled`"));
+
+    market.connect(market.escrow);
+    ledger.adjust("x", 0, 1, -250, "lost", Some(name), None, Some(2)).wait().unwrap();
+    market.escrow.reconciled().wait().unwrap();
+    ledger.reopen().wait().unwrap();
+    assert_eq!(spend_everything().unwrap().outcome, Outcome::Refunded);
+    market.assert_nothing_frozen();
+}
+
+/// A second escrow connects the ledgers while the first runs, with a deal open. The first's kernel then vanishes.
+fn with_a_spare(world: &World) -> (Market<'_>, String) {
+    let first = Market::native(world);
+    first.escrow.settle(Settlement { when: Some(first.condition("when")), ..first.swap("open", 5) });
+    let (lost, name) = (first.hub, first.escrow.name().wait().unwrap());
+    let market = first.with_another_escrow();
+    let tellers = market.connect(market.escrow);
+    world.crash(lost);
+    (Market { tellers, ..market }, name)
+}
+
+#[test]
+fn reconciled_has_a_replaced_escrows_holds_listed_as_connect_does() {
+    let world = World::new();
+    let (market, name) = with_a_spare(&world);
+    market.escrow.replace(name).wait().unwrap();
+    market.escrow.reconciled().wait().unwrap();
+    assert_eq!(market.ledgers.map(|it| it.in_doubt(None, None).wait().unwrap().rows.len()), [1, 1]);
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+}
+
+#[test]
+fn an_escrow_that_is_restored_from_before_its_replace_is_refused_until_it_has_that_name_again() {
+    let world = World::new();
+    let (mut market, name) = with_a_spare(&world);
+    let backup = world.backup(market.hub);
+    let pay = |market: &mut Market| {
+        market.escrow.replace(&name).wait().unwrap();
+        market.tellers = market.connect(market.escrow);
+        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.balances(), [750, 1250]);
+    };
+    pay(&mut market);
+    world.restore(market.hub, &backup);
+    let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
+    market.tellers = mandates.map(Ref::cast);
+    for refusal in
+        [market.escrow.connect("east", mandates[0]).wait().err(), market.settle("x", 250).wait().err()]
+    {
+        assert!(refusal.unwrap().message().contains(&name));
+    }
+    pay(&mut market);
+}
+
+#[test]
+fn a_connect_that_was_under_way_at_replace_does_not_count() {
+    let world = World::new();
+    let (market, name) = after_a_loss(&world, true);
+    let [bank] = world.kernels();
+    let ledger = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
+    let mandate = ledger.mandate("hub", any_terms()).wait().unwrap();
+    world.cut(market.hub, bank);
+    let connecting = market.escrow.connect("north", mandate);
+    world.run();
+    market.escrow.replace(name).wait().unwrap();
+    world.heal();
+    assert!(connecting.wait().unwrap_err().message().contains("`connect` again"));
+    market.escrow.connect("north", mandate).wait().unwrap();
+    assert_eq!(market.alarms(bank), [("closed_ledger".to_owned(), 1)]);
+}

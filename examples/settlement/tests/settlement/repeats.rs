@@ -18,11 +18,11 @@ pub fn forgetful(world: &World) -> Market<'_> {
 }
 
 impl Market<'_> {
-    fn outcome(&self, id: &str) -> Option<Outcome> {
+    pub fn outcome(&self, id: &str) -> Option<Outcome> {
         self.escrow.status(id).wait().unwrap().map(|status| status.outcome)
     }
 
-    fn cut_off_the_hub(&self) {
+    pub fn cut_off_the_hub(&self) {
         self.banks.iter().for_each(|&bank| self.world.cut(self.hub, bank));
     }
 }
@@ -186,7 +186,7 @@ fn nor_does_it_if_a_module_of_0_4_took_part_and_so_nothing_says_how_many_legs_it
     use vatkeep_vats::{ESCROW, LEDGER};
     for (escrow, ledger) in [(LAST_ESCROW, LEDGER), (ESCROW, LAST_LEDGER)] {
         let world = sandboxed();
-        let market = Market::direct(&world, escrow, ledger);
+        let market = Market::vouched(&world, escrow, ledger);
         let refusal = repeat_the_surviving_half(&market, || (0..3).for_each(|part| market.upgrade(part)));
         assert!(refusal.unwrap_err().message().contains("perhaps more"));
         assert_eq!(market.outcome("x"), None);

@@ -26,7 +26,7 @@ fn assert_waits_idle(world: &World, kernel: Kernel, name: &str) {
 
 /// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and a second payment of that money.
 fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Status>) {
-    let market = Market::direct(world, ESCROW, LEDGER);
+    let market = Market::vouched(world, ESCROW, LEDGER);
     let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
     own.open_accounts(1, 2, OPENING, None).wait().unwrap();
     let backup = world.backup(market.hub);
@@ -97,6 +97,7 @@ fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_k
     let world = sandboxed();
     let [hub, bank] = world.kernels();
     let escrow = world.deploy::<Escrow>(hub, "escrow", ESCROW, ());
+    escrow.never_restored().wait().unwrap();
     let ledger = world.deploy::<Ledger>(bank, "ledger", LAST_LEDGER, ());
     ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
     world.restore(bank, &world.backup(bank));

@@ -1,7 +1,11 @@
 //! Upgrades, above all from the modules that versions 0.3.0 and 0.4.0 shipped.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
+use vatkeep_sdk::abi::{Delivery, End, Host};
 use vatkeep_testkit::admin::Command;
 use vatkeep_vats::{ESCROW, LEDGER};
 
@@ -97,13 +101,14 @@ fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_o
 #[test]
 fn a_restored_escrow_refuses_a_repeat_until_its_ledgers_can_say_which_legs_they_have() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    let market = Market::with_last_ledgers(&world);
     let backup = world.backup(market.hub);
     market.commit("x", 250);
     world.restore(market.hub, &backup);
     market.connect(market.escrow);
     assert!(market.settle("x", 250).wait().unwrap_err().message().contains("must be upgraded"));
     _ = [1, 2].map(|part| market.upgrade(part));
+    market.escrow.reconciled().wait().unwrap();
     market.commit("x", 250);
     assert_eq!(market.balances(), [750, 1250]);
 }
@@ -151,6 +156,7 @@ fn an_heir_does_not_pay_an_old_id_again_in_any_order_while_the_lost_escrow_is_no
     let name = old.escrow.name().wait().unwrap();
     let escrow = world.deploy::<Escrow>(old.hub, "heir", ESCROW, (name,));
     let market = Market { escrow, tellers: old.connect(escrow), ..old };
+    escrow.reconciled().wait().unwrap();
     let mut repeat = market.swap("x", 250);
     repeat.legs.reverse();
     assert_eq!(escrow.settle(repeat).wait().unwrap().outcome, Outcome::Committed);
@@ -192,6 +198,9 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
         world.restore(market.hub, &backup);
         world.run();
         world.upgrade(market.hub, "escrow", if upgraded { ESCROW } else { OLD_ESCROW }, ()).unwrap();
+        if upgraded {
+            market.escrow.reconciled().wait().unwrap();
+        }
         market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
         assert_eq!(market.settle("x", 250).wait().unwrap().outcome, outcome);
         assert_eq!(market.balances(), [750, 1250]);
@@ -275,7 +284,7 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_doubts_raise_alarms() {
 #[test]
 fn no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    let market = Market::with_last_ledgers(&world);
     lost_disks::forget_the_decision(&market);
     market.connect(market.escrow);
     let resolve = |decision: Decision| market.escrow.resolve("x", 0, decision, "-").wait();
@@ -369,6 +378,70 @@ fn a_settlement_of_an_earlier_version_does_not_commit_on_a_hold_that_was_lost_wh
         world.heal();
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
         assert_eq!((market.balances(), market.open_holds(1)), ([1000, 1000], 0));
+    }
+}
+
+#[test]
+fn a_reserve_that_0_4_sent_again_to_a_ledger_of_0_3_is_ended_or_listed_after_the_upgrade() {
+    let compiler = Compiler::new(None).unwrap();
+    let mut ends = Vec::new();
+    for (steps, end) in (0..5).flat_map(|steps| ["healed", "fulfilled", "cancelled"].map(|end| (steps, end)))
+    {
+        let compiler = compiler.clone();
+        let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
+        let mut market = Market::direct(&world, LAST_ESCROW, OLD_LEDGER);
+        market.tellers[1] = market.tellers[0];
+        let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        let deal = market.escrow.settle(Settlement { when, ..market.swap("x", 250) });
+        (0..steps).for_each(|_| _ = world.step());
+        market.cut_off_the_hub();
+        world.run();
+        let is_unheard =
+            market.open_holds(0) > 0 && !market.escrow.status("x").wait().unwrap().unwrap().funded;
+        if !is_unheard {
+            continue;
+        }
+        market.upgrade(0);
+        world.run();
+        match end {
+            "healed" => world.heal(),
+            "cancelled" => {
+                let id = world.suspended_calls(market.hub)[0].id;
+                world.admin(market.hub, Command::CancelCall { id }).unwrap();
+            }
+            _ => {}
+        }
+        world.advance(Duration::from_secs(5));
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.run();
+        world.heal();
+        let status = deal.wait().unwrap();
+        world.run();
+        let holds = market.ledgers[0].holds(None, None).wait().unwrap().rows;
+        assert!(holds.iter().all(|hold| status.in_doubt.contains(&hold.leg)), "{end}: {status:?}, {holds:?}");
+        ends.push((status.outcome, holds.is_empty()));
+    }
+    assert_eq!(ends, [(Outcome::Committed, true), (Outcome::Refunded, false), (Outcome::Refunded, false)]);
+}
+
+#[test]
+fn an_upgrade_to_the_same_module_offers_it_the_calls_that_are_still_on_old_code() {
+    static IS_OFFERED: AtomicBool = AtomicBool::new(false);
+    // A kernel of version 0.4 offers none.
+    let new = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
+        Delivery::TakeOver { .. } if !IS_OFFERED.load(Relaxed) => End::NoSuchMethod(String::new()),
+        delivery => escrow::run(delivery, host),
+    };
+    let world = World::new();
+    let market = Market::native(&world);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 250) });
+    world.run();
+    for is_offered in [false, true] {
+        IS_OFFERED.store(is_offered, Relaxed);
+        world.upgrade(market.hub, "escrow", new, ()).unwrap();
+        world.run();
+        assert_eq!(world.suspended_calls(market.hub)[0].old_code, !is_offered);
     }
 }
 
@@ -468,7 +541,7 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
 #[test]
 fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escrow() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    let market = Market::with_last_ledgers(&world);
     [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
     world.upgrade(market.banks[0], "ledger", LAST_LEDGER, ()).unwrap();
     market.connect(market.escrow);
