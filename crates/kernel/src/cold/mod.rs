@@ -76,6 +76,8 @@ pub(crate) struct Waits {
     pub probed: Lookup<PairId, u64>,
     /// Those that wait for rows or a module.
     pub commands: Lookup<RequestId, Command>,
+    /// Those that wait for what a full step has put off.
+    pub behind_consequences: Vec<(RequestId, Command)>,
 }
 
 impl Kernel {

@@ -35,8 +35,21 @@ impl From<Obstacle> for AdminError {
     }
 }
 
+/// Like any other crank, such a command must see all that earlier cranks did.
+fn runs_a_vat(command: &Command) -> bool {
+    use Command::{CancelCall, Deploy, RetryCall, Upgrade};
+    matches!(command, Deploy { .. } | Upgrade { .. } | RetryCall { .. } | CancelCall { .. })
+}
+
 impl Kernel {
     pub(crate) fn command(&mut self, id: RequestId, command: Command) {
+        if runs_a_vat(&command) && self.has_put_off() && self.is_running() {
+            if self.is_stalled() && self.is_space_low() {
+                return self
+                    .answer(id, refuse("the disk is too full to finish earlier work; make room first"));
+            }
+            return self.waits.behind_consequences.push((id, command));
+        }
         if matches!(command, Command::Outbox { .. }) {
             self.close_chunks();
         }
@@ -65,6 +78,13 @@ impl Kernel {
     pub(crate) fn resume_command(&mut self, id: RequestId) {
         let command = self.waits.commands.remove(&id).expect("it was put off");
         self.command(id, command);
+    }
+
+    /// Those that still cannot go on wait again, in the same order.
+    pub(crate) fn resume_commands_behind_consequences(&mut self) {
+        for (id, command) in std::mem::take(&mut self.waits.behind_consequences) {
+            self.command(id, command);
+        }
     }
 
     fn answer(&mut self, id: RequestId, answered: Answered) {

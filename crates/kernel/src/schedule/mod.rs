@@ -124,6 +124,7 @@ impl Kernel {
         self.scheduler.lap_ns();
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
+            self.resume_commands_behind_consequences();
             while self.is_running() && self.refuses_while_stalled() && self.take_request() {
                 self.finish_step();
                 self.log.footprints().end_step();
@@ -159,6 +160,7 @@ impl Kernel {
             self.carry_out_stored();
             self.finish_step();
             self.log.footprints().end_step();
+            self.resume_commands_behind_consequences();
             let spent_ns = self.scheduler.lap_ns();
             self.scheduler.time.jobs_ns += spent_ns;
             self.scheduler.since_eviction_ns += spent_ns;

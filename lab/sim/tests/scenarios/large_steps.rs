@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vatkeep_kernel::admin::{self, Command, Paging};
 use vatkeep_sim::{Crank, Ref};
 
 use crate::*;
@@ -267,4 +268,47 @@ fn a_long_chain_of_returned_promises_does_not_log_its_value_again_and_again() {
     let logged = world.status(a.kernel).unwrap().counters.record_bytes - before;
     assert_eq!(world.outcome(call), FULFILLED);
     assert!(logged < 10 * u64::from(VALUE_BYTES), "{logged} bytes were logged");
+}
+
+#[test]
+fn no_command_runs_a_vat_ahead_of_what_a_full_step_left() {
+    let (mut world, [a, b]) = world();
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT));
+    promises.iter().for_each(|promise| give(&mut world, a, root, *promise));
+    let hold = world.share_object(a, b);
+    let tries = Rc::new(RefCell::new(0));
+    let counted = tries.clone();
+    // The vat checks each reference that it is handed, so it fails if the revoked one is still its own.
+    let trap_once = world.script(move |_| {
+        *counted.borrow_mut() += 1;
+        if *counted.borrow() == 1 { Finish::Fail(Code::Trapped) } else { Finish::DONE }
+    });
+    let wait = world.script(move |_| Finish::wait_for(&[], trap_once));
+    world.send(b, hold, "pay", &[], wait);
+    world.run_until_quiet();
+    let stuck = Command::Calls { vat: None, stuck: true, paging: Paging { from: 0, limit: 1 } };
+    let admin::Answer::Calls(stuck) = world.admin(a.kernel, stuck) else { panic!("no calls") };
+
+    let is_revoked = Rc::new(RefCell::new(false));
+    let told = is_revoked.clone();
+    let settle_and_revoke = world.script(move |vat| {
+        for &promise in &promises {
+            let resolver = vat.resolver(promise);
+            fulfil_with_much(vat, resolver, &[]);
+        }
+        let hold = vat.args[0];
+        vat.revoke(hold);
+        *told.borrow_mut() = true;
+        Finish::DONE
+    });
+    let root_of_a = world.introduce(a, b);
+    world.send(b, root_of_a, "close", &[hold], settle_and_revoke);
+    while !*is_revoked.borrow() {
+        world.run_for_ms(1);
+    }
+    world.admin(a.kernel, Command::RetryCall { id: stuck.rows[0].id });
+
+    world.run_until_quiet();
+    assert_eq!((world.rows(a.kernel).trapped_calls, *tries.borrow()), (0, 2));
+    assert_ends_in_short_records(world, a.kernel);
 }
