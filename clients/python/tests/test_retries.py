@@ -147,3 +147,14 @@ def test_a_far_copy_is_given_time_to_connect(
     monkeypatch.setattr(socket.socket, "connect", connect)
     answer = Transport(["127.0.0.1:1"], None).exchange("GET", "/", None, try_s)
     assert answer.body["error"]["message"].endswith(f"after {connect_s}.0 s")
+
+
+def test_an_address_of_a_family_that_the_system_lacks_is_passed_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        target = server.getsockname()
+        found = [(family, socket.SOCK_STREAM, 0, "", target) for family in (255, socket.AF_INET)]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
+        link = _Link(Address.parse(f"127.0.0.1:{target[1]}"), None)
+        link.connect()
+        assert link.sock.getpeername() == target
+        link.close()

@@ -86,7 +86,12 @@ class _Link(HTTPConnection):
     def connect(self) -> None:
         failure = OSError("another copy has taken over")
         for family, kind, _, _, target in socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM):
-            sock = socket.socket(family, kind)
+            try:
+                sock = socket.socket(family, kind)
+            except OSError as error:
+                # The system may lack the address's family, as with IPv6 turned off.
+                failure = error
+                continue
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # Otherwise the system goes on sending after a close, and a request that was given up runs later.
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
