@@ -56,6 +56,20 @@ fn a_vat_s_own_key_ref_is_shown_as_text() {
 }
 
 #[test]
+fn a_map_whose_keys_are_not_text_is_read() {
+    type Grid = BTreeMap<(u8, String), BTreeMap<bool, BTreeMap<u8, f64>>>;
+    let cell = BTreeMap::from([(true, BTreeMap::from([(7, f64::INFINITY)]))]);
+    let grid = Grid::from([((1, "$map".into()), cell), ((2, "b".into()), BTreeMap::new())]);
+    let mut cbor = Vec::new();
+    ciborium::into_writer(&grid, &mut cbor).unwrap();
+    let result = transcode::to_json(&cbor, &[]).unwrap();
+
+    assert_eq!(result.decode::<Grid>(), Ok(grid));
+    assert!(result.decode::<serde_json::Map<String, Value>>().unwrap().contains_key("$map"));
+    assert!(result.decode::<BTreeMap<String, Value>>().is_err());
+}
+
+#[test]
 fn a_value_is_json_already() {
     let value = json!([{ "$bytes": "AAAA" }, { "$$bytes": "text" }, { "$float": "inf" }]);
     assert_eq!(Json::of(&value).unwrap().as_str(), value.to_string());

@@ -3,10 +3,13 @@
 use std::fmt;
 
 use serde::{
-    Deserializer,
-    de::{DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, Unexpected, VariantAccess, Visitor},
+    Deserialize, Deserializer,
+    de::{
+        DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, Unexpected, VariantAccess, Visitor,
+        value::MapDeserializer,
+    },
 };
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, value::RawValue};
 
 use super::is;
 use crate::transcode::looks_special;
@@ -64,8 +67,27 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_map(Exact(visitor, Want::Collection))
+        if is::<V::Value, Map<String, Value>>() {
+            return self.0.deserialize_map(visitor);
+        }
+        let text = <&RawValue>::deserialize(self.0)?;
+        match serde_json::from_str(text.get()) {
+            // Serde would also read the form from a list.
+            Ok(MapForm { pairs }) if text.get().starts_with('{') => {
+                visitor.visit_map(Exact(MapDeserializer::new(pairs.into_iter()), Want::Any))
+            }
+            _ => text.deserialize_map(Exact(visitor, Want::Collection)),
+        }
+        .map_err(D::Error::custom)
     }
+}
+
+/// A map whose keys are not text.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MapForm<'a> {
+    #[serde(rename = "$map", borrow)]
+    pairs: Vec<(&'a RawValue, &'a RawValue)>,
 }
 
 impl Want {
