@@ -8,7 +8,7 @@
 use super::{
     defaults::{self, Filler},
     is_within,
-    shape::{MapField, Part, SET, Shape, TUPLE, Type, Usage},
+    shape::{MADE, MapField, Part, SET, Shape, TUPLE, Type, UNREAD, Usage},
 };
 use crate::vat::Class;
 
@@ -100,6 +100,10 @@ impl Place {
     /// Whether it is flattened, and is or may be a map.
     pub fn takes_any_name(&self) -> bool {
         self.means(FLATTENED) && !self.kind.contains("enum") && !self.kind.starts_with("a struct")
+    }
+
+    pub fn is_unlisted_by_sdk_4(&self) -> bool {
+        self.kind == UNREAD || self.path.contains(MADE)
     }
 
     fn means(&self, meaning: &str) -> bool {
@@ -214,9 +218,13 @@ fn key_kind(key: Type) -> (String, Option<String>) {
     let mut lister = Lister::default();
     lister.add(Place::default(), key);
     let parts = lister.places.iter().filter(|place| !place.kind.starts_with(TUPLE));
-    let kind = parts.clone().map(|place| place.kind.as_str()).collect::<Vec<_>>().join(", ");
-    let meanings: Vec<_> = parts.map(|place| place.meaning.as_deref().unwrap_or_default()).collect();
-    (kind, Some(meanings.join(", ").trim_end_matches([',', ' ']).to_owned()))
+    let (mut kinds, mut meanings) = (Vec::new(), Vec::new());
+    for place in parts {
+        // The kind is as SDK 0.4 saved it.
+        if place.is_unlisted_by_sdk_4() { &mut meanings } else { &mut kinds }.push(place.kind.as_str());
+        meanings.push(place.meaning.as_deref().unwrap_or_default());
+    }
+    (kinds.join(", "), Some(meanings.join(", ").trim_end_matches([',', ' ']).to_owned()))
 }
 
 /// `a::b::C<d::E>` as `C<E>`, so that a type may move.

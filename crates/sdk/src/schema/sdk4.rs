@@ -9,7 +9,7 @@ use super::{
 
 /// Whether SDK 0.4 saved `whole`, and so listed nothing like `part` in it.
 pub(super) fn left_out(whole: &Place, part: &Place) -> bool {
-    whole.meaning.is_none() && (part.kind == UNREAD || part.path.contains(MADE))
+    whole.meaning.is_none() && part.is_unlisted_by_sdk_4()
 }
 
 /// Corrects `old` by what the `new` code says of the same places.
@@ -52,6 +52,14 @@ pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
 /// Each place that may have been something else than SDK 0.4's schema says, and what must be true of it.
 pub(super) fn unsaved<'a>(old: &Index<'_>, new: &Index<'a>) -> impl Iterator<Item = (&'a str, &'a str)> {
     new.places().filter_map(|place| {
+        let is_map_beside = |map: &Place| {
+            map.takes_any_name()
+                && map.parent() == place.parent()
+                && old.get(&map.path).is_some_and(|was| left_out(was, place))
+        };
+        if place.kind == UNREAD && new.places().any(is_map_beside) {
+            return Some((&*place.path, "this field that is never read"));
+        }
         let before = old.get(&place.path).filter(|old| old.meaning.is_none())?;
         let what = match place.meaning.as_deref() {
             _ if place.kind == "Any" => return None,

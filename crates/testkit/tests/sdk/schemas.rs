@@ -501,6 +501,8 @@ fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
         let restate = |place: &str| {
             let mut texts: Vec<_> = place.split('\x1f').map(str::to_owned).collect();
             texts[3].truncate(6);
+            // It listed nothing of what a function makes, in a key either.
+            texts[2] = texts[2].replace("u16, whatever", "whatever");
             if &texts[3][1..2] != "0" {
                 texts[3].replace_range(2..3, "0");
             }

@@ -1,5 +1,7 @@
 //! Upgrades after which every record could be read, but some as another value.
 
+use vatkeep_sdk::{KeyBuf, KeyPart, KeyReader, MapKey};
+
 use super::*;
 
 vat_with!(settled, [] {}, {}, { Settled });
@@ -461,4 +463,42 @@ fn a_record_may_lack_any_field_that_an_earlier_schema_could_not_list() {
     assert_refused(&[unlisted_prices::run, low_prices::run, high_prices::run], false, ANOTHER_DEFAULT);
     assert_eq!(refusal(&[old, low_fee::run, low_fee::run], true), None);
     assert_eq!(refusal(&[low_fee::run, low_fee::run, high_fee::run], false), None);
+}
+
+vat_beside!(flat_charges, { #[serde(flatten)] charges: BTreeMap<String, u64> });
+vat_beside!(
+    tax_and_flat_charges,
+    { #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")] tax: Option<u64>, #[serde(flatten)] charges: BTreeMap<String, u64> }
+);
+
+#[test]
+fn an_unread_field_beside_a_flattened_map_is_refused_or_needs_its_authors_word() {
+    assert_refused(&[flat_charges::run, tax_and_flat_charges::run], false, "tax` is new");
+    let old: Run = |delivery, host| as_sdk_4(flat_charges::run, delivery, host);
+    assert_refused(&[old, tax_and_flat_charges::run], false, "tax` (this field that is never read)");
+}
+
+macro_rules! vat_keyed {
+    ($module:ident, $made:ty $(; $($constant:tt)*)?) => {
+        vat_of!(
+            $module,
+            Shelf => u8 = 1,
+            #[record] #[derive(Default)] pub struct Shelf { #[serde(deserialize_with = "or_default")] row: $made, side: bool },
+            impl KeyPart for Shelf { fn write(&self, key: &mut KeyBuf<'_>) { self.row.write(key) } },
+            impl MapKey for Shelf { fn read(key: &mut KeyReader<'_>) -> Self { Self { row: MapKey::read(key), side: false } } }
+            $(; $($constant)*)?
+        );
+    };
+}
+
+vat_keyed!(short_rows, u16);
+vat_keyed!(short_rows_as_before, u16; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
+vat_keyed!(named_rows, String);
+
+#[test]
+fn a_key_that_a_function_reads_outlasts_the_upgrade_from_sdk_4() {
+    let old: Run = |delivery, host| as_sdk_4(short_rows::run, delivery, host);
+    assert_eq!(refusal(&[old, short_rows_as_before::run, short_rows::run], true), None);
+    assert_refused(&[old, short_rows::run], false, "`Drawer.maps.things` (");
+    assert_refused(&[short_rows::run, named_rows::run], false, "has keys of");
 }
