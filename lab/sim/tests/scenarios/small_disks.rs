@@ -636,6 +636,48 @@ fn known_issue_megabytes_of_references_for_a_peer_that_is_away_stall_the_kernel(
     assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
 }
 
+/// Each answer that drains is taken for copies, so the kernel stalls later. But it too needs room, so they cannot use that up.
+#[test]
+fn copies_for_a_peer_that_is_away_leave_room_while_long_answers_go_to_another() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (for_b, for_c) = (world.introduce(a, b), world.introduce(a, c));
+    let round = |_| {
+        let (promise, gate) = (open(&mut world, a, Some(DAY_S)), open(&mut world, c, Some(DAY_S)));
+        let follow = following(&mut world, promise);
+        let calls = [(); 10].map(|()| world.send(b, for_b, "await", &[], follow));
+        let decide = world.script(move |vat| {
+            let resolver = vat.resolver(promise);
+            vat.resolve(resolver, Some(Answer::Value(vec![vat.root; 500])));
+            Finish::DONE
+        });
+        give(&mut world, c, for_c, gate);
+        world.run_until_quiet();
+        let answer = world.script(|vat| {
+            vat.padding = 120_000;
+            Finish::DONE
+        });
+        for task in [decide, answer] {
+            let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], task));
+            world.send(c, for_c, "await", &[], wait);
+        }
+        (gate, calls[0])
+    };
+    let (gates, calls): (Vec<_>, Vec<_>) = (0..CALLS).map(round).unzip();
+    world.run_until_quiet();
+    world.cut(a.kernel, b.kernel);
+
+    for gate in gates {
+        fulfil(&mut world, c, gate, None);
+        world.run_for_ms(200);
+    }
+
+    assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.outbox_bytes > 3 << 20));
+    world.lose_power_and_recover(a.kernel);
+    assert_room_is_left(&world, a);
+    world.join(a.kernel, b.kernel);
+    assert_all_settle(&mut world, &calls);
+}
+
 /// The first kernel is in the last of its room, and its second peer can tell whether it answers.
 fn near_the_end(world: &mut World, [a, _, c]: [Vat; 3]) -> Id {
     let root = world.introduce(a, c);
