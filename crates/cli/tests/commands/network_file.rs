@@ -184,5 +184,6 @@ async fn a_vat_with_other_arguments_is_reported_and_does_not_hold_up_the_referen
 
     let ran = alpha.run("apply network.toml").await;
     assert!(ran.code == Some(3) && ran.out.contains("deployed with other arguments"), "{ran:#?}");
+    assert!(ran.out.contains("by one of its methods") && !ran.out.contains("another name"), "{ran:#?}");
     assert!(alpha.0.join("references/reader.ref").exists());
 }

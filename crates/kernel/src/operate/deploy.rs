@@ -58,7 +58,7 @@ impl Kernel {
                 (Some(false), _) | (_, Some(false)) => Ok(self.root_url(vat)),
                 (Some(true), _) => refuse(format!(
                     "vat {name:?} was deployed with other arguments, so these were not used; leave them out, \
-                     upgrade it, or choose another name"
+                     and give it what has changed by one of its methods or an upgrade"
                 )),
                 (None, _) => refuse(format!(
                     "vat {name:?} was deployed by a release that did not record its arguments, so these were not \
