@@ -100,7 +100,8 @@ handle_type!(
 
 impl<T> Ref<T> {
     /// A number by which this vat can recognise the reference later, without keeping its object alive. It may change
-    /// when the reference breaks, and a promise in an object's place has one of its own.
+    /// when the reference breaks, and a promise in an object's place has one of its own. A restore may give the
+    /// number of what it lost to something new, so use `random` for a name that must be unique outside the vat.
     pub fn fingerprint(self) -> u64 {
         trace_use(self.0, 0);
         history::own_step(|| crank::host(|host| host.fingerprint(self.0)))

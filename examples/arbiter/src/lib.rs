@@ -33,6 +33,9 @@ pub struct Arbiter {
     deals: Map<String, Open>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     key: Option<Key>,
+    /// Its own key, drawn at its start so that every backup has it. One that 0.4 deployed has its fingerprint instead.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "drawn")]
+    drawn: Option<u64>,
     #[serde(default, rename = "unkeyed")]
     unkeyed: Unkeyed,
     /// The settlement of each lost deal that its operator has listed.
@@ -52,7 +55,7 @@ enum Unkeyed {
     Never,
 }
 
-/// What its settlements' IDs are made with. Until an operator says, that is its own fingerprint.
+/// What its settlements' IDs are made with. Until an operator says, that is its own key.
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Key {
@@ -121,8 +124,14 @@ impl Vat for Arbiter {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;
         args.finish()?;
-        let mut arbiter =
-            Self { escrow, deals: Map::new(), key: None, unkeyed: Unkeyed::Never, excluded: Map::new() };
+        let mut arbiter = Self {
+            escrow,
+            deals: Map::new(),
+            key: None,
+            drawn: Some(random()),
+            unkeyed: Unkeyed::Never,
+            excluded: Map::new(),
+        };
         if vatkeep_sdk::kernel_may_have_lost_state() {
             arbiter.await_key();
         }
@@ -242,7 +251,7 @@ impl Arbiter {
 
     fn key_bits(&self, this: Ref<Self>) -> Result<u64> {
         match self.key {
-            None | Some(Key::Own) => Ok(this.fingerprint()),
+            None | Some(Key::Own) => Ok(self.drawn.unwrap_or_else(|| this.fingerprint())),
             Some(Key::Inherited(key)) => Ok(key),
             Some(Key::Awaited) => bail!("{NO_KEY_ADVICE}"),
         }

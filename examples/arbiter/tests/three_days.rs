@@ -311,6 +311,35 @@ fn nor_does_one_at_a_kernel_with_a_new_id_if_its_escrow_may_have_had_deals() {
 }
 
 #[test]
+fn an_arbiter_under_another_name_beside_the_first_asks_for_its_key() {
+    let world = World::new();
+    let sale @ Sale { kernels: [court, ..], .. } = Sale::open(&world);
+    sale.buy_a_bell(&world, sale.arbiter).unwrap();
+    let second = world.deploy::<Arbiter>(court, "second", run, (sale.escrow.desk().wait().unwrap(),));
+    assert!(sale.buy_a_bell(&world, second).unwrap_err().message().contains("`replace`"));
+    assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
+}
+
+#[test]
+fn arbiters_of_two_restores_have_two_keys_and_each_keeps_its_own() {
+    let world = World::new();
+    let [court] = world.kernels();
+    let escrow = world.deploy::<Escrow>(court, "escrow", escrow::run, ());
+    let (desk, empty) = (escrow.desk().wait().unwrap(), world.backup(court));
+    let [first, second] = [(); 2].map(|()| {
+        world.restore(court, &empty);
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (desk,));
+        let unvouched = world.backup(court);
+        let key = || arbiter.never_restored().wait().and_then(|()| arbiter.key().wait()).unwrap();
+        let before = key();
+        world.restore(court, &unvouched);
+        assert_eq!(key(), before);
+        before
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn a_deal_that_the_escrow_refused_does_not_count_as_one_but_one_that_it_may_have_forgotten_does() {
     let world = World::new();
     let [court, east] = world.kernels();
