@@ -107,7 +107,7 @@ impl Kernel {
     fn send_answer(&mut self, tracer: Option<&Asker>, answer: Trace) {
         match tracer {
             Some(asker) if self.peers[asker.pair].has_ended() => {}
-            Some(asker) => self.send_trace(asker.pair, asker.beyond.clone(), answer),
+            Some(asker) => self.send_trace(asker.pair, asker.beyond.clone(), Vec::new(), answer),
             None => self.hear_answer(&[], answer),
         }
     }

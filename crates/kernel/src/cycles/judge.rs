@@ -212,11 +212,13 @@ impl Graph {
     pub fn judge_waits(mut self, members: &Members) -> BTreeMap<u64, Wait> {
         let is_undescribed = |node: &NodeIndex| self.graph[*node].shape == Shape::Undescribed;
         let mut loose_ends: Vec<_> = self.graph.node_indices().filter(is_undescribed).collect();
+        let has_said_all =
+            |home: Place| self.confirmed.contains_key(&home) && !members.all[home].is_cut_short;
         for remote in &self.remotes {
             let home = members.spokesman(self.graph[remote.node].member, remote.home);
             match home.and_then(|home| self.end(remote, home)) {
                 Some(end) => _ = self.graph.add_edge(remote.node, end, ()),
-                None if home.is_some_and(|home| self.confirmed.contains_key(&home)) => {}
+                None if home.is_some_and(has_said_all) => {}
                 None => loose_ends.push(remote.node),
             }
         }

@@ -1,7 +1,7 @@
 //! Which traces may run side by side, so that no peer can hold up the search for cycles that it is not on.
 //!
 //! A peer that always has more to say cannot be told from a long cycle or a busy hub, so a *patient* trace waits for it.
-//! Once that trace is overdue, *hasty* ones run beside it. They go without any peer that is slow. The first takes the
+//! Once that trace is overdue, *hasty* ones run beside it. They stop asking any peer that is slow. The first takes the
 //! patient one's own suspects, and later ones those that would have waited behind it.
 //!
 //! A wait that a hasty batch had no room or time for gets a whole trace, as it would have otherwise. That is in less of a

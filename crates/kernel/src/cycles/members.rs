@@ -59,6 +59,11 @@ pub(super) struct Member {
     /// The pair with the first of them, if that can be asked.
     pub pair: Option<PairId>,
     pub part: Part,
+    /// Its questions name us twice as their source. A kernel before 0.5 keeps one trace for each route, and so takes this one
+    /// for another.
+    pub is_asked_aside: bool,
+    /// The trace has run out of time for it. What it has described of its waits still counts, once it confirms that.
+    pub is_cut_short: bool,
     pub sown: BTreeSet<Seed>,
     /// Those of them that it has not been sent.
     pub unsent: Vec<Seed>,
@@ -66,14 +71,33 @@ pub(super) struct Member {
 
 impl Member {
     fn new(party: Party, route: Vec<Party>, pair: Option<PairId>, part: Part) -> Self {
-        Self { party, route, pair, part, sown: BTreeSet::new(), unsent: Vec::new() }
+        Self {
+            party,
+            route,
+            pair,
+            part,
+            is_asked_aside: false,
+            is_cut_short: false,
+            sown: BTreeSet::new(),
+            unsent: Vec::new(),
+        }
     }
 
     pub fn needs_asking(&self) -> bool {
         match self.part {
+            _ if self.is_cut_short => false,
             Part::New | Part::More => true,
             Part::Described { .. } => !self.unsent.is_empty(),
             Part::Asked { .. } | Part::Answered | Part::Confirmed | Part::Silent => false,
+        }
+    }
+
+    /// Asks it no more in the first pass. A cycle of waits can be judged from a part of the graph.
+    pub fn cut_short(&mut self, quarry: Quarry, now_us: u64) -> Part {
+        self.is_cut_short = true;
+        match (quarry, self.part) {
+            (Quarry::Deadlock, Part::More | Part::Described { .. }) => Part::Described { at_us: now_us },
+            _ => Part::Silent,
         }
     }
 

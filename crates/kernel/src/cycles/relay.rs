@@ -10,7 +10,7 @@ use vatkeep_wire::{
     trace::{Party, Seed, Trace},
 };
 
-use super::Quarry;
+use super::{Quarry, members::Member};
 use crate::{
     Kernel,
     peers::MAX_ENTRY_BYTES,
@@ -70,12 +70,17 @@ impl Kernel {
         pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
     }
 
+    pub(super) fn send_question(&mut self, pair: PairId, member: &Member, question: Trace) {
+        let behind = Vec::from_iter(member.is_asked_aside.then(|| self.own_party()));
+        self.send_trace(pair, member.route[1..].to_vec(), behind, question);
+    }
+
     /// Sends to the pair's peer, which passes it on along `ahead`.
-    pub(super) fn send_trace(&mut self, pair: PairId, ahead: Vec<Party>, trace: Trace) {
+    pub(super) fn send_trace(&mut self, pair: PairId, ahead: Vec<Party>, behind: Vec<Party>, trace: Trace) {
         let trace = carried(trace);
-        match ahead.is_empty() {
+        match ahead.is_empty() && behind.is_empty() {
             true => self.send(pair, &Entry::Trace(trace)),
-            false => self.send(pair, &Entry::Relay { ahead, behind: Vec::new(), trace }),
+            false => self.send(pair, &Entry::Relay { ahead, behind, trace }),
         };
     }
 
@@ -84,7 +89,8 @@ impl Kernel {
         if ahead.len() + behind.len() > MAX_RELAYS {
             return;
         }
-        if !ahead.is_empty() {
+        // The answer to a question that named us twice has arrived too.
+        if !ahead.is_empty() && ahead != [self.own_party()] {
             return self.relay(pair, ahead, behind, trace);
         }
         behind.reverse();

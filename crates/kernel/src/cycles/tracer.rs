@@ -167,12 +167,6 @@ impl Kernel {
             return true;
         }
         let asked_us = if lane == Lane::Hasty && !trace.confirming { now - trace.began_us } else { 0 };
-        let patient = self.cycles.traces.at(quarry, Lane::Patient).as_ref();
-        let would_oust_patient = |pair: PairId| {
-            let is_there = |other: &Member| other.pair == Some(pair) && other.part != Part::Silent;
-            self.peers[pair].link.as_ref().is_some_and(|link| link.has_one_lane)
-                && patient.is_some_and(|patient| patient.members.all.iter().any(is_there))
-        };
         for member in &mut trace.members.all {
             let is_laggard = || member.pair.is_some_and(|pair| trace.laggards.contains(&pair));
             let is_late = || {
@@ -190,13 +184,16 @@ impl Kernel {
                         false => Part::Silent,
                     }
                 }
-                Part::New if member.pair.is_some_and(would_oust_patient) => Part::Silent,
                 _ if member.pair.is_some() && member.needs_asking() && is_late() => {
                     trace.truncated |= quarry == Quarry::Deadlock && !is_laggard();
-                    Part::Silent
+                    member.cut_short(quarry, now)
                 }
                 // It would forget the trace while it waited for the others.
-                Part::Described { at_us } if !trace.confirming && at_us + SESSION_US / 2 <= now => Part::More,
+                Part::Described { at_us }
+                    if !trace.confirming && !member.is_cut_short && at_us + SESSION_US / 2 <= now =>
+                {
+                    Part::More
+                }
                 part => part,
             };
         }
@@ -227,13 +224,17 @@ impl Kernel {
         let (id, limit, member) = (trace.id_at(place), trace.reach.limit(), &mut trace.members.all[place]);
         let first = std::mem::replace(&mut member.part, Part::Asked { until_us, waits: 1 }) == Part::New;
         let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
-        let way = member.pair.map(|pair| (pair, member.route[1..].to_vec()));
+        if first && Lane::of(id) == Lane::Hasty {
+            let link = member.pair.and_then(|pair| self.peers[pair].link.as_ref());
+            member.is_asked_aside = member.route.len() > 1 || link.is_none_or(|link| link.has_one_lane);
+        }
+        if let Some(pair) = member.pair {
+            self.send_question(pair, member, Trace::Explore { id, first, limit, seeds });
+            return self.cycles.traces.put(trace);
+        }
         // Our own answer may come at once.
         self.cycles.traces.put(trace);
-        match way {
-            Some((pair, ahead)) => self.send_trace(pair, ahead, Trace::Explore { id, first, limit, seeds }),
-            None => self.ask_to_explore(None, id, seeds),
-        }
+        self.ask_to_explore(None, id, seeds);
     }
 
     /// Begins the second pass, unless a holder on the path has yet to be asked by a route that can be believed.
@@ -248,7 +249,7 @@ impl Kernel {
             let (id, member) = (trace.id_at(place), &mut trace.members.all[place]);
             if let (Part::Described { .. }, Some(pair)) = (member.part, member.pair) {
                 member.part = Part::Asked { until_us: self.clock.now.steady_us + ANSWER_US, waits: 1 };
-                self.send_trace(pair, member.route[1..].to_vec(), Trace::Confirm { id });
+                self.send_question(pair, member, Trace::Confirm { id });
             }
         }
     }
@@ -397,8 +398,8 @@ impl Kernel {
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, waits: &BTreeMap<u64, Wait>) -> bool {
         let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
-        for (place, member) in trace.members.all.iter().enumerate().filter(|(_, it)| it.part == Part::Silent)
-        {
+        let members = trace.members.all.iter().enumerate();
+        for (place, member) in members.filter(|(_, it)| it.part == Part::Silent || it.is_cut_short) {
             // One that was asked may answer next time, and no link of ours need come up to say so.
             is_incomplete |= member.pair.is_some() || place == US;
             self.cycles.rounds.has_missed_a_peer = true;

@@ -10,7 +10,7 @@ use vatkeep_wire::{
     ReplyTo, Tag, Target,
     reconcile::{Reconcile, Scope},
     record,
-    trace::Trace,
+    trace::{Party, Trace},
 };
 
 use super::{World, babble::Babble, kernel_id, kernel_of};
@@ -210,6 +210,17 @@ impl World {
             _ => None,
         };
         ears.flat_map(|ears| ears.entries.values()).filter_map(trace).collect()
+    }
+
+    /// The questions that it has put to the rogue or through it, each with the kernels ahead and those behind.
+    pub fn routed_to_rogue(&self, kernel: usize) -> Vec<(Vec<Party>, Vec<Party>, Trace)> {
+        let ears = self.machines[self.machine_of(kernel)].leader.iter().map(|leader| &leader.rogue);
+        let routed = |bytes: &Vec<u8>| match Entry::decode(bytes)? {
+            Entry::Trace(trace) => Some((vec![], vec![], trace)),
+            Entry::Relay { ahead, behind, trace } => Some((ahead, behind, trace)),
+            _ => None,
+        };
+        ears.flat_map(|ears| ears.entries.values()).filter_map(routed).collect()
     }
 
     /// The IDs and scopes of the markers that a kernel has sent to the rogue, in order.

@@ -127,6 +127,90 @@ fn known_issue_a_cycle_that_crosses_a_long_link_hundreds_of_times_is_rejected_la
     assert!(world.run_until(60_000, |world| world.outcome(call).is_some()), "it is late");
 }
 
+/// Closes a cycle of so many crossings after one of 1,600 over the same link. Returns whether it ends in 60 s.
+fn is_rejected_beside_a_long_cycle(crossings: usize) -> bool {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 100_000, ..large(Limits::default()) });
+    let long = crate::cycles::knot(&mut world, &[a, b].repeat(801)[..1601], None);
+    world.run_for_ms(120_000);
+    // A trace has been following close behind its calls.
+    world.lose_power_and_recover(a.kernel);
+    world.run_for_ms(50_000);
+    let call = crate::cycles::knot(&mut world, &[a, b].repeat(crossings)[..=crossings], None);
+    world.run_for_ms(100 * crossings as u64 + 1000);
+    assert_eq!(world.counters().get("promise cycles"), 0);
+    // This puts their waits in one batch.
+    world.lose_power_and_recover(a.kernel);
+
+    let is_rejected = world.run_until(60_000, |world| world.outcome(call).is_some());
+    assert!(world.run_until(600_000, |world| [long, call].iter().all(|it| world.outcome(*it).is_some())));
+    is_rejected
+}
+
+#[test]
+fn a_short_cycle_is_rejected_beside_a_long_one_over_the_same_link() {
+    assert!(is_rejected_beside_a_long_cycle(2));
+}
+
+#[test]
+#[should_panic = "it waits for the long one"]
+fn known_issue_a_cycle_that_takes_over_5_s_to_trace_waits_for_a_long_one_over_the_same_link() {
+    assert!(is_rejected_beside_a_long_cycle(100), "it waits for the long one");
+}
+
+/// A hasty trace sees every wait but the last ones, which lead out.
+#[test]
+fn a_long_ring_of_waits_that_ends_in_a_deadline_is_not_rejected() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 100_000, ..large(Limits::default()) });
+    let call = crate::cycles::knot(&mut world, &[a, b].repeat(200), Some(150));
+
+    assert!(world.run_until(300_000, |world| world.outcome(call).is_some()));
+    assert_eq!(world.counters().get("promise cycles"), 0);
+}
+
+/// The first kernel reaches two others, each of those the next two, and so on. A call races two calls to those in front of
+/// it, and the last ones wait for the first one's result. Returns whether that ends in 90 s.
+fn is_rejected_through_pairs_of_kernels<const KERNELS: usize>() -> bool {
+    let (mut world, vats) = World::with_setup::<KERNELS>(1, large(Limits::default()));
+    let rank = |vat: &Vat| vat.kernel.div_ceil(2);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    let mut tasks = [wait; KERNELS];
+    for from in vats[..KERNELS - 2].iter().rev() {
+        let next = vats.iter().filter(|to| rank(to) == rank(from) + 1);
+        let next = Vec::from_iter(next.map(|to| (world.introduce(*to, *from), tasks[to.kernel])));
+        tasks[from.kernel] = world.script(move |vat| {
+            let (args, mut promises) = (vat.args.clone(), vec![]);
+            for &(root, task) in &next {
+                let root = vat.get(root);
+                promises.push(vat.call(root, "race", &args, task));
+            }
+            Finish::Wait { promises, until: Until::First, deadline: None, keep: vec![], then: Task::Nothing }
+        });
+    }
+    for (a, b) in vats.iter().flat_map(|a| vats[..a.kernel].iter().map(move |b| (a, b))) {
+        if rank(a) != rank(b) + 1 {
+            world.cut(a.kernel, b.kernel);
+        }
+    }
+    let (promise, own) = (open(&mut world, vats[0], Some(DAY_S)), world.introduce(vats[0], vats[0]));
+    let call = world.send(vats[0], own, "race", &[promise], tasks[0]);
+    fulfil(&mut world, vats[0], promise, Some(call));
+
+    world.run_for_ms(90_000);
+    world.counters().get("promise cycles") > 0
+}
+
+#[test]
+fn a_race_between_cycles_that_are_traced_by_dozens_of_routes_is_rejected() {
+    assert!(is_rejected_through_pairs_of_kernels::<13>());
+}
+
+/// Each of the last two kernels is asked by 128 routes over each of its links, and takes part by 64.
+#[test]
+#[should_panic = "it stays open"]
+fn known_issue_a_race_between_cycles_that_are_traced_by_hundreds_of_routes_is_never_rejected() {
+    assert!(is_rejected_through_pairs_of_kernels::<19>(), "it stays open");
+}
+
 #[test]
 fn a_cycle_is_rejected_over_a_link_that_has_a_standing_queue() {
     let mut setup = Setup { latency_us: 50_000, ..large(Limits::default()) };

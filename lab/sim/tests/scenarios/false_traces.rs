@@ -1,5 +1,7 @@
 //! Whatever a member says in a trace, it can neither stop a kernel nor fill its memory.
 
+use std::collections::BTreeMap;
+
 use vatkeep_sim::{batch, kernel_id};
 use vatkeep_wire::{
     Batch, Entry, Incarnation, KernelId, Name, Passed, Question, Reference, ReplyTo,
@@ -285,17 +287,40 @@ fn a_member_that_always_has_more_to_say_holds_up_no_promise_cycle_that_it_is_not
     }
 }
 
-/// It would forget the first trace, which could then never find a slow cycle through it.
+/// A kernel of 0.4 keeps one trace for each route, and could never find a slow cycle if the first were ousted. The rogue is
+/// that kernel, or a newer relay before it.
 #[test]
-fn a_slow_peer_of_0_4_is_asked_by_no_second_trace() {
-    let (mut world, [a]) = World::with_setup(1, Setup { has_old_rogue: true, ..large(Limits::default()) });
-    follow_the_rogue(&mut world, a);
+fn a_hasty_trace_takes_another_route_to_a_slow_kernel_of_0_4() {
+    for way in [vec![], vec![invented(1)]] {
+        let setup = Setup { has_old_rogue: way.is_empty(), ..large(Limits::default()) };
+        let (mut world, [a]) = World::with_setup(1, setup);
+        follow_the_rogue(&mut world, a);
+        let asker = Party { id: kernel_id(world.rogue()), incarnation: Incarnation(1) };
+        let seed = Seed::Promise { asker, question: Question::Passed(1) };
+        let (mut answered, mut traces) = (0, BTreeMap::<_, Vec<u64>>::new());
 
-    dawdle(&mut world, 60, |_| false);
+        for _ in 0..600 {
+            let asked = world.routed_to_rogue(0).split_off(answered);
+            answered += asked.len();
+            let answers = asked.into_iter().filter_map(|(ahead, behind, question)| {
+                let Trace::Explore { id, .. } = question else { return None };
+                let trace = if ahead == way {
+                    traces.entry(behind.clone()).or_default().push(id);
+                    Trace::Found { id, facts: vec![], more: true }
+                } else {
+                    let onward = Fact::Remote { node: 1, home: way[0], seed, sent: 0, received: 0 };
+                    Trace::Found { id, facts: vec![onward], more: false }
+                };
+                Some(Entry::Relay { ahead: behind, behind: ahead, trace })
+            });
+            say(&mut world, answers.chain([Entry::Ping]));
+        }
 
-    let asked = world.asked_of_rogue(0);
-    assert!(asked.len() > 10);
-    assert_eq!(asked.iter().filter(|it| matches!(it, Trace::Explore { first: true, .. })).count(), 1);
+        let first = traces.remove(&vec![]).unwrap();
+        assert!(first.len() > 10 && first.iter().all(|id| *id == first[0]), "the first trace was ousted");
+        let (_, hasty) = traces.pop_first().unwrap();
+        assert!(hasty.iter().filter(|id| **id == hasty[0]).count() > 10, "its answers were not heard");
+    }
 }
 
 #[test]
