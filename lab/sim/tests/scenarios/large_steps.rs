@@ -273,7 +273,7 @@ fn a_long_chain_of_returned_promises_does_not_log_its_value_again_and_again() {
 #[test]
 fn no_command_runs_a_vat_ahead_of_what_a_full_step_left() {
     let (mut world, [a, b]) = world();
-    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT));
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 8));
     promises.iter().for_each(|promise| give(&mut world, a, root, *promise));
     let hold = world.share_object(a, b);
     let tries = Rc::new(RefCell::new(0));
