@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use vatkeep_testkit::Limits;
+
 use super::{
     conditions::{Conditions, ConditionsCalls},
     *,
@@ -296,4 +298,31 @@ fn a_payment_that_comes_between_a_ledgers_restore_and_its_connect_is_refused_and
     market.ledgers[0].reopen().wait().unwrap();
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     market.assert_nothing_frozen();
+}
+
+#[test]
+#[should_panic = "the ledger has not heard"]
+fn known_issue_reconciled_does_not_reach_a_ledger_whose_link_is_full() {
+    let tight = Limits {
+        peer_outbox_entries: 8,
+        short_outbox_entries: 1,
+        vat_overdraft_entries: 2,
+        ..Limits::default()
+    };
+    let world = World::with_limits(tight);
+    let market = repeats::forgetful(&world);
+    world.restore(market.banks[0], &world.backup(market.banks[0]));
+    market.connect(market.escrow);
+    world.cut(market.hub, market.banks[0]);
+    (0..20).for_each(|number| _ = market.settle(&number.to_string(), 1));
+    world.run();
+    let reconciled = market.escrow.reconciled();
+    world.run();
+    world.heal();
+    reconciled.wait().unwrap();
+    world.advance(Duration::from_secs(60));
+    let first = market.ledgers[0].reopen().wait();
+    market.escrow.reconciled().wait().unwrap();
+    market.ledgers[0].reopen().wait().unwrap();
+    first.expect("the ledger has not heard");
 }
