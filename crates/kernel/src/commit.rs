@@ -323,10 +323,11 @@ impl Kernel {
         spare_steps == 0 && self.checkpoints_are_behind()
     }
 
+    /// A pass begins well before the budget is overrun, since reads then hold the thread.
     pub(crate) fn eviction_is_due(&self) -> bool {
         let Backing { loaded_bytes, budget, .. } = &*self.log.backing;
         self.log.eviction.is_some()
-            || loaded_bytes.get() > budget.most_bytes.get().min(2 * self.limits.checkpoint_bytes)
+            || loaded_bytes.get() > (budget.most_bytes.get() / 2).min(2 * self.limits.checkpoint_bytes)
     }
 
     /// The cache is filling fast, or another checkpoint is already on its way.

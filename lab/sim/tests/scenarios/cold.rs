@@ -97,6 +97,32 @@ fn a_flood_of_clients_behind_a_cold_entry_holds_up_no_other_vats_clients() {
 }
 
 #[test]
+fn a_flood_of_reads_that_outweigh_the_row_cache_never_holds_the_thread() {
+    let (mut world, [vat]) = World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
+    let create = |vat: &mut vatkeep_sim::Crank<'_>| {
+        vat.padding = 100_000;
+        let object = vat.create(&[]);
+        vat.padding = 0;
+        vat.keep(object)
+    };
+    let shelves = [(); 60].map(|()| world.crank(vat, move |vat| [(); 5].map(|()| create(vat))));
+    chill(&mut world, vat);
+    world.set_row_cache_bytes(vat.kernel, 4 << 20);
+
+    let flood = Vec::from_iter(shelves.into_iter().map(|objects| {
+        let read = world.script(move |vat| {
+            objects.map(|object| vat.get(object)).into_iter().for_each(|object| _ = vat.held_by(object));
+            Finish::DONE
+        });
+        submit(&mut world, vat, read, false)
+    }));
+    world.run_until_quiet();
+
+    assert!(flood.iter().all(|call| world.outcome(*call) == FULFILLED));
+    assert_never_waited(&mut world, vat);
+}
+
+#[test]
 fn a_flood_from_a_peer_behind_a_cold_entry_holds_up_none_of_its_calls_to_another_vat() {
     let (mut world, [a, cold]) =
         World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
