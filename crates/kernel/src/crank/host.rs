@@ -164,6 +164,8 @@ impl Crank<'_> {
         let one = Load { entries: 1, bytes };
         let load = draft.queued[place].1 + one;
         let refusal = match queue {
+            // That queue does not drain until an upgrade has committed.
+            Queue::Vat(vat) if draft.is_upgrade && self.kernel.vats[vat].is_stopped() => None,
             Queue::Vat(vat) if draft.finishing => {
                 (!self.kernel.vat_has_overdraft(vat, load)).then_some(Code::QueueFull)
             }

@@ -6,7 +6,7 @@ use vatkeep_testkit::admin::{Answer, Command, VatInfo};
 use vatkeep_vats::{ESCROW, LEDGER};
 
 use super::{
-    upgrade::{LAST_ESCROW, LAST_LEDGER, OLD_LEDGER},
+    upgrade::{LAST_ESCROW, LAST_LEDGER, OLD_ESCROW, OLD_LEDGER},
     *,
 };
 
@@ -134,4 +134,26 @@ fn the_calls_that_wait_at_a_stopped_vat_fail_once_it_is_terminated() {
     world.admin(market.hub, Command::Terminate { vat: "ledger".to_owned() }).unwrap();
     world.run();
     assert_eq!((world.status(market.hub).queued, second.poll().is_some()), (0, true));
+}
+
+#[test]
+fn a_stopped_vat_is_upgraded_however_long_its_queue_is() {
+    let compiler = Compiler::new(None).unwrap();
+    let limits = vatkeep_testkit::Limits { vat_queue_entries: 20, ..Default::default() };
+    let world = World::with_limits(limits).with_vm(move || Box::new(Sandbox::new(compiler.clone())));
+    let market = Market::direct(&world, OLD_ESCROW, OLD_LEDGER);
+    world.cut(market.hub, market.banks[1]);
+    for number in 0..30 {
+        market.settle(&format!("s{number}"), 1);
+        world.run();
+    }
+    world.restore(market.hub, &world.backup(market.hub));
+    world.run();
+    assert!(listed(&world, market.hub, "escrow").queued >= 30);
+
+    market.upgrade(0);
+
+    world.advance(Duration::from_secs(5));
+    assert_eq!(listed(&world, market.hub, "escrow").queued, 0);
+    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows.len(), 60);
 }

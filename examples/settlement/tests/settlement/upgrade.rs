@@ -11,7 +11,7 @@ use vatkeep_vats::{ESCROW, LEDGER};
 
 use super::{conditions::ConditionsCalls, *};
 
-const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
+pub const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
 pub const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
 pub const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
 pub const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
