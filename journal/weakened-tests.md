@@ -32,7 +32,7 @@ From outside, a sleeping call looks like a queued one. So the last check says li
 | Simulator | One unknown URL for each lost answer to an import | A pinned URL is a root, so its object is not garbage. |
 | Drill | A message that may have run in a lost history | The record of its arrival went with the disk, and its sender was rightly told nothing. |
 | Drill | Probes in outboxes, and kernels that are not quiet at one instant | Tables must match and garbage must go, and both are checked. The collector need not rest. |
-| Drill | After a lost disk, a leg that is meant to throw does so in its `adjust` | The ledger asks for a repeat while it goes through a lost escrow's holds. The leg had to fail, and must still leave nothing. |
+| Drill | A leg that is meant to throw does so in its `adjust`, if it ends after a disk was lost | The ledger asks for a repeat while it goes through a lost escrow's holds. The leg had to fail, and must still leave nothing. Every ledger must have caught up by the audit. |
 | Drill | The audit asks again if the lead has moved | A failover is a restart, and every answer is still checked. |
 | Witness | A send with an expiry is refused | Promise 9 refuses it behind a late outbox. Clients cannot see that lateness, so the overload scenarios check it. |
 | Witness | A restored escrow gives up an ID with an error | It says "refunded" only on a ledger's word. It must keep nothing, and give a reason that would excuse a refund. |

@@ -24,6 +24,8 @@ use crate::{
 };
 
 pub const VERSION: u32 = 1;
+/// What a ledger says to some calls while it goes through a lost escrow's holds.
+pub const STILL_READING: &str = "still reading its statement and holds";
 pub const FAULTS: &str = "faults";
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -293,6 +295,9 @@ pub struct LedgerRecord {
     pub holds: Vec<Entry>,
     pub in_doubt: Vec<Entry>,
     pub notices: Vec<Notice>,
+    /// It still answered with [`STILL_READING`].
+    #[serde(default)]
+    pub is_behind: bool,
 }
 
 /// A kernel's listing of its tables after the drain.

@@ -186,6 +186,34 @@ fn a_rejection_with_no_cause_is_caught() {
 }
 
 #[test]
+fn a_ledger_may_be_reading_its_holds_only_after_a_loss_and_not_for_good() {
+    // The throw is refused at 2.5 s, and the one fault becomes a loss at `lost_at`.
+    let is_faulted = |lost_at: i64| {
+        let report = judge(Kind::Throw, |it, op| {
+            it.answer(op, Answer::Refunded(format!("leg 1: the ledger is {}", history::STILL_READING)));
+            for event in &mut it.0 {
+                match event {
+                    Event::Start(start) => {
+                        let workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
+                        start.workload =
+                            workload.replace("slow_disk", "restore_old_disk").replace("sync_ms = 0\n", "")
+                                + &fault(0.1, "backup", 3, "");
+                    }
+                    Event::Fault { t, hit } => (*t, hit.kind) = (lost_at, FaultKind::RestoreOldDisk),
+                    Event::Reply { t, id, .. } if *id == op.id => *t = 2_500_000,
+                    _ => {}
+                }
+            }
+            let hit = Hit { fault: 1, kind: FaultKind::Backup, kernel: 3, copies: vec![0] };
+            it.0.push(Event::Fault { t: 100_000, hit });
+        });
+        report.violations.iter().any(|found| found.contains("still reading"))
+    };
+    assert_eq!([2_000_000, 2_900_000].map(is_faulted), [false, true]);
+    catches("4: a ledger never finished reading", Kind::Throw, |it, op| it.ledger(op, 1).is_behind = true);
+}
+
+#[test]
 fn tables_that_disagree_or_hold_garbage_are_caught() {
     catches("5: a reference came back as another", Kind::Churn, |it, op| it.answer(op, Answer::Value(1)));
     catches("5: imports and exports differ", Kind::Swap, |it, _| it.tables(0).peers[0].exports += 1);

@@ -55,6 +55,8 @@ pub fn check(run: &Run, findings: &mut Findings) {
     for record in run.ledgers.values() {
         statement(run, record, &mut seen, findings);
         holds(run, record, findings);
+        let example = || format!("ledger {:?}", (record.kernel, record.ledger));
+        findings.require(!record.is_behind, 4, "a ledger never finished reading its holds", example);
     }
     // For each ledger, the receipts that must have come.
     let mut receipts = HashMap::<_, u64>::default();

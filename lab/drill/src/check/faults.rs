@@ -40,6 +40,8 @@ impl Window {
 }
 
 struct Loss {
+    /// The start of its first loss. No peer can have heard of one before.
+    began: Micros,
     /// A second before the backup or the wipe.
     touches_from: Micros,
     /// What had ended by then is still on its disk.
@@ -114,6 +116,7 @@ impl Faults {
             let kernels = kernels_on(*machine);
             if workload.copies == 1 {
                 let loss = || Loss {
+                    began: last_sign.unwrap_or(0),
                     touches_from: last_sign.unwrap_or(0),
                     intact_until: -NEVER,
                     gone_by: NEVER,
@@ -163,11 +166,13 @@ impl Faults {
             _ => None,
         });
         let loss = self.lost.entry(kernel).or_insert(Loss {
+            began: NEVER,
             touches_from: NEVER,
             intact_until: NEVER,
             gone_by: 0,
             whole_from: 0,
         });
+        loss.began = loss.began.min(at);
         loss.gone_by = loss.gone_by.max(until);
         loss.touches_from = loss.touches_from.min(backup.unwrap_or(at - SECOND));
         loss.intact_until = loss.intact_until.min(backup.unwrap_or(-NEVER));
@@ -181,6 +186,11 @@ impl Faults {
 
     pub fn any_may_differ(&self) -> bool {
         self.state_loss && !self.lost.is_empty()
+    }
+
+    /// Whether some kernel had begun to lose its state by `t`, in a workload that allows that.
+    pub fn any_lost_by(&self, t: Micros) -> bool {
+        self.state_loss && self.lost.values().any(|loss| loss.began <= t)
     }
 
     /// Whether `kernel` may have lost its part of this operation, in a workload that allows that.

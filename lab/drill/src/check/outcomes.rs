@@ -5,7 +5,7 @@ use vatkeep_api::Code;
 
 use super::{Findings, Run, Track};
 use crate::{
-    history::{Answer, Event},
+    history::{Answer, Event, STILL_READING},
     plan::{Micros, micros},
     workload::{FaultKind, Kind},
 };
@@ -99,7 +99,7 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
         // Its thrower's own `adjust` throws first while the ledger goes through a lost escrow's holds.
         Kind::Throw => {
             reason.contains("thrown on purpose")
-                || run.faults.any_may_differ() && reason.contains("still reading its statement and holds")
+                || run.faults.any_lost_by(ended + CLOCK_SLACK) && reason.contains(STILL_READING)
         }
         _ => false,
     };

@@ -13,6 +13,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
+use vatkeep_api::{Code, Error};
 use vatkeep_client::{Admin, Client, Ref};
 use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
 use vatkeep_rig::examples::{self, Balance, Summary, for_each_row, read};
@@ -23,12 +24,17 @@ use super::{
     site::Site,
 };
 use crate::{
-    history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, Standing, Tables},
+    history::{
+        Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, STILL_READING, Standing,
+        Tables,
+    },
     plan::micros,
 };
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
+/// The audit itself may be what tells a ledger of a loss, so it has this long to catch up.
+const CATCHING_UP: Duration = Duration::from_secs(5);
 const TABLES: &str = "tables";
 const AUDIT: &str = "audit";
 
@@ -284,8 +290,26 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         holds: entries(site, client, book, "holds").await?,
         in_doubt: entries(site, client, book, "in_doubt").await?,
         notices: list(client, program.helper, "notices").await?,
+        is_behind: stays_behind(client, book).await?,
     })));
     Ok(())
+}
+
+/// Asks with `recall`, which changes nothing. A ledger of 0.4 lacks it, and has nothing to catch up with.
+async fn stays_behind(client: &Client, book: Ref) -> Result<bool> {
+    let (until, args) = (Instant::now() + CATCHING_UP, ("audit", "audit", [(0, 0); 0]));
+    loop {
+        let Err(error) = read::<IgnoredAny>(client, book, "recall", &args).await else { return Ok(false) };
+        match error.downcast_ref::<Error>() {
+            Some(Error { code: Code::NoSuchMethod, .. }) => return Ok(false),
+            Some(Error { message, .. }) if message.contains(STILL_READING) => {}
+            _ => return Err(error),
+        }
+        if Instant::now() >= until {
+            return Ok(true);
+        }
+        sleep(STILL).await;
+    }
 }
 
 /// The entries in an outbox, but for the cycle collector's probes, which pass through at any time.
