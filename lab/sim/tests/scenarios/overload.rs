@@ -166,6 +166,52 @@ fn a_leader_makes_checkpoints_while_it_sends_one_to_a_copy() {
     assert!(!world.has_sound_copies(vat.kernel), "the copy was refilled too soon to be in the way");
 }
 
+/// How long a kernel that checkpoints hold up takes over the calls that a cut left it.
+fn drain_ms(is_refilling: bool) -> u64 {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    let (mut world, [a, b]) =
+        World::with_setup(1, Setup { copies: 3, trace: false, limits, ..Setup::default() });
+    let (root, early) = (world.introduce(b, a), Clients::default());
+    early.call(&mut world, b, 20_000);
+    early.wait(&mut world);
+    let storing = world.script(|vat| {
+        let object = vat.create(&[]);
+        vat.keep(object);
+        Finish::DONE
+    });
+    world.cut(a.kernel, b.kernel);
+    for _ in 0..100 {
+        world.crank(a, move |vat| {
+            let root = vat.get(root);
+            (0..100).for_each(|_| _ = vat.notify(root, "go", &[], storing));
+        });
+    }
+    let last = world.send(a, root, "ping", &[], Task::Nothing);
+    world.setup.checkpoint_us = 200_000;
+
+    if is_refilling {
+        let follower = world.copies_of(b.kernel).find(|&it| it != world.machine_of(b.kernel)).unwrap();
+        world.swap_disk(follower, None);
+        world.start_machine(follower);
+    }
+    world.join(a.kernel, b.kernel);
+    let healed_ms = world.now_ms();
+    world.run_until(600_000, |world| world.outcome(last).is_some());
+
+    assert_eq!(world.outcome(last), FULFILLED);
+    world.now_ms() - healed_ms
+}
+
+/// Nothing that has been admitted is given up, and a refill takes half or more of the store's background work.
+#[test]
+#[should_panic(expected = "beside a refill")]
+fn known_issue_a_backlog_is_late_if_its_checkpoints_share_a_slow_disk_with_a_refill() {
+    let (alone_ms, shared_ms) = (drain_ms(false), drain_ms(true));
+
+    assert!(alone_ms < 60_000, "the backlog took {alone_ms} ms by itself");
+    assert!(shared_ms < 60_000, "the backlog took {shared_ms} ms beside a refill");
+}
+
 #[test]
 fn a_slow_vat_whose_cranks_wait_for_another_thread_sheds_the_calls_that_would_be_late() {
     let setup = Setup { cold_percent: 1, read_us: 3000, ..large(Limits::default()) };
