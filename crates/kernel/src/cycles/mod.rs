@@ -175,9 +175,13 @@ impl Kernel {
 
     /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.
     fn empty_condemned(&mut self, count: usize) {
-        let from = self.cycles.condemned.len() - count;
-        for slot in self.cycles.condemned.split_off(from) {
+        for _ in 0..count {
+            let slot = self.cycles.condemned.pop().expect("they were just counted");
             self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
+            // A promise may have left its body to its keys.
+            if self.is_step_full() {
+                break;
+            }
         }
     }
 
