@@ -88,9 +88,12 @@ impl Kernel {
                 return;
             }
             places = kernel.db.consequences.keys(&0, kernel.step_rows(), |_| true);
-            for place in &places {
-                kernel.db.consequences.get(place).cloned().inspect(|it| kernel.need_consequence(it));
-            }
+            // A queue may take many steps to move, and what is behind it is not probed before each.
+            let moving = places.iter().position(|place| {
+                let consequence = kernel.db.consequences.get(place).cloned();
+                matches!(consequence.inspect(|it| kernel.need_consequence(it)), Some(Consequence::Move(..)))
+            });
+            moving.inspect(|last| places.truncate(last + 1));
         });
         if is_at_hand && owes_values {
             return self.send_stored_sequels(SequelStage::Owed);
@@ -144,11 +147,11 @@ impl Kernel {
                 {
                     pending.queued_bytes = 0;
                     let queued = std::mem::take(&mut pending.queued_calls);
-                    self.forward_queue(id, 0..queued);
+                    self.forward_queue(id, 0..queued, usize::MAX);
                 }
             }
             Consequence::Move(id, places) => {
-                if self.forward_queue(id, places) && self.graph.pending(id).is_none() {
+                if self.forward_queue(id, places, self.step_rows()) && self.graph.pending(id).is_none() {
                     self.put_off(Consequence::Tell(id));
                 }
             }

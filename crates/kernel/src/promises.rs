@@ -235,7 +235,7 @@ impl Kernel {
         if pending.waiter {
             self.graph.acquit_waiter(id);
         }
-        self.forward_queue(id, 0..pending.queued_calls);
+        self.forward_queue(id, 0..pending.queued_calls, usize::MAX);
 
         let has_more = match pending.listener {
             Some(listener) if self.is_step_full() => {

@@ -144,12 +144,13 @@ impl Kernel {
         self.db.behind.create((id, place), call);
     }
 
-    /// Sends on the calls that waited for the promise, which no longer counts them as queued. Once the step is full the rest
-    /// are put off, unless something would then come between. Returns whether all have gone.
-    pub(crate) fn forward_queue(&mut self, id: PromiseId, places: Range<u32>) -> bool {
+    /// Sends on the calls that waited for the promise, which no longer counts them as queued. Once the step is full, or `most`
+    /// have gone, the rest are put off, unless something would then come between. Returns whether all have gone.
+    pub(crate) fn forward_queue(&mut self, id: PromiseId, places: Range<u32>, most: usize) -> bool {
         let may_put_off = !self.has_put_off() || self.vacant_place.is_some();
         for place in places.clone() {
-            if place > places.start && may_put_off && self.is_step_full() {
+            let moved = (place - places.start) as usize;
+            if moved > 0 && may_put_off && (moved >= most || self.is_step_full()) {
                 self.put_off(Consequence::Move(id, place..places.end));
                 return false;
             }

@@ -53,7 +53,8 @@ impl Kernel {
                 let leader = self.last_leader(id);
                 let mut value = self.need_value_of(leader);
                 value.push(leader.into());
-                self.need_to_move(id, places.clone(), &value, super::needs::MAX_DEPTH);
+                let end = places.end.min(places.start.saturating_add(self.step_rows() as u32));
+                self.need_to_move(id, places.start..end, &value, super::needs::MAX_DEPTH);
             }
             Consequence::Tell(id) => {
                 let value = self.need_value_of(id);

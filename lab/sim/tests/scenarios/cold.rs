@@ -432,3 +432,36 @@ fn a_trim_that_a_crash_forestalled_is_done_after_it() {
     let status = world.status(a.kernel).expect("it is running");
     assert_eq!((status.outbox_entries, status.outbox_bytes), (0, 0));
 }
+
+#[test]
+fn a_step_reads_only_the_part_of_a_promises_queue_that_it_moves() {
+    let limits = Limits { checkpoint_bytes: 20_000, promise_queue_entries: 4000, ..Limits::default() };
+    let (mut world, [a]) = World::with_setup(1, Setup { checkpoint_us: 100_000, ..large(limits) });
+    let (gate, target) = (open(&mut world, a, Some(DAY_S)), create(&mut world, a));
+    for _ in 0..40 {
+        world.crank(a, move |vat| {
+            let gate = vat.get(gate);
+            vat.padding = 2000;
+            (0..100).for_each(|_| _ = vat.notify(gate, "post", &[], Task::Nothing));
+            vat.padding = 0;
+        });
+    }
+    world.run_for_ms(10_000);
+    let finish = world.script(move |vat| {
+        let (resolver, target) = (vat.resolver(gate), vat.get(target));
+        vat.resolve(resolver, Some(Answer::Just(target)));
+        Finish::DONE
+    });
+    submit(&mut world, a, finish, true);
+    world.run_for_ms(300);
+
+    world.kill(a.kernel);
+    world.start(a.kernel);
+    world.run_for_ms(300);
+
+    let cached = world.cached_row_bytes(a.kernel);
+    let moved = world.status(a.kernel).expect("it is running").queued;
+    assert!((1..2000).contains(&moved), "{moved} calls have moved");
+    assert!(cached < 3 << 20, "{cached} bytes were read");
+    assert!(world.run_until(120_000, |world| world.deliveries(target).len() == 4000));
+}
