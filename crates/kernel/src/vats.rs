@@ -82,6 +82,11 @@ impl Vat {
         self.parked == Some(Parked::Stopped)
     }
 
+    /// Whether it is parked for something that may never end.
+    pub fn is_halted(&self) -> bool {
+        matches!(self.parked, Some(Parked::Failed | Parked::NoRoom(_) | Parked::Stopped))
+    }
+
     pub fn note_crank(&mut self, cost_ns: u64) {
         self.cranks += 1;
         self.average_ns = (3 * self.average_ns + cost_ns) / 4;

@@ -10,7 +10,7 @@ use vatkeep_wire::Entry;
 use crate::{
     Kernel,
     schedule::Source,
-    state::{CallId, Listener, PairId, ReplyTo, Task},
+    state::{CallId, Listener, PairId, ReplyTo, Task, VatId},
 };
 
 /// How many promises and calls a value is followed through, to find the peer that it is for.
@@ -32,8 +32,8 @@ pub(crate) enum Want {
 pub(crate) struct Withheld {
     /// What the last call to wait for the store needed.
     store_bytes: u64,
-    /// The pairs that have such rows, each with the call that it has let go and that has yet to resume.
-    pairs: BTreeMap<PairId, Option<CallId>>,
+    /// The pairs that have such rows, each with the call that it has let go and that has yet to resume, and its vat.
+    pairs: BTreeMap<PairId, Option<(CallId, VatId)>>,
 }
 
 impl Kernel {
@@ -94,7 +94,10 @@ impl Kernel {
             pair => self.has_room_for_long(pair),
         };
         let mut pairs = self.withheld.pairs.iter();
-        pairs.find(|(pair, call)| call.is_none() && has_room(**pair)).map(|(pair, _)| *pair)
+        // One whose vat is halted may never resume, so the next does not wait for it.
+        pairs
+            .find(|(pair, call)| call.is_none_or(|(_, vat)| self.vats[vat].is_halted()) && has_room(**pair))
+            .map(|(pair, _)| *pair)
     }
 
     pub(crate) fn wake_withheld(&mut self) {
@@ -106,7 +109,7 @@ impl Kernel {
     /// The call has had its turn.
     #[inline]
     pub(crate) fn note_resumed(&mut self, id: CallId) {
-        if self.withheld.pairs.values_mut().any(|call| call.take_if(|call| *call == id).is_some()) {
+        if self.withheld.pairs.values_mut().any(|call| call.take_if(|(call, _)| *call == id).is_some()) {
             self.wake_withheld();
         }
     }
@@ -126,7 +129,7 @@ impl Kernel {
         if let Listener::Call(id) = listener
             && let Some(vat) = self.db.suspended.get(&id).map(|call| call.vat)
         {
-            self.withheld.pairs.insert(pair, Some(id));
+            self.withheld.pairs.insert(pair, Some((id, vat)));
             self.enqueue(vat, Task::Resume(id));
         }
         true

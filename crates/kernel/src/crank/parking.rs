@@ -125,6 +125,9 @@ impl Kernel {
             }
             Obstacle::NoRoom(Want::Outbox(_)) => unreachable!("the call is withheld, and its task is done"),
         });
+        if self.vats[vat].is_halted() {
+            self.wake_withheld();
+        }
         if self.misses().any() {
             self.wait_for_misses(Source::Vat(vat).into());
             self.scheduler.wake(Source::Vat(vat));
