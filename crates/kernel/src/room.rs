@@ -177,7 +177,7 @@ impl Kernel {
         growth.outbox_bytes >= STALL_BYTES && (growth.copied_bytes >= STALL_BYTES || *bytes < FLOOR_BYTES / 2)
     }
 
-    /// Whether a peer with no room for long messages may still be sent a little.
+    /// Whether a crank may still store a little that does not fit, or send it to a peer with no room for long messages.
     pub(crate) fn has_room_to_finish(&self) -> bool {
         self.log.room.grown_bytes() < FINISHING_BYTES
     }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Kernel,
-    room::LITTLE_BYTES,
+    room::{LITTLE_BYTES, SHORT_BYTES},
     route::Way,
     state::{Kind, Listener, Message, PairId, ReplyTo, Slot, outcome_bytes},
     withheld::Want,
@@ -111,7 +111,9 @@ impl Kernel {
         let (added, freed) = self.row_bytes(draft, cause, ending);
         let result_bytes = if let Ending::Return(value) = ending { value.size_bytes() } else { 0 };
         let bytes = (added + message_bytes(draft) + result_bytes).saturating_sub(freed);
-        (bytes > LITTLE_BYTES && !self.has_room_to_store(bytes)).then_some(Want::Store(bytes))
+        // The reserve pays only for short rows, so others cannot all go unjudged.
+        let is_long = bytes > LITTLE_BYTES || added > freed + SHORT_BYTES && !self.has_room_to_finish();
+        (is_long && !self.has_room_to_store(bytes)).then_some(Want::Store(bytes))
     }
 
     /// The rejection for a call's first crank, if there is no room for it.
