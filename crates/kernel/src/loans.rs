@@ -87,6 +87,14 @@ impl Kernel {
         bytes
     }
 
+    /// A probe for lending its value to a key.
+    #[inline]
+    pub(crate) fn need_to_lend(&mut self, owner: PromiseId) {
+        if self.is_short_of_room() {
+            self.lends_to_keys(owner);
+        }
+    }
+
     /// A probe for reading or ending its loan. Returns the bytes that it has borrowed.
     #[inline]
     pub(crate) fn need_loan(&mut self, borrower: Borrower) -> u64 {

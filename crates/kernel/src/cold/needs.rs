@@ -134,6 +134,7 @@ impl Kernel {
         self.need(id);
         let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots())).unwrap_or_default();
         self.need_all(&held);
+        self.need_to_lend(id);
         match self.graph.value(id) {
             Some((owner, _)) if owner != id => self.need_value_of(owner),
             _ => held,
@@ -154,6 +155,9 @@ impl Kernel {
         let (listener, has_more, queued) =
             (pending.listener, pending.more_listeners > 0, pending.queued_calls);
         let (decider, is_waiter) = (pending.decider.clone(), pending.waiter);
+        if matches!(pending.report.as_deref(), Some(Report::Client(_))) {
+            self.need_to_lend(id);
+        }
         match decider {
             Decider::Open { expiry: Expiry::Stated(time), .. } => {
                 self.need_deadline(Deadline::Wall(time), id.0)
