@@ -691,6 +691,15 @@ fn leave_spare(world: &mut World, vat: Vat, bytes: u64) {
     world.lose_power_and_recover(vat.kernel);
 }
 
+/// Until clients are refused.
+fn fill(world: &mut World, vat: Vat) {
+    leave_spare(world, vat, 0);
+    let store = long_row(world);
+    while let (_, vatkeep_kernel::Reply::Outcome(_)) = world.call(world.root(vat), &[], store) {
+        world.run_for_ms(200);
+    }
+}
+
 #[test]
 fn long_sends_that_fit_do_not_stall_the_kernel() {
     for is_pipelined in [false, true] {
@@ -796,11 +805,7 @@ fn keys_copy_no_long_value_until_its_promise_is_collected() {
         requests.push(request);
     }
     world.run_for_ms(10_000);
-    leave_spare(&mut world, a, 0);
-    let store = long_row(&mut world);
-    while let (_, vatkeep_kernel::Reply::Outcome(_)) = world.call(world.root(a), &[], store) {
-        world.run_for_ms(200);
-    }
+    fill(&mut world, a);
     let logged = world.status(a.kernel).expect("it is running").counters.record_bytes;
     let ask = |world: &mut World| {
         Vec::from_iter(requests.iter().map(|request| match world.ask(a.kernel, request.clone()) {
@@ -895,5 +900,143 @@ fn a_long_queue_moves_on_from_its_promise_within_the_room_that_is_left() {
         let delivered = world.deliveries(target);
         assert_eq!(delivered.iter().filter(|method| **method == "post").count(), 75);
         assert_eq!(delivered.last(), Some(&"last"));
+    }
+}
+
+#[test]
+fn a_vat_that_waits_with_a_notice_holds_up_no_other_vats_withheld_calls() {
+    let (mut world, [a, b, c]) = small_disks(0);
+    let other = world.deploy(a.kernel);
+    let (root, (gate, _)) = (world.introduce(a, c), promise_to_settle_later(&mut world, a, 0));
+    let store = world.script(|vat| {
+        vat.padding = VALUE_BYTES;
+        (0..150).for_each(|_| _ = vat.create(&[]));
+        vat.padding = 0;
+        Finish::DONE
+    });
+    world.on_notice(a, store);
+    world.crank(a, move |vat| {
+        let gate = vat.get(gate);
+        vat.notify(gate, "fail", &[], Task::Nothing);
+    });
+    let fail = world.script(move |vat| {
+        let resolver = vat.resolver(gate);
+        vat.resolve(resolver, None);
+        Finish::DONE
+    });
+    let (first, _) = wait_at(&mut world, a, b, resuming);
+    let (second, calls) = wait_at(&mut world, other, b, resuming);
+    let wake = world.script(move |vat| {
+        let resolver = vat.resolver(second);
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        Finish::DONE
+    });
+    let other_root = world.introduce(other, c);
+    leave_spare(&mut world, a, 11 << 20);
+    world.cut(a.kernel, b.kernel);
+    publish(&mut world, a, first);
+    world.run_for_ms(5000);
+    world.send(c, other_root, "wake", &[], wake);
+    world.send(c, root, "fail", &[], fail);
+    world.run_for_ms(5000);
+    assert_eq!(ping(&mut world, c, root), None, "the vat is not parked");
+
+    world.join(a.kernel, b.kernel);
+
+    assert_all_settle(&mut world, &calls);
+}
+
+#[test]
+fn many_rows_of_a_few_kilobytes_wait_until_there_is_space() {
+    let (mut world, [a, b]) = small_disks(1);
+    let (root, gate) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)));
+    let store = world.script(|vat| {
+        vat.padding = 15_000;
+        let object = vat.create(&[]);
+        vat.padding = 0;
+        vat.keep(object);
+        Finish::DONE
+    });
+    let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], store));
+    let batches = [(); 10].map(|()| make_calls(&mut world, b, root, wait));
+    world.run_until_quiet();
+
+    fulfil(&mut world, a, gate, None);
+    world.run_for_ms(30_000);
+
+    assert_eq!(ping(&mut world, b, root), FULFILLED);
+    world.add_space(a.kernel);
+    batches.iter().for_each(|calls| assert_all_settle(&mut world, calls));
+}
+
+#[test]
+fn garbage_cycles_leave_their_values_to_keys_a_steps_worth_at_a_time() {
+    let (mut world, [a, c]) = small_disks(0);
+    let (gate, open_gate) = promise_to_settle_later(&mut world, a, 0);
+    let (mut values, mut requests) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let value = world.crank(a, |vat| {
+            let (promise, resolver) = vat.open(None);
+            let object = vat.create(&[promise]);
+            vat.padding = VALUE_BYTES;
+            vat.resolve(resolver, Some(Answer::Value(vec![object])));
+            vat.padding = 0;
+            vat.keep(promise)
+        });
+        let follow = following(&mut world, value);
+        let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], follow));
+        let (call, request) = world.prepare_call(world.root(a), &[], wait, true);
+        let id = world.submit(a.kernel, request.clone(), |_, _, _| {});
+        world.run_for_ms(500);
+        world.hang_up(id);
+        values.push(value);
+        requests.push((call, request));
+    }
+    world.run_for_ms(10_000);
+    let root = world.introduce(a, c);
+    fill(&mut world, a);
+    world.send(c, root, "open", &[], open_gate);
+    world.run_for_ms(5000);
+    for (call, request) in requests {
+        let reply = world.ask(a.kernel, request);
+        let urls = world.read_reply(a.kernel, call, reply, true).expect("it was fulfilled");
+        world.ask(a.kernel, vatkeep_kernel::Request::Revoke(urls[0].token));
+    }
+    let before = world.rows(a.kernel).promises;
+
+    let forget = world.script(move |vat| {
+        values.iter().for_each(|value| vat.forget(*value));
+        Finish::DONE
+    });
+    world.send(c, root, "forget", &[], forget);
+    world.run_for_ms(60_000);
+
+    let longest = world.longest_record_bytes();
+    assert!(longest < 2 << 20, "a record has {longest} bytes");
+    assert!(world.rows(a.kernel).promises <= before - 20);
+}
+
+#[test]
+fn lending_a_value_to_a_key_waits_for_no_cold_row() {
+    let setup = Setup { cold_percent: 100, ..large(Limits { checkpoint_bytes: 2000, ..Limits::default() }) };
+    let (mut world, [a]) = World::with_setup(1, setup);
+    let waiting = [(); 3].map(|()| {
+        let (value, finish) = promise_to_settle_later(&mut world, a, 5000);
+        let follow = following(&mut world, value);
+        let (_, request) = world.prepare_call(world.root(a), &[], follow, true);
+        let id = world.submit(a.kernel, request, |_, _, _| {});
+        world.run_for_ms(500);
+        world.hang_up(id);
+        finish
+    });
+
+    for finish in waiting {
+        world.run_for_ms(10_000);
+        leave_spare(&mut world, a, 11 << 20);
+        world.run_for_ms(1000);
+        world.call(world.root(a), &[], finish);
+        world.run_for_ms(1000);
+
+        assert_eq!(world.reads_waited_for(a.kernel), [0_u8; 0]);
     }
 }
