@@ -182,8 +182,8 @@ pub struct Origin {
     pub url: Option<Token>,
     /// The call that returned it, unless a later one may have run.
     pub made_by: Option<CallHash>,
-    /// A call whose outcome has not been seen, and its idempotency key.
-    pub calling: Option<(CallHash, String)>,
+    /// A call whose outcome has not been seen, the URL that it was made at, and its idempotency key there.
+    pub calling: Option<(CallHash, Token, String)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

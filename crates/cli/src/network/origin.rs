@@ -8,7 +8,11 @@ use anyhow::Result;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use vatkeep_abi::Code;
-use vatkeep_client::{Admin, Client, Code::TimedOut, Effect, Options, Ref, Trust, new_key};
+use vatkeep_client::{
+    Admin, Client,
+    Code::{TimedOut, UrlRevoked},
+    Effect, Options, Ref, Trust, new_key,
+};
 use vatkeep_kernel::admin::{Command, Origin, OriginInfo};
 use vatkeep_wire::Name;
 
@@ -65,9 +69,13 @@ impl<'a> Source<'a> {
         self.info.is_vat_older
     }
 
-    pub async fn make(&mut self, trust: Option<Trust>) -> Result<Name> {
+    /// Gives `None` if the last call's URL has been revoked, so that its end cannot be seen, unless the operator insists.
+    pub async fn make(&mut self, trust: Option<Trust>, insists: bool) -> Result<Option<Name>> {
         let target = match &self.reference.method {
-            Some(method) => self.call(method, trust).await?,
+            Some(method) => match self.call(method, trust, insists).await? {
+                Some(target) => target,
+                None => return Ok(None),
+            },
             None => self.root,
         };
         let name = self.admin.share(target).await;
@@ -76,7 +84,7 @@ impl<'a> Source<'a> {
             // The same key would only give the same object again.
             Err(_) => self.save(Origin { made_by: None, calling: None, ..self.info.origin }).await?,
         }
-        Ok(name?)
+        Ok(Some(name?))
     }
 
     /// `target` must be pinned.
@@ -84,14 +92,16 @@ impl<'a> Source<'a> {
         self.save(Origin { url: Some(target.0), made_by: Some(self.info.call), calling: None }).await
     }
 
-    async fn call(&mut self, method: &str, trust: Option<Trust>) -> Result<Ref> {
+    async fn call(&mut self, method: &str, trust: Option<Trust>, insists: bool) -> Result<Option<Ref>> {
         let Origin { url, made_by, calling } = self.info.origin.clone();
         let address = self.admin.info().await?.client_address.parse()?;
         let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
         let (key, made_by) = match calling {
-            Some((call, key)) if call == self.info.call => (key, made_by),
+            Some((call, at, key)) if call == self.info.call && at == self.root.0 => (key, made_by),
+            Some((call, ..)) if call == self.info.call && !insists => return Ok(None),
             // If it ended after the new one, it would undo that.
-            Some((_, key)) => match client.await_outcome::<IgnoredAny>(self.root, &key).await {
+            Some((_, at, key)) => match client.await_outcome::<IgnoredAny>(Ref(at), &key).await {
+                Err(error) if error.code == UrlRevoked && !insists => return Ok(None),
                 Err(error) if error.code == TimedOut || error.retry && !error.is_backpressure() => {
                     return Err(error.into());
                 }
@@ -99,13 +109,13 @@ impl<'a> Source<'a> {
             },
             None => (new_key(), made_by),
         };
-        self.save(Origin { url, made_by, calling: Some((self.info.call, key.clone())) }).await?;
+        self.save(Origin { url, made_by, calling: Some((self.info.call, self.root.0, key.clone())) }).await?;
         let outcome = client.call_with_key(self.root, method, &self.args, &key).await;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.is_outcome()) {
             let made_by = made_by.filter(|_| error.effect == Effect::DidNotRun);
             self.save(Origin { url, made_by, calling: None }).await?;
         }
-        Ok(outcome?)
+        Ok(Some(outcome?))
     }
 
     async fn save(&mut self, origin: Origin) -> Result<()> {

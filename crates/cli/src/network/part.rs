@@ -192,7 +192,7 @@ impl<'a> Part<'a> {
                 if self.report.waiting.contains(&pending) {
                     return Ok(());
                 }
-                let name = match source.make(self.trust.clone()).await {
+                let made = match source.make(self.trust.clone(), self.to_make.contains(label)).await {
                     Err(error)
                         if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::TimedOut) =>
                     {
@@ -200,6 +200,14 @@ impl<'a> Part<'a> {
                         return Ok(());
                     }
                     made => made?,
+                };
+                let Some(name) = made else {
+                    self.wait(format!(
+                        "for {label}, a call may have run or may still be open, at a URL that has since been revoked. \
+                         Once `vatkeep vat calls` shows that it is not open, to have `{called}` called, apply with \
+                         --make {label}."
+                    ));
+                    return Ok(());
                 };
                 self.report
                     .changed

@@ -226,15 +226,27 @@ async fn a_call_that_was_given_up_must_end_before_another_is_made_for_its_refere
     let pair = Pair::new().await;
     pair.join().await;
     pair.beta.ok("stop").await;
-    pair.alpha.put("network.toml", pair.file.replace(r#"["beta", {"#, r#"["slip", {"#));
+    let slip = pair.file.replace(r#"["beta", {"#, r#"["slip", {"#);
+    pair.alpha.put("network.toml", &slip);
     assert!(pair.alpha.run(APPLY).await.out.contains("has not ended"));
     let prompt = pair
         .file
         .replace(r#"["beta", { "$ref" = "beta-mandate" }]"#, "[]")
         .replace("\"connect\"", "\"desk\"");
-    pair.alpha.put("network.toml", prompt);
+    pair.alpha.put("network.toml", &prompt);
     let ran = pair.alpha.run(APPLY).await;
     assert!(ran.code == Some(3) && ran.out.contains("has not ended"), "{ran:?}");
+
+    // Its key means nothing at the vat's next URL, whether the call is changed or repeated.
+    pair.alpha.ok("url revoke escrow --yes").await;
+    for file in [&slip, &prompt] {
+        pair.alpha.put("network.toml", file);
+        let ran = pair.alpha.run(APPLY).await;
+        assert!(ran.code == Some(3) && ran.out.contains("--make beta-teller"), "{ran:?}");
+        assert_eq!(pair.alpha.rows("vat calls escrow --all").await.len(), 1);
+    }
+    let ran = pair.alpha.run(format_args!("{APPLY} --make beta-teller")).await;
+    assert!(ran.out.contains("Called escrow.desk"), "{ran:?}");
 }
 
 #[tokio::test]
