@@ -54,28 +54,33 @@ pub struct Target {
 }
 
 impl Target {
-    /// `has_key` says whether the user has given a key, which may have been used before.
-    async fn open(&self, global: &Global, has_key: bool) -> Result<(Client, Ref, Address)> {
+    /// `key` is one that the user has given, which may have been used before.
+    async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
-        let (address, target): (Address, Ref) = if text.contains("://") {
+        let mut earlier = None;
+        let (address, mut target): (Address, Ref) = if text.contains("://") {
             (text.parse()?, text.parse()?)
         } else {
             let operator = Operator::open(global)?;
-            let mut target = operator.reference(&text).await?;
-            if has_key && text.parse::<Ref>().is_err() {
-                let latest = std::mem::replace(&mut target, operator.admin.root_for_key(&text).await?);
-                if target != latest {
-                    eprintln!(
-                        "A key belongs to one URL, and this vat's was revoked lately. To use a new key, give the URL from \
-                         `vatkeep vat url` in place of the name."
-                    );
-                }
+            let target = operator.reference(&text).await?;
+            if key.is_some() && text.parse::<Ref>().is_err() {
+                earlier = Some(operator.admin.root_for_key(&text).await?).filter(|url| *url != target);
             }
             (operator.admin.info().await?.client_address.parse()?, target)
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
-        Ok((Client::with_options(std::slice::from_ref(&address), options), target, address))
+        let client = Client::with_options(std::slice::from_ref(&address), options);
+        if let Some((earlier, key)) = earlier.zip(key)
+            && client.outcome::<Json>(target, key).await.is_err_and(|error| !error.is_outcome())
+        {
+            eprintln!(
+                "A key belongs to one URL, and this vat's was revoked lately. For a key that was not used before that, \
+                 give the URL from `vatkeep vat url` in place of the name."
+            );
+            target = earlier;
+        }
+        Ok((client, target, address))
     }
 }
 
@@ -97,7 +102,7 @@ pub struct Call {
 impl Call {
     pub async fn run(self, global: &Global) -> Result<Exit> {
         let arguments = self.arguments.json()?;
-        let (client, target, address) = self.target.open(global, self.key.is_some()).await?;
+        let (client, target, address) = self.target.open(global, self.key.as_deref()).await?;
         if self.read {
             return print_outcome(global, client.read(target, &self.method, &arguments).await?, &address);
         }
@@ -129,7 +134,7 @@ pub struct Outcome {
 
 impl Outcome {
     pub async fn run(self, global: &Global) -> Result<Exit> {
-        let (client, target, address) = self.target.open(global, self.key.is_some()).await?;
+        let (client, target, address) = self.target.open(global, self.key.as_deref()).await?;
         let outcome = match (&self.key, self.wait) {
             (Some(key), true) => Some(client.await_outcome(target, key).await?),
             (Some(key), false) => client.outcome(target, key).await?,
@@ -169,12 +174,12 @@ impl UrlVerb {
     pub async fn run(self, global: &Global) -> Result<()> {
         match self {
             Self::Pin(target) => {
-                let (client, url, _) = target.open(global, false).await?;
+                let (client, url, _) = target.open(global, None).await?;
                 client.pin(url).await?;
                 global.output().done("Pinned.")
             }
             Self::Revoke { target, consent } => {
-                let (client, url, _) = target.open(global, false).await?;
+                let (client, url, _) = target.open(global, None).await?;
                 consent.ask(
                     "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.",
                 )?;

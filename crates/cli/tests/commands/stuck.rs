@@ -109,6 +109,36 @@ async fn a_repeat_by_a_vats_name_does_not_run_again_once_its_url_is_revoked() {
         bank.ok("call ledger summary").await;
     }
     bank.ok(format_args!("call {} summary --key new", bank.ok("vat url ledger").await)).await;
+    bank.ok("call ledger summary --key new").await;
+    bank.ok("outcome ledger new").await;
+}
+
+#[tokio::test]
+async fn a_repeat_by_a_vats_name_does_not_run_again_while_it_is_open_at_any_earlier_url() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.quiet().await;
+    world.network.kill(2);
+    world.network.kill(0);
+    let shorten = |config: &mut vatkeep_node::Config| {
+        (config.limits.lease_ms, config.limits.outcome_retention_ms) = (500, 500);
+    };
+    world.network.configure(0, shorten).unwrap();
+    world.restart(0).await;
+    let call = format!("call escrow settle '{}' --key once --timeout 1", world.terms("late", 3));
+    let is_open = async || {
+        escrow.run(&call).await;
+        escrow.run("outcome escrow once").await.out == "pending"
+    };
+    eventually("the call was open", is_open).await;
+    escrow.ok("url revoke escrow --yes").await;
+    let second = escrow.ok("vat url escrow").await;
+    escrow.ok(format_args!("url revoke {second} --yes")).await;
+    let is_forgotten = async || escrow.run(format_args!("url pin {second}")).await.err.contains("UnknownUrl");
+    eventually("the second URL was forgotten", is_forgotten).await;
+
+    let ran = escrow.run(call).await;
+    assert!(ran.err.contains("UrlRevoked"), "{ran:?}");
 }
 
 #[tokio::test]

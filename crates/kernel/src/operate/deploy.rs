@@ -22,8 +22,8 @@ pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
 /// What is known of [code from before 0.5](super::old_code).
 pub(super) const OLD_CODE: u8 = 3;
-/// The URL that its root had before the present one.
-const EARLIER_URL: u8 = 4;
+/// The URLs that its root had before the present one. They are filled in order, and reused once they are forgotten.
+const EARLIER_URLS: std::ops::RangeInclusive<u8> = 16..=u8::MAX;
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
@@ -209,16 +209,25 @@ impl Kernel {
             if url != Token::default() {
                 let mut row = [0; 32];
                 row[..url.0.len()].copy_from_slice(&url.0);
-                self.db.installs.put((vat, EARLIER_URL), row);
+                let free = self.earlier_urls(vat).iter().take_while(|url| url.is_some()).count();
+                self.db.installs.put((vat, EARLIER_URLS.start().saturating_add(free as u8)), row);
             }
             self.vat_mut(vat).row.url = self.new_url(root.into(), true);
         }
         self.vats[vat].row.url
     }
 
-    /// The root's earlier URL, for as long as a key may have been used there.
+    /// An earlier URL of the root, for as long as a key may have been used at any.
     pub(super) fn revoked_root_url(&mut self, vat: VatId) -> Option<Token> {
-        let url = Token(*self.db.installs.get(&(vat, EARLIER_URL))?.first_chunk()?);
-        (self.url(url) == Err(Refusal::UrlRevoked)).then_some(url)
+        self.earlier_urls(vat).into_iter().flatten().next()
+    }
+
+    /// Each row's URL, unless its revocation has been forgotten.
+    fn earlier_urls(&mut self, vat: VatId) -> Vec<Option<Token>> {
+        let rows = EARLIER_URLS.map_while(|row| {
+            let url = Token(*self.db.installs.get(&(vat, row))?.first_chunk()?);
+            Some((self.url(url) == Err(Refusal::UrlRevoked)).then_some(url))
+        });
+        rows.collect()
     }
 }
