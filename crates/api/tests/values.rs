@@ -108,6 +108,32 @@ fn no_type_changes_a_key() {
     assert_echoes(Untagged::Only((Bytes(vec![1]), Texts::from([("$price".into(), "x".into())]))));
 }
 
+/// Reads `owed` where serde hides its type, and would take a mismatch for `None`.
+fn hidden<T: serde::de::DeserializeOwned>(owed: Value) -> Result<Option<T>, ()> {
+    #[derive(Deserialize)]
+    struct Debts<T> {
+        owed: T,
+    }
+    let result = Json::of(&json!({ "id": 1, "owed": owed })).unwrap();
+    result.decode::<Flattened<Option<Debts<T>>>>().map(|it| it.rest.map(|debts| debts.owed)).map_err(drop)
+}
+
+#[test]
+fn a_special_form_whose_type_serde_hides_is_not_read_as_nothing() {
+    assert_eq!(hidden(json!(1.5)), Ok(Some(1.5)));
+    assert_eq!(hidden::<f64>(json!({ "$float": "inf" })), Err(()));
+    assert_eq!(hidden::<BTreeMap<(u8, u8), u64>>(json!({ "$map": [[[1, 2], 500]] })), Err(()));
+}
+
+#[test]
+#[should_panic = "it is read as nothing"]
+fn known_issue_a_map_with_integer_keys_whose_type_serde_hides_is_read_as_nothing() {
+    let mut cbor = Vec::new();
+    ciborium::into_writer(&BTreeMap::from([(1, 500)]), &mut cbor).unwrap();
+    let owed = transcode::to_json(&cbor, &[]).unwrap().decode().unwrap();
+    assert_ne!(hidden::<BTreeMap<u8, u64>>(owed), Ok(None), "it is read as nothing");
+}
+
 /// Makes the same calls as `serde_json`'s maps do.
 #[derive(Deserialize, Debug)]
 #[serde(transparent)]

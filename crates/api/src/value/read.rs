@@ -103,6 +103,10 @@ impl Want {
                 "the key `{}` cannot be read within an untagged or internally tagged enum, or a flattened field's value",
                 &text[1..]
             ))),
+            // No type reads these from a buffer, and serde may take that for another variant, or for `None`.
+            Self::BufferKey if matches!(text, "$map" | "$float") => Err(E::custom(format_args!(
+                "a `{text}` cannot be read within an untagged or internally tagged enum, or a flattened field's value"
+            ))),
             _ => Ok(text),
         }
     }
