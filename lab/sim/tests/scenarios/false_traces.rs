@@ -25,10 +25,16 @@ fn wide_world() -> (World, [Vat; 2]) {
 }
 
 fn say(world: &mut World, entries: impl IntoIterator<Item = Entry<'static>>) {
+    say_to(world, 0, entries);
+}
+
+fn say_to(world: &mut World, kernel: usize, entries: impl IntoIterator<Item = Entry<'static>>) {
     let entries = Vec::from_iter(entries.into_iter().map(|entry| postcard::to_stdvec(&entry).unwrap()));
-    let first = world.taken_from_rogue(0) + 1;
-    world.speak_as_rogue(0, &[batch(first, &entries)], &[]);
-    assert!(world.run_until(1000, |world| world.taken_from_rogue(0) + 1 == first + entries.len() as u64));
+    let first = world.taken_from_rogue(kernel) + 1;
+    world.speak_as_rogue(kernel, &[batch(first, &entries)], &[]);
+    assert!(
+        world.run_until(1000, |world| world.taken_from_rogue(kernel) + 1 == first + entries.len() as u64)
+    );
     world.run_for_ms(100);
 }
 
@@ -404,6 +410,27 @@ fn a_member_that_keeps_whole_traces_open_leaves_a_place_for_another() {
         keep_open(&mut world);
         world.outcome(call).is_some()
     }));
+}
+
+#[test]
+#[should_panic = "both places are kept"]
+fn known_issue_whole_traces_that_are_kept_open_by_way_of_two_members_leave_no_place_for_another() {
+    let (mut world, [a, b, c]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
+    world.share_object(a, c);
+    let next = Party { id: kernel_id(a.kernel), incarnation: world.status(a.kernel).unwrap().incarnation };
+    let keep_open = |world: &mut World| {
+        let trace = || Trace::Explore { id: 1, first: true, limit: u32::MAX, seeds: vec![] };
+        say(world, [Entry::Trace(trace())]);
+        say_to(world, c.kernel, [Entry::Relay { ahead: vec![next], behind: vec![], trace: trace() }]);
+    };
+    keep_open(&mut world);
+    let call = knot(&mut world, &[b, a].repeat(20)[..39], None);
+
+    let is_rejected = (0..600).any(|_| {
+        keep_open(&mut world);
+        world.outcome(call).is_some()
+    });
+    assert!(is_rejected, "both places are kept");
 }
 
 #[test]
