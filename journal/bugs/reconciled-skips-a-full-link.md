@@ -1,6 +1,7 @@
-# `reconciled` does not reach a ledger whose link is full (open)
+# `reconciled` did not reach a ledger whose link was full, and reported success
 - **Found by:** the load of the manual's recovery, with tight limits.
-- **How it showed:** `reopen` was refused after `reconciled` had answered. Its error says to call that again, which works. No money is wrong.
-- **Cause:** A greeting that backpressure refuses is not sent again.
-- **Tried:** Nothing yet. A call of the escrow's own could wait for room and greet again, if the history is still the same.
-- **Test:** `known_issue_reconciled_does_not_reach_a_ledger_whose_link_is_full` in examples/settlement/tests/settlement/closed.rs.
+- **How it showed:** `reopen` was refused after `reconciled` had answered. No money was wrong.
+- **Cause:** A greeting that backpressure refused was passed over.
+- **Fix:** The call fails and names those ledgers. It does so in a crank of its own, so the operator's word and the other ledgers' connections stand.
+- **Test:** `reconciled_fails_if_a_ledgers_link_is_full_and_may_be_repeated` in examples/settlement/tests/settlement/closed.rs.
+- **Cost:** The operator repeats the call. It keeps failing while a connected ledger's link stays full, or until that ledger is disconnected.

@@ -200,9 +200,11 @@ impl Escrow {
     pub fn replace(&mut self, name: String) -> Result<()> {
         check_name(&name, "an escrow's")?;
         if self.name != name {
-            let is_unused =
-                !self.is_heir() && !self.restores.is_vouched_for && self.numbers.iter().next().is_none();
-            ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
+            ensure!(
+                self.may_take_a_name(),
+                "this escrow is named `{}`; deploy another with the old name",
+                self.name
+            );
             (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
             self.end_connections(|_| true);
@@ -232,8 +234,8 @@ impl Escrow {
 
     /// The operator's word that, since a restore, every ledger has been connected, and each settlement's legs add up in
     /// their statements. It passes that on to each connected ledger, which may then `reopen`. One that answers counts
-    /// as connected again.
-    pub async fn reconciled(this: Ref<Self>) {
+    /// as connected again. If backpressure keeps it from one, the call fails, though the rest stands.
+    pub async fn reconciled(this: Ref<Self>) -> Result<()> {
         let identity = this.read(Escrow::identity);
         let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
             escrow.note_reconciled();
@@ -249,17 +251,20 @@ impl Escrow {
         // A ledger may first wait for the escrow that this one has replaced.
         _ = timeout(2 * PATIENCE, join_all(&greetings)).await;
         if this.read(Escrow::identity) != identity {
-            return;
+            return Ok(());
         }
-        let mut has_connected = false;
+        let (mut has_connected, mut untold) = (false, Vec::new());
         for ((name, mandate), greeting) in greeted.into_iter().zip(greetings) {
-            if matches!(greeting.settled(), Some(Ok(_))) {
-                has_connected |= this.update(|escrow| escrow.keep_connection(&name, mandate));
+            match greeting.settled() {
+                Some(Ok(_)) => has_connected |= this.update(|escrow| escrow.keep_connection(&name, mandate)),
+                Some(Err(error)) if error.is_backpressure() => untold.push(name),
+                _ => {}
             }
         }
-        if has_connected {
-            tail!(Self::finish_reconciling(this, Review::Doubts(None)));
+        if !has_connected && untold.is_empty() {
+            return Ok(());
         }
+        tail!(Self::finish_reconciling(this, has_connected.then_some(Review::Doubts(None)), untold))
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
@@ -313,10 +318,19 @@ impl Escrow {
         tail!(Self::finish_connecting(this, teller, review))
     }
 
-    async fn finish_reconciling(this: Ref<Self>, review: Review) {
-        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return };
+    async fn finish_reconciling(this: Ref<Self>, review: Option<Review>, untold: Vec<String>) -> Result<()> {
+        let review = review.and_then(|review| this.update(|escrow| escrow.review_slice(&review)));
+        if review.is_none() && untold.is_empty() {
+            return Ok(());
+        }
+        // An error too comes in a crank of its own, so that what came before stands.
         sleep(Duration::ZERO).await;
-        tail!(Self::finish_reconciling(this, review))
+        ensure!(
+            review.is_some(),
+            "the escrow is reconciled, but had no room to tell `{}`; call `reconciled` again",
+            untold.join("`, `")
+        );
+        tail!(Self::finish_reconciling(this, review, untold))
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
@@ -446,7 +460,7 @@ impl Escrow {
     /// A mandate that was revoked is never connected again, though its ledger may yet be restored.
     #[on_broken]
     fn mandate_lost(&mut self, mandate: Ref, error: Error) {
-        if error.code() == Some(Code::PeerRestarted { state_lost: true }) {
+        if matches!(error.code(), Some(Code::PeerRestarted { state_lost: true } | Code::PeerRetired)) {
             self.end_connections(|it| it.mandate.cast() == mandate);
         }
         self.suspect_open_holds();

@@ -98,6 +98,10 @@ impl Escrow {
         self.is_heir() && self.name != self.upgraded_name()
     }
 
+    pub(super) fn may_take_a_name(&self) -> bool {
+        !self.is_heir() && !self.restores.is_vouched_for && self.numbers.iter().next().is_none()
+    }
+
     /// A greeting holds only for the name and the history in which it was sent.
     pub(super) fn identity(&self) -> (String, u64) {
         (self.name(), incarnation())

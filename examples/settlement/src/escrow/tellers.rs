@@ -122,6 +122,13 @@ impl Escrow {
             !(direct && self.is_unreconciled() && self.is_replacement()),
             "the escrow has taken another's place, and takes only tellers until its operator has called `reconciled`"
         );
+        // A settlement would bar the repeat of a `replace` that the restore has undone. That comes before any `connect`.
+        let has_connected = || self.ledgers.iter().any(|(_, it)| it.incarnation == incarnation());
+        ensure!(
+            !(direct && self.is_unreconciled() && self.may_take_a_name() && !has_connected()),
+            "the escrow was restored from before its first settlement. Its operator must repeat any `replace` that came \
+             after the backup, and then call `connect` or `reconciled`"
+        );
         let mut routes = Vec::with_capacity(legs.len());
         for (place, leg) in legs.iter().enumerate() {
             routes.push(if direct {
@@ -158,7 +165,7 @@ impl Escrow {
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
         ensure!(
             then == incarnation(),
-            "the escrow or the ledger was restored, and `{name}` has not been connected again"
+            "the escrow or the ledger was restored or lost, and `{name}` has not been connected again"
         );
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatkeep_testkit::Limits;
+use vatkeep_testkit::{Limits, admin::Command};
 
 use super::{
     conditions::{Conditions, ConditionsCalls},
@@ -301,8 +301,7 @@ fn a_payment_that_comes_between_a_ledgers_restore_and_its_connect_is_refused_and
 }
 
 #[test]
-#[should_panic = "the ledger has not heard"]
-fn known_issue_reconciled_does_not_reach_a_ledger_whose_link_is_full() {
+fn reconciled_fails_if_a_ledgers_link_is_full_and_may_be_repeated() {
     let tight = Limits {
         peer_outbox_entries: 8,
         short_outbox_entries: 1,
@@ -319,10 +318,21 @@ fn known_issue_reconciled_does_not_reach_a_ledger_whose_link_is_full() {
     let reconciled = market.escrow.reconciled();
     world.run();
     world.heal();
-    reconciled.wait().unwrap();
+    let error = reconciled.wait().unwrap_err();
+    assert!(error.message().contains("`east`"), "{error}");
     world.advance(Duration::from_secs(60));
-    let first = market.ledgers[0].reopen().wait();
     market.escrow.reconciled().wait().unwrap();
     market.ledgers[0].reopen().wait().unwrap();
-    first.expect("the ledger has not heard");
+}
+
+#[test]
+fn a_payment_to_a_ledger_whose_kernel_is_retired_is_refused_and_leaves_its_id_unused() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.crash(market.banks[0]);
+    world.admin(market.hub, Command::RetirePeer { peer: market.banks[0].id() }).unwrap();
+    world.advance(Duration::from_secs(1));
+    let refusal = market.settle("x", 250).wait().unwrap_err();
+    assert!(refusal.message().contains("`east` has not been connected again"), "{refusal}");
+    assert_eq!(market.escrow.status("x").wait(), Ok(None));
 }

@@ -3,7 +3,10 @@
 use vatkeep_sdk::record;
 use vatkeep_vats::{ARBITER, ESCROW, LEDGER};
 
-use super::{upgrade::LAST_ESCROW, *};
+use super::{
+    upgrade::{LAST_ESCROW, LAST_LEDGER},
+    *,
+};
 
 const LAST_ARBITER: &[u8] = include_bytes!("../0.4.0/arbiter.wasm");
 
@@ -118,4 +121,33 @@ fn half_of_an_exchange_of_0_4_does_not_pass_for_the_whole_while_the_other_ledger
     market.escrow.reconciled().wait().unwrap();
     assert!(settle(pair(teller).into()).unwrap_err().message().contains("are not these"));
     assert_eq!(settle(tellers.map(pair).concat()).unwrap().outcome, Outcome::Committed);
+}
+
+#[test]
+#[should_panic = "paid twice"]
+fn known_issue_a_ledger_of_0_4_takes_a_paid_id_from_a_replacement_of_0_4() {
+    let world = sandboxed();
+    let mut market = Market::direct(&world, LAST_ESCROW, LAST_LEDGER);
+    market.settle("x", 250).wait().unwrap();
+    world.wipe(market.hub);
+    [market.hub] = world.kernels();
+    market.escrow = world.deploy(market.hub, "escrow", LAST_ESCROW, ());
+    _ = market.settle("x", 250).wait();
+    assert_eq!(market.balances(), [750, 1250], "paid twice");
+}
+
+#[test]
+#[should_panic = "one key"]
+fn known_issue_arbiters_of_0_4_from_two_histories_of_a_backup_come_to_one_key() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    let backup = world.backup(market.hub);
+    let [first, second] = [(); 2].map(|()| {
+        world.restore(market.hub, &backup);
+        let arbiter = market.last_arbiter();
+        world.upgrade(market.hub, "arbiter", ARBITER, ()).unwrap();
+        arbiter.call::<()>("never_restored", ()).wait().unwrap();
+        arbiter.call::<String>("key", ()).wait().unwrap()
+    });
+    assert_ne!(first, second, "one key");
 }

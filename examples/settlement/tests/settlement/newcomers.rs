@@ -308,11 +308,10 @@ fn an_escrow_that_is_restored_from_before_its_replace_is_refused_until_it_has_th
     world.restore(market.hub, &backup);
     let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
     market.tellers = mandates.map(Ref::cast);
-    for refusal in
-        [market.escrow.connect("east", mandates[0]).wait().err(), market.settle("x", 250).wait().err()]
-    {
-        assert!(refusal.unwrap().message().contains(&name));
-    }
+    assert!(market.escrow.connect("east", mandates[0]).wait().unwrap_err().message().contains(&name));
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("`replace`"));
+    market.escrow.reconciled().wait().unwrap();
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains(&name));
     pay(&mut market);
 }
 
@@ -331,4 +330,84 @@ fn a_connect_that_was_under_way_at_replace_does_not_count() {
     assert!(connecting.wait().unwrap_err().message().contains("`connect` again"));
     market.escrow.connect("north", mandate).wait().unwrap();
     assert_eq!(market.alarms(bank), [("closed_ledger".to_owned(), 1)]);
+}
+
+#[test]
+fn no_direct_leg_bars_the_repeat_of_a_replace_that_a_restore_has_undone() {
+    let world = World::new();
+    let (mut market, name) = after_a_loss(&world, true);
+    let roots = market.tellers;
+    let backup = world.backup(market.hub);
+    market.escrow.replace(&name).wait().unwrap();
+    market.connect(market.escrow);
+    world.restore(market.hub, &backup);
+    market.tellers = roots;
+    assert!(market.settle("y", 1).wait().unwrap_err().message().contains("`replace`"));
+
+    market.escrow.replace(&name).wait().unwrap();
+    market.tellers = market.connect(market.escrow);
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn an_escrow_that_is_restored_from_before_its_first_settlement_takes_direct_legs_after_either_step() {
+    for is_connected in [true, false] {
+        let world = World::new();
+        let market = Market::deployed(&world, escrow::run, ledger::run);
+        world.restore(market.hub, &world.backup(market.hub));
+        market.settle("x", 250).wait().unwrap_err();
+        if is_connected {
+            market.connect(market.escrow);
+        } else {
+            market.escrow.reconciled().wait().unwrap();
+        }
+        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    }
+}
+
+#[test]
+#[should_panic = "paid twice"]
+fn known_issue_a_spare_that_is_not_given_the_lost_escrows_name_pays_its_id_again() {
+    let world = World::new();
+    let first = Market::native(&world);
+    first.settle("x", 250).wait().unwrap();
+    let lost = first.hub;
+    let mut market = first.with_another_escrow();
+    market.tellers = market.connect(market.escrow);
+    world.wipe(lost);
+    world.run();
+    _ = market.settle("x", 250).wait();
+    assert_eq!(market.balances(), [750, 1250], "paid twice");
+}
+
+#[test]
+#[should_panic = "paid twice"]
+fn known_issue_no_ledger_misses_an_undone_replace_that_came_straight_after_a_restore() {
+    let world = World::new();
+    let (mut market, name) = with_a_spare(&world);
+    let backup = world.backup(market.hub);
+    world.restore(market.hub, &backup);
+    market.escrow.replace(&name).wait().unwrap();
+    market.tellers = market.connect(market.escrow);
+    market.settle("x", 250).wait().unwrap();
+    world.restore(market.hub, &backup);
+    market.tellers = market.connect(market.escrow);
+    _ = market.settle("x", 250).wait();
+    assert_eq!(market.balances(), [750, 1250], "paid twice");
+}
+
+#[test]
+#[should_panic = "spent twice"]
+fn known_issue_a_replaced_ledger_that_only_direct_legs_name_is_open_before_it_is_put_right() {
+    let world = World::new();
+    let mut market = Market::direct(&world, escrow::run, ledger::run);
+    market.settle("x", OPENING).wait().unwrap();
+    world.crash(market.banks[0]);
+    [market.banks[0]] = world.kernels();
+    let ledger = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+    ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
+    (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
+    _ = market.settle("y", OPENING).wait();
+    assert_eq!(market.balances()[1], 2 * OPENING, "spent twice");
 }
