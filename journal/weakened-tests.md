@@ -35,6 +35,7 @@ From outside, a sleeping call looks like a queued one. So the last check says li
 | Drill | A leg that is meant to throw does so in its `adjust`, if it ends after a disk was lost | The ledger asks for a repeat while it goes through a lost escrow's holds. The leg had to fail, and must still leave nothing. Every ledger must have caught up by the audit. |
 | Drill | The audit asks again if the lead has moved | A failover is a restart, and every answer is still checked. |
 | Witness | A send with an expiry is refused | Promise 9 refuses it behind a late outbox. Clients cannot see that lateness, so the overload scenarios check it. |
+| Witness | A client's call that was open in a moved or restored store is in doubt | [Its kernel cannot know](bugs/restored-key-said-did-not-run.md) that no other history ran it. It must pass every check of a call that did not run. |
 | Witness | A restored escrow gives up an ID with an error | It says "refunded" only on a ledger's word. It must keep nothing, and give a reason that would excuse a refund. |
 | Scheduler | A late drain ends by 56 s | The promise is 60 s. |
 

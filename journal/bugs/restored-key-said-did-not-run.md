@@ -7,5 +7,6 @@
 - **Fix:** a restore or a move notes the last ID. A call from before it is in doubt where it would not have run. A refusal from before it is `UnknownKey`.
 - **Test:** `a_call_that_was_open_in_a_backup_is_never_told_that_it_did_not_run` and the one after it in lab/sim/tests/scenarios/keys/answers.rs.
 - **Cost:** one more row in format 4. A move cannot be told from a restore, so its open calls are doubted too, and one that backpressure then turns back keeps that outcome.
+  The witness's storms then failed now and then, until its judge learnt this rule (found by the last independent check of the record).
 - **Left:** a call that first came after the backup has left no trace. Its repeat is a first try, and its key speaks only of that, as the guarantees say.
   To doubt it, a kernel would have to doubt every new key for a day. The libraries keep their own doubt.

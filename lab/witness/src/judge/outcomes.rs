@@ -73,6 +73,15 @@ fn is_loss(outcome: Outcome) -> bool {
     matches!(outcome, Outcome::Rejected(STATE_LOST, _))
 }
 
+/// Whether a client's call can have been open in a store that was copied or restored, whose kernel must then doubt it.
+fn was_open_in_a_copy(facts: &Facts, call: &Call, answered_ms: u64) -> bool {
+    let faults = facts.record.faults.iter().filter(|fault| fault.kernel == call.kernel);
+    faults
+        .filter(|fault| matches!(fault.kind, FaultKind::Move | FaultKind::Restore))
+        .filter_map(|fault| fault.dead_ms)
+        .any(|dead_ms| (call.request.began_ms()..=answered_ms).contains(&dead_ms))
+}
+
 /// Every outcome that anyone was given for the call, and when.
 fn told(facts: &Facts, call: &Call, verdict: &mut Verdict) -> Vec<(Outcome, u64)> {
     let Some(tried) = call.request.outcome().filter(|_| call.sender.is_none()) else {
@@ -86,7 +95,13 @@ fn told(facts: &Facts, call: &Call, verdict: &mut Verdict) -> Vec<(Outcome, u64)
         Answer::Error(error) => {
             let detailed = error.state_lost.map(|lost| json!({&error.code: {"state_lost": lost}}));
             let code = serde_json::from_value(detailed.unwrap_or_else(|| json!(error.code))).ok();
-            code.map(|code| Outcome::Rejected(code, error.effect))
+            // These faults lose no history, so such a call must pass every check of one that did not run.
+            let is_doubted = |code| {
+                error.effect == InDoubt
+                    && code != STATE_LOST
+                    && was_open_in_a_copy(facts, call, tried.answered_ms)
+            };
+            code.map(|code| Outcome::Rejected(code, if is_doubted(code) { DidNotRun } else { error.effect }))
         }
         Answer::Result(value) => value.as_u64().map(Outcome::Value),
         _ => None,

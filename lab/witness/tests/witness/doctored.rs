@@ -61,6 +61,7 @@ pub const ANY_RECORD: &[Doctoring] = &[
     ("only a lost disk leaves doubt", |it| {
         line(it, is_fulfilled).deed = heard(Code::Overdue, Effect::InDoubt)
     }),
+    ("only a lost disk leaves doubt", doubt_a_call_that_no_copy_held),
     ("only a lost disk breaks a call", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::InDoubt)),
     ("a dropped resolver gives Abandoned", |it| {
         replace(it, heard(Code::Abandoned, Effect::Ran), heard(Code::Overdue, Effect::Ran));
@@ -237,6 +238,20 @@ fn committed(record: &mut Record) -> &mut Request {
 
 fn tried(request: &mut Request, form: Form) -> &mut Try {
     request.tries.iter_mut().find(|tried| tried.form == form).expect("every key is asked about again")
+}
+
+fn doubt_a_call_that_no_copy_held(record: &mut Record) {
+    let deaths = Vec::from_iter(record.faults.iter().filter_map(|fault| fault.dead_ms));
+    let is_clear = |request: &&mut Request| {
+        let thrown = request.outcome().filter(|tried| tried.answer.code() == Some("Threw"));
+        let spans_a_death = |until_ms| deaths.iter().any(|it| (request.began_ms()..=until_ms).contains(it));
+        matches!(request.ask, Ask::Act(_)) && thrown.is_some_and(|tried| !spans_a_death(tried.answered_ms))
+    };
+    for tried in &mut record.requests.iter_mut().find(is_clear).expect("some call throws").tries {
+        if let Answer::Error(error) = &mut tried.answer {
+            error.effect = Effect::InDoubt;
+        }
+    }
 }
 
 fn tell_all(request: &mut Request, answer: &Answer) {
