@@ -1,6 +1,8 @@
 # The cases of 0.4.0's bugs, run again
 
-Of the cases that showed the bugs of 0.4.0, 211 need no idle machine. They were run with their controls on a busy one. The rest were not run.
+All 227 cases that showed the bugs of 0.4.0 were run on commit 8c48618f, on 32 shared cores at a load of about 30 to 150.
+219 have a right outcome, 7 do not, and one did not reach its trigger. 218 controls were run, and all are right.
+The other 9 were not run, for lack of time: those of record/03, recovery/35 and scale/01 to scale/07. Those cases themselves are right.
 
 ## Cases whose steps had to change
 
@@ -16,15 +18,37 @@ Each keeps its check, still shows its bug on 0.4.0, and now has a right outcome,
 | leads/03 | The old settlement begins before the ledgers' upgrade, and the restored ledger is upgraded before its `connect`. `reconciled` comes before `reopen`. |
 | clients/18 | Its vat is rebuilt with the present SDK. |
 | leads/08, leads/16, peers/08 | `vat upgrade`, to the same module, follows `incarnation new`, which stops a vat from before 0.5. |
-| money/15, money/16 | An escrow [refuses a ledger of 0.3](bugs/old-modules-beside-new.md), so they begin with the modules of 0.4, which are then upgraded. |
+| leads/09 | The same step, in its control only. |
+| money/15, money/16, money/21 | An escrow [refuses a ledger of 0.3](bugs/old-modules-beside-new.md), so they begin with the modules of 0.4, which are then upgraded. |
 
-vats/16 had been right, and [showed its bug again](bugs/rename-check-used-up-an-upgrades-fuel.md).
+Earlier runs showed the bugs of [vats/16](bugs/rename-check-used-up-an-upgrades-fuel.md) and [money/21](bugs/take-over-forgot-a-resent-reserve.md) again. Both are now right.
 
 ## Cases without a right outcome
 
 | Case | Why |
 |---|---|
-| record/13, record/12, record/06, record/08, leads/38, leads/40 | Known issues. |
+| record/13, record/12, record/06, record/08, leads/40 | Known issues. |
 | record/14 | [No promise is broken.](bugs/given-up-call-may-still-run.md) |
-| money/21 | Changed as money/15 is, it showed its bug again: an upgraded escrow knew nothing of a reserve that 0.4 had sent a second time. |
-| recovery/30 | Not run: it needs the program of 0.3.0. |
+| scale/09 | 210,956 settlements over 100 peers ended 85 s after the reconnect, against a limit of 60 s, at a load of 99 to 108. The books were right. It ran once, and not on an idle machine. Its control took 27 s at a load of 40. |
+| storage/02 | Twice the backup ended before enough was logged to judge it. Beside 1,468 MiB of rows, in place of 685, it is right: the log reached 60 MiB. With `--hung`, 15 runs of 16 are right. In the other, at a load near 120, the log reached 179 MiB of the 700 logged, against a limit of 128. The cause is not known; 15 controls stayed within 70 MiB. |
+
+## Right outcomes that prove less than they seem to
+
+| Case | Why |
+|---|---|
+| money/10 | It follows 0.4's manual, ends with 100 too much, and is right because `unreconciled` is raised. With the present steps, `reopen` is refused before `reconciled`, and the total is right after `adjust`. |
+| money/21 | The hold at the ledger of 0.3 is listed as in doubt, and is not released. |
+| leads/09 | It waits for a marker that now outlasts the boot, so it kills the leader too late. With that wait cut to 0.1 s, two kills of three came during the boot, and the outcome was right. |
+| scale/03 | Memory peaked at 254 MiB, and `audit` said that it could not recount during the drain. |
+
+## Backlogs
+
+Outboxes now admit less, so the backlogs of settlements and of long calls are smaller than on 0.4.0.
+
+| Case | What waited | Ended after | Load |
+|---|---|---|---|
+| record/03 | 1,020,082 entries | 29 s | 42 |
+| recovery/35 | A call at a hub of 300 peers, after its new incarnation | 0.3 s | 69 |
+| scale/02 | 1,020,083 entries for a lost peer, and one promise for another | 28 s and 11 s | 42 |
+| scale/05 | 615,670 calls of 2,000 bytes, at a round trip of 150 ms | 56 s | 138 |
+| scale/06 | 510,040 settlements | 34 s, with every receipt | 70 |
