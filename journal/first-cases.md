@@ -29,7 +29,7 @@ Earlier runs showed the bugs of [vats/16](bugs/rename-check-used-up-an-upgrades-
 |---|---|
 | record/13, record/12, record/06, record/08, leads/40 | Known issues. |
 | record/14 | [No promise is broken.](bugs/given-up-call-may-still-run.md) |
-| scale/09 | 210,956 settlements over 100 peers ended 85 s after the reconnect, against a limit of 60 s, at a load of 99 to 108. The books were right. It ran once, and not on an idle machine. Its control took 27 s at a load of 40. |
+| scale/09 | 210,956 settlements over 100 peers ended 85 s after the reconnect, against a limit of 60 s, at a load of 99 to 108. The books were right. A second run, on the last code and at a load of 18 to 29, was right: 225,193 ended in 43 s. |
 | storage/02 | Twice the backup ended before enough was logged to judge it. Beside 1,468 MiB of rows, in place of 685, it is right: the log reached 60 MiB. With `--hung`, 15 runs of 16 are right. In the other, at a load near 120, the log reached 179 MiB of the 700 logged, against a limit of 128. The cause is not known; 15 controls stayed within 70 MiB. |
 
 ## Right outcomes that prove less than they seem to
