@@ -79,7 +79,8 @@ fn was_open_in_a_copy(facts: &Facts, call: &Call, answered_ms: u64) -> bool {
     faults
         .filter(|fault| matches!(fault.kind, FaultKind::Move | FaultKind::Restore))
         .filter_map(|fault| fault.dead_ms)
-        .any(|dead_ms| (call.request.began_ms()..=answered_ms).contains(&dead_ms))
+        .filter(|dead_ms| *dead_ms <= answered_ms)
+        .any(|dead_ms| call.request.calls().any(|it| it.sent_ms <= dead_ms && !it.answer.is_refusal()))
 }
 
 /// Every outcome that anyone was given for the call, and when.

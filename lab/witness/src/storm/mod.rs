@@ -215,12 +215,23 @@ impl Storm {
         self.site.connect(&taker.escrow, &giver.ledger, &terms).await
     }
 
+    /// Repeats `reconciled` for as long as it asks for that, which it does while a ledger's link is full.
+    async fn reconcile(&self, home: &Home) -> Result<()> {
+        let once = || async {
+            match self.site.change(&home.escrow, "reconciled", json!([])).await {
+                Err(error) if error.to_string().contains("call `reconciled` again") => None,
+                ended => Some(ended.map(drop)),
+            }
+        };
+        until("room to tell every ledger", once).await?
+    }
+
     /// The manual's steps after a start on a backup or a copy that lacks nothing.
     async fn put_right(&self, kernel: usize) -> Result<()> {
         let homes = self.living();
         let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
         try_join_all(homes.iter().map(|giver| self.connect(home, giver))).await?;
-        self.site.change(&home.escrow, "reconciled", json!([])).await?;
+        self.reconcile(home).await?;
         self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
     }
 
@@ -232,8 +243,7 @@ impl Storm {
         let summary: serde_json::Value = self.site.get(&home.ledger, "summary", json!([])).await?;
         let is_untouched = summary["entries"] == ACCOUNTS && summary["open_holds"] == 0;
         ensure!(is_untouched, "a ledger took legs in a lost one's place before `reopen`: {summary}");
-        try_join_all(homes.iter().map(|home| self.site.change(&home.escrow, "reconciled", json!([]))))
-            .await?;
+        try_join_all(homes.iter().map(|home| self.reconcile(home))).await?;
         self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
     }
 
