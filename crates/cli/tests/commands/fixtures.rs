@@ -216,9 +216,14 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         world.network.start_all().await.unwrap();
         let leader = world.at(world.network.ready(1).await.unwrap());
         let checked = leader.run("check").await;
-        assert!(checked.code == Some(2) && checked.out.contains("is stopped until"), "{}", checked.out);
-        assert!(leader.run("vat list").await.out.contains("until `vat upgrade`"));
-        upgrade(&world, 1, "ledger").await;
+        let name = archive.file_name().unwrap().to_str().unwrap();
+        let is_old_code = ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|version| name.starts_with(version));
+        assert_eq!(checked.out.contains("is stopped until"), is_old_code, "{name}: {}", checked.out);
+        assert_eq!(leader.run("vat list").await.out.contains("until `vat upgrade`"), is_old_code, "{name}");
+        if is_old_code {
+            assert_eq!(checked.code, Some(2), "{name}");
+            upgrade(&world, 1, "ledger").await;
+        }
         assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
     }
 }
