@@ -1,8 +1,8 @@
 # The cases of 0.4.0's bugs, run again
 
 All 227 cases that showed the bugs of 0.4.0 were run on commit 8c48618f, on 32 shared cores at a load of about 30 to 150.
-219 have a right outcome, 7 do not, and one did not reach its trigger. 218 controls were run, and all are right.
-The other 9 were not run, for lack of time: those of record/03, recovery/35 and scale/01 to scale/07. Those cases themselves are right.
+219 have a right outcome, 7 do not, and one did not reach its trigger. All 227 controls are right; those of record/03, recovery/35 and
+scale/01 to scale/07 were run on b84779a0.
 
 ## Cases whose steps had to change
 
