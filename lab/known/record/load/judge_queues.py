@@ -54,7 +54,7 @@ class Ends:
                 if line["what"] != "sent":
                     self.lines[line["tag"]].append((self.written_by(kernel, number), line))
         for it in history.outcomes("settle", "status", None):
-            if isinstance(it.result, dict) and it.result.get("applied"):
+            if isinstance(it.result, dict) and it.result.get("applied") and "id" in it.result:
                 self.applied[it.result["id"]] = min(self.applied[it.result["id"]], it.answered)
 
     def written_by(self, kernel: str, number: int) -> float:
