@@ -22,3 +22,12 @@ to be translated for old peers, and for deployed modules, which index a table of
 
 A link of version 1 refuses the later frames and entries just as 0.3.0 does, so the simulator finds any that leak, with
 no old program.
+
+## Version 3
+
+Version 2 came to hide four meanings in older fields, so that 0.5 needed no new version. Version 3 names them, and turns the rule for outboxes
+round: they hold the newest version, and `wire/src/v2.rs` translates what crosses a connection of version 2, both ways. The other way, every link
+would pay for a translation for ever, in place of the few that are in a rolling upgrade. Version 3 only adds variants, so a stored outbox is not rewritten.
+Pins and traces' IDs still carry version 2's bits, which only the translation reads: a pin comes back in a `Release`, and a trace may pass a relay of 0.5.
+
+Version 1, and all that told 0.4 from 0.5, is deleted. Release 0.4 offers version 2 too, and its `Known` frame is now a violation.

@@ -113,9 +113,6 @@ impl Engine {
         }
         let protocol = self.sessions[&conn].link.protocol();
         self.kernel_mut().connect(peer, ours, theirs.hello, protocol).map_err(Closing::Kernel)?;
-        if self.sessions[&conn].link.is_with_an_earlier_release() {
-            self.kernel.note_earlier_release(peer);
-        }
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];
@@ -151,7 +148,11 @@ impl Engine {
             self.counters.violations += 1;
         }
         self.detach(conn, &why);
-        self.unsealed.push((conn, Message::Goodbye(why.to_string())));
+        let last = match why {
+            Closing::Kernel(LinkError::Retired(retirement)) => Message::Retired(retirement),
+            _ => Message::Goodbye(why.to_string()),
+        };
+        self.unsealed.push((conn, last));
         let session = self.sessions.get_mut(&conn).expect("callers hold an open connection");
         session.stage = Stage::Refused;
         session.refusal = Some(why);

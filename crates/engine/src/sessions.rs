@@ -87,6 +87,7 @@ impl Engine {
             let taken = match session.link.receive(self.now_us, &mut bytes) {
                 Ok(None) => break,
                 Ok(Some(Event::Goodbye(reason))) => return self.take_goodbye(conn, reason),
+                Ok(Some(Event::Retired(retirement))) => return self.take_retirement(conn, retirement),
                 Ok(Some(Event::Greeting(greeting))) => self.take_greeting(conn, greeting),
                 Ok(Some(Event::Ack(ack))) => {
                     session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
@@ -118,12 +119,13 @@ impl Engine {
         }
     }
 
+    fn take_retirement(&mut self, conn: ConnId, retirement: Retirement) {
+        let peer = self.sessions[&conn].peer;
+        self.close(conn, Closing::Kernel(LinkError::HasRetiredUs));
+        self.kernel_mut().hear_of_retirement(peer, retirement);
+    }
+
     fn take_goodbye(&mut self, conn: ConnId, reason: String) {
-        if let Some(retirement) = Retirement::said_in(&reason) {
-            let peer = self.sessions[&conn].peer;
-            self.close(conn, Closing::Kernel(LinkError::HasRetiredUs));
-            return self.kernel_mut().hear_of_retirement(peer, retirement);
-        }
         let is_routine = reason == Closing::Replaced.to_string();
         self.close(conn, if is_routine { Closing::Replaced } else { Closing::Goodbye(reason) });
     }

@@ -198,7 +198,7 @@ pub enum LinkError {
     PeerRolledBack,
     #[error("the peer is retired, or not on the roster")]
     Stranger,
-    #[error("{0}")]
+    #[error("the peer was retired by incarnation {}", .0.by)]
     Retired(vatkeep_wire::Retirement),
     #[error("the peer has retired this kernel")]
     HasRetiredUs,

@@ -4,7 +4,7 @@
 //! The decoder accepts the bytes split anywhere, and checks a frame's length before it keeps any of it.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_wire::{Ack, Batch, Hello, Protocol, record};
+use vatkeep_wire::{Ack, Batch, Hello, Protocol, Retirement, record};
 
 /// `vatkp\n`, then the version of the framing as two little-endian bytes. It is the same for every [`Protocol`].
 pub const PREFACE: [u8; 8] = *b"vatkp\n\x01\x00";
@@ -58,10 +58,8 @@ pub enum Frame {
     Pong,
     /// The last frame. The reason is for operators.
     Goodbye(String),
-    /// Release 0.4 sends it just before a greeting, and is known by that.
-    Known {
-        ms: u64,
-    },
+    /// Frames are numbered by their places, and this one is no longer sent.
+    Vacant(Never),
     /// Asks for an `Echo` of the sender's clock, to time the round trip.
     Timed {
         at_us: u64,
@@ -69,14 +67,19 @@ pub enum Frame {
     Echo {
         at_us: u64,
     },
+    /// The last frame, in place of a greeting or a goodbye.
+    Retired(Retirement),
 }
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Never {}
 
 impl Frame {
     /// The first version that has this frame.
     pub fn since(&self) -> Protocol {
         match self {
-            Self::Known { .. } | Self::Timed { .. } | Self::Echo { .. } => Protocol::V2,
-            _ => Protocol::V1,
+            Self::Retired(_) => Protocol::V3,
+            _ => Protocol::V2,
         }
     }
 

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch};
+use vatkeep_wire::{Ack, Batch, Retirement};
 
 use crate::{ConnId, Greeting};
 
@@ -26,6 +26,7 @@ pub enum Message {
     Ack(Ack),
     Credit { limit: u64 },
     Goodbye(String),
+    Retired(Retirement),
 }
 
 /// A look at something that has not passed.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch, Protocol};
+use vatkeep_wire::{Ack, Batch, Protocol, Retirement, v2};
 
 use crate::{
     Decoder, Durable, Expired, Frame, Greeting, Interest, Message, PREFACE, Pool, Settings, Violation,
@@ -28,6 +28,7 @@ pub enum Event {
     Batch { batch: Batch, backlog: u64 },
     Ack(Ack),
     Goodbye(String),
+    Retired(Retirement),
 }
 
 #[derive(Debug)]
@@ -43,7 +44,6 @@ pub struct Link {
     inflow: Inflow,
     outflow: Outflow,
     is_greeted: bool,
-    has_heard_known: bool,
     has_said_goodbye: bool,
     /// Durable batches that the credit does not yet cover, each with the backlog behind it.
     waiting: VecDeque<(Batch, u64)>,
@@ -70,7 +70,6 @@ impl Link {
             inflow: Inflow::new(&settings),
             outflow: Outflow::default(),
             is_greeted: false,
-            has_heard_known: false,
             has_said_goodbye: false,
             waiting: VecDeque::new(),
             backlog: 0,
@@ -83,16 +82,11 @@ impl Link {
         }
     }
 
-    /// Whether the peer, which has greeted us, runs a release before 0.5.
-    pub fn is_with_an_earlier_release(&self) -> bool {
-        self.has_heard_known || self.protocol == Protocol::V1
-    }
-
     pub fn protocol(&self) -> Protocol {
         self.protocol
     }
 
-    /// As last timed. A peer that speaks [`Protocol::V1`] cannot be timed.
+    /// As last timed.
     pub fn round_trip_us(&self) -> Option<u64> {
         self.round_trip.last_us
     }
@@ -147,15 +141,18 @@ impl Link {
             // Bytes that are still waiting to be written will do as the answer.
             Frame::Ping if self.outbound().is_empty() => self.write(&Frame::Pong),
             Frame::Ping | Frame::Pong => {}
-            Frame::Goodbye(reason) => return Ok(Some(Event::Goodbye(shorten(reason)))),
+            Frame::Goodbye(reason) => {
+                let retirement = v2::retirement_in(&reason).filter(|_| self.protocol == Protocol::V2);
+                return Ok(Some(retirement.map_or_else(|| Event::Goodbye(shorten(reason)), Event::Retired)));
+            }
+            Frame::Retired(retirement) => return Ok(Some(Event::Retired(retirement))),
             Frame::Greeting(greeting) if !self.is_greeted => {
                 self.is_greeted = true;
                 self.outflow.start(greeting.window_bytes);
                 self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Known { .. } if !self.is_greeted => self.has_heard_known = true,
-            Frame::Greeting(_) | Frame::Known { .. } => return Err(Violation::OutOfTurn),
+            Frame::Greeting(_) => return Err(Violation::OutOfTurn),
             Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
             Frame::Timed { .. } => {}
             Frame::Echo { at_us } => self.round_trip.hear_echo(now_us, at_us),
@@ -222,6 +219,13 @@ impl Link {
             Message::Goodbye(reason) => {
                 self.has_said_goodbye = true;
                 self.write(&Frame::Goodbye(shorten(reason)));
+            }
+            Message::Retired(retirement) => {
+                self.has_said_goodbye = true;
+                self.write(&match self.protocol {
+                    Protocol::V2 => Frame::Goodbye(v2::goodbye(retirement)),
+                    Protocol::V3 => Frame::Retired(retirement),
+                });
             }
         }
     }

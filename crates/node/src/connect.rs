@@ -162,7 +162,8 @@ impl Connector {
         let owner = |key| self.members.owner(key).or(self.members.retired_owner(key));
         let owned = key.and_then(|key| Some((key, owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
-        let (protocol, is_offer) = Protocol::agreed(stream.get_ref().1.alpn_protocol());
+        let agreed = stream.get_ref().1.alpn_protocol().and_then(Protocol::agreed);
+        let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other("it runs a release before 0.5"))?;
         let address = stream.get_ref().0.get_ref().peer_addr()?;
         Ok(Connection { member, key, protocol, is_offer, address, stream: Box::new(stream) })
     }

@@ -8,7 +8,7 @@ use serde::{
 };
 
 /// Reads a whole list, and keeps at most one item more than `MOST`, which shows that it was too long. That is no
-/// error, since an honest kernel of release 0.4 passes such a list on, and its link must not close for ever.
+/// error, since an outbox that release 0.4 stored may hold such a list, and its link must not close for ever.
 pub(crate) fn cut_after<'de, const MOST: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
     from: D,
 ) -> Result<Vec<T>, D::Error> {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use vatkeep_abi::{Code, REF_BODY, Rejection};
 
 use crate::{
-    Name, Tag,
+    KernelId, Name, Tag,
     reconcile::Reconcile,
     trace::{Party, Trace},
 };
@@ -48,19 +48,67 @@ pub struct Passed {
 
 /// A reference in a value.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(from = "WrittenReference", into = "WrittenReference")]
 pub enum Reference {
     /// The sender's object. This is a mention: it outdates any [`Entry::Drop`] that crosses it.
     Mine(Export),
     /// The receiver's object.
     Yours(Export),
     /// A third kernel's object, or any reference that has broken and left the sender's tables. The sender holds it
-    /// until the receiver sends [`Entry::Release`] with this pin, which is odd if the sender has met the name's
-    /// incarnation itself.
+    /// until the receiver sends [`Entry::Release`] with this pin.
     Third {
         name: Name,
         pin: u64,
+        /// The sender has met the name's incarnation itself.
+        has_met: bool,
     },
     Promise(Passed),
+}
+
+/// The encoding of a [`Reference`]. Stored outboxes hold it, so it can only gain variants.
+#[derive(Serialize, Deserialize)]
+enum WrittenReference {
+    Mine(Export),
+    Yours(Export),
+    Rumoured(Name, u64),
+    Promise(Passed),
+    Met(Name, u64),
+}
+
+impl From<Reference> for WrittenReference {
+    #[inline]
+    fn from(reference: Reference) -> Self {
+        match reference {
+            Reference::Mine(export) => Self::Mine(export),
+            Reference::Yours(export) => Self::Yours(export),
+            Reference::Third { name, pin, has_met: false } => Self::Rumoured(name, pin),
+            Reference::Third { name, pin, has_met: true } => Self::Met(name, pin),
+            Reference::Promise(passed) => Self::Promise(passed),
+        }
+    }
+}
+
+impl From<WrittenReference> for Reference {
+    #[inline]
+    fn from(written: WrittenReference) -> Self {
+        match written {
+            WrittenReference::Mine(export) => Self::Mine(export),
+            WrittenReference::Yours(export) => Self::Yours(export),
+            WrittenReference::Rumoured(name, pin) => Self::Third { name, pin, has_met: false },
+            WrittenReference::Met(name, pin) => Self::Third { name, pin, has_met: true },
+            WrittenReference::Promise(passed) => Self::Promise(passed),
+        }
+    }
+}
+
+/// Whom a canvass is for.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Canvass {
+    /// The sender, which cannot ask the members that it has retired. The receiver first asks each of those that could
+    /// still send it anything.
+    Own { retired: Vec<KernelId> },
+    /// A kernel that is said to have retired the receiver. The receiver first waits to hear that from it.
+    For(Party),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -166,12 +214,21 @@ pub enum Entry<'a> {
         behind: Vec<Party>,
         trace: Trace,
     },
-    /// Since [`crate::Protocol::V2`]. It takes the place and number of a call whose expiry has passed by the sender's
+    /// Takes the place and number of a call whose expiry has passed by the sender's
     /// clock. The receiver takes the references, which the call's commit has counted, and rejects `result` as
     /// [`Code::Overdue`]. An earlier connection may have delivered the whole call; this is then skipped as a repeat.
     Expired {
         result: u64,
         refs: SmallVec<[Reference; 1]>,
+    },
+    /// A kernel would like to let go of what a lost peer held. The receiver answers once it has claimed all that was
+    /// handed to it so far, and nothing more can be on its way from a peer that has died. It forgets the question when
+    /// the connection ends, or a later one is asked for the same kernel.
+    Canvass(Canvass),
+    /// The answer to the canvass that was entry number `question`. `heard` are the retired members that have answered.
+    Canvassed {
+        question: u64,
+        heard: Vec<Party>,
     },
 }
 
@@ -209,6 +266,8 @@ impl<'a> Entry<'a> {
             Self::Drop { .. } => "drop",
             Self::Claim(_) => "claim",
             Self::Claimed { .. } => "claimed",
+            Self::Canvass(_) => "canvass",
+            Self::Canvassed { .. } => "canvassed",
             Self::Release { .. } => "release",
             Self::Gone { .. } => "gone",
             Self::Ping => "ping",

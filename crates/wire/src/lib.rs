@@ -8,8 +8,9 @@ pub mod reconcile;
 pub mod record;
 mod session;
 pub mod trace;
+pub mod v2;
 
-pub use entry::{Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
+pub use entry::{Canvass, Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
 pub use protocol::Protocol;
 pub use session::{Ack, Batch, Hello, Mark, Retirement};

@@ -1,8 +1,6 @@
 //! What a link carries between two kernels. Each direction is one stream of entries, numbered from 1, that belongs
 //! to a pair of incarnations and outlives every connection.
 
-use std::fmt;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -37,25 +35,11 @@ pub struct Hello {
     pub probe: bool,
 }
 
-/// The sender has retired the receiver. It is said as the reason of a goodbye, which every release can show.
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+/// The sender has retired the receiver.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Retirement {
     /// The sender's incarnation.
     pub by: Incarnation,
-}
-
-impl Retirement {
-    const WORDS: &str = "the peer was retired by incarnation ";
-
-    pub fn said_in(reason: &str) -> Option<Self> {
-        Some(Self { by: Incarnation(reason.strip_prefix(Self::WORDS)?.parse().ok()?) })
-    }
-}
-
-impl fmt::Display for Retirement {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{}", Self::WORDS, self.by)
-    }
 }
 
 /// Consecutive entries of a stream. `first` must be the next number that the connection has not yet carried.

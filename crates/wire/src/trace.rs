@@ -73,14 +73,39 @@ pub enum Fact {
     Truncated,
 }
 
+/// A kernel takes part in one trace of each lane, for each tracer, route and kind.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Lane {
+    Patient,
+    /// It runs beside an overdue patient one, and stops asking any peer that is slow.
+    Hasty,
+}
+
+/// An optional lane as one byte, of which the first two values are version 2's.
+mod begins {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    use super::Lane;
+
+    pub fn serialize<S: Serializer>(lane: &Option<Lane>, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u8(lane.map_or(0, |lane| 1 + lane as u8))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Lane>, D::Error> {
+        let lanes = [None, Some(Lane::Patient), Some(Lane::Hasty)];
+        lanes.get(usize::from(u8::deserialize(from)?)).copied().ok_or_else(|| Error::custom("no such lane"))
+    }
+}
+
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Trace {
-    /// The first pass. `first` begins a trace and ends the tracer's previous one of that kind, by that route.
+    /// The first pass. One that `begins` a trace ends the tracer's previous one of that kind and lane, by that route.
     /// Each gets one `Found` or `Lost`. A `limit` up to 2^18 counts nodes. A greater one counts facts, and asks for
     /// everything that the receiver's own roots do not reach.
     Explore {
         id: u64,
-        first: bool,
+        #[serde(with = "begins")]
+        begins: Option<Lane>,
         limit: u32,
         #[serde(deserialize_with = "cut_after::<MAX_SEEDS, _, _>")]
         seeds: Vec<Seed>,

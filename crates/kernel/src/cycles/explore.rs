@@ -49,6 +49,7 @@ pub(super) struct Session {
     /// Those that have yet to be looked up.
     seeds: Vec<Seed>,
     quarry: Quarry,
+    lane: Lane,
     reach: Reach,
     /// How many nodes it may explore.
     limit: usize,
@@ -142,7 +143,7 @@ fn make_place_for_whole(sessions: &mut Vec<Session>, pair: PairId) -> bool {
     if held.len() < MAX_WHOLE_SESSIONS {
         return true;
     }
-    let worth = |it: &Session| (it.quarry == Quarry::Deadlock, Lane::of(it.id) == Lane::Patient);
+    let worth = |it: &Session| (it.quarry == Quarry::Deadlock, it.lane == Lane::Patient);
     let is_cornered = held.iter().all(|(_, by)| *by == held[0].1 && *by != pair);
     let least = held.iter().map(|(place, _)| *place).min_by_key(|place| worth(&sessions[*place]));
     least.filter(|_| is_cornered).map(|place| sessions.remove(place)).is_some()
@@ -170,14 +171,12 @@ impl Kernel {
         &mut self,
         tracer: Option<Asker>,
         id: u64,
-        quarry: Quarry,
+        (quarry, lane): (Quarry, Lane),
         reach: Reach,
         starts: &[Slot],
     ) {
         let sessions = &mut self.cycles.sessions;
-        sessions.retain(|session| {
-            (&session.tracer, session.quarry, Lane::of(session.id)) != (&tracer, quarry, Lane::of(id))
-        });
+        sessions.retain(|session| (&session.tracer, session.quarry, session.lane) != (&tracer, quarry, lane));
         let is_whole = matches!(reach, Reach::Whole { .. });
         if is_whole && tracer.as_ref().is_some_and(|asker| !make_place_for_whole(sessions, asker.pair)) {
             return;
@@ -188,6 +187,7 @@ impl Kernel {
             question: None,
             seeds: Vec::new(),
             quarry,
+            lane,
             reach,
             limit: reach.nodes(self.limits.trace_nodes),
             rooted: (is_whole && quarry == Quarry::Garbage).then(Rooted::new),

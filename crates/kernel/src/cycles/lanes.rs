@@ -7,30 +7,14 @@
 //! A wait that a hasty batch had no room or time for gets a whole trace, as it would have otherwise. That is in less of a
 //! hurry, except with the *laggards*: those that the patient trace was waiting for when it began.
 
-use super::{Quarry, rounds::Pile, tracer::Tracer};
+pub(super) use vatkeep_wire::trace::Lane;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
-    Patient,
-    Hasty,
-}
+use super::{Quarry, rounds::Pile, tracer::Tracer};
 
 /// How long a hasty trace goes on asking.
 pub(super) const HASTE_US: u64 = 5_000_000;
 /// How long a whole one asks those that are no laggards. The waits behind it must still be decided within 60 s.
 pub(super) const WHOLE_HASTE_US: u64 = 25_000_000;
-
-impl Lane {
-    /// A trace's ID gives its lane, so that a peer can take part in one of each.
-    pub fn of(id: u64) -> Self {
-        if id >> 63 == 0 { Self::Patient } else { Self::Hasty }
-    }
-
-    /// It leaves room to add a member's place.
-    pub fn id(self, random: u64) -> u64 {
-        (self as u64) << 63 | random >> 2
-    }
-}
 
 /// The traces that we are running. Each quarry has its own lanes, so that a long search for garbage holds up no promise.
 #[derive(Default)]
@@ -42,7 +26,7 @@ impl Lanes {
     }
 
     pub fn put(&mut self, trace: Tracer) {
-        let place = self.at(trace.pile.quarry(), trace.lane());
+        let place = self.at(trace.pile.quarry(), trace.lane);
         *place = Some(trace);
     }
 

@@ -59,9 +59,6 @@ pub(super) struct Member {
     /// The pair with the first of them, if that can be asked.
     pub pair: Option<PairId>,
     pub part: Part,
-    /// Its questions name us twice as their source. A kernel before 0.5 keeps one trace for each route, and so takes this one
-    /// for another.
-    pub is_asked_aside: bool,
     /// The trace has run out of time for it. What it has described of its waits still counts, once it confirms that.
     pub is_cut_short: bool,
     pub sown: BTreeSet<Seed>,
@@ -71,16 +68,7 @@ pub(super) struct Member {
 
 impl Member {
     fn new(party: Party, route: Vec<Party>, pair: Option<PairId>, part: Part) -> Self {
-        Self {
-            party,
-            route,
-            pair,
-            part,
-            is_asked_aside: false,
-            is_cut_short: false,
-            sown: BTreeSet::new(),
-            unsent: Vec::new(),
-        }
+        Self { party, route, pair, part, is_cut_short: false, sown: BTreeSet::new(), unsent: Vec::new() }
     }
 
     pub fn needs_asking(&self) -> bool {

@@ -17,7 +17,7 @@ use crate::{
     state::{Load, PairId},
 };
 
-/// More than any network that has been tested has kernels. Release 0.4 relays through 64.
+/// More than any network that has been tested has kernels.
 pub(super) const MAX_RELAYS: usize = 1024;
 /// How many traces one peer may relay to us at once.
 const MAX_RELAYED_SESSIONS: usize = 64;
@@ -71,8 +71,7 @@ impl Kernel {
     }
 
     pub(super) fn send_question(&mut self, pair: PairId, member: &Member, question: Trace) {
-        let behind = Vec::from_iter(member.is_asked_aside.then(|| self.own_party()));
-        self.send_trace(pair, member.route[1..].to_vec(), behind, question);
+        self.send_trace(pair, member.route[1..].to_vec(), Vec::new(), question);
     }
 
     /// Sends to the pair's peer, which passes it on along `ahead`.
@@ -89,19 +88,20 @@ impl Kernel {
         if ahead.len() + behind.len() > MAX_RELAYS {
             return;
         }
-        // The answer to a question that named us twice has arrived too.
-        if !ahead.is_empty() && ahead != [self.own_party()] {
+        if !ahead.is_empty() {
             return self.relay(pair, ahead, behind, trace);
         }
         behind.reverse();
         let asker = Asker { pair, beyond: behind };
         match trace {
-            Trace::Explore { id, first, limit, seeds } => {
+            Trace::Explore { id, begins, limit, seeds } => {
                 let relayed = self.cycles.sessions.iter().filter(|session| session.comes_by(pair)).count();
-                if first && (asker.beyond.is_empty() || relayed < MAX_RELAYED_SESSIONS) {
+                if let Some(lane) = begins
+                    && (asker.beyond.is_empty() || relayed < MAX_RELAYED_SESSIONS)
+                {
                     let is_for_promises = matches!(seeds.first(), Some(Seed::Promise { .. }));
                     let quarry = if is_for_promises { Quarry::Deadlock } else { Quarry::Garbage };
-                    self.begin_session(Some(asker.clone()), id, quarry, limit.into(), &[]);
+                    self.begin_session(Some(asker.clone()), id, (quarry, lane), limit.into(), &[]);
                 }
                 self.ask_to_explore(Some(&asker), id, seeds);
             }

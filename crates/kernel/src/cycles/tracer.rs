@@ -34,6 +34,7 @@ const RELAYS_PER_WAIT: usize = 400;
 pub(super) struct Tracer {
     id: u64,
     pub pile: Pile,
+    pub lane: Lane,
     pub began_us: u64,
     suspects: Vec<Slot>,
     /// A hasty trace may take its suspects, and none has yet. From then on that one sees to the waits that stay undecided.
@@ -54,10 +55,6 @@ pub(super) struct Tracer {
 }
 
 impl Tracer {
-    pub fn lane(&self) -> Lane {
-        Lane::of(self.id)
-    }
-
     /// When there is next something to do.
     pub fn due_us(&self) -> u64 {
         let until = |member: &Member| match member.part {
@@ -132,11 +129,12 @@ impl Kernel {
         if suspects.is_empty() {
             return;
         }
-        let id = lane.id(self.secrets.random());
-        self.begin_session(None, id, quarry, reach, &suspects);
+        let id = vatkeep_wire::v2::trace_id(lane, self.secrets.random());
+        self.begin_session(None, id, (quarry, lane), reach, &suspects);
         self.cycles.traces.put(Tracer {
             id,
             pile,
+            lane,
             began_us: self.clock.now.steady_us,
             suspects,
             is_unshared: reach == Reach::Batch || quarry == Quarry::Deadlock,
@@ -224,12 +222,9 @@ impl Kernel {
         let (id, limit, member) = (trace.id_at(place), trace.reach.limit(), &mut trace.members.all[place]);
         let first = std::mem::replace(&mut member.part, Part::Asked { until_us, waits: 1 }) == Part::New;
         let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
-        if first && Lane::of(id) == Lane::Hasty {
-            let link = member.pair.and_then(|pair| self.peers[pair].link.as_ref());
-            member.is_asked_aside = member.route.len() > 1 || link.is_none_or(|link| link.has_one_lane);
-        }
+        let begins = first.then_some(trace.lane);
         if let Some(pair) = member.pair {
-            self.send_question(pair, member, Trace::Explore { id, first, limit, seeds });
+            self.send_question(pair, member, Trace::Explore { id, begins, limit, seeds });
             return self.cycles.traces.put(trace);
         }
         // Our own answer may come at once.
@@ -364,7 +359,7 @@ impl Kernel {
         self.counters.cycle_traces_cancelled += u64::from(!undecided.is_empty());
         // At random, so that one which is never decided does not take every turn.
         let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
-        if trace.pile == Pile::Garbage && trace.lane() == Lane::Patient {
+        if trace.pile == Pile::Garbage && trace.lane == Lane::Patient {
             self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
         } else if trace.pile == Pile::NewSuspects && trace.truncated {
             self.leave_flood_to_rounds();

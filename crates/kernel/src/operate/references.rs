@@ -64,7 +64,7 @@ impl Kernel {
     }
 
     pub(super) fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
-        let id = self.take_handoff(name, None);
+        let id = self.take_handoff(name, None, false);
         match self.breakage(id) {
             Some(vatkeep_abi::Code::NoSuchObject) => {
                 return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));

@@ -4,15 +4,18 @@
 //! Nothing here says who the takers are, so every member is asked. A member answers once a [`super::roll_call`] has
 //! ended, it has taken the entries that it had received by then, and the homes have answered the claims that those and earlier ones caused.
 //!
+//! A member that we have retired may still run, and still hand things to others. We cannot ask it, so each of the others
+//! asks it for us before it answers, unless it has parted with it too. The retired one answers only once it has heard
+//! from us that it is retired, so its answer follows, in each stream, every reference that it sent unbroken.
+//!
 //! A taker may hand an object on to a member that has answered, and then be lost itself. So all are asked again, until the
 //! same incarnations have answered two rounds in a row.
 //!
-//! The question is a claim of [`NOTHING`], which release 0.4 answers at once, behind its own claims to us. Only the holds
-//! are stored, as pins of the ended pair: each boot and each connection asks again.
+//! Only the holds are stored, as pins of the ended pair: each boot and each connection asks again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatkeep_wire::{Entry, Export, KernelId, Tag};
+use vatkeep_wire::{self as wire, Entry, KernelId, trace::Party};
 
 use super::Peers;
 use crate::{
@@ -21,24 +24,38 @@ use crate::{
     state::{EndStep, PairId, Work},
 };
 
-/// No object has this name.
-pub(super) const NOTHING: Export = Export { number: 0, tag: Tag([0; 16]) };
+/// The peer that a member is asked for. `None` is this kernel.
+type For = Option<PairId>;
 
 #[derive(Default)]
 pub(super) struct Canvass {
     /// Ended pairs whose pins are kept.
     kept: Vec<PairId>,
     /// Members that have yet to answer, and the key of our last question to each.
-    unheard: BTreeMap<KernelId, Option<(PairId, u64)>>,
-    /// Who has answered in this round, and in the one before.
-    heard: BTreeSet<PairId>,
-    heard_before: Option<BTreeSet<PairId>>,
-    /// The last question of each peer that we have yet to answer.
-    asked: BTreeMap<PairId, Asked>,
+    unheard: BTreeMap<(KernelId, For), Option<(PairId, u64)>>,
+    /// Who has answered in this round, and in the one before, each with the retired members that answered it.
+    heard: Heard,
+    heard_before: Option<Heard>,
+    /// Peers' questions that wait for the members that those peers have retired.
+    passed_on: BTreeMap<PairId, PassedOn>,
+    /// Questions that wait for a kernel's word that it has retired us, by that kernel and the peer that asks for it.
+    untold: BTreeMap<(KernelId, PairId), (u64, Party)>,
+    /// Questions that wait only for our own claims, by the peer that asks and the kernel that it asks for.
+    asked: BTreeMap<(PairId, Option<KernelId>), Asked>,
+}
+
+type Heard = BTreeMap<PairId, Vec<Party>>;
+
+struct PassedOn {
+    question: u64,
+    heard: Vec<Party>,
+    /// The peer's last question since, and whom it names. It waits its turn, or one entry could cause hundreds at once.
+    next: Option<(u64, BTreeSet<KernelId>)>,
 }
 
 struct Asked {
-    claim: u64,
+    question: u64,
+    heard: Vec<Party>,
     roll_call: u64,
     /// Once that has ended: the last entry that had come from each pair, unless it has been taken.
     untaken: Option<Vec<(PairId, u64)>>,
@@ -47,13 +64,32 @@ struct Asked {
 }
 
 impl Canvass {
+    fn questions_to(&self, member: KernelId) -> impl Iterator<Item = (For, Option<(PairId, u64)>)> {
+        let from_member = self.unheard.range((member, None)..);
+        from_member.map_while(move |(&(to, behalf), key)| (to == member).then_some((behalf, *key)))
+    }
+
+    fn unheard_for(&self, behalf: For) -> impl Iterator<Item = KernelId> {
+        self.unheard.keys().filter(move |key| key.1 == behalf).map(|key| key.0)
+    }
+
     pub fn awaits(&self, peer: KernelId) -> bool {
-        self.unheard.contains_key(&peer)
+        self.questions_to(peer).next().is_some()
+            || self.untold.range((peer, PairId(0))..).next().is_some_and(|(key, _)| key.0 == peer)
     }
 
     /// Whether a question is open on this pair. A member that restarts forgets it, so the link must be watched.
     pub fn has_asked(&self, member: KernelId, pair: PairId) -> bool {
-        matches!(self.unheard.get(&member), Some(Some((asked, _))) if *asked == pair)
+        self.questions_to(member).any(|(_, key)| key.is_some_and(|(asked, _)| asked == pair))
+    }
+}
+
+impl Peers {
+    /// Whether we may yet take an entry from the member. One that has left the roster keeps its tables, and may return.
+    fn may_hear_from(&self, member: KernelId) -> bool {
+        let Some(peer) = self.by_id.get(&member) else { return self.roster.contains(&member) };
+        let has_parted = peer.row.retired || peer.retired_us_as == Some(peer.row.latest);
+        !has_parted && (peer.live.is_some() || self.roster.contains(&member))
     }
 }
 
@@ -75,29 +111,30 @@ impl Kernel {
     }
 
     /// A peer that has left the roster keeps its tables, and may return with claims.
-    fn begin_round(&mut self, heard_before: Option<BTreeSet<PairId>>) {
+    fn begin_round(&mut self, heard_before: Option<Heard>) {
         let peers = &mut self.peers;
         peers.canvass.heard.clear();
         peers.canvass.heard_before = heard_before;
         let tied = peers.by_id.iter().filter(|(_, peer)| peer.live.is_some()).map(|(id, _)| id);
         let members: BTreeSet<_> =
-            tied.chain(&peers.roster).chain(peers.canvass.unheard.keys()).copied().collect();
+            tied.chain(&peers.roster).copied().chain(peers.canvass.unheard_for(None)).collect();
         self.canvass(members.into_iter().collect());
     }
 
     /// Adds these to the members that must answer in this round, and leaves out those that have been retired. One that
     /// has retired us is not excused: it still runs, and its outboxes may hold what it has handed on.
     pub(super) fn canvass(&mut self, members: Vec<KernelId>) {
+        self.review_questions();
         let Peers { canvass, by_id, .. } = &mut self.peers;
         if canvass.kept.is_empty() {
             return;
         }
-        canvass.unheard.extend(members.iter().map(|member| (*member, None)));
-        canvass.unheard.retain(|member, _| !by_id.get(member).is_some_and(|peer| peer.row.retired));
-        members.iter().for_each(|member| self.put_question(*member));
+        canvass.unheard.extend(members.iter().map(|member| ((*member, None), None)));
+        canvass.unheard.retain(|(member, _), _| !by_id.get(member).is_some_and(|peer| peer.row.retired));
+        members.iter().for_each(|member| self.ask_member(*member, None));
         self.peers.announced.extend(members);
         let canvass = &mut self.peers.canvass;
-        if !canvass.unheard.is_empty() {
+        if canvass.unheard_for(None).next().is_some() {
             return;
         }
         let heard = std::mem::take(&mut canvass.heard);
@@ -108,56 +145,173 @@ impl Kernel {
         }
     }
 
+    /// We have retired a member. Those that have answered so far did not ask it for us.
+    pub(super) fn canvass_afresh(&mut self) {
+        self.begin_round(None);
+    }
+
     fn release_pins(&mut self, pair: PairId) {
         self.add_job(Work::EndPair { pair, step: EndStep::Pins, from: 0 });
     }
 
-    /// Asks the member, if it is connected and has yet to answer.
+    /// The member has a new connection.
     pub(super) fn put_question(&mut self, member: KernelId) {
-        let connected = self.peers.live(member).filter(|pair| self.peers[*pair].link.is_some());
-        let Some(pair) = connected.filter(|_| self.peers.canvass.awaits(member)) else { return };
-        let first = self.peers[pair].link.as_ref().expect("it is connected").first;
-        if self.peers.canvass.unheard[&member].is_some_and(|(asked, claim)| asked == pair && claim >= first) {
-            return; // The last question has yet to arrive.
+        self.review_questions();
+        for (behalf, _) in Vec::from_iter(self.peers.canvass.questions_to(member)) {
+            self.ask_member(member, behalf);
         }
-        let claim = self.send(pair, &Entry::Claim(NOTHING));
-        // Release 0.4 would otherwise look for it among our imports, when it compares tables.
-        self.send(pair, &Entry::Drop { object: NOTHING, seen: 0 });
-        self.peers.canvass.unheard.insert(member, Some((pair, claim)));
     }
 
-    pub(super) fn take_answer(&mut self, pair: PairId, claim: u64) {
-        let member = self.peers[pair].row.peer;
-        if self.peers.canvass.unheard.get(&member) == Some(&Some((pair, claim))) {
-            self.peers.canvass.unheard.remove(&member);
-            self.peers.canvass.heard.insert(pair);
-            if self.peers.canvass.unheard.is_empty() {
+    /// Asks the member, if it is connected and has yet to answer.
+    fn ask_member(&mut self, member: KernelId, behalf: For) {
+        let peers = &self.peers;
+        let Some((pair, link)) = peers.live(member).zip(peers.link(member)) else { return };
+        let Some(last) = peers.canvass.unheard.get(&(member, behalf)) else { return };
+        if last.is_some_and(|(asked, number)| asked == pair && number >= link.first) {
+            return; // The last question has yet to arrive.
+        }
+        let retired = peers.by_id.iter().filter(|(_, peer)| peer.row.retired).map(|(id, _)| *id);
+        let canvass = match behalf {
+            None => wire::Canvass::Own { retired: retired.collect() },
+            Some(asker) => wire::Canvass::For(peers[asker].party()),
+        };
+        let number = self.send(pair, &Entry::Canvass(canvass));
+        self.peers.canvass.unheard.insert((member, behalf), Some((pair, number)));
+    }
+
+    pub(super) fn is_open_canvass(&self, pair: PairId, number: u64) -> bool {
+        self.peers.canvass.questions_to(self.peers[pair].row.peer).any(|(_, key)| key == Some((pair, number)))
+    }
+
+    pub(super) fn take_answer(&mut self, pair: PairId, answered: u64, heard: &[Party]) {
+        let (party, known) = (self.peers[pair].party(), self.peers.by_id.len());
+        let protocol = self.peers[pair].link.as_ref().expect("an entry has come by it").protocol;
+        for (behalf, key) in Vec::from_iter(self.peers.canvass.questions_to(party.id)) {
+            if !key.is_some_and(|(asked, it)| asked == pair && wire::v2::answers(protocol, answered, it)) {
+                continue;
+            }
+            let canvass = &mut self.peers.canvass;
+            canvass.unheard.remove(&(party.id, behalf));
+            match behalf {
+                None => _ = canvass.heard.insert(pair, heard.iter().copied().take(known).collect()),
+                Some(asker) => {
+                    canvass.passed_on.get_mut(&asker).into_iter().for_each(|it| it.heard.push(party))
+                }
+            }
+            if canvass.unheard_for(behalf).next().is_none() {
                 self.canvass(Vec::new());
             }
         }
     }
 
-    /// The members that must answer before what a lost peer held is let go.
+    /// The members that must answer before what a lost peer held is let go, here or at a peer that has retired them.
     pub fn unheard_members(&self) -> Vec<KernelId> {
-        self.peers.canvass.unheard.keys().copied().collect()
+        let mut members = Vec::from_iter(self.peers.canvass.unheard.keys().map(|key| key.0));
+        members.dedup();
+        members
     }
 
-    pub(crate) fn describe_canvass(&self) -> Option<JobInfo> {
-        let unheard = &self.peers.canvass.unheard;
-        let (first, count) = (unheard.keys().next()?, unheard.len());
-        let what = format!(
-            "keeping what a lost peer held until {count} more members have answered, such as {first}"
-        );
-        Some(JobInfo { what, rows_done: 0 })
+    pub(crate) fn describe_canvass(&self) -> Vec<JobInfo> {
+        let canvass = &self.peers.canvass;
+        let own = canvass.unheard_for(None).next().map(|first| {
+            let count = canvass.unheard_for(None).count();
+            format!("keeping what a lost peer held until {count} more members have answered, such as {first}")
+        });
+        let passed_on = canvass.unheard.keys().find_map(|&(member, behalf)| {
+            let asker = self.peers[behalf?].row.peer;
+            Some(format!(
+                "waiting for {member} to answer for {asker}, which has retired it; if it is gone, retire it here too"
+            ))
+        });
+        let untold = canvass.untold.keys().next().map(|(by, _)| {
+            format!("waiting for {by} to say that it has retired this kernel; if it has, retire it here too")
+        });
+        [own, passed_on, untold].into_iter().flatten().map(|what| JobInfo { what, rows_done: 0 }).collect()
     }
 }
 
 /// Answering.
 impl Kernel {
-    pub(super) fn take_question(&mut self, asker: PairId, claim: u64) {
+    pub(super) fn take_question(&mut self, asker: PairId, question: u64, canvass: &wire::Canvass) {
+        match *canvass {
+            wire::Canvass::Own { ref retired } => {
+                let is_open = |it: &KernelId| self.peers.may_hear_from(*it);
+                let retired = retired.iter().copied().filter(is_open).collect();
+                match self.peers.canvass.passed_on.get_mut(&asker) {
+                    Some(earlier) => earlier.next = Some((question, retired)),
+                    None => self.pass_question_on(asker, question, retired),
+                }
+            }
+            // It holds nothing for us, and a peer could invent any number of such.
+            wire::Canvass::For(Party { id, .. })
+                if !self.peers.by_id.contains_key(&id) && !self.peers.roster.contains(&id) =>
+            {
+                self.send(asker, &Entry::Canvassed { question, heard: Vec::new() });
+            }
+            wire::Canvass::For(party) if self.has_done_with(party) => {
+                self.answer_after_claims((asker, Some(party.id)), question, Vec::new())
+            }
+            wire::Canvass::For(party) => {
+                self.peers.canvass.untold.insert((party.id, asker), (question, party));
+                self.peers.announced.push(party.id);
+            }
+        }
+    }
+
+    /// Whether every reference to that incarnation's objects is broken here, or will be as it arrives.
+    fn has_done_with(&self, party: Party) -> bool {
+        let Party { id, incarnation } = party;
+        self.has_retired_us(id, incarnation)
+            || self.latest_incarnation(id) > incarnation
+            || !self.peers.is_member(id) && self.peers.live(id).is_none()
+    }
+
+    fn pass_question_on(&mut self, asker: PairId, question: u64, retired: BTreeSet<KernelId>) {
+        let retired = Vec::from_iter(retired.into_iter().filter(|it| self.peers.may_hear_from(*it)));
+        if retired.is_empty() {
+            return self.answer_after_claims((asker, None), question, Vec::new());
+        }
+        self.peers.canvass.passed_on.insert(asker, PassedOn { question, heard: Vec::new(), next: None });
+        for member in retired {
+            self.peers.canvass.unheard.insert((member, Some(asker)), None);
+            self.peers.announced.push(member);
+            self.ask_member(member, Some(asker));
+        }
+    }
+
+    /// Moves on the questions that no longer wait for another kernel.
+    fn review_questions(&mut self) {
+        for (key, (question, party)) in std::mem::take(&mut self.peers.canvass.untold) {
+            if self.has_done_with(party) {
+                self.answer_after_claims((key.1, Some(party.id)), question, Vec::new());
+            } else if !self.peers[key.1].has_ended() {
+                self.peers.canvass.untold.insert(key, (question, party));
+            }
+        }
+        let mut unheard = std::mem::take(&mut self.peers.canvass.unheard);
+        let peers = &mut self.peers;
+        unheard.retain(|&(member, behalf), _| {
+            let is_awaited = behalf.is_none_or(|it| !peers[it].has_ended() && peers.may_hear_from(member));
+            peers.announced.extend((!is_awaited).then_some(member));
+            is_awaited
+        });
+        let waiting = BTreeSet::from_iter(unheard.keys().filter_map(|key| key.1));
+        peers.canvass.unheard = unheard;
+        let done =
+            Vec::from_iter(peers.canvass.passed_on.extract_if(.., |asker, _| !waiting.contains(asker)));
+        for (asker, PassedOn { question, mut heard, next }) in done {
+            heard.sort();
+            match next.filter(|_| !self.peers[asker].has_ended()) {
+                Some((question, retired)) => self.pass_question_on(asker, question, retired),
+                None => self.answer_after_claims((asker, None), question, heard),
+            }
+        }
+    }
+
+    fn answer_after_claims(&mut self, key: (PairId, Option<KernelId>), question: u64, heard: Vec<Party>) {
         let roll_call = self.peers.roll_call.ask_for_one();
-        let asked = Asked { claim, roll_call, untaken: None, unanswered: None };
-        self.peers.canvass.asked.insert(asker, asked);
+        let asked = Asked { question, heard, roll_call, untaken: None, unanswered: None };
+        self.peers.canvass.asked.insert(key, asked);
     }
 
     fn live_pairs(&self) -> impl Iterator<Item = PairId> {
@@ -170,7 +324,9 @@ impl Kernel {
             return;
         }
         let mut all = std::mem::take(&mut self.peers.canvass.asked);
-        all.retain(|asker, asked| self.peers[*asker].link.is_some() && !self.answer_if_due(*asker, asked));
+        all.retain(|(asker, _), asked| {
+            self.peers[*asker].link.is_some() && !self.answer_if_due(*asker, asked)
+        });
         self.peers.canvass.asked = all;
     }
 
@@ -191,7 +347,8 @@ impl Kernel {
         unanswered.retain(|&(id, last)| peers[id].row.claims > 0 && peers[id].last_claim_answered < last);
         let is_due = unanswered.is_empty();
         if is_due {
-            self.send(asker, &Entry::Claimed { claim: asked.claim, found: false });
+            let heard = std::mem::take(&mut asked.heard);
+            self.send(asker, &Entry::Canvassed { question: asked.question, heard });
         }
         is_due
     }

@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{self as wire, Entry, Export, Question, Tag, record};
+use vatkeep_wire::{self as wire, Entry, Export, Question, Tag, record, v2::NOTHING};
 
-use super::canvass::NOTHING;
 use crate::{
     Kernel,
     objects::broken,

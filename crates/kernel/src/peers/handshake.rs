@@ -83,7 +83,6 @@ impl Kernel {
         (pair.row.open, pair.down_since) = (true, None);
         pair.link = Some(Link {
             protocol,
-            has_one_lane: false,
             first: their_received + 1,
             shown_branch: ours.mark.map(|mark| mark.branch),
             is_marked: false,
@@ -106,13 +105,6 @@ impl Kernel {
         self.call_if_absent(id);
         self.retrace_waiters();
         Ok(())
-    }
-
-    /// The peer that has just connected runs a release before 0.5.
-    pub fn note_earlier_release(&mut self, peer: KernelId) {
-        if let Some(link) = self.peers.live(peer).and_then(|id| self.peers[id].link.as_mut()) {
-            link.has_one_lane = true;
-        }
     }
 
     /// Returns how much of our stream the peer has.

@@ -13,7 +13,6 @@ use vatkeep_wire::{
     self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
 };
 
-use super::canvass::NOTHING;
 use crate::{
     Kernel, LinkError,
     graph::By,
@@ -108,7 +107,7 @@ impl Kernel {
             self.look_ahead(rest);
         }
 
-        let entry = Entry::decode(bytes);
+        let entry = self.read_entry(id, bytes);
         let may_take = entry.as_ref().is_none_or(|entry| self.may_take(id, entry, rest));
         let link = self.peers[id].link.as_mut().expect("a probe closes no link");
         if !may_take {
@@ -139,6 +138,14 @@ impl Kernel {
             link.inbox.push_front(batch);
         }
         true
+    }
+
+    #[inline]
+    fn read_entry<'a>(&self, pair: PairId, bytes: &'a [u8]) -> Option<Entry<'a>> {
+        match self.peers[pair].link.as_ref()?.protocol {
+            Protocol::V3 => Entry::decode(bytes),
+            Protocol::V2 => Some(wire::v2::read(Entry::decode(bytes)?, |it| self.is_open_canvass(pair, it))),
+        }
     }
 
     /// Starts to fetch what the entries after this one will need.
@@ -173,9 +180,7 @@ impl Kernel {
                 }
             }
             Entry::Expired { result, refs } => {
-                let is_known =
-                    self.peers[pair].link.as_ref().is_some_and(|link| link.protocol >= Protocol::V2);
-                require(is_known && refs.len() <= MAX_REFS, "an entry is malformed")?;
+                require(refs.len() <= MAX_REFS, "an entry is malformed")?;
                 require(
                     self.db.answers.get(&(pair, Question::Result(*result))).is_none(),
                     "a result's number is in use",
@@ -259,12 +264,10 @@ impl Kernel {
                 self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error.clone())
             }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
-            Entry::Claim(NOTHING) => self.take_question(pair, self.peers[pair].row.received),
             Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
-            Entry::Claimed { claim, found } => {
-                self.take_answer(pair, claim);
-                self.end_claim(pair, claim, found)
-            }
+            Entry::Claimed { claim, found } => self.end_claim(pair, claim, found),
+            Entry::Canvass(ref canvass) => self.take_question(pair, self.peers[pair].row.received, canvass),
+            Entry::Canvassed { question, ref heard } => self.take_answer(pair, question, heard),
             Entry::Release { pin } => self.unpin(pair, pin),
             Entry::Gone { object, code } => {
                 if let Some(id) = self.find_import(pair, object) {
@@ -413,7 +416,9 @@ impl Kernel {
                     self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
                 }
                 Reference::Yours(name) => self.own_or_broken(name).into(),
-                Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
+                Reference::Third { name, pin, has_met } => {
+                    self.take_handoff(name, Some((pair, pin)), has_met).into()
+                }
                 Reference::Promise(passed) => self.take_passed(pair, passed).into(),
             });
         }

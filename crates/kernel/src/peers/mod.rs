@@ -48,8 +48,6 @@ use crate::{
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     protocol: Protocol,
-    /// The peer takes part in only one of our traces for each quarry, as releases before 0.5 do.
-    pub has_one_lane: bool,
     /// The first of our entries that the peer lacked when it greeted us.
     first: u64,
     /// That of the peer's mark in our hello.

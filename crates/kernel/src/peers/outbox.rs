@@ -7,7 +7,7 @@
 //! has been answered is never taken for lost. The trim, which removes its chunk, may have to wait for a read.
 
 use bytes::Bytes;
-use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record};
+use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record, v2};
 
 use super::expiry::withdraw;
 use crate::{
@@ -187,9 +187,10 @@ impl Kernel {
         let mut key = link.next_chunk.or_else(|| self.find_chunk(id, first))?;
         let sealed = self.outbox_at_hand(id, key, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
         let mut next = first;
-        let protocol = self.peers[id].link.as_ref()?.protocol;
+        let is_translated = self.peers[id].link.as_ref()?.protocol == Protocol::V2;
+        let most_bytes = Batch::MAX_BYTES / if is_translated { v2::MOST_GROWTH } else { 1 };
         let (mut parts, mut room_bytes) =
-            (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
+            (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(most_bytes));
         while next <= sealed {
             let whole = self.whole_chunk(id, key);
             let chunk = whole
@@ -215,9 +216,8 @@ impl Kernel {
                 (rest, next) = (skip_entries(rest, 1), next + 1);
             }
             let part = &entries[..entries.len() - rest.len()];
-            let rewritten =
-                (protocol >= Protocol::V2).then(|| withdraw(chunk, place as u32, part, self.clock.moment()));
-            let (part, withdrawn) = rewritten.flatten().unwrap_or_else(|| (chunk.entries.slice_ref(part), 0));
+            let (part, withdrawn) = withdraw(chunk, place as u32, part, self.clock.moment())
+                .unwrap_or_else(|| (chunk.entries.slice_ref(part), 0));
             self.counters.calls_expired += withdrawn;
             parts.push(part);
             if next < end {
@@ -229,6 +229,7 @@ impl Kernel {
         (link.next, link.next_chunk) = (next, Some(key));
         let count = (next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
+        let entries = if is_translated { v2::write(&entries).into() } else { entries };
         Some(Batch { first, count, mark: self.give_mark(id), entries })
     }
 

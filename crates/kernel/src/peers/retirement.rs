@@ -20,6 +20,7 @@ impl Kernel {
     pub(crate) fn retire(&mut self, peer: KernelId) {
         self.change_peer(peer, |row| row.retired = true);
         self.close_link(peer, self.refusal_of_retired(peer).expect("it has just been retired"));
+        self.canvass_afresh();
         self.part_with(peer);
         self.drop_dispute(peer);
     }

@@ -14,9 +14,8 @@
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Export, Name, trace::Party};
+use vatkeep_wire::{Entry, Export, Name, trace::Party, v2::NOTHING};
 
-use super::canvass::NOTHING;
 use crate::{
     Kernel,
     graph::By,
@@ -191,8 +190,14 @@ impl Kernel {
         }
     }
 
-    /// The local ID of an object named by someone other than its home, who holds it for us under `giver`'s pin.
-    pub(crate) fn take_handoff(&mut self, name: Name, giver: Option<(PairId, u64)>) -> ObjectId {
+    /// The local ID of an object named by someone other than its home, who holds it for us under `giver`'s pin, and may
+    /// say that it `has_met` that home.
+    pub(crate) fn take_handoff(
+        &mut self,
+        name: Name,
+        giver: Option<(PairId, u64)>,
+        has_met: bool,
+    ) -> ObjectId {
         let export = Export { number: name.number, tag: name.tag };
         let home = if export == NOTHING {
             Err(Code::NoSuchObject)
@@ -200,7 +205,7 @@ impl Kernel {
             self.pair_on_word(
                 Party { id: name.home, incarnation: name.incarnation },
                 giver.map(|(pair, _)| pair),
-                giver.is_some_and(|(_, pin)| pin % 2 == 1),
+                has_met,
             )
             .map(Some)
         } else if name.incarnation < self.identity.incarnation {

@@ -41,7 +41,7 @@ use crate::{admin::Action, graph::Graph};
 
 /// The version of this layout and of the types in [`rows`].
 /// It only adds to the one before, which therefore reads as it is.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 pub(crate) const META_KEY: &[u8] = &[0];
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.

@@ -10,7 +10,7 @@ fn bytes_of(frames: &[Frame]) -> Vec<u8> {
 }
 
 fn events_of<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<Event>, Violation> {
-    let (mut link, mut events) = (Link::new(0, Settings::default(), Protocol::V1), Vec::new());
+    let (mut link, mut events) = (Link::new(0, Settings::default(), Protocol::NEWEST), Vec::new());
     for mut piece in pieces {
         while let Some(event) = link.receive(0, &mut piece)? {
             events.push(event);
@@ -94,14 +94,14 @@ fn nothing_comes_before_the_greeting_and_there_is_only_one() {
 
 #[test]
 fn a_flood_of_pings_from_a_peer_that_never_reads_takes_no_memory() {
-    let mut link = Link::new(0, Settings::default(), Protocol::V1);
+    let mut link = Link::new(0, Settings::default(), Protocol::NEWEST);
     link.receive(0, &mut &bytes_of(&vec![Frame::Ping; 10_000])[..]).unwrap();
     assert!(link.outbound().len() < 20);
 }
 
 #[test]
 fn a_small_acknowledgement_waits_for_company_and_a_large_one_does_not() {
-    let mut link = Link::new(0, Settings::default(), Protocol::V1);
+    let mut link = Link::new(0, Settings::default(), Protocol::NEWEST);
     let ack = |received| Ack { received, mark: MARK };
     offer(&mut link, Message::Ack(ack(1)));
     offer(&mut link, Message::Ack(ack(2)));

@@ -82,7 +82,7 @@ fn a_frame_that_arrives_slowly_is_answered_meanwhile() {
     let mut bytes = PREFACE.to_vec();
     Frame::Greeting(greeting(1000)).encode(&mut bytes);
     Frame::Batch { batch: batch(1, 1, 30_000), backlog: 0 }.encode(&mut bytes);
-    let mut link = Link::new(0, Settings::default(), Protocol::V1);
+    let mut link = Link::new(0, Settings::default(), Protocol::NEWEST);
     for (tick, mut piece) in (1..).zip(bytes.chunks(1000)) {
         link.wrote(link.outbound().len());
         while link.receive(tick * 100_000, &mut piece).unwrap().is_some() {}
@@ -93,7 +93,7 @@ fn a_frame_that_arrives_slowly_is_answered_meanwhile() {
 
 #[test]
 fn a_peer_that_answers_pings_but_never_greets_is_dropped() {
-    let mut link = Link::new(0, Settings::default(), Protocol::V1);
+    let mut link = Link::new(0, Settings::default(), Protocol::NEWEST);
     link.receive(0, &mut &PREFACE[..]).unwrap();
     let mut pong = Vec::new();
     Frame::Pong.encode(&mut pong);

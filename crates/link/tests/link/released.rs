@@ -1,15 +1,16 @@
-//! A kernel must be able to talk to one of release 0.1.0. `released.hex` is what that release wrote for every kind of
+//! Release 0.5 sends these bytes, and stored outboxes hold them. `released.hex` is what 0.1.0 wrote for every kind of
 //! frame and entry, a line each, and `released-2.hex` is what 0.4.0 wrote for those of version 2. Never record either
 //! again: add to the protocol instead.
 
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
-    Ack, Batch, Entry, Export, Hello, Incarnation, KernelId, Mark, Name, Passed, Payload, Question, Receipt,
-    Reference, ReplyTo, Tag, Target,
+    Ack, Batch, Canvass, Entry, Export, Hello, Incarnation, KernelId, Mark, Name, Passed, Payload, Question,
+    Receipt, Reference, ReplyTo, Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
     record,
-    trace::{Fact, Party, Seed, Trace},
+    trace::{Fact, Lane, Party, Seed, Trace},
+    v2,
 };
 
 const TAG: Tag = Tag(*b"sixteen tag byte");
@@ -23,7 +24,7 @@ fn calls() -> Vec<Entry<'static>> {
     let refs = [
         Reference::Mine(OBJECT),
         Reference::Yours(OBJECT),
-        Reference::Third { name: NAME, pin: 4 },
+        Reference::Third { name: NAME, pin: 4, has_met: false },
         Reference::Promise(Passed { number: 5, origin: NAME, hops: 1, alias: TAG }),
     ];
     let value = || Payload { body: b"body", refs: refs.into_iter().collect() };
@@ -98,7 +99,7 @@ fn traces() -> [Trace; 5] {
         Fact::Truncated,
     ];
     [
-        Trace::Explore { id: 9, first: true, limit: 1 << 16, seeds: seeds.to_vec() },
+        Trace::Explore { id: 9, begins: Some(Lane::Patient), limit: 1 << 16, seeds: seeds.to_vec() },
         Trace::Found { id: 9, facts, more: true },
         Trace::Confirm { id: 9 },
         Trace::Confirmed { id: 9, changed: vec![3], received: vec![(PARTY, 6)] },
@@ -142,10 +143,39 @@ fn every_frame_and_entry_is_written_and_read_as_the_first_release_did() {
 
 #[test]
 fn what_version_2_added_is_written_and_read_as_its_release_did() {
-    let frames =
-        vec![Frame::Known { ms: 300 }, Frame::Timed { at_us: 1 << 40 }, Frame::Echo { at_us: 1 << 41 }];
+    let frames = vec![Frame::Timed { at_us: 1 << 40 }, Frame::Echo { at_us: 1 << 41 }];
     let expired = Entry::Expired { result: 6, refs: [Reference::Mine(OBJECT)].into_iter().collect() };
-    compare(include_str!("released-2.hex"), frames, vec![expired]);
+    // Only release 0.4 sent the first.
+    compare(include_str!("released-2.hex").split_once('\n').unwrap().1, frames, vec![expired]);
+}
+
+#[test]
+fn what_version_3_names_crosses_a_link_of_version_2_in_that_ones_fields() {
+    let expired = |has_met| {
+        let third = Reference::Third { name: NAME, pin: v2::pin(4, true), has_met };
+        Entry::Expired { result: 6, refs: [third].into_iter().collect() }
+    };
+    let explore = |lane| {
+        let id = v2::trace_id(Lane::Hasty, 9);
+        Entry::Trace(Trace::Explore { id, begins: Some(lane), limit: 1, seeds: vec![] })
+    };
+    let nothing = Export { number: 0, tag: Tag([0; 16]) };
+    assert_eq!((v2::pin(4, true) % 2, v2::trace_id(Lane::Hasty, 9) >> 63), (1, 1));
+    for (new, old) in [
+        (expired(true), expired(false)),
+        (explore(Lane::Hasty), explore(Lane::Patient)),
+        (Entry::Canvass(Canvass::Own { retired: vec![] }), Entry::Claim(nothing)),
+        (Entry::Canvassed { question: 7, heard: vec![] }, Entry::Claimed { claim: 7, found: false }),
+    ] {
+        let [new_bytes, old_bytes] = [&new, &old].map(|entry| {
+            let mut bytes = Vec::new();
+            record::write_sized(&mut bytes, |out| record::append(out, entry));
+            bytes
+        });
+        assert_eq!(v2::write(&new_bytes), old_bytes);
+        assert!(old_bytes.len() <= v2::MOST_GROWTH * new_bytes.len());
+        assert_eq!(v2::read(old, |number| number == 7), new);
+    }
 }
 
 fn compare(released: &str, frames: Vec<Frame>, entries: Vec<Entry<'_>>) {

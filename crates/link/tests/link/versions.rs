@@ -1,24 +1,31 @@
-use vatkeep_link::{Frame, Link, PREFACE, Pool, Settings, Violation};
-use vatkeep_wire::Protocol;
+use vatkeep_link::{ConnId, Event, Frame, Gate, Link, Message, PREFACE, Pool, Settings, Violation};
+use vatkeep_wire::{Incarnation, Protocol, Retirement};
 
 use crate::support::Pair;
 
 #[test]
-fn a_link_of_the_first_version_refuses_later_frames_and_is_sent_none() {
-    for frame in [Frame::Known { ms: 1 }, Frame::Timed { at_us: 1 }, Frame::Echo { at_us: 1 }] {
+fn each_version_says_and_hears_a_retirement_only_in_its_own_way() {
+    let retirement = Retirement { by: Incarnation(7) };
+    let words = "the peer was retired by incarnation 7".to_owned();
+    let [old, new] = [Frame::Goodbye(words.clone()), Frame::Retired(retirement)].map(|frame| {
         let mut bytes = PREFACE.to_vec();
         frame.encode(&mut bytes);
-        let mut link = Link::new(0, Settings::default(), Protocol::V1);
-        assert_eq!(link.receive(0, &mut &bytes[..]), Err(Violation::Malformed));
+        bytes
+    });
+    let link = |protocol| Link::new(0, Settings::default(), protocol);
+    for (protocol, bytes) in [(Protocol::V2, &old), (Protocol::V3, &new)] {
+        let (mut sender, mut gate) = (link(protocol), Gate::<()>::default());
+        gate.hold_message(ConnId(1), Message::Retired(retirement));
+        sender.offer(gate.next_message().unwrap().1);
+        assert_eq!(sender.outbound(), bytes);
+        assert_eq!(link(protocol).receive(0, &mut &bytes[..]), Ok(Some(Event::Retired(retirement))));
     }
-    let mut pair = Pair::speaking(Protocol::V1, 40, Settings::default());
-    pair.near.backlog = 100_000;
-    pair.run(3000, &mut Pool::default());
-    assert_eq!((pair.far.taken, pair.near.link.round_trip_us()), (100_000, None));
+    assert_eq!(link(Protocol::V2).receive(0, &mut &new[..]), Err(Violation::Malformed));
+    assert_eq!(link(Protocol::V3).receive(0, &mut &old[..]), Ok(Some(Event::Goodbye(words))));
 }
 
 #[test]
-fn both_ends_of_a_newer_link_time_its_round_trip() {
+fn both_ends_of_a_link_time_its_round_trip() {
     let mut pair = Pair::new(40);
     pair.near.backlog = 100_000;
     pair.run(3000, &mut Pool::default());

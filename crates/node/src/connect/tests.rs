@@ -26,7 +26,7 @@ fn loopback() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 0).into()
 }
 
-/// An end that is not `new` offers no version in its TLS handshake, like 0.3.0.
+/// An end that is not `new` offers only version 2 in its TLS handshake, like 0.5.
 fn pair(new: [bool; 2], names: impl FnOnce(SocketAddr) -> Arc<Names>) -> Pair {
     let keys = [Key::generate(), Key::generate()];
     let member = |nth: usize| Member {
@@ -41,8 +41,8 @@ fn pair(new: [bool; 2], names: impl FnOnce(SocketAddr) -> Arc<Names>) -> Pair {
     let [dialler, acceptor] = [0, 1].map(|nth| {
         let mut members = Members::new(Roster::new(vec![member(0), member(1)]), &keys[nth]);
         if !new[nth] {
-            Arc::make_mut(&mut members.client).alpn_protocols.clear();
-            Arc::make_mut(&mut members.server).alpn_protocols.clear();
+            Arc::make_mut(&mut members.client).alpn_protocols = vec![Protocol::V2.alpn_name()];
+            Arc::make_mut(&mut members.server).alpn_protocols = vec![Protocol::V2.alpn_name()];
         }
         Connector {
             members: Arc::new(members),
@@ -77,7 +77,7 @@ impl Pair {
 async fn both_ends_agree_on_the_newest_version_that_both_speak() {
     for new in [[true, true], [true, false], [false, true]] {
         let mut pair = pair(new, |_| Names::system());
-        let agreed = if new == [true, true] { Protocol::NEWEST } else { Protocol::V1 };
+        let agreed = if new == [true, true] { Protocol::NEWEST } else { Protocol::V2 };
         let connection = pair.dialler.dial(IDS[1], &[pair.address.to_string()]).await.unwrap();
         assert_eq!((connection.protocol, pair.accepted.recv().await), (agreed, Some(agreed)));
     }

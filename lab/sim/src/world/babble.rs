@@ -2,10 +2,10 @@
 
 use vatkeep_abi::{Code, Effect, REF_BODY, Rejection};
 use vatkeep_wire::{
-    Entry, Export, Hello, Incarnation, Mark, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo,
-    Tag, Target,
+    Canvass, Entry, Export, Hello, Incarnation, Mark, Name, Passed, Payload, Question, Receipt, Reference,
+    ReplyTo, Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
-    trace::{Fact, Party, Seed, Trace},
+    trace::{Fact, Lane, Party, Seed, Trace},
 };
 
 use super::{
@@ -78,7 +78,11 @@ impl Babble {
             1 => Reference::Yours(self.export()),
             2 => {
                 let (Party { id: home, incarnation }, Export { number, tag }) = (self.party(), self.export());
-                Reference::Third { name: Name { home, incarnation, number, tag }, pin: self.number() }
+                Reference::Third {
+                    name: Name { home, incarnation, number, tag },
+                    pin: self.number(),
+                    has_met: self.rng.bool(),
+                }
             }
             _ => Reference::Promise(Passed {
                 number: self.number(),
@@ -126,7 +130,7 @@ impl Babble {
         match self.rng.u32(..5) {
             0 => Trace::Explore {
                 id,
-                first: self.rng.bool(),
+                begins: [None, Some(Lane::Patient), Some(Lane::Hasty)][self.rng.usize(..3)],
                 limit: self.number() as u32,
                 seeds: self.some(Self::seed),
             },
@@ -161,7 +165,7 @@ impl Babble {
 
     fn entry(&mut self) -> Entry<'static> {
         let number = self.number();
-        match self.rng.u32(..23) {
+        match self.rng.u32(..26) {
             0..6 => Entry::Call {
                 target: if self.rng.u32(..3) > 0 {
                     Target::Object(self.export())
@@ -195,6 +199,9 @@ impl Babble {
                 trace: self.trace(),
             },
             21 => Entry::Expired { result: number, refs: self.some(Self::reference).into() },
+            22 => Entry::Canvass(Canvass::Own { retired: self.some(|it| it.party().id) }),
+            23 => Entry::Canvass(Canvass::For(self.party())),
+            24 => Entry::Canvassed { question: number, heard: self.some(Self::party) },
             17..20 => Entry::Reconcile(self.reconcile()),
             _ => Entry::Trace(self.trace()),
         }

@@ -128,9 +128,6 @@ impl World {
         let hello = change(Hello { incarnation, knows, received, acknowledged, mark: None, probe: false });
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
-        if self.setup.has_old_rogue {
-            Frame::Known { ms: 0 }.encode(&mut bytes);
-        }
         Frame::Greeting(Greeting { hello, serial, window_bytes: 1 << 20 }).encode(&mut bytes);
         Frame::Ack(Ack { received: hello.received, mark: ROGUE_MARK }).encode(&mut bytes);
         frames.iter().for_each(|frame| frame.encode(&mut bytes));
@@ -157,7 +154,8 @@ impl World {
             forged.iter().map(|name| self.stage.borrow_mut().oracle.create_phantom(kernel_of(name.home))),
         );
         let refs = forged.iter().zip(&phantoms);
-        let refs = refs.map(|(&name, &id)| (Reference::Third { name, pin: id.0.into() }, id));
+        let refs = refs
+            .map(|(&name, &id)| (Reference::Third { name, pin: id.0.into(), has_met: id.0 % 2 == 1 }, id));
         (self.rogue_call_with(target, name, method, &Vec::from_iter(refs), task), phantoms)
     }
 

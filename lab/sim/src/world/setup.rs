@@ -15,8 +15,6 @@ pub struct Setup {
     pub jitter_us: u64,
     /// How much longer it takes from the first kernel to the second, so that paths through a third can overtake.
     pub detour_us: u64,
-    /// The rogue greets as release 0.4 does.
-    pub has_old_rogue: bool,
     pub socket_bytes: usize,
     /// The longest that a sync takes.
     pub sync_us: u64,
@@ -47,7 +45,6 @@ impl Default for Setup {
             latency_us: 1000,
             jitter_us: 200,
             detour_us: 0,
-            has_old_rogue: false,
             socket_bytes: 1 << 16,
             sync_us: 500,
             checkpoint_us: 2000,

@@ -18,7 +18,7 @@ fn install(world: &mut World, vat: Vat, protocol: Protocol) {
 }
 
 #[test]
-fn a_waiting_call_is_withdrawn_only_if_the_peer_comes_back_speaking_a_version_that_can() {
+fn a_waiting_call_is_withdrawn_whichever_version_the_peer_comes_back_with() {
     for (before, after) in
         Protocol::ALL.into_iter().flat_map(|before| Protocol::ALL.map(|after| (before, after)))
     {
@@ -33,10 +33,7 @@ fn a_waiting_call_is_withdrawn_only_if_the_peer_comes_back_speaking_a_version_th
         world.heal();
         world.run_until_settled();
 
-        let (outcome, deliveries) = match after {
-            Protocol::V1 => (FULFILLED, &["reserve", "after"][..]),
-            Protocol::V2 => (rejected(Code::Overdue, Effect::DidNotRun), &["after"][..]),
-        };
+        let (outcome, deliveries) = (rejected(Code::Overdue, Effect::DidNotRun), &["after"][..]);
         assert_eq!((world.outcome(call), &world.deliveries(ledger)[..]), (outcome, deliveries));
         world.assert_tables_agree();
     }

@@ -1,11 +1,9 @@
 //! Whatever a member says in a trace, it can neither stop a kernel nor fill its memory.
 
-use std::collections::BTreeMap;
-
 use vatkeep_sim::{batch, kernel_id};
 use vatkeep_wire::{
     Batch, Entry, Incarnation, KernelId, Name, Passed, Question, Reference, ReplyTo,
-    trace::{Fact, Party, Seed, Trace},
+    trace::{Fact, Lane, Party, Seed, Trace},
 };
 
 use crate::{
@@ -168,8 +166,14 @@ fn a_member_that_invents_a_thousand_routes_to_one_object_cannot_have_each_mentio
 fn a_member_cannot_raise_what_a_tracer_will_take_by_asking_it_the_same_again_and_again() {
     let (mut world, [a, _]) = wide_world();
     entangle(&mut world, a);
-    let ask =
-        |count| Entry::Trace(Trace::Explore { id: 1, first: count == 0, limit: u32::MAX, seeds: vec![] });
+    let ask = |count| {
+        Entry::Trace(Trace::Explore {
+            id: 1,
+            begins: (count == 0).then_some(Lane::Patient),
+            limit: u32::MAX,
+            seeds: vec![],
+        })
+    };
     say(&mut world, (0..20_000).map(ask));
 
     // Each trace is left undecided for lack of room, until one is whole.
@@ -192,7 +196,7 @@ fn a_long_question_holds_up_nothing_that_comes_after_it() {
     let (mut world, _) = wide_world();
     let ask = |id, seeds| {
         let seeds = (0..seeds).map(|number| Seed::Object { number, proof: 0 }).collect();
-        Trace::Explore { id, first: true, limit: 1, seeds }
+        Trace::Explore { id, begins: Some(Lane::Patient), limit: 1, seeds }
     };
 
     let short = Entry::Relay { ahead: vec![], behind: vec![invented(0)], trace: ask(2, 1) };
@@ -224,7 +228,7 @@ fn a_member_that_keeps_many_traces_open_leaves_a_kernel_room_for_its_own() {
     let asker = Party { id: kernel_id(world.rogue()), incarnation: Incarnation(1) };
     let ask = |id| {
         let seeds = vec![Seed::Promise { asker, question: Question::Result(1) }];
-        let trace = Trace::Explore { id, first: true, limit: 1, seeds };
+        let trace = Trace::Explore { id, begins: Some(Lane::Patient), limit: 1, seeds };
         Entry::Relay { ahead: vec![], behind: vec![invented(id)], trace }
     };
     (0..32).for_each(|id| say(&mut world, [ask(id)]));
@@ -293,42 +297,6 @@ fn a_member_that_always_has_more_to_say_holds_up_no_promise_cycle_that_it_is_not
     }
 }
 
-/// A kernel of 0.4 keeps one trace for each route, and could never find a slow cycle if the first were ousted. The rogue is
-/// that kernel, or a newer relay before it.
-#[test]
-fn a_hasty_trace_takes_another_route_to_a_slow_kernel_of_0_4() {
-    for way in [vec![], vec![invented(1)]] {
-        let setup = Setup { has_old_rogue: way.is_empty(), ..large(Limits::default()) };
-        let (mut world, [a]) = World::with_setup(1, setup);
-        follow_the_rogue(&mut world, a);
-        let asker = Party { id: kernel_id(world.rogue()), incarnation: Incarnation(1) };
-        let seed = Seed::Promise { asker, question: Question::Passed(1) };
-        let (mut answered, mut traces) = (0, BTreeMap::<_, Vec<u64>>::new());
-
-        for _ in 0..600 {
-            let asked = world.routed_to_rogue(0).split_off(answered);
-            answered += asked.len();
-            let answers = asked.into_iter().filter_map(|(ahead, behind, question)| {
-                let Trace::Explore { id, .. } = question else { return None };
-                let trace = if ahead == way {
-                    traces.entry(behind.clone()).or_default().push(id);
-                    Trace::Found { id, facts: vec![], more: true }
-                } else {
-                    let onward = Fact::Remote { node: 1, home: way[0], seed, sent: 0, received: 0 };
-                    Trace::Found { id, facts: vec![onward], more: false }
-                };
-                Some(Entry::Relay { ahead: behind, behind: ahead, trace })
-            });
-            say(&mut world, answers.chain([Entry::Ping]));
-        }
-
-        let first = traces.remove(&vec![]).unwrap();
-        assert!(first.len() > 10 && first.iter().all(|id| *id == first[0]), "the first trace was ousted");
-        let (_, hasty) = traces.pop_first().unwrap();
-        assert!(hasty.iter().filter(|id| **id == hasty[0]).count() > 10, "its answers were not heard");
-    }
-}
-
 #[test]
 fn a_member_that_always_has_more_to_say_holds_up_no_garbage_that_it_does_not_hold() {
     let (mut world, [a, _]) = wide_world();
@@ -371,7 +339,7 @@ fn a_member_that_invents_kernels_leaves_a_trace_room_to_follow_a_cycle_that_it_i
         }
         let asked = world.asked_of_rogue(0);
         let answers = asked[answered..].iter().filter_map(|question| match *question {
-            Trace::Explore { id, first: true, .. } => Some(crowd(id)),
+            Trace::Explore { id, begins: Some(_), .. } => Some(crowd(id)),
             _ => None,
         });
         say(&mut world, answers.chain([Entry::Ping]));
@@ -399,8 +367,15 @@ fn a_member_that_always_has_more_to_say_holds_up_no_cycle_that_needs_a_whole_tra
 fn a_member_that_keeps_whole_traces_open_leaves_a_place_for_another() {
     let (mut world, [a, b]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
     let keep_open = |world: &mut World| {
-        let explore = |id| Entry::Trace(Trace::Explore { id, first: true, limit: u32::MAX, seeds: vec![] });
-        say(world, [1, 1 << 63].map(explore));
+        let explore = |lane| {
+            Entry::Trace(Trace::Explore {
+                id: lane as u64,
+                begins: Some(lane),
+                limit: u32::MAX,
+                seeds: vec![],
+            })
+        };
+        say(world, [Lane::Patient, Lane::Hasty].map(explore));
     };
     keep_open(&mut world);
     // The last to wait, which alone can find the cycle, is at the kernel that the rogue is not talking to.
@@ -419,7 +394,7 @@ fn known_issue_whole_traces_that_are_kept_open_by_way_of_two_members_leave_no_pl
     world.share_object(a, c);
     let next = Party { id: kernel_id(a.kernel), incarnation: world.status(a.kernel).unwrap().incarnation };
     let keep_open = |world: &mut World| {
-        let trace = || Trace::Explore { id: 1, first: true, limit: u32::MAX, seeds: vec![] };
+        let trace = || Trace::Explore { id: 1, begins: Some(Lane::Patient), limit: u32::MAX, seeds: vec![] };
         say(world, [Entry::Trace(trace())]);
         say_to(world, c.kernel, [Entry::Relay { ahead: vec![next], behind: vec![], trace: trace() }]);
     };

@@ -160,6 +160,7 @@ fn a_reference_whose_home_has_ended_is_still_one_reference_by_every_route() {
         }
         world.wipe(a.kernel);
         world.start(a.kernel);
+        retire_rogue(&mut world);
         assert!(matches!(ping(&mut world, b, object), Some(Err((STATE_LOST, _)))));
 
         give(&mut world, b, c_root, object);
@@ -261,6 +262,7 @@ fn a_second_giver_holds_an_object_until_its_home_has_answered_the_taker() {
     }
     world.wipe(lost.kernel);
     world.start(lost.kernel);
+    retire_rogue(&mut world);
     world.run_for_ms(120_000);
     world.heal();
 
@@ -307,10 +309,8 @@ fn a_reference_outlives_its_only_givers_disk_and_is_collected_afterwards() {
 
         world.wipe(giver.kernel);
         world.start(giver.kernel);
+        retire_rogue(&mut world);
         world.join(giver.kernel, home.kernel);
-        for vat in [home, holder] {
-            world.order_retirement(vat.kernel, world.rogue());
-        }
         world.run_for_ms(60_000);
         for vat in [taker, holder, home].into_iter().filter(|_| restarts) {
             world.lose_power_and_recover(vat.kernel);
@@ -332,7 +332,7 @@ fn a_lost_givers_delayed_message_brings_no_reference_that_its_home_has_let_go() 
         (setup.engine.links.silence_ms, setup.engine.links.handshake_ms) = (60_000, 60_000);
         let (mut world, [home, taker, giver]) = World::with_setup(1, setup);
         let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
-        world.order_retirement(home.kernel, world.rogue());
+        retire_rogue(&mut world);
         world.run_until_settled();
         world.cut_one_way(giver.kernel, taker.kernel);
         give(&mut world, giver, root, object);
@@ -345,6 +345,7 @@ fn a_lost_givers_delayed_message_brings_no_reference_that_its_home_has_let_go() 
         world.run_for_ms(1000);
         world.wipe(giver.kernel);
         world.start(giver.kernel);
+        retire_rogue(&mut world);
         // The home finds out as it next sends something.
         let giver = world.deploy(giver.kernel);
         world.introduce(home, giver);
@@ -364,7 +365,7 @@ fn a_lost_givers_delayed_message_brings_no_reference_that_its_home_has_let_go() 
 fn a_reference_that_is_on_its_way_outlives_its_givers_retiring_its_home() {
     let (mut world, [home, giver, taker]) = World::of(1);
     let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
-    world.order_retirement(home.kernel, world.rogue());
+    retire_rogue(&mut world);
     world.cut(giver.kernel, taker.kernel);
     give(&mut world, giver, root, object);
     world.run_for_ms(2000);
@@ -383,7 +384,7 @@ fn a_reference_outlives_a_retirement_between_its_home_and_a_kernel_that_had_hand
         let (mut world, [home, giver, middle, taker]) = World::of(1);
         let object = world.share_object(home, giver);
         let (middle_root, taker_root) = (world.introduce(middle, giver), world.introduce(taker, middle));
-        world.order_retirement(middle.kernel, world.rogue());
+        retire_rogue(&mut world);
         world.cut(middle.kernel, home.kernel);
         world.cut(taker.kernel, if is_on_its_way { middle.kernel } else { home.kernel });
         for (vat, root) in [(giver, middle_root), (middle, taker_root)] {
@@ -410,21 +411,92 @@ fn a_reference_outlives_a_retirement_between_its_home_and_a_kernel_that_had_hand
 }
 
 #[test]
-#[should_panic = "it was collected"]
-fn known_issue_a_reference_that_is_on_its_way_dies_when_its_home_retires_its_only_giver() {
-    let (mut world, [home, giver, taker]) = World::of(1);
-    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
-    world.order_retirement(home.kernel, world.rogue());
-    world.cut(giver.kernel, taker.kernel);
-    give(&mut world, giver, root, object);
-    world.run_for_ms(2000);
+fn a_reference_that_is_on_its_way_outlives_its_homes_retiring_its_only_giver() {
+    for (is_told, restarted) in [true, false].into_iter().flat_map(|told| (0..4).map(move |nth| (told, nth)))
+    {
+        let (mut world, vats @ [home, giver, taker]) = World::of(1);
+        let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+        retire_rogue(&mut world);
+        if is_told {
+            world.cut(giver.kernel, taker.kernel);
+            give(&mut world, giver, root, object);
+        } else {
+            world.cut(giver.kernel, home.kernel);
+        }
+        world.run_for_ms(2000);
 
-    world.order_retirement(home.kernel, giver.kernel);
-    world.run_for_ms(60_000);
+        world.order_retirement(home.kernel, giver.kernel);
+        world.run_for_ms(60_000);
+        vats.get(restarted).inspect(|vat| world.lose_power_and_recover(vat.kernel));
+        world.run_for_ms(60_000);
+        if !is_told {
+            give(&mut world, giver, root, object);
+        }
+        world.heal();
+        world.run_for_ms(60_000);
+
+        assert_eq!(ping(&mut world, taker, object), FULFILLED, "it was collected");
+        assert_eq!(world.rows(home.kernel).in_flight, 0, "what the giver held is still kept");
+    }
+}
+
+/// The home has never met the kernel that it retires, and holds nothing for it.
+#[test]
+fn a_reference_outlives_its_givers_disk_and_its_homes_retiring_the_kernel_that_hands_it_on() {
+    let (mut world, [home, lost, middle, taker]) = World::of(1);
+    let object = world.share_object(home, lost);
+    let (middle_root, taker_root) = (world.introduce(middle, lost), world.introduce(taker, middle));
+    retire_rogue(&mut world);
+    [home, taker].iter().for_each(|vat| world.cut(middle.kernel, vat.kernel));
+    for (vat, root) in [(lost, middle_root), (middle, taker_root)] {
+        give(&mut world, vat, root, object);
+        world.run_for_ms(1000);
+    }
+
+    world.order_retirement(home.kernel, middle.kernel);
+    world.wipe(lost.kernel);
+    world.start(lost.kernel);
+    retire_rogue(&mut world);
+    world.run_for_ms(180_000);
     world.heal();
-    world.run_for_ms(10_000);
+    world.run_for_ms(60_000);
 
     assert_eq!(ping(&mut world, taker, object), FULFILLED, "it was collected");
+    assert_eq!(world.rows(home.kernel).in_flight, 0);
+}
+
+#[test]
+fn a_reference_outlives_its_givers_retiring_a_taker_that_has_yet_to_reach_its_home() {
+    let (mut world, [home, giver, taker], object, root) = triangle(1);
+    retire_rogue(&mut world);
+    world.cut(taker.kernel, home.kernel);
+    give(&mut world, giver, root, object);
+    world.forget(giver, object);
+    world.run_for_ms(1000);
+
+    world.order_retirement(giver.kernel, taker.kernel);
+    world.run_for_ms(60_000);
+    world.heal();
+    world.run_for_ms(60_000);
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED, "it was collected");
+    assert_eq!(world.rows(giver.kernel).in_flight, 0);
+}
+
+#[test]
+fn what_a_dead_member_held_is_let_go_once_the_last_kernel_retires_it_and_that_one_says_so() {
+    let (mut world, [home, dead, other]) = World::of(1);
+    world.share_object(home, dead);
+    retire_rogue(&mut world);
+    world.lose_power(dead.kernel);
+    world.order_retirement(home.kernel, dead.kernel);
+    world.run_for_ms(60_000);
+    let jobs = world.status(other.kernel).unwrap().jobs;
+    assert!(jobs.iter().any(|job| job.what.contains("retire it here too")), "{jobs:?}");
+
+    world.order_retirement(other.kernel, dead.kernel);
+
+    assert!(world.run_until(10_000, |world| world.rows(home.kernel).in_flight == 0));
 }
 
 #[test]
@@ -432,12 +504,13 @@ fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
     let (mut world, [home, first, second, taker]) = World::of(1);
     let object = world.share_object(home, first);
     let (second_root, taker_root) = (world.introduce(second, first), world.introduce(taker, second));
-    world.order_retirement(home.kernel, world.rogue());
+    retire_rogue(&mut world);
     let lose = |world: &mut World, giver: Vat, root| {
         give(world, giver, root, object);
         world.run_for_ms(1000);
         world.wipe(giver.kernel);
         world.start(giver.kernel);
+        retire_rogue(world);
         world.join(giver.kernel, home.kernel);
         world.run_for_ms(120_000);
     };
@@ -456,12 +529,13 @@ fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
 fn a_reference_outlives_its_givers_disk_while_its_taker_is_off_the_homes_roster() {
     let (mut world, [home, giver, taker]) = World::of(1);
     let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
-    world.order_retirement(home.kernel, world.rogue());
+    retire_rogue(&mut world);
     world.cut(taker.kernel, home.kernel);
     give(&mut world, giver, root, object);
     world.run_for_ms(1000);
     world.wipe(giver.kernel);
     world.start(giver.kernel);
+    retire_rogue(&mut world);
     assert!(world.run_until(120_000, |world| world.rows(home.kernel).in_flight > 0));
     world.run_for_ms(1000);
 
@@ -481,12 +555,13 @@ fn a_lost_peers_holds_end_though_a_member_loses_power_before_it_answers() {
     let (mut world, [home, lost, member, holder, far]) = World::of(1);
     world.share_object(home, lost);
     let (object, root) = (world.share_object(far, holder), world.introduce(member, holder));
-    world.order_retirement(home.kernel, world.rogue());
+    retire_rogue(&mut world);
     world.cut(member.kernel, far.kernel);
     give(&mut world, holder, root, object);
     world.run_for_ms(1000);
     world.wipe(lost.kernel);
     world.start(lost.kernel);
+    retire_rogue(&mut world);
     assert!(world.run_until(120_000, |world| world.rows(home.kernel).in_flight > 0));
     world.run_for_ms(2000);
     assert!(world.rows(home.kernel).in_flight > 0);

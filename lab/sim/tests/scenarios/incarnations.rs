@@ -682,10 +682,10 @@ fn a_kernel_that_only_holds_something_for_a_peer_soon_learns_that_the_peer_has_e
     world.run_for_ms(5000);
     assert_eq!(world.rows(b.kernel).in_flight, 1);
 
-    world.order_retirement(b.kernel, world.rogue());
     world.wipe(c.kernel);
     world.heal();
     world.start(c.kernel);
+    retire_rogue(&mut world);
     world.run_for_ms(10_000);
 
     assert_eq!(world.rows(b.kernel).in_flight, 0);

@@ -121,3 +121,8 @@ fn dead_letters(world: &mut World, kernel: usize) -> Vec<DeadLetter> {
     };
     page.rows
 }
+
+/// It never answers, so nothing that a lost peer held is let go while any kernel has it for a member.
+fn retire_rogue(world: &mut World) {
+    (0..world.rogue()).for_each(|kernel| world.order_retirement(kernel, world.rogue()));
+}

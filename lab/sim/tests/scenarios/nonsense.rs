@@ -312,7 +312,7 @@ fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_
         }
         assert!(world.taken_from_rogue(a.kernel) > 1000 && world.counters().get("violations") > 100);
         assert_eq!(ping(&mut world, b, object), FULFILLED);
-        world.order_retirement(a.kernel, world.rogue());
+        retire_rogue(&mut world);
 
         world.assert_all_is_collected();
     }
@@ -338,7 +338,7 @@ fn senseless_greetings_and_entries_across_restarts_stop_no_kernel() {
         }
         assert!(world.counters().get("incarnations ended") > 10 && world.counters().get("violations") > 100);
         assert_eq!(ping(&mut world, b, object), FULFILLED);
-        world.order_retirement(a.kernel, world.rogue());
+        retire_rogue(&mut world);
 
         world.assert_all_is_collected();
     }

@@ -117,7 +117,7 @@ fn forged_handoffs_take_only_a_share_of_the_outbox_to_a_home_that_is_away() {
     world.run_for_ms(70_000);
     let names = |nth: u64| {
         let name = move |number| Name { number: 1 << 40 | nth << 16 | number, ..real };
-        value((0..16_384).map(move |number| Reference::Third { name: name(number), pin: 0 }))
+        value((0..16_384).map(move |number| Reference::Third { name: name(number), pin: 0, has_met: false }))
     };
 
     for nth in 0..7 {
