@@ -239,3 +239,10 @@ pub struct Sealed {
     /// acted on at once. The first batch after boot lists every known peer.
     pub peers: Vec<KernelId>,
 }
+
+impl Limits {
+    /// How many rows a step may change. Nothing interrupts a step, and every hop of every call may wait behind one.
+    pub(crate) fn step_rows(&self) -> usize {
+        self.slice_rows.div_ceil(8)
+    }
+}

@@ -11,12 +11,16 @@ use vatkeep_wire::{
 use crate::{
     Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
     admin::Mode,
+    clients::ClientPart,
     clock::Clock,
     commit::Log,
     graph::Graph,
     peers::succeed,
     secrets::Secrets,
-    state::{Backing, Branch, FORMAT, Identity, META_KEY, Meta, PromiseId, Tables, Work},
+    state::{Backing, Branch, FORMAT, Identity, Ids, META_KEY, Meta, TABLES, Tables, all_tables},
+    timers::Timers,
+    vats::VatPart,
+    waits::Waits,
 };
 
 /// A kernel that is reading its log.
@@ -24,7 +28,9 @@ pub struct Recovery {
     db: Tables,
     graph: Graph,
     log: Log,
-    vm: Box<dyn Vm>,
+    vats: VatPart,
+    clients: ClientPart,
+    timers: Timers,
     limits: Limits,
     boot: Boot,
     machine: Option<MachineTime>,
@@ -56,7 +62,10 @@ impl Recovery {
         let backing = Backing::new(storage, checkpointed, secrets.random());
         backing.last_stored_id.set(meta.as_ref().map_or(0, |meta| meta.last_id));
         let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
-        Self { db, graph, log: Log::new(backing), vm, limits, boot, machine: None, secrets, meta }
+        let (vats, clients, timers) =
+            (VatPart::new(vm, &backing), ClientPart::new(&backing), Timers::new(&backing));
+        let log = Log::new(backing, limits.checkpoint_bytes);
+        Self { db, graph, log, vats, clients, timers, limits, boot, machine: None, secrets, meta }
     }
 
     /// Lets spans count the time since the last boot, if that had the same clock. Read `machine` just after `boot.now`.
@@ -74,7 +83,7 @@ impl Recovery {
     /// Applies the next record after the checkpoint.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), BootError> {
         let meta = self.meta.as_mut().map_err(|error| error.clone())?;
-        let mut tables = self.db.all(&mut self.graph);
+        let mut tables = all_tables!(self);
         for change in record::changes(record) {
             match change.map_err(|_| BootError::Malformed)? {
                 Change::Put { key: META_KEY, value } => *meta = decode_meta(value)?,
@@ -97,19 +106,20 @@ impl Recovery {
     /// Looks at about this many rows, and lets go of those that the checkpoint has.
     pub fn evict(&mut self, rows: usize) {
         if self.log.is_evicting() {
-            self.log.evict(&mut self.db.all(&mut self.graph), rows);
+            self.log.evict(&mut all_tables!(self), rows);
         }
     }
 
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
-    pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        let Self { mut db, mut graph, log, vm, limits, boot, machine, mut secrets, meta } = self;
-        let mut meta = meta?;
+    pub fn boot(mut self, roster: &[KernelId]) -> Result<Kernel, BootError> {
+        let mut meta = self.meta.clone()?;
         let stored_format = std::mem::replace(&mut meta.format, FORMAT);
-        meta.rows.resize(Tables::COUNT, 0);
-        for (table, rows) in db.all(&mut graph).into_iter().zip(&meta.rows) {
+        meta.rows.resize(TABLES, 0);
+        for (table, rows) in all_tables!(self).into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;
         }
+        self.timers.note_saved(meta.uptime_ms);
+        let Self { mut db, graph, log, vats, clients, timers, limits, boot, machine, mut secrets, .. } = self;
         let is_first =
             db.identity.get(&0).is_none() && boot.start == Start::NewIncarnation { after: Incarnation(0) };
         let mut identity = match (db.identity.get(&0), boot.start) {
@@ -136,30 +146,28 @@ impl Recovery {
 
         let mut kernel = Kernel {
             clock,
-            timers: Default::default(),
-            runner: crate::crank::Runner::new(vm, &mut db),
+            timers,
+            stopwatch: Default::default(),
+            waits: Waits::new(log.backing()),
             limits,
             identity,
-            last_id_at_boot: meta.last_id,
-            meta,
+            ids: Ids::after(meta.last_id, log.backing()),
+            meta: meta.clone(),
             db,
             graph,
             log,
             secrets,
             scheduler: Default::default(),
-            vats: Default::default(),
-            waits: Default::default(),
+            vats,
             peers: Default::default(),
-            clients: Default::default(),
+            clients,
             cycles: Default::default(),
             audits: Default::default(),
-            consequences: Default::default(),
-            vacant_place: None,
-            withheld: Default::default(),
+            mail: Default::default(),
+            is_delivering: false,
             outputs: Default::default(),
             counters: Default::default(),
         };
-        kernel.db.vats.keep_resident(&Default::default());
         kernel.db.peers.keep_resident(&Default::default());
         kernel.db.pairs.keep_resident(&Default::default());
         kernel.db.disputes.keep_resident(&Default::default());
@@ -170,18 +178,14 @@ impl Recovery {
         kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
-        kernel.db.uncounted.keep_resident(&Default::default());
         kernel.load_turned_away();
-        kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.db.installs.keep_resident(&Default::default());
-        kernel.load_vats();
+        kernel.with_vats(|vats| vats.load(&meta));
         kernel.load_peers(roster);
         kernel.resume_canvass();
         kernel.recall_room();
         kernel.start(boot.start, is_first);
-        if stored_format < 4 {
-            kernel.begin_to_count_calls();
-        }
+        kernel.with_clients(|clients| clients.load(stored_format));
         Ok(kernel)
     }
 }
@@ -196,8 +200,8 @@ impl Kernel {
             // Never zero, and far above any incarnation's number.
             let mark = self.secrets.random() >> 2 | 1 << 62;
             self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
-            self.db.history.put(1, self.meta.last_id);
-            self.raise_alarms_of_a_restore();
+            self.db.history.put(1, self.ids.last());
+            self.with_vats(|vats| vats.raise_alarms_of_a_restore());
         }
         self.stop_old_code(matches!(start, Start::NewIncarnation { .. }));
         match start {
@@ -213,20 +217,7 @@ impl Kernel {
             self.fence(by);
         }
         self.weigh_disputes();
-        if !self.db.volatile.is_empty() {
-            let first_of_this_boot = PromiseId(self.next_id());
-            self.add_job(Work::Restarted(first_of_this_boot));
-        }
-    }
-
-    /// What vats tell one history from another by. Only a start that may have lost something changes it.
-    pub(crate) fn history_mark(&mut self) -> u64 {
-        self.db.history.get(&0).copied().unwrap_or(self.identity.incarnation.0)
-    }
-
-    /// Whether this ID is from before the last restore or move, so that a lost history may have had it too.
-    pub(crate) fn predates_restore(&mut self, id: u64) -> bool {
-        self.db.history.get(&1).is_some_and(|last| id <= *last)
+        self.with_vats(|vats| vats.begin_to_reject_restarted());
     }
 
     pub(crate) fn set_mode(&mut self, mode: Mode) {

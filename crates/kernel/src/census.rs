@@ -5,6 +5,7 @@ use vatkeep_wire::{Export, KernelId, Tag};
 
 use crate::{
     Kernel,
+    clients::ClientStep,
     state::{ExportRow, Kind, ObjectId, PairId},
 };
 
@@ -58,7 +59,7 @@ impl Kernel {
                     Export { number: 1 + choice as u64 % 1000, tag: Tag(self.secrets.random_bytes()) };
                 let id = self.add_import(pair, export);
                 // Held for a while, as it would be by a vat, or it would just be dropped.
-                self.new_url(id.into(), false);
+                ClientStep::of(self).new_url(id.into(), false);
             }
         }
         Some(())

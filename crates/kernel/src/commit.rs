@@ -2,7 +2,7 @@
 //!
 //! Memory and the log's tail are both bounded by volume: an epoch ends at `checkpoint_bytes`, and the kernel
 //! stalls while several wait for a checkpoint. So are a step and a batch: a step that is full leaves the rest of its
-//! [consequences](crate::consequences) to later ones, and a batch that is full takes no more steps.
+//! [consequences](crate::vats::consequences) to later ones, and a batch that is full takes no more steps.
 //! All of these shrink with the [`Room`] on the disk.
 
 use std::{collections::VecDeque, rc::Rc};
@@ -12,9 +12,9 @@ use vatkeep_wire::record;
 use crate::{
     Kernel, Sealed,
     boot::decode_meta,
-    cold::Waiter,
     room::Room,
-    state::{AnyTable, Backing, Footprints, META_KEY, Meta},
+    state::{AnyTable, Backing, Footprints, META_KEY, Meta, all_tables},
+    waits::{Probing, Waiter},
 };
 
 /// How many epochs' volume may wait for a checkpoint.
@@ -44,8 +44,12 @@ const STEPS_PER_EPOCH: u64 = 4;
 const STEP_BYTES: (u64, u64) = (2 << 10, 4 << 20);
 const FULL_STEPS_PER_BATCH: u64 = 8;
 
+/// Anyone may ask for a probe, so the store is written for one no more often than this.
+const PROBE_GAP_US: u64 = 1_000_000;
+
 pub(crate) struct Log {
     backing: Rc<Backing>,
+    checkpoint_bytes: usize,
     /// Bytes logged in this epoch.
     logged_bytes: usize,
     /// And while space has been low, since the last checkpoint.
@@ -63,16 +67,18 @@ pub(crate) struct Log {
     /// The table and the place in it that an eviction pass has reached.
     eviction: Option<(usize, usize)>,
     stalled_at_us: Option<u64>,
+    next_probe_us: u64,
     pub room: Room,
     pub spare_job_steps: u32,
     pub spare_collection_steps: u32,
 }
 
 impl Log {
-    pub fn new(backing: Rc<Backing>) -> Self {
+    pub fn new(backing: Rc<Backing>, checkpoint_bytes: usize) -> Self {
         let room = Room::new(backing.storage.borrow().room_bytes());
         Self {
             backing,
+            checkpoint_bytes,
             room,
             logged_bytes: 0,
             low_space_bytes: 0,
@@ -85,6 +91,7 @@ impl Log {
             epoch_ended_idle: false,
             eviction: None,
             stalled_at_us: None,
+            next_probe_us: 0,
             spare_job_steps: 0,
             spare_collection_steps: 0,
         }
@@ -122,7 +129,7 @@ impl Log {
     }
 
     #[inline]
-    pub fn backing(&self) -> &Backing {
+    pub fn backing(&self) -> &Rc<Backing> {
         &self.backing
     }
 
@@ -186,6 +193,48 @@ impl Log {
         }
         self.backing.budget.end_eviction();
     }
+
+    #[inline]
+    pub fn step_bytes(&self) -> u64 {
+        (self.epoch_bytes() as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
+    }
+
+    #[inline]
+    pub fn is_step_full(&self) -> bool {
+        self.is_step_full_with(0)
+    }
+
+    /// Whether it will be, once so many more bytes have been written.
+    #[inline]
+    pub fn is_step_full_with(&self, bytes: u64) -> bool {
+        let (written_bytes, most_bytes) = (self.backing.written_bytes.get() + bytes, self.step_bytes());
+        written_bytes.saturating_sub(self.before_step_bytes) >= most_bytes
+            || written_bytes.saturating_sub(self.before_batch_bytes) >= FULL_STEPS_PER_BATCH * most_bytes
+    }
+
+    #[inline]
+    pub fn is_batch_full(&self) -> bool {
+        self.backing.written_bytes.get().saturating_sub(self.before_batch_bytes)
+            >= FULL_STEPS_PER_BATCH * self.step_bytes()
+    }
+
+    pub fn checkpoints_are_behind(&self) -> bool {
+        self.uncovered_bytes() >= BEHIND_EPOCHS * self.epoch_bytes()
+    }
+
+    pub fn has_stalled_lately(&self, now_us: u64) -> bool {
+        self.stalled_at_us.is_some_and(|at_us| now_us < at_us + STALL_MEMORY_US)
+    }
+
+    /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.
+    pub fn must_wait_for_checkpoint(&self, spare_steps: u32) -> bool {
+        spare_steps == 0 && self.checkpoints_are_behind()
+    }
+
+    #[inline]
+    pub fn epoch_bytes(&self) -> usize {
+        self.room.most_epoch_bytes().min(self.checkpoint_bytes as u64) as usize
+    }
 }
 
 impl Kernel {
@@ -201,8 +250,8 @@ impl Kernel {
             self.trim_outboxes();
         }
         let record = (self.log.has_changes() || ends_idle).then(|| {
-            self.time_outcomes();
-            self.save_vats();
+            self.clients.save();
+            self.vats.save();
             self.save_pairs();
             self.save_room();
             self.write_record(ends_idle)
@@ -215,32 +264,19 @@ impl Kernel {
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
     }
 
-    #[inline]
-    pub(crate) fn step_bytes(&self) -> u64 {
-        (self.epoch_bytes() as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
-    }
-
-    #[inline]
-    pub(crate) fn is_step_full(&self) -> bool {
-        let written_bytes = self.log.backing.written_bytes.get();
-        written_bytes.saturating_sub(self.log.before_step_bytes) >= self.step_bytes() || self.is_batch_full()
-    }
-
-    #[inline]
-    pub(crate) fn is_batch_full(&self) -> bool {
-        self.log.backing.written_bytes.get().saturating_sub(self.log.before_batch_bytes)
-            >= FULL_STEPS_PER_BATCH * self.step_bytes()
-    }
-
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {
         let (is_space_low, owed_bytes) = (self.is_space_low(), self.owed_bytes());
         let most_bytes =
-            self.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
+            self.log.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
+        (self.meta.open_promises, self.meta.trapped_calls) =
+            (self.vats.open_promises, self.vats.trapped_calls);
+        self.timers.note_saved(self.clock.uptime_ms());
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
-        let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
+        let (mut tables, changed) = (all_tables!(self), log.backing.changed.take());
         let changed = (0..tables.len()).filter(|nth| changed >> (nth + 1) & 1 != 0);
         self.meta.position += 1;
+        self.meta.last_id = self.ids.last();
         self.meta.epoch = log.backing.epoch.get();
         self.meta.uptime_ms = self.clock.uptime_ms();
         changed.clone().for_each(|nth| self.meta.rows[nth] = *tables[nth].rows_mut());
@@ -265,14 +301,14 @@ impl Kernel {
 
     /// How much the store may grow as all that has begun is finished, whether it succeeds or fails.
     fn owed_bytes(&self) -> u64 {
-        (self.db.suspended.len() + self.db.tasks.len() + self.db.behind.len()) * OWED_PER_CALL_BYTES
-            + self.meta.open_promises * OWED_PER_PROMISE_BYTES
+        self.vats.unfinished_calls() * OWED_PER_CALL_BYTES
+            + self.vats.open_promises * OWED_PER_PROMISE_BYTES
             + self.peers.outbox.entries * OWED_PER_ENTRY_BYTES
     }
 
     pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
         // A few bytes of deletes can free much of a full disk.
-        let least_bytes = if self.is_space_low() { 0 } else { self.epoch_bytes() / IDLE_EPOCH_SHARE };
+        let least_bytes = if self.is_space_low() { 0 } else { self.log.epoch_bytes() / IDLE_EPOCH_SHARE };
         if self.log.volume() > least_bytes {
             return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }
@@ -288,7 +324,7 @@ impl Kernel {
 
     /// Roughly the memory that rows take now. It looks at every one, so it is for tests.
     pub fn cached_row_bytes(&mut self) -> usize {
-        self.db.all(&mut self.graph).iter().map(|table| table.cached_bytes()).sum()
+        all_tables!(self).iter().map(|table| table.cached_bytes()).sum()
     }
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
@@ -301,26 +337,11 @@ impl Kernel {
 
     /// Checkpoints are too far behind, or an outbox must drain. `work` runs nothing meanwhile, and requests wait or are refused.
     pub fn is_stalled(&self) -> bool {
-        self.log.uncovered_bytes() >= STALL_EPOCHS * self.epoch_bytes()
-            || self.must_drain()
+        self.log.uncovered_bytes() >= STALL_EPOCHS * self.log.epoch_bytes()
+            || self.policy().must_drain()
             || (self.is_space_low()
                 && self.log.low_space_bytes >= LOW_SPACE_STALL_BYTES
                 && !self.log.uncovered.is_empty())
-    }
-
-    pub(crate) fn checkpoints_are_behind(&self) -> bool {
-        self.log.uncovered_bytes() >= BEHIND_EPOCHS * self.epoch_bytes()
-    }
-
-    /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.
-    pub(crate) fn is_held_up_by_checkpoints(&self) -> bool {
-        self.checkpoints_are_behind()
-            || self.log.stalled_at_us.is_some_and(|at_us| self.clock.now.steady_us < at_us + STALL_MEMORY_US)
-    }
-
-    /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.
-    pub(crate) fn must_wait_for_checkpoint(&self, spare_steps: u32) -> bool {
-        spare_steps == 0 && self.checkpoints_are_behind()
     }
 
     /// A pass begins well before the budget is overrun, since reads then hold the thread.
@@ -338,6 +359,25 @@ impl Kernel {
 
     /// Looks at about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
     pub(crate) fn evict_rows(&mut self, rows: usize) {
-        self.log.evict(&mut self.db.all(&mut self.graph), rows);
+        self.log.evict(&mut all_tables!(self), rows);
+    }
+
+    /// Why a new call might not be run now, whatever the load.
+    pub fn hindrance(&self) -> Option<&'static str> {
+        let stalled = self.is_stalled().then_some("checkpoints are too far behind");
+        let failing = self.is_host_failing().then_some("this machine cannot run a vat");
+        self.is_space_low().then_some("the disk is full").or(stalled).or(failing)
+    }
+
+    /// Has the next seal write a record, so that the replies which follow show that the store still takes one.
+    /// Returns whether it will.
+    pub fn probe_store(&mut self) -> bool {
+        let now_us = self.clock.now.steady_us;
+        let is_due = now_us >= self.log.next_probe_us && self.is_running() && !self.is_space_low();
+        if is_due {
+            self.log.next_probe_us = now_us + PROBE_GAP_US;
+            self.log.note_change();
+        }
+        is_due
     }
 }

@@ -3,22 +3,20 @@
 use crate::{
     Kernel,
     admin::JobInfo,
+    clients::ClientStep,
     graph::By,
     schedule::Source,
     state::{Consequence, Job, Work},
+    vats::VatStep,
+    waits::Probing,
 };
 
 /// A job keeps its place for this many steps, so that it reads on from where it was while that is still at hand.
 const STEPS_IN_A_ROW: u64 = 64;
 
 impl Kernel {
-    /// How many rows a step may change. Nothing interrupts a step, and every hop of every call may wait behind one.
-    pub(crate) fn step_rows(&self) -> usize {
-        self.limits.slice_rows.div_ceil(8)
-    }
-
     pub(crate) fn add_job(&mut self, work: Work) {
-        let id = self.next_id();
+        let id = self.ids.draw();
         self.db.jobs.create(id, Job { work, rows_done: 0 });
     }
 
@@ -34,7 +32,7 @@ impl Kernel {
             | Work::Watchers(..)
             | Work::EndPair { .. }
             | Work::CountCalls
-            | Work::Reindex { .. } => self.step_rows(),
+            | Work::Reindex { .. } => self.limits.step_rows(),
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         }
     }
@@ -49,21 +47,25 @@ impl Kernel {
         let Job { work, rows_done } = self.db.jobs.remove(&id).expect("it was just listed");
         let limit = self.job_rows(work);
         let rest = match work {
-            Work::Maps { owner, rooted } => self.clear_maps(owner, rooted, limit).then_some(work),
+            Work::Maps { owner, rooted } => {
+                self.with_vats(|vats| vats.clear_maps(owner, rooted, limit)).then_some(work)
+            }
             Work::Listeners(promise) => {
                 self.put_off(Consequence::Tell(promise));
                 self.graph.release(promise, By::Root);
                 None
             }
             Work::Watchers(target, code) => {
-                let more = self.end_watches(target, Some(code), limit);
+                let more = self.with_vats(|vats| vats.end_watches(target, Some(code), limit));
                 if !more {
                     self.graph.release(target, By::Root);
                 }
                 more.then_some(work)
             }
-            Work::Restarted(before) => self.reject_restarted(before).then_some(work),
-            Work::Terminate { vat, objects, from } => self.sweep_terminated(vat, objects, from),
+            Work::Restarted(before) => self.with_vats(|vats| vats.reject_restarted(before)).then_some(work),
+            Work::Terminate { vat, objects, from } => {
+                self.with_vats(|vats| vats.sweep_terminated(vat, objects, from))
+            }
             Work::EndPair { pair, step, from } => self.sweep_ended(pair, step, from),
             Work::DeadLetters { through } => {
                 let ids = self.first_dead_letters(through, limit);
@@ -71,11 +73,12 @@ impl Kernel {
                 (ids.len() == limit).then_some(work)
             }
             Work::Reindex { began, from } => self.reindex(began, from),
-            Work::CountCalls => self.count_calls(limit).then_some(work),
+            Work::CountCalls => ClientStep::of(self).count_calls(limit).then_some(work),
         };
         if let Some(work) = rest {
-            let (rows_done, turn_rows) = (rows_done + limit as u64, STEPS_IN_A_ROW * self.step_rows() as u64);
-            let id = if rows_done % turn_rows < limit as u64 { self.next_id() } else { id };
+            let (rows_done, turn_rows) =
+                (rows_done + limit as u64, STEPS_IN_A_ROW * self.limits.step_rows() as u64);
+            let id = if rows_done % turn_rows < limit as u64 { self.ids.draw() } else { id };
             self.db.jobs.create(id, Job { work, rows_done });
         }
         true
@@ -111,11 +114,33 @@ impl Kernel {
                 rows_done: 0,
             });
         }
-        if !self.db.consequences.is_empty() {
-            let what = format!("passing on the outcomes or calls of {} promises", self.db.consequences.len());
+        if self.vats.has_put_off() {
+            let what = format!(
+                "passing on the outcomes or calls of {} promises",
+                self.vats.rows().consequences.len()
+            );
             jobs.push(JobInfo { what, rows_done: 0 });
         }
         jobs.extend(self.describe_audit());
         jobs
+    }
+
+    /// A probe for its next slice.
+    fn need_job(&mut self, work: Work, limit: usize) {
+        match work {
+            Work::Maps { owner, .. } => VatStep::of(self).need_to_clear_maps(owner, limit),
+            Work::Listeners(id) => self.graph.need(id),
+            Work::Watchers(target, _) => VatStep::of(self).need_watches(target, limit),
+            Work::Restarted(before) => VatStep::of(self).need_restarted(before),
+            Work::Terminate { vat, objects, from } => {
+                VatStep::of(self).need_to_sweep_terminated(vat, objects, from, limit)
+            }
+            Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
+            Work::DeadLetters { through } => _ = self.first_dead_letters(through, limit),
+            Work::CountCalls => ClientStep::of(self).need_to_count_calls(limit),
+            Work::Reindex { from, .. } => {
+                from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
+            }
+        }
     }
 }

@@ -10,54 +10,50 @@
 //! ends in [`Kernel::finish_step`], which carries out its consequences and collects what it let go. Between
 //! steps, the tables are whole.
 
-mod alarms;
 mod api;
 mod boot;
 pub mod census;
 mod clients;
 mod clock;
-mod cold;
 mod commit;
-mod consequences;
-mod crank;
 mod cycles;
 mod graph;
-mod holds;
 mod jobs;
-mod loans;
-mod objects;
+mod mail;
 mod operate;
-mod overtaking;
+mod past;
 mod peers;
-mod promises;
+mod policy;
 mod room;
-mod route;
+mod router;
 mod schedule;
 mod secrets;
-mod shedding;
 mod state;
-mod suspend;
 mod timers;
 mod vats;
-mod withheld;
+mod waits;
 
-use std::collections::VecDeque;
+use vatkeep_abi::Time;
+
+use crate::{
+    past::Past,
+    policy::Policy,
+    state::{Identity, Meta, Tables},
+    waits::{Probing, Waits},
+};
 
 pub use api::*;
 pub use boot::Recovery;
 pub use clock::MachineTime;
 pub use schedule::{Meter, Pace};
-use vatkeep_abi::Time;
 pub use vatkeep_requests::*;
-
-use crate::state::{Identity, Meta, Tables};
 
 /// Not `Send`: make it on the thread that runs it.
 pub struct Kernel {
     limits: Limits,
     identity: Identity,
     meta: Meta,
-    last_id_at_boot: u64,
+    ids: state::Ids,
     db: Tables,
     graph: graph::Graph,
     log: commit::Log,
@@ -65,29 +61,20 @@ pub struct Kernel {
     clock: clock::Clock,
     timers: timers::Timers,
     scheduler: schedule::Scheduler,
-    vats: vats::Vats,
-    runner: crank::Runner,
-    waits: cold::Waits,
+    stopwatch: schedule::Stopwatch,
+    vats: vats::VatPart,
+    waits: waits::Waits,
     peers: peers::Peers,
-    clients: clients::Clients,
+    clients: clients::ClientPart,
     cycles: cycles::Cycles,
     audits: operate::Audits,
-    /// What this step must still do to promises. A queue, since chains of them can be any length.
-    consequences: VecDeque<state::Consequence>,
-    /// The place of the stored one that is being carried out.
-    vacant_place: Option<u64>,
-    withheld: withheld::Withheld,
+    mail: mail::Mail,
+    is_delivering: bool,
     outputs: Vec<Output>,
     counters: admin::Counters,
 }
 
 impl Kernel {
-    fn next_id(&mut self) -> u64 {
-        self.meta.last_id += 1;
-        self.log.footprints().drew(self.meta.last_id);
-        self.meta.last_id
-    }
-
     fn wall(&self) -> Time {
         self.clock.now.wall
     }
@@ -100,16 +87,21 @@ impl Kernel {
         self.outputs.push(Output::Alarm(text));
     }
 
-    /// Ends a step. Collecting can abandon a promise, and settling one can free more.
-    fn finish_step(&mut self) {
-        let mut allowance = 4 * self.limits.slice_rows;
-        while !self.consequences.is_empty() || self.graph.has_released() {
-            self.carry_out_consequences();
-            self.collect_released(&mut allowance);
-        }
-        self.waits.may_block = false;
-        self.graph.forget_keepers();
-        self.log.begin_step();
+    #[inline]
+    fn policy(&self) -> Policy<'_> {
+        let Self { limits, clock, log, vats, peers, .. } = self;
+        Policy { limits, clock, log, vats, peers }
+    }
+
+    fn past(&self) -> Past<'_> {
+        Past::new(&self.identity, &self.db)
+    }
+}
+
+impl Probing for Kernel {
+    #[inline]
+    fn waits(&mut self) -> &mut Waits {
+        &mut self.waits
     }
 }
 

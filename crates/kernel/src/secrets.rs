@@ -6,8 +6,8 @@ use siphasher::sip128::{Hasher128, SipHasher24};
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Receipt, Tag};
 
 use crate::{
-    ClientValue, Kernel,
-    state::{Branch, Given, Identity, Import, ObjectId, PairId, PromiseId, VatId},
+    Kernel,
+    state::{Branch, Given, Identity, ObjectId, PairId, PromiseId},
 };
 
 /// The bits of a branch's number that vouch for its incarnation; the rest are random. Each peer has one guess a boot.
@@ -83,7 +83,7 @@ pub(crate) enum MarkCheck {
 }
 
 #[derive(Clone, Copy)]
-enum Purpose {
+pub(crate) enum Purpose {
     Tag,
     Mark,
     Call,
@@ -100,18 +100,12 @@ impl Kernel {
         self.secrets.entropy = Some(entropy);
     }
 
-    fn signer(&self, purpose: Purpose) -> SipHasher24 {
-        let mut hasher = SipHasher24::new_with_key(&self.identity.secret);
-        hasher.write_u8(purpose as u8);
-        hasher
-    }
-
     fn sign(&self, purpose: Purpose, branch: u64, number: u64) -> Tag {
         self.sign_as(self.identity.incarnation, purpose, branch, number)
     }
 
     fn sign_as(&self, incarnation: Incarnation, purpose: Purpose, branch: u64, number: u64) -> Tag {
-        let mut hasher = self.signer(purpose);
+        let mut hasher = self.identity.signer(purpose);
         for part in [incarnation.0, branch, number] {
             hasher.write_u64(part.to_le());
         }
@@ -135,18 +129,6 @@ impl Kernel {
         Receipt { vat, label, proof: *tag.0.first_chunk().expect("16 bytes hold 8") }
     }
 
-    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
-    pub(crate) fn fingerprint(&self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
-        let mut hasher = self.signer(Purpose::Fingerprint);
-        hasher.write_u32(vat.0.to_le());
-        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
-        if let Some(Import { pair, export, .. }) = import {
-            hasher.write_u32(pair.0.to_le());
-            hasher.write(&export.tag.0);
-        }
-        hasher.finish()
-    }
-
     /// The mark of a record of this boot, for `peer`. Its nonce and its peer are folded into its two numbers, and its
     /// proof is as every release has made it, so a store that still runs an earlier one can tell that it is true.
     pub(crate) fn mark(&self, peer: KernelId, (position, nonce): (u64, u32)) -> Mark {
@@ -161,7 +143,7 @@ impl Kernel {
     }
 
     fn mask(&self, peer: KernelId) -> u64 {
-        let mut hasher = self.signer(Purpose::Mask);
+        let mut hasher = self.identity.signer(Purpose::Mask);
         hasher.write(&peer.0);
         hasher.finish()
     }
@@ -199,15 +181,12 @@ impl Kernel {
         };
         if is_in_history { MarkCheck::InHistory } else { MarkCheck::OutsideHistory }
     }
+}
 
-    /// Tells a repeat of a client's call from another call under the same key.
-    pub(crate) fn call_hash(&self, method: &str, args: &ClientValue) -> Tag {
-        let mut hasher = self.signer(Purpose::Call);
-        for part in [method.as_bytes(), &args.body] {
-            hasher.write_u64((part.len() as u64).to_le());
-            hasher.write(part);
-        }
-        args.refs.iter().for_each(|token| hasher.write(&token.0));
-        Tag(hasher.finish128().as_bytes())
+impl Identity {
+    pub fn signer(&self, purpose: Purpose) -> SipHasher24 {
+        let mut hasher = SipHasher24::new_with_key(&self.secret);
+        hasher.write_u8(purpose as u8);
+        hasher
     }
 }

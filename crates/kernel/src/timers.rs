@@ -1,11 +1,13 @@
 //! Timers, in one table for each of the kernel's [clocks](crate::clock).
 
+use std::rc::Rc;
+
 use vatkeep_abi::{Deadline, Moment};
 
 use crate::{
-    Kernel, Now,
-    cold::Waiter,
-    state::{Table, Timer, TimerKey},
+    clock::Clock,
+    state::{Backing, Ids, Reader, Table, Tagged, Timer, TimerKey, TimerTables},
+    waits::{Waiter, Waits},
 };
 
 /// The wall clock may jump while the kernel sleeps, so it looks at least this often while a deadline is set.
@@ -16,13 +18,13 @@ const TIMERS_PER_STEP: usize = 16;
 const SAVE_SHARE: u64 = 8;
 const SAVE_GAP_MS: (u64, u64) = (250, 60_000);
 
-#[derive(Default)]
 pub(crate) struct Timers {
+    db: TimerTables,
     /// No timer in each table is due before these. Timers are mostly cancelled, so they are not kept exact.
     deadline_floor: u64,
     span_floor: u64,
     expiry_floor: u64,
-    /// The uptime at which a record was last asked for.
+    /// The uptime at which a record was last written or asked for.
     saved_ms: u64,
 }
 
@@ -34,37 +36,88 @@ pub(crate) enum Dial {
     Uptime,
 }
 
-/// The keys of some of the timers that are due, and when the next is.
-fn list_due(table: &mut Table<TimerKey, Timer>, floor: u64, now_ms: u64) -> (Vec<TimerKey>, u64) {
-    let mut keys = table.keys(&(floor, 0), TIMERS_PER_STEP + 1, |_| true);
-    let due = keys.partition_point(|key| key.0 <= now_ms).min(TIMERS_PER_STEP);
-    let next_ms = keys.get(due).map_or(u64::MAX, |key| key.0);
-    keys.truncate(due);
-    (keys, next_ms)
+/// Some of the timers that are due, and when the next is.
+pub(crate) struct Due {
+    pub keys: Vec<TimerKey>,
+    next_ms: u64,
 }
 
-impl Kernel {
-    /// Sets the time for the inputs and work that follow.
-    pub fn set_time(&mut self, now: Now) {
-        self.clock.now = Now { wall: now.wall, steady_us: now.steady_us.max(self.clock.now.steady_us) };
-        if self.look_at_room_at_us().is_some_and(|at_us| at_us <= now.steady_us) {
-            self.look_at_room();
-        }
+impl Timers {
+    pub fn new(backing: &Rc<Backing>) -> Self {
+        Self { db: TimerTables::new(backing), deadline_floor: 0, span_floor: 0, expiry_floor: 0, saved_ms: 0 }
+    }
+
+    /// For logging, replaying and evicting rows.
+    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+        self.db.tagged()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.db.deadlines.len() + self.db.spans.len() + self.db.expiries.len()
+    }
+
+    #[inline]
+    pub fn on(&mut self, dial: Dial) -> Reader<'_, TimerKey, Timer> {
+        self.timers_on(dial).0.reader()
+    }
+
+    #[inline]
+    pub fn cancel(&mut self, dial: Dial, key: &TimerKey) {
+        self.timers_on(dial).0.remove(key);
+    }
+
+    pub fn expiry_mut(&mut self, key: &TimerKey) -> Option<&mut Timer> {
+        self.db.expiries.get_mut(key)
+    }
+
+    pub fn expire_after(&mut self, clock: &Clock, ids: &mut Ids, ms: u64, timer: Timer) -> TimerKey {
+        let key = (clock.uptime_ms().saturating_add(ms), ids.draw());
+        self.set_expiry(key, timer);
+        key
+    }
+
+    pub fn may_be_due(&mut self, dial: Dial, now_ms: u64) -> bool {
+        *self.timers_on(dial).1 <= now_ms
+    }
+
+    pub fn list_due(&mut self, dial: Dial, now_ms: u64) -> Due {
+        let (table, floor) = self.timers_on(dial);
+        let mut keys = table.keys(&(*floor, 0), TIMERS_PER_STEP + 1, |_| true);
+        let due = keys.partition_point(|key| key.0 <= now_ms).min(TIMERS_PER_STEP);
+        let next_ms = keys.get(due).map_or(u64::MAX, |key| key.0);
+        keys.truncate(due);
+        Due { keys, next_ms }
+    }
+
+    /// Also moves the floor up to the next.
+    pub fn take(&mut self, dial: Dial, due: &Due) -> Vec<Timer> {
+        let (table, floor) = self.timers_on(dial);
+        *floor = due.next_ms;
+        due.keys.iter().filter_map(|key| table.remove(key)).collect()
+    }
+
+    /// A record has this uptime, or is about to.
+    pub fn note_saved(&mut self, uptime_ms: u64) {
+        self.saved_ms = uptime_ms;
+    }
+
+    pub fn must_save_time(&self, clock: &Clock) -> bool {
+        matches!(self.next_span_ms(clock), Some([_, 0]))
     }
 
     /// `number` is the ID of what the timer is for.
-    pub(crate) fn set_deadline(&mut self, deadline: Deadline, number: u64, timer: Timer) {
+    pub fn set_deadline(&mut self, deadline: Deadline, number: u64, timer: Timer) {
         let (table, floor, at_ms) = self.timers_for(deadline);
         *floor = at_ms.min(*floor);
         table.create_new((at_ms, number), timer);
     }
 
-    pub(crate) fn cancel_deadline(&mut self, deadline: Deadline, number: u64) {
+    pub fn cancel_deadline(&mut self, deadline: Deadline, number: u64) {
         let (table, _, at_ms) = self.timers_for(deadline);
         table.remove(&(at_ms, number));
     }
 
-    pub(crate) fn need_deadline(&mut self, deadline: Deadline, number: u64) {
+    pub fn need_deadline(&mut self, deadline: Deadline, number: u64) {
         let (table, _, at_ms) = self.timers_for(deadline);
         table.get(&(at_ms, number));
     }
@@ -80,91 +133,37 @@ impl Kernel {
 
     fn timers_on(&mut self, dial: Dial) -> (&mut Table<TimerKey, Timer>, &mut u64) {
         match dial {
-            Dial::Wall => (&mut self.db.deadlines, &mut self.timers.deadline_floor),
-            Dial::Steady => (&mut self.db.spans, &mut self.timers.span_floor),
-            Dial::Uptime => (&mut self.db.expiries, &mut self.timers.expiry_floor),
+            Dial::Wall => (&mut self.db.deadlines, &mut self.deadline_floor),
+            Dial::Steady => (&mut self.db.spans, &mut self.span_floor),
+            Dial::Uptime => (&mut self.db.expiries, &mut self.expiry_floor),
         }
     }
 
-    /// Takes some of the timers that are due, if their rows are at hand, and moves the floor up to the next.
-    fn take_due(&mut self, dial: Dial, now_ms: u64) -> Vec<Timer> {
-        let (floor, mut due) = (*self.timers_on(dial).1, None);
-        let is_at_hand = floor <= now_ms
-            && self.is_at_hand(Waiter::Timers(dial), |kernel| {
-                for key in &due.insert(list_due(kernel.timers_on(dial).0, floor, now_ms)).0 {
-                    kernel.timers_on(dial).0.get(key).cloned().inspect(|timer| kernel.need_timer(timer));
-                }
-            });
-        let Some((keys, next_ms)) = due.filter(|_| is_at_hand) else { return Vec::new() };
-        let (table, floor) = self.timers_on(dial);
-        *floor = next_ms;
-        keys.iter().filter_map(|key| table.remove(key)).collect()
-    }
-
-    pub(crate) fn set_expiry(&mut self, key: TimerKey, timer: Timer) {
-        self.timers.expiry_floor = self.timers.expiry_floor.min(key.0);
+    pub fn set_expiry(&mut self, key: TimerKey, timer: Timer) {
+        self.expiry_floor = self.expiry_floor.min(key.0);
         self.db.expiries.create_new(key, timer);
     }
 
-    pub(crate) fn expire_after(&mut self, ms: u64, timer: Timer) -> TimerKey {
-        let key = (self.clock.uptime_ms().saturating_add(ms), self.next_id());
-        self.set_expiry(key, timer);
-        key
-    }
-
     /// How long until the first span ends, and until the time must be saved for its sake.
-    fn next_span_ms(&self) -> Option<[u64; 2]> {
+    fn next_span_ms(&self, clock: &Clock) -> Option<[u64; 2]> {
         if self.db.spans.is_empty() {
             return None;
         }
-        let left_ms = self.clock.ms_until(Deadline::Steady(Moment(self.timers.span_floor)));
-        let unsaved_ms = self.clock.uptime_ms() - self.meta.uptime_ms.max(self.timers.saved_ms);
+        let left_ms = clock.ms_until(Deadline::Steady(Moment(self.span_floor)));
+        let unsaved_ms = clock.uptime_ms() - self.saved_ms;
         let gap_ms = (left_ms.saturating_add(unsaved_ms) / SAVE_SHARE).clamp(SAVE_GAP_MS.0, SAVE_GAP_MS.1);
         Some([left_ms, gap_ms.saturating_sub(unsaved_ms)])
     }
 
-    pub(crate) fn next_timer_us(&self) -> Option<u64> {
-        let (now, Timers { deadline_floor, expiry_floor, .. }) = (self.clock.now, &self.timers);
+    pub fn next_due_us(&self, clock: &Clock, waits: &Waits) -> Option<u64> {
+        let (now, Timers { deadline_floor, expiry_floor, .. }) = (clock.now, self);
         let deadline = (!self.db.deadlines.is_empty() && *deadline_floor < vatkeep_abi::Raise::RESTORE.0)
             .then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
-        let expiry =
-            (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
-        let span = self.next_span_ms().map(|[left_ms, save_ms]| left_ms.min(save_ms));
+        let expiry = (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(clock.uptime_ms()));
+        let span = self.next_span_ms(clock).map(|[left_ms, save_ms]| left_ms.min(save_ms));
         let dials = [(Dial::Wall, deadline), (Dial::Uptime, expiry), (Dial::Steady, span)].into_iter();
         let first_ms =
-            dials.filter_map(|(dial, ms)| ms.filter(|_| !self.is_waiting(Waiter::Timers(dial)))).min();
-        let first_us = first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)));
-        first_us.into_iter().chain(self.runner.parking.retry_at_us).min()
-    }
-
-    pub(crate) fn fire_timers(&mut self) -> bool {
-        self.retry_failed_vats();
-        let (wall, moment, uptime) = (self.wall().0, self.clock.moment().0, self.clock.uptime_ms());
-        if let Some([_, 0]) = self.next_span_ms() {
-            self.timers.saved_ms = uptime;
-            self.log.note_change();
-        }
-        let dials = [(Dial::Wall, wall), (Dial::Steady, moment), (Dial::Uptime, uptime)];
-        let timers: Vec<_> =
-            dials.into_iter().flat_map(|(dial, now_ms)| self.take_due(dial, now_ms)).collect();
-        let fired = !timers.is_empty();
-        for timer in timers {
-            self.vats.last_queued = None;
-            match timer {
-                Timer::Wake(call) => self.wake_call(call, true),
-                Timer::Overdue(promise) => {
-                    let error = self.due_rejection(promise).unwrap_or_else(crate::promises::overdue);
-                    self.reject(promise, error);
-                }
-                Timer::Alarm(key) => self.alarm_is_due(key),
-                Timer::Lease(token) => self.end_lease(token),
-                Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
-                Timer::Kept(expired) => self.forget_outcomes(expired),
-                Timer::Outcome(key) => self.forget_old_outcome(&key),
-                Timer::Outcomes(keys) => keys.iter().for_each(|key| self.forget_old_outcome(key)),
-            }
-            self.pay_for_queued();
-        }
-        fired
+            dials.filter_map(|(dial, ms)| ms.filter(|_| !waits.is_waiting(Waiter::Timers(dial)))).min();
+        first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
     }
 }

@@ -10,10 +10,11 @@
 
 use vatkeep_abi::{Code, Effect, Rejection};
 
-use super::{waiters::Waiting, waits::Timing};
+use super::{ClientStep, waiters::Waiting, waits::Timing};
 use crate::{
-    ClientOutcome, ClientValue, Kernel, Lookup, Output, Refusal, Reply, RequestId,
-    state::{Outcome, OutcomeKey, PromiseId, Recorded},
+    ClientOutcome, ClientValue, Lookup, Output, Refusal, Reply, RequestId,
+    mail::ToClients,
+    state::{Outcome, Recorded},
 };
 
 /// The most bytes of results that may wait for the gate.
@@ -77,7 +78,7 @@ pub(super) fn under_key(outcome: ClientOutcome) -> Reply {
     }
 }
 
-impl Kernel {
+impl ClientStep<'_> {
     /// Every result comes by [`Self::reply_to_all`] or [`Self::with_new_urls`], which keep to the bound.
     pub(super) fn reply(&mut self, id: RequestId, reply: Reply) {
         if self.clients.waiters.close(id) {
@@ -101,13 +102,8 @@ impl Kernel {
     }
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
-    pub(crate) fn answer_clients(
-        &mut self,
-        promise: PromiseId,
-        key: Option<OutcomeKey>,
-        since_s: u32,
-        (owner, outcome): (PromiseId, &Outcome),
-    ) {
+    pub(crate) fn take_mail(&mut self, ToClients { promise, key, since_s, owner, outcome }: ToClients) {
+        let outcome = &*outcome;
         let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
             return;
@@ -132,9 +128,9 @@ impl Kernel {
         if self.call_ended_at(key.0, promise).is_err() {
             return self.free_key(&key);
         }
-        let (loan, mut outcome) = (self.loan_of(owner, outcome), self.for_clients(outcome));
+        let (loan, mut outcome) = (self.policy().loan_of(owner, outcome), self.for_clients(outcome));
         if let Err(Rejection { effect: effect @ Effect::DidNotRun, .. }) = &mut outcome
-            && self.predates_restore(promise.0)
+            && self.past.predates_restore(promise.0)
         {
             *effect = Effect::InDoubt;
         }

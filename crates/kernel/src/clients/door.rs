@@ -10,11 +10,14 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::{Verdict, callee, keys::Pin, outcome_key, pressure::SHORT_ENTRIES, waits::Timing};
+use super::{ClientStep, Clients, Verdict, callee, keys::Pin, outcome_key, waits::Timing};
 use crate::{
-    Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage,
+    Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage,
+    mail::ToVats,
+    policy::SHORT_ENTRIES,
     schedule::Source,
     state::{Load, OutcomeKey, Slot, VatId},
+    waits::Probing,
 };
 
 /// The most bytes of arguments that may wait for their turn.
@@ -126,7 +129,7 @@ fn is_same_call(one: &Request, other: &Request) -> bool {
         if method == its_method && args == its_args)
 }
 
-impl Kernel {
+impl ClientStep<'_> {
     pub(super) fn queue_request(&mut self, id: RequestId, request: Request) {
         let (door, now_us) = (&mut self.clients.door, self.clock.now.steady_us);
         let most_requests = self.limits.open_requests.max(2 * self.limits.client_queue_entries as usize);
@@ -151,7 +154,8 @@ impl Kernel {
         if place.is_none() && (is_slow || !is_live) {
             let is_known = key.as_ref().is_some_and(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                return self.serve(&[id], request, now_us, false);
+                self.serve(&[id], request, now_us, false);
+                return self.evict_excess();
             }
             if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(&request)) {
                 return self.reply(
@@ -176,7 +180,7 @@ impl Kernel {
         door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
         door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, pin });
-        self.scheduler.wake(Source::Clients);
+        self.waits.wake(Source::Clients);
     }
 
     /// Whether a call may join a full door, because others have filled it and its own line is short.
@@ -190,16 +194,15 @@ impl Kernel {
     pub(super) fn line_for(&mut self, request: &Request) -> Line {
         match (request, self.url(request.target())) {
             (Request::Revoke(_), _) | (_, Ok(Slot::Promise(_)) | Err(_)) => Line::All,
-            (_, Ok(object)) => Line::Of(self.need_way(object)),
+            (_, Ok(object)) => Line::Of(self.graph.need_way(object)),
         }
     }
 
     pub(crate) fn take_request(&mut self) -> bool {
         let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
         // Its rows were at hand when it came, but it may have waited long since.
-        let needs = |head: &&Waiting| {
-            self.is_at_hand(Source::Clients, |kernel| vat = kernel.need_request(&head.request))
-        };
+        let needs =
+            |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(&head.request));
         let since_us = queue.values().next().filter(needs).map(|head| head.since_us);
         self.clients.door.queue = queue;
         let Some(since_us) = since_us else { return false };
@@ -210,17 +213,22 @@ impl Kernel {
             && self.vats[vat].parked.is_some()
             && !is_late
             && !self.is_in_the_way(vat)
-            && !self.is_space_low()
-            && self.holds_back(vat, Source::Clients)
+            && !self.policy().is_space_low()
+            && self.waits.hold_back(Source::Clients, vat, self.policy().holds_back(vat, Source::Clients))
         {
             return false;
         }
         let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return false };
         self.clients.door.is_serving_slowly = is_slow;
         self.serve(&ids, request, since_us, is_late);
-        self.clients.door.is_serving_slowly = false;
         self.clients.pins.unpin(pin);
         true
+    }
+
+    /// The request has been taken, and the vats have had any call that it made.
+    pub(crate) fn end_request(&mut self) {
+        self.clients.door.is_serving_slowly = false;
+        self.evict_excess();
     }
 
     /// Whether the call at the head should wait in its vat's queue instead, to let another line's be served.
@@ -229,12 +237,13 @@ impl Kernel {
         let Some(&(round, _)) = door.queue.keys().next() else { return false };
         // They are counted, so their order does not matter.
         let waiting = door.last_rounds.iter().filter(|(line, last)| **line != Some(vat) && **last >= round);
-        waiting.count() > 0 && self.vat_has_room(vat, Load::default(), 2) && !self.is_held_up_by_checkpoints()
+        waiting.count() > 0
+            && self.policy().vat_has_room(vat, Load::default(), 2)
+            && !self.policy().is_held_up_by_checkpoints()
     }
 
     /// A new call that `is_late` is refused.
     fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64, is_late: bool) {
-        let is_keyless = matches!(request, Request::Call { key: None, .. });
         match self.judge(request, is_late) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
@@ -247,51 +256,49 @@ impl Kernel {
                     self.clients.waiters.time(promise, Timing { callee, since_us });
                 }
             }
-            Ok(Verdict::Run { result: promise, way, call, is_announced }) => {
+            Ok(Verdict::Run { result: promise, way, call, key, is_announced }) => {
                 self.clients.crowd.call_began(self.clock.uptime_s(), self.counters.resolutions_sent);
                 self.wait_for(ids, promise);
                 self.clients.waiters.set_unannounced(promise, !is_announced);
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
                 self.clients.waiters.time(promise, timing);
-                self.vats.last_queued = None;
-                if is_keyless {
-                    self.admit_keyless(promise, way, call)
-                } else {
-                    self.admit_for_client(way, call)
-                }
-                self.pay_for_queued();
+                self.mail.vats.push_back(ToVats::Call { way, call, result: promise, key });
             }
         }
-        self.evict_excess();
     }
 
-    /// When the call at the head is to be refused, even if the kernel is stalled.
-    pub fn door_overdue_at_us(&self) -> Option<u64> {
-        let head =
-            self.clients.door.head().filter(|_| self.is_running() && !self.is_waiting(Source::Clients))?;
-        self.clients.admission.door.overdue_at_us(head.since_us)
+    /// Judged by the request at its head, which came at `since_us`.
+    fn is_door_overloaded(&mut self, since_us: u64) -> bool {
+        let length = self.clients.door.len() - 1;
+        let (Clients { pressure: door, admitted, .. }, now_us) =
+            (&mut *self.clients, self.clock.now.steady_us);
+        door.outlast_stall(now_us, length, since_us);
+        door.refuses(now_us, length, *admitted)
+            || door.is_late(now_us, since_us)
+            || door.overdue_at_us(since_us).is_some_and(|at_us| at_us <= now_us)
     }
+}
 
-    /// Whether a kernel that is stalled should take requests now, since any new call would be refused.
-    pub fn refuses_while_stalled(&self) -> bool {
-        self.is_space_low()
-            || self.door_overdue_at_us().is_some_and(|at_us| at_us <= self.clock.now.steady_us)
+impl Clients {
+    /// When the call at the head is to be refused.
+    pub fn overdue_at_us(&self) -> Option<u64> {
+        self.pressure.overdue_at_us(self.door.head()?.since_us)
     }
 
     /// Whether so many calls are under way that finishing them matters more than beginning others.
-    pub(crate) fn clients_are_a_crowd(&self) -> bool {
-        self.clients.crowd.is_large()
+    pub fn are_a_crowd(&self) -> bool {
+        self.crowd.is_large()
     }
 
     /// Whether the call that is being taken in was kept waiting by a crowd.
-    pub(crate) fn crowd_is_waiting(&self) -> bool {
-        self.clients.door.is_serving_slowly && self.clients_are_a_crowd()
+    pub fn crowd_is_waiting(&self) -> bool {
+        self.door.is_serving_slowly && self.are_a_crowd()
     }
 
     /// Whether to give up promptness for speed, as is right unless others are passing a long line that is not overloaded.
-    pub fn clients_are_queueing(&self) -> bool {
-        let (door, now_us) = (&self.clients.door, self.clock.now.steady_us);
+    pub fn are_queueing(&self, now_us: u64) -> bool {
+        let door = &self.door;
         let is_being_passed = door.passed_at_us.is_some_and(|at_us| now_us < at_us + SLOW_US);
-        door.len() > SHORT_ENTRIES && (!is_being_passed || self.clients.admission.door.is_shedding(now_us))
+        door.len() > SHORT_ENTRIES && (!is_being_passed || self.pressure.is_shedding(now_us))
     }
 }

@@ -13,11 +13,11 @@ use std::collections::hash_map::Entry;
 use siphasher::sip128::SipHasher24;
 use vatkeep_wire::{Tag, Token};
 
+use super::{ClientPart, ClientStep};
 use crate::{
-    ClientOutcome, Kernel, Lookup, Request,
-    state::{
-        Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Tables, Timer, TimerKey,
-    },
+    ClientOutcome, Lookup, Request,
+    state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Timer, TimerKey},
+    timers::Dial,
 };
 
 /// How many outcomes, and how many bytes of them, may share a timer. A look-up reads them all.
@@ -77,13 +77,25 @@ impl Pins {
     }
 }
 
-impl Tables {
-    pub(crate) fn has_key(&mut self, key: &OutcomeKey) -> bool {
-        self.keys.get(&hash(key)).is_some() || self.outcomes.get(key).is_some()
+impl ClientPart {
+    /// A probe for the end of the call with this key. One that `is_young` began after the last checkpoint.
+    pub fn need_to_answer(&self, key: &OutcomeKey, is_young: bool) {
+        self.db.urls.need(&key.0);
+        self.db.url_keys.need(&key.0);
+        if !is_young {
+            self.db.keys.need(&hash(key));
+            self.db.outcomes.need(key);
+            self.db.open_calls.need(&key.0);
+        }
+    }
+
+    /// A record is being written. Adding to a timer that is in it would log that timer again.
+    pub fn save(&mut self) {
+        self.clients.filling.0 = None;
     }
 }
 
-impl Kernel {
+impl ClientStep<'_> {
     /// Whether a call with this key would begin nothing.
     pub(super) fn knows_key(&mut self, key: &OutcomeKey) -> bool {
         self.recorded_under(key).is_some_and(|recorded| !recorded.was_turned_back())
@@ -92,7 +104,7 @@ impl Kernel {
     /// Whether its call had ended before the last restore or move.
     pub(super) fn is_key_restored(&mut self, key: &OutcomeKey) -> bool {
         let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&hash(key)) else { return false };
-        self.predates_restore(timer)
+        self.past.predates_restore(timer)
     }
 
     /// A probe for what a request with this key will read.
@@ -101,15 +113,15 @@ impl Kernel {
         self.db.url_keys.get(&key.0);
         let open = match self.db.keys.get(&hash(key)) {
             Some(KeyRow::Ended(timer)) => {
-                self.db.expiries.get(timer);
-                self.need_loan(Borrower::Key(hash(key)));
+                self.timers.on(Dial::Uptime).get(timer);
+                self.graph.need_loan(Borrower::Key(hash(key)));
                 None
             }
             Some(&KeyRow::Open { result, .. }) => Some(result),
             None => self.db.outcomes.get(key).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
         };
         if let Some(result) = open {
-            self.need(result);
+            self.graph.need(result);
         }
     }
 
@@ -119,7 +131,7 @@ impl Kernel {
             None => self.db.outcomes.get(key).or_else(|| self.clients.pins.expired(&hash)).cloned(),
             Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
             Some(KeyRow::Ended(timer)) => {
-                let Some(Timer::Kept(kept)) = self.db.expiries.get(timer) else {
+                let Some(Timer::Kept(kept)) = self.timers.on(Dial::Uptime).get(timer) else {
                     unreachable!("they go together")
                 };
                 let kept =
@@ -133,7 +145,7 @@ impl Kernel {
     fn made_whole(&mut self, Kept { key, call, mut outcome }: Kept) -> Recorded {
         if let Ok(value) = &mut outcome
             && value.body.is_empty()
-            && let Some(body) = self.borrowed_body(Borrower::Key(key))
+            && let Some(body) = self.graph.borrowed_body(Borrower::Key(key))
         {
             value.body = body.to_vec();
         }
@@ -144,7 +156,7 @@ impl Kernel {
     pub(super) fn open_key(&mut self, key: &OutcomeKey, call: Tag, result: PromiseId) {
         let hash = hash(key);
         if let Some(&KeyRow::Ended(timer)) = self.db.keys.get(&hash) {
-            let Some(Timer::Kept(kept)) = self.db.expiries.get_mut(&timer) else {
+            let Some(Timer::Kept(kept)) = self.timers.expiry_mut(&timer) else {
                 unreachable!("they go together")
             };
             kept.retain(|kept| kept.key != hash);
@@ -167,7 +179,7 @@ impl Kernel {
         let hash = hash(key);
         if let (Ok(value), Some(loan)) = (&mut outcome, loan) {
             value.body = Vec::new();
-            self.lend(Borrower::Key(hash), loan);
+            self.graph.lend(Borrower::Key(hash), loan);
         }
         let call = match self.db.keys.get(&hash) {
             Some(&KeyRow::Open { call, .. }) => call,
@@ -186,7 +198,7 @@ impl Kernel {
         if let Some((timer, filled)) = &mut self.clients.filling.0
             && timer.0 == due_ms
             && *filled + bytes <= BYTES_PER_TIMER
-            && let Some(Timer::Kept(others)) = self.db.expiries.get_mut(timer)
+            && let Some(Timer::Kept(others)) = self.timers.expiry_mut(timer)
             && others.len() < OUTCOMES_PER_TIMER
         {
             others.push(kept);
@@ -198,18 +210,13 @@ impl Kernel {
         timer
     }
 
-    /// A record is being written. Adding to a timer that is in it would log that timer again.
-    pub(crate) fn time_outcomes(&mut self) {
-        self.clients.filling.0 = None;
-    }
-
     pub(crate) fn forget_outcomes(&mut self, expired: Vec<Kept>) {
         for kept in expired {
             let key = kept.key;
             self.db.keys.remove_unread(&key);
             let recorded = self.clients.pins.0.contains_key(&key).then(|| self.made_whole(kept));
             self.clients.pins.expire(&key, || recorded);
-            self.end_loan(Borrower::Key(key));
+            self.graph.end_loan(Borrower::Key(key), self.log);
         }
     }
 

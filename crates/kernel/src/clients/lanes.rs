@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
+    ClientStep,
     door::{Line, QUEUE_BYTES, key_of, size_bytes},
     keys::Pin,
 };
 use crate::{
-    Kernel, Refusal, Reply, Request, RequestId,
-    cold::Waiter,
+    Refusal, Reply, Request, RequestId,
     state::{Slot, VatId},
+    waits::{Probing, Waiter},
 };
 
 #[derive(Default)]
@@ -23,7 +24,7 @@ pub(super) struct Lanes {
     bytes: usize,
 }
 
-impl Kernel {
+impl ClientStep<'_> {
     /// Returns the vat that the request calls, if that is known.
     pub(super) fn need_request(&mut self, request: &Request) -> Option<VatId> {
         key_of(request).inspect(|key| self.need_key(key));
@@ -31,10 +32,10 @@ impl Kernel {
         match request {
             Request::Call { args, .. } => {
                 args.refs.iter().for_each(|token| _ = self.need_url(*token));
-                return self.need_way(target?);
+                return self.graph.need_way(target?);
             }
             Request::Pin(token) | Request::Revoke(token) => self.need_to_end_url(*token),
-            Request::Promise { .. } if let Slot::Promise(id) = target? => _ = self.need_value_of(id),
+            Request::Promise { .. } if let Slot::Promise(id) = target? => _ = self.graph.need_value_of(id),
             _ => {}
         }
         None
@@ -42,7 +43,7 @@ impl Kernel {
 
     /// Gives the request to the door, once its rows are at hand.
     pub(super) fn fetch_and_queue(&mut self, id: RequestId, request: Request) {
-        let is_at_hand = self.prefetch(|kernel| _ = kernel.need_request(&request));
+        let is_at_hand = self.prefetch(|step| _ = step.need_request(&request));
         let lanes = &self.clients.lanes;
         if is_at_hand && lanes.by_line.is_empty() {
             return self.queue_request(id, request);
@@ -87,11 +88,11 @@ impl Kernel {
         let mut queue = self.clients.lanes.by_line.remove(&lane)?;
         let (_, request, _) = queue.front().expect("no lane is empty");
         let mut waits_for_all = false;
-        let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |kernel| {
-            let is_for_all = lane.is_none() && kernel.line_for(request) == Line::All;
-            waits_for_all = is_for_all && kernel.knows_url(request.target());
+        let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |step| {
+            let is_for_all = lane.is_none() && step.line_for(request) == Line::All;
+            waits_for_all = is_for_all && step.knows_url(request.target());
             if lane.is_some() || is_for_all {
-                kernel.need_request(request);
+                step.need_request(request);
             }
         });
         let may_go = is_at_hand && (!waits_for_all || self.clients.lanes.by_line.is_empty());

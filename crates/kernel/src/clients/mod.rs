@@ -3,43 +3,176 @@
 //! A request waits in memory for its turn, and nothing of it is stored until then. A key is recorded in the same
 //! step that admits its call, so a call runs at most once for each key.
 
-mod admission;
 mod answers;
 mod crowd;
 mod door;
 mod keys;
 mod lanes;
-mod pressure;
-mod reads;
+
 mod url_keys;
 mod urls;
 mod waiters;
 mod waits;
 
+use std::{ops::Deref, rc::Rc};
+
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
 
-pub(crate) use self::door::Line;
 use self::waits::Callee;
 use crate::{
-    ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
-    admin::Mode,
-    cold::Waiter,
-    route::Way,
-    state::{Call, Decider, Load, Message, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail},
+    ClientValue, Kernel, Limits, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
+    admin::Counters,
+    clock::Clock,
+    commit::Log,
+    graph::{Graph, Way, undeliverable},
+    mail::Mail,
+    past::Past,
+    peers::Peers,
+    policy::{Class, Policy, Pressure},
+    secrets::Secrets,
+    state::{
+        Backing, Call, ClientRows, ClientTables, Ids, Message, OutcomeKey, PromiseId, Recorded, ReplyTo,
+        Slot, Tagged, Tail, Timer, TimerKey,
+    },
+    timers::Timers,
+    vats::Vats,
+    waits::{Probing, Waiter, Waits},
 };
+
+pub(crate) use self::door::Line;
+
+pub(crate) struct ClientPart {
+    clients: Clients,
+    db: ClientTables,
+}
+
+impl Deref for ClientPart {
+    type Target = Clients;
+
+    fn deref(&self) -> &Clients {
+        &self.clients
+    }
+}
+
+impl ClientPart {
+    pub fn new(backing: &Rc<Backing>) -> Self {
+        Self { clients: Clients::default(), db: ClientTables::new(backing) }
+    }
+
+    /// For logging, replaying and evicting rows.
+    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+        self.db.tagged()
+    }
+
+    pub fn rows(&mut self) -> ClientRows<'_> {
+        self.db.rows()
+    }
+
+    /// The client has gone. Its call carries on.
+    pub fn cancel(&mut self, id: RequestId) {
+        self.clients.waiters.close(id);
+    }
+}
+
+/// All that a step of the clients can touch, grouped as in a [`crate::vats::VatStep`].
+pub(crate) struct ClientStep<'a> {
+    clients: &'a mut Clients,
+    db: &'a mut ClientTables,
+
+    limits: &'a Limits,
+    clock: &'a Clock,
+    past: Past<'a>,
+    vats: &'a Vats,
+    peers: &'a Peers,
+
+    graph: &'a mut Graph,
+    timers: &'a mut Timers,
+
+    ids: &'a mut Ids,
+    secrets: &'a mut Secrets,
+    log: &'a mut Log,
+    waits: &'a mut Waits,
+    counters: &'a mut Counters,
+    outputs: &'a mut Vec<Output>,
+    mail: &'a mut Mail,
+}
+
+impl<'a> ClientStep<'a> {
+    #[inline]
+    pub fn of(kernel: &'a mut Kernel) -> Self {
+        let ClientPart { clients, db } = &mut kernel.clients;
+        let Kernel {
+            limits,
+            clock,
+            vats,
+            peers,
+            graph,
+            timers,
+            ids,
+            secrets,
+            log,
+            waits,
+            counters,
+            outputs,
+            mail,
+            ..
+        } = kernel;
+        let past = Past::new(&kernel.identity, &kernel.db);
+        Self {
+            clients,
+            db,
+            limits,
+            clock,
+            past,
+            vats,
+            peers,
+            graph,
+            timers,
+            ids,
+            secrets,
+            log,
+            waits,
+            counters,
+            outputs,
+            mail,
+        }
+    }
+
+    #[inline]
+    fn policy(&self) -> Policy<'_> {
+        Policy { limits: self.limits, clock: self.clock, log: self.log, vats: self.vats, peers: self.peers }
+    }
+
+    #[inline]
+    fn way(&mut self, target: Slot) -> Way {
+        self.graph.way(target, self.vats, self.peers)
+    }
+
+    fn expire_after(&mut self, ms: u64, timer: Timer) -> TimerKey {
+        self.timers.expire_after(self.clock, self.ids, ms, timer)
+    }
+}
+
+impl Probing for ClientStep<'_> {
+    #[inline]
+    fn waits(&mut self) -> &mut Waits {
+        self.waits
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Clients {
     lanes: lanes::Lanes,
     door: door::Door,
     crowd: crowd::Crowd,
-    admission: admission::Admission,
+    /// The door's.
+    pressure: Pressure,
+    admitted: u64,
     waiters: waiters::Waiters,
     timings: waits::Timings,
     leaving: answers::Leaving,
-    /// The result of the call that is being taken in, while that may be only a read.
-    unstored_result: Option<PromiseId>,
+
     filling: keys::Filling,
     pins: keys::Pins,
 }
@@ -51,15 +184,17 @@ impl Clients {
 }
 
 /// What to do about a request that is not refused.
+#[expect(clippy::large_enum_variant, reason = "it is never kept, and most are calls")]
 enum Verdict {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.
     Wait(PromiseId, Option<Callee>),
-    /// Its result has a row only if it has a key. It `is_announced` if an earlier try may have been called pending.
+    /// It `is_announced` if an earlier try may have been called pending.
     Run {
         result: PromiseId,
         way: Way,
         call: Call,
+        key: Option<OutcomeKey>,
         is_announced: bool,
     },
 }
@@ -86,30 +221,18 @@ pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
     Ok(())
 }
 
-impl Kernel {
-    /// Every request gets exactly one [`Output::Reply`], unless it is cancelled or the kernel is dropped.
+impl ClientStep<'_> {
     pub fn request(&mut self, id: RequestId, request: Request) {
-        if let Request::Admin(command) = request {
-            return self.command(id, *command);
-        }
         self.clients.waiters.open(id, &request);
-        match self.unavailable() {
+        match self.past.unavailable() {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
             None => self.fetch_and_queue(id, request),
         }
     }
 
-    /// The client has gone. Its call carries on.
-    pub fn cancel_request(&mut self, id: RequestId) {
-        self.audits.cancel(id);
-        self.clients.waiters.close(id);
-    }
-
-    /// Whether any of these is a live URL, or has open calls. The answer tells its holder nothing, so it need not wait for the gate. With
-    /// `None`, ask again each time that an errand is done.
     pub fn knows_any_url(&mut self, tokens: &[Token]) -> Option<bool> {
         for &token in tokens {
-            self.is_at_hand(Waiter::Url(token), |kernel| _ = kernel.is_in_use(token)).then_some(())?;
+            self.is_at_hand(Waiter::Url(token), |step| _ = step.is_in_use(token)).then_some(())?;
             if self.is_in_use(token) {
                 return Some(true);
             }
@@ -121,27 +244,12 @@ impl Kernel {
         self.url(token).is_ok()
     }
 
-    pub(crate) fn unavailable(&self) -> Option<Refusal> {
-        Some(Refusal::Unavailable(match &self.identity.mode {
-            Mode::Running => return None,
-            Mode::Fenced { by } => {
-                format!("this kernel is fenced: peer {by} has seen history that its store lacks")
-            }
-            Mode::Unconfirmed { waiting_for } => {
-                format!(
-                    "this kernel's store is a copy, and {} peers have yet to confirm it",
-                    waiting_for.len()
-                )
-            }
-        }))
-    }
-
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
     /// It runs nothing more until it is booted again, so the rest of what is known of clients need not be cleared.
     pub(crate) fn refuse_open_requests(&mut self) {
         self.clients.door = Default::default();
         let open = std::mem::take(&mut self.clients.waiters).into_open();
-        let refusal = self.unavailable().expect("the kernel is not running");
+        let refusal = self.past.unavailable().expect("the kernel is not running");
         self.outputs.extend(open.into_iter().map(|(id, was_admitted)| {
             let doubt = || Refusal::InDoubt(format!("{refusal}; the call had been admitted and is in doubt"));
             Output::Reply(id, Reply::Refused(if was_admitted { doubt() } else { refusal.clone() }))
@@ -189,7 +297,7 @@ impl Kernel {
                 };
                 let outcome = self.graph.value(promise).map(|(_, outcome)| outcome.clone());
                 if matches!(outcome.as_deref(), Some(Ok(value)) if !value.slots.is_empty()) {
-                    self.admit_new_rows().map_err(Refusal::Busy)?;
+                    self.policy().admit_new_rows().map_err(Refusal::Busy)?;
                 }
                 Ok(outcome
                     .map_or(pending(promise, wait), |outcome| Verdict::Reply(self.with_new_urls(&outcome))))
@@ -223,7 +331,7 @@ impl Kernel {
         let key = key
             .map(|key| outcome_key(target, key))
             .transpose()?
-            .map(|key| (key, self.call_hash(&method, &args)));
+            .map(|key| (key, self.past.call_hash(&method, &args)));
         let mut is_announced = false;
         if let Some((key, hash)) = &key
             && let Some(recorded) = self.recorded(key)?
@@ -240,15 +348,16 @@ impl Kernel {
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
-        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }, is_late)
-            .map_err(Refusal::Busy)?;
-        let result = PromiseId(self.next_id());
-        if let Some((key, call)) = key {
-            self.open_key(&key, call, result);
-            self.create_promise(result, Decider::Queued, Some(Report::Client(key)));
+        self.policy().admit_at_door(way, is_late).map_err(Refusal::Busy)?;
+        self.clients.admitted += 1;
+        let room = self.policy().admit_along(Class::Outside, way, args.size_bytes());
+        room.map_err(|code| Refusal::Busy(undeliverable(code).into()))?;
+        let result = PromiseId(self.ids.draw());
+        if let Some((key, call)) = &key {
+            self.open_key(key, *call, result);
         }
         let call = Call { method: method.into(), args, reply: ReplyTo::Promise(result) };
-        Ok(Verdict::Run { result, way, call, is_announced })
+        Ok(Verdict::Run { result, way, call, key: key.map(|(key, _)| key), is_announced })
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {

@@ -6,15 +6,18 @@
 
 use vatkeep_wire::Token;
 
+use super::ClientStep;
 use crate::{
-    Busy, Kernel, Refusal, Shortage,
+    Busy, Refusal, Shortage,
+    mail::ToKernel,
     state::{PromiseId, PromiseState, Report, Timer, UrlKeys, Work},
+    timers::Dial,
 };
 
 /// Added to how long a URL's outcomes are kept, so that a busy URL's row is seldom written.
 const SLACK_MS: u64 = 1000;
 
-impl Kernel {
+impl ClientStep<'_> {
     fn keys_at(&mut self, token: Token) -> &mut UrlKeys {
         if self.db.url_keys.get(&token).is_none() {
             let has_lapsed = self.db.urls.get(&token).is_none();
@@ -82,7 +85,7 @@ impl Kernel {
     /// Ends the timer of a URL that has no row, if it has keys. The caller gives it a row.
     pub(super) fn take_lapsed(&mut self, token: Token) -> Result<(), Refusal> {
         match self.db.url_keys.get_mut(&token).and_then(|keys| keys.lapse.take()) {
-            Some(timer) => _ = self.db.expiries.remove(&timer),
+            Some(timer) => self.timers.cancel(Dial::Uptime, &timer),
             None if self.db.uncounted.is_empty() => return Err(Refusal::UnknownUrl),
             None => {
                 let why = "the kernel is still counting the open calls of an earlier version";
@@ -92,10 +95,14 @@ impl Kernel {
         Ok(())
     }
 
-    pub(crate) fn begin_to_count_calls(&mut self) {
-        let ids = PromiseId(0)..PromiseId(self.next_id());
+    pub(crate) fn load(&mut self, stored_format: u32) {
+        self.db.uncounted.keep_resident(&0);
+        if stored_format >= 4 {
+            return;
+        }
+        let ids = PromiseId(0)..PromiseId(self.ids.draw());
         self.db.uncounted.create(0, ids);
-        self.add_job(Work::CountCalls);
+        self.mail.kernel.push_back(ToKernel::Job(Work::CountCalls));
     }
 
     /// The URLs of the open calls among the next promises to be counted, and where the rest begin.

@@ -6,13 +6,15 @@
 
 use vatkeep_wire::Token;
 
+use super::ClientStep;
 use crate::{
-    Kernel, Refusal, Reply,
+    Refusal, Reply,
     graph::By,
-    state::{Slot, Timer, Url},
+    state::{ObjectId, Slot, Timer, Url},
+    timers::Dial,
 };
 
-impl Kernel {
+impl ClientStep<'_> {
     pub(crate) fn url(&mut self, token: Token) -> Result<Slot, Refusal> {
         self.db.urls.get(&token).ok_or(Refusal::UnknownUrl)?.target.ok_or(Refusal::UrlRevoked)
     }
@@ -28,7 +30,7 @@ impl Kernel {
     pub(crate) fn pin(&mut self, token: Token) -> Result<Slot, Refusal> {
         let target = self.url(token)?;
         if let Some(lease) = self.db.urls.get_mut(&token).and_then(|url| url.lease.take()) {
-            self.db.expiries.remove(&lease);
+            self.timers.cancel(Dial::Uptime, &lease);
         }
         Ok(target)
     }
@@ -82,5 +84,27 @@ impl Kernel {
     /// An outcome outlasts its URL's lease, but not its revocation.
     pub(super) fn check_not_revoked(&mut self, token: Token) -> Result<(), Refusal> {
         if self.url(token) == Err(Refusal::UrlRevoked) { Err(Refusal::UrlRevoked) } else { Ok(()) }
+    }
+
+    pub(crate) fn need_url(&mut self, token: Token) -> Option<Slot> {
+        let target = self.db.urls.get(&token)?.target?;
+        self.graph.need(target);
+        Some(target)
+    }
+
+    pub(crate) fn need_to_end_url(&mut self, token: Token) {
+        self.db.open_calls.get(&token);
+        let lapse = self.db.url_keys.get(&token).and_then(|keys| keys.lapse);
+        if let Some(timer) = self.db.urls.get(&token).and_then(|url| url.lease).or(lapse) {
+            self.timers.on(Dial::Uptime).get(&timer);
+        }
+        if let Some(Slot::Object(id)) = self.need_url(token) {
+            self.db.introductions.get(&id);
+        }
+    }
+
+    /// An operator has imported the object by name, and been given this URL.
+    pub(crate) fn note_introduction(&mut self, id: ObjectId, token: Token) {
+        self.db.introductions.create(id, token);
     }
 }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use smol_str::SmolStr;
 
+use super::ClientStep;
 use crate::{
-    Kernel, Lookup, RequestId,
+    Lookup, RequestId,
     admin::{WaitHistogram, Waits},
     state::VatId,
 };
@@ -50,8 +51,7 @@ impl Timings {
     }
 }
 
-impl Kernel {
-    /// A reply has passed the gate. Replies pass it in the order that they were made.
+impl ClientStep<'_> {
     pub fn reply_left(&mut self, id: RequestId) {
         self.clients.leaving.left(id);
         let timings = &mut self.clients.timings;

@@ -13,7 +13,7 @@ use super::{
     relay::Asker,
     tracer::ANSWER_US,
 };
-use crate::{Kernel, schedule::Source, state::PairId};
+use crate::{Kernel, schedule::Source, state::PairId, waits::Probing};
 
 /// How many batches' nodes all peers' traces together may explore in one kernel, whole ones apart.
 const BATCHES_IN_ALL: usize = 8;

@@ -27,9 +27,12 @@ use super::{
 use crate::{
     Kernel, Lookup,
     graph::Watch,
-    objects::{first_map_key, key_slot},
     schedule::Source,
-    state::{Counts, Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
+    state::{
+        Counts, Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage,
+        first_map_key, key_slot,
+    },
+    waits::Probing,
 };
 
 /// How many other kernels' whole traces we take part in at once.
@@ -213,7 +216,7 @@ impl Kernel {
 
     /// Adds one step's worth to the answer.
     pub(super) fn explore(&mut self, session: &mut Session, slice: &mut Slice) {
-        let (rows, before) = (self.step_rows(), slice.facts.len());
+        let (rows, before) = (self.limits.step_rows(), slice.facts.len());
         if !session.seeds.is_empty() {
             let from = session.seeds.len().saturating_sub(rows);
             let needs =
@@ -232,7 +235,8 @@ impl Kernel {
             }
             let described = slice.facts.len() - before;
             let least = if is_marking { self.limits.slice_rows } else { rows };
-            slice.rows += if self.is_waiting(Source::Cycles) { described } else { described.max(least) };
+            slice.rows +=
+                if self.waits.is_waiting(Source::Cycles) { described } else { described.max(least) };
             session.described += described;
         }
     }
@@ -288,8 +292,8 @@ impl Kernel {
                 (0, Some(from)) => kernel.need_maps(from),
                 (0, None) => {}
             }
-            if kernel.misses().any() {
-                (1..frontier.len().min(kernel.step_rows())).for_each(|nth| need(kernel, nth));
+            if kernel.waits.misses().any() {
+                (1..frontier.len().min(kernel.limits.step_rows())).for_each(|nth| need(kernel, nth));
             }
         })
     }
@@ -396,7 +400,7 @@ impl Kernel {
 
     fn describe_maps(&mut self, session: &mut Session, from: MapKey, facts: &mut Vec<Fact>) {
         let (owner, mut left, first_fact) = (from.0, self.limits.slice_rows, facts.len());
-        self.db.maps.scan_within(Scope::Owner, &from, |key, value| {
+        self.vats.rows().maps.scan_within(Scope::Owner, &from, |key, value| {
             if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
                 // Past the limit, the rest of the map is one edge.
                 match session.limit {
@@ -423,6 +427,7 @@ impl Kernel {
 
     fn describe_wait(&mut self, session: &mut Session, id: PromiseId, facts: &mut Vec<Fact>) {
         let (slot, node) = (Slot::Promise(id), id.0);
+        let (vats, rows) = self.vats.with_rows();
         let (awaited, any) = match self.graph.decider(id).cloned() {
             Some(Decider::Behind(other) | Decider::Follows(other)) => (vec![other], false),
             Some(Decider::Peer { pair, question, .. }) if !self.peers[pair].has_ended() => {
@@ -433,12 +438,12 @@ impl Kernel {
                     Seed::Promise { asker: self.own_party(), question },
                 ));
             }
-            Some(Decider::Suspended(call)) => match self.db.suspended.get(&call) {
+            Some(Decider::Suspended(call)) => match rows.suspended.get(&call) {
                 // A join that a rejection would end can wake as long as any of its promises can settle.
                 Some(call)
                     if call.stage == Stage::Waiting
                         && call.deadline.is_none()
-                        && !self.vats[call.vat].row.terminated =>
+                        && !vats[call.vat].row.terminated =>
                 {
                     let (promises, until) = (call.promises.clone(), call.until);
                     // A promise that has settled but not yet told this call may be about to wake it.

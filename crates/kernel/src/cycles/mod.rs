@@ -20,9 +20,11 @@ use std::collections::BTreeSet;
 
 use crate::{
     Kernel,
-    graph::{Quarry, Watch},
+    graph::{Quarry, Watch, broken},
     schedule::Source,
     state::{PromiseId, Slot},
+    vats::VatStep,
+    waits::Probing,
 };
 
 pub(crate) const BATCH_NODES: usize = 1 << 16;
@@ -96,12 +98,6 @@ impl Cycles {
 }
 
 impl Kernel {
-    /// The promise has begun to wait for something older than itself. It stays a suspect until it settles.
-    pub(crate) fn suspect_waiter(&mut self, id: PromiseId) {
-        self.graph.suspect_waiter(id, self.clock.uptime_ms());
-        self.note_new_wait(id);
-    }
-
     pub(crate) fn next_trace_us(&self) -> Option<u64> {
         let cycles = &self.cycles;
         let own = [cycles.has_verdict().then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
@@ -112,14 +108,14 @@ impl Kernel {
             .chain(running)
             .chain(sessions)
             .min()
-            .filter(|_| !self.is_waiting(Source::Cycles))
+            .filter(|_| !self.waits.is_waiting(Source::Cycles))
     }
 
     pub(crate) fn advance_trace(&mut self) -> bool {
         let now = self.clock.now.steady_us;
         self.cycles.sessions.retain(|session| session.question.is_some() || session.expires_us > now);
-        let has_answered = !self.is_waiting(Source::Cycles) && self.advance_answer();
-        !self.is_waiting(Source::Cycles) && self.advance_own_traces() | has_answered
+        let has_answered = !self.waits.is_waiting(Source::Cycles) && self.advance_answer();
+        !self.waits.is_waiting(Source::Cycles) && self.advance_own_traces() | has_answered
     }
 
     fn advance_own_traces(&mut self) -> bool {
@@ -148,7 +144,7 @@ impl Kernel {
     }
 
     fn clear_acquitted(&mut self) {
-        let rows = self.step_rows();
+        let rows = self.limits.step_rows();
         let Some((slots, watch)) = &mut self.cycles.acquitted else { return };
         for slot in slots.drain(slots.len().saturating_sub(rows)..).filter(|slot| !watch.has_changed(*slot)) {
             self.graph.acquit(slot);
@@ -158,15 +154,17 @@ impl Kernel {
 
     /// Each is logged again with its value, so a step takes only what it has room for. Returns false if they are cold.
     fn disown_condemned(&mut self) -> bool {
-        let mut ids = Vec::from_iter(self.cycles.to_disown.iter().copied().take(self.step_rows()));
-        let needs = |kernel: &mut Self| ids.truncate(kernel.need_some(&ids, Self::need_to_disown));
+        let mut ids = Vec::from_iter(self.cycles.to_disown.iter().copied().take(self.limits.step_rows()));
+        let needs = |kernel: &mut Self| {
+            ids.truncate(kernel.need_some(&ids, |kernel, node| VatStep::of(kernel).need_to_disown(node)))
+        };
         if !self.is_at_hand(Source::Cycles, needs) {
             return false;
         }
         for id in ids {
             self.cycles.to_disown.remove(&id);
             self.disown_promise(id);
-            if self.is_step_full() {
+            if self.log.is_step_full() {
                 break;
             }
         }
@@ -179,7 +177,7 @@ impl Kernel {
             let slot = self.cycles.condemned.pop().expect("they were just counted");
             self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
             // A promise may have left its body to its keys.
-            if self.is_step_full() {
+            if self.log.is_step_full() {
                 break;
             }
         }
@@ -190,12 +188,12 @@ impl Kernel {
         let code = vatkeep_abi::Code::NoSuchObject;
         match slot {
             Slot::Object(id) => matches!(self.graph.objects().get(&id)?.kind, Kind::Local(_))
-                .then(|| self.empty_object(id, code)),
+                .then(|| self.with_vats(|vats| vats.empty_object(id, code))),
             Slot::Promise(id) => {
-                self.leave_body_to_keys(id);
+                self.graph.leave_body_to_keys(id, &mut self.log);
                 let promise = self.graph.promise_mut(id)?;
                 let slots = promise.slots().to_vec();
-                promise.state = PromiseState::Settled(Err(crate::objects::broken(code)).into());
+                promise.state = PromiseState::Settled(Err(broken(code)).into());
                 self.graph.release_all(&slots, crate::graph::By::Node(slot));
                 Some(())
             }

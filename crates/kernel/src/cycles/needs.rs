@@ -1,12 +1,12 @@
-//! What the collector's steps will read, as [`crate::cold`] says it of others. Like them, these fill no cache.
+//! What the collector's steps will read, as [`crate::waits`] says it of others. Like them, these fill no cache.
 
 use vatkeep_wire::trace::Seed;
 
 use super::Quarry;
 use crate::{
     Kernel,
-    objects::first_map_key,
-    state::{Decider, Kind, MapKey, ObjectId, PairId, Scope, Slot},
+    state::{Decider, Kind, MapKey, ObjectId, PairId, Scope, Slot, first_map_key},
+    vats::VatStep,
 };
 
 impl Kernel {
@@ -35,7 +35,7 @@ impl Kernel {
             }
             (Slot::Promise(id), Quarry::Deadlock) => {
                 if let Some(&Decider::Suspended(call)) = self.graph.decider(id) {
-                    let awaited = self.db.suspended.get(&call).map(|call| call.promises.clone());
+                    let awaited = self.vats.rows().suspended.get(&call).map(|call| call.promises.clone());
                     awaited.iter().flatten().for_each(|id| _ = self.graph.promises().get(id));
                 }
             }
@@ -45,7 +45,7 @@ impl Kernel {
 
     pub(super) fn need_maps(&mut self, from: &MapKey) {
         let mut left = self.limits.slice_rows + 1;
-        self.db.maps.scan_within(Scope::Owner, from, |_, _| {
+        self.vats.rows().maps.scan_within(Scope::Owner, from, |_, _| {
             left -= 1;
             left > 0
         });
@@ -53,7 +53,7 @@ impl Kernel {
 
     /// Goes through `nodes` until it has read a step's worth of bytes, and returns how many that took. It takes at least one.
     pub(super) fn need_some<T: Copy>(&mut self, nodes: &[T], need: fn(&mut Self, T)) -> usize {
-        let full_bytes = self.log.backing().loaded_bytes.get() + self.step_bytes() as usize;
+        let full_bytes = self.log.backing().loaded_bytes.get() + self.log.step_bytes() as usize;
         let last = nodes.iter().position(|node| {
             need(self, *node);
             self.log.backing().loaded_bytes.get() >= full_bytes
@@ -63,10 +63,12 @@ impl Kernel {
 
     /// For the next slice of each verdict. Returns how many of the condemned are in it.
     pub(super) fn need_verdicts(&mut self) -> usize {
-        let rows = self.step_rows();
+        let rows = self.limits.step_rows();
         let last = |slots: &[Slot]| Vec::from_iter(slots.iter().rev().take(rows).copied());
         let acquitted = self.cycles.acquitted.as_ref().map(|(slots, _)| last(slots));
-        self.need_all(&acquitted.unwrap_or_default());
-        self.need_some(&last(&self.cycles.condemned), Self::need_to_dismantle)
+        self.graph.need_all(&acquitted.unwrap_or_default());
+        self.need_some(&last(&self.cycles.condemned), |kernel, node| {
+            VatStep::of(kernel).need_to_dismantle(node)
+        })
     }
 }

@@ -115,7 +115,8 @@ impl Kernel {
 
     fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {
         let load = Load { entries: 1, bytes: 0 };
-        let is_open = |onward: &PairId| self.can_ask(*onward) && self.outbox_has_room(*onward, load, load);
+        let is_open =
+            |onward: &PairId| self.can_ask(*onward) && self.policy().outbox_has_room(*onward, load, load);
         let source = self.peers[pair].row.peer;
         if let Some(onward) = self.peers.find(ahead[0]).filter(is_open)
             && let row = &self.peers[onward].row

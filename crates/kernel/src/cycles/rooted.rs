@@ -5,9 +5,9 @@
 
 use crate::{
     Kernel, Lookup,
-    objects::{first_map_key, key_slot},
     schedule::Source,
-    state::{Kind, MapKey, Node, PromiseId, Scope, Slot},
+    state::{Kind, MapKey, Node, PromiseId, Scope, Slot, first_map_key, key_slot},
+    waits::Probing,
 };
 
 enum Visit {
@@ -100,7 +100,7 @@ impl Kernel {
         for slot in large {
             // Counts that are cold read as those in the node's row, which may be out of date.
             if self.graph.peek_counts(slot).is_some_and(|counts| counts.holds.rooted > 0)
-                && !self.misses().any()
+                && !self.waits.misses().any()
             {
                 rooted.mark(slot);
             }
@@ -125,7 +125,7 @@ impl Kernel {
 
     fn mark_maps(&mut self, rooted: &mut Rooted, from: &MapKey, rows: usize) -> usize {
         let (below, mut done) = (rooted.stack.len(), 0);
-        self.db.maps.scan_within(Scope::Owner, from, |key, value| {
+        self.vats.rows().maps.scan_within(Scope::Owner, from, |key, value| {
             if done >= rows {
                 // Under what this slice found, so that the stack stays short.
                 rooted.stack.insert(below, Visit::Maps(key.clone().into()));

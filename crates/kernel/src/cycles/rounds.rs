@@ -77,7 +77,7 @@ impl Default for Rounds {
 }
 
 impl Kernel {
-    pub(super) fn note_new_wait(&mut self, id: PromiseId) {
+    pub(crate) fn note_new_wait(&mut self, id: PromiseId) {
         let rounds = &mut self.cycles.rounds;
         if rounds.new_waits.len() < MAX_NEW_WAITS {
             let ripe_us =

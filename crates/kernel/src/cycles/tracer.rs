@@ -20,6 +20,7 @@ use crate::{
     Kernel,
     schedule::Source,
     state::{Decider, ObjectId, PairId, PromiseId, Slot},
+    waits::Probing,
 };
 
 /// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
@@ -153,7 +154,7 @@ impl Kernel {
 
     pub(super) fn advance_tracers(&mut self, quarry: Quarry) -> bool {
         self.advance_tracer(quarry, Lane::Hasty)
-            || !self.is_waiting(Source::Cycles) && self.advance_tracer(quarry, Lane::Patient)
+            || !self.waits.is_waiting(Source::Cycles) && self.advance_tracer(quarry, Lane::Patient)
     }
 
     /// Returns false if there is no such trace, or it is waiting for answers.
@@ -329,7 +330,8 @@ impl Kernel {
             (Quarry::Garbage, Some(ours)) => {
                 let undecided = self.condemn(&trace, ours, &graph.judge_garbage(&trace.members));
                 // Verdicts change rows, and could outrun the checkpoints.
-                let undecided = if self.checkpoints_are_behind() { trace.suspects.len() } else { undecided };
+                let undecided =
+                    if self.log.checkpoints_are_behind() { trace.suspects.len() } else { undecided };
                 trace.facts * undecided / trace.suspects.len()
             }
             (Quarry::Deadlock, _) if self.break_deadlocks(&trace, &graph.judge_waits(&trace.members)) => 0,

@@ -6,19 +6,26 @@
 mod barrier;
 mod counts;
 mod keepers;
+mod loans;
+mod needs;
+mod settled;
 mod suspects;
+mod ways;
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
 use barrier::Barrier;
-pub(crate) use barrier::Watch;
-pub(crate) use suspects::Quarry;
 use vatkeep_abi::Rejection;
 
 use crate::state::{
     Backing, Counts, Decider, GraphTables, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
     PromiseState, Reader, Slot, Tagged, promise_in,
 };
+
+pub(crate) use barrier::Watch;
+pub(crate) use needs::{MAX_DEPTH, Slots};
+pub(crate) use suspects::Quarry;
+pub(crate) use ways::{Way, broken, target_rejected_as, undeliverable};
 
 /// What kind of thing holds a reference.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -39,6 +46,7 @@ impl By {
 
 pub(crate) struct Graph {
     db: GraphTables,
+    backing: Rc<Backing>,
     barrier: Barrier,
     /// For traces of waits, to which it matters only who decides a promise.
     wait_barrier: Barrier,
@@ -49,6 +57,7 @@ pub(crate) struct Graph {
     released: Vec<Slot>,
     /// What was last taken off the stored list, and so is known not to be on it.
     undeferred: Option<Slot>,
+    pub settled: settled::SettledRuns,
 }
 
 /// Reading.
@@ -56,12 +65,14 @@ impl Graph {
     pub fn new(backing: &Rc<Backing>) -> Self {
         Self {
             db: GraphTables::new(backing),
+            backing: backing.clone(),
             barrier: Barrier::default(),
             wait_barrier: Barrier::default(),
             keepers: Default::default(),
             new_suspects: Default::default(),
             released: Vec::new(),
             undeferred: None,
+            settled: Default::default(),
         }
     }
 
@@ -99,13 +110,13 @@ impl Graph {
         self.stored_outcome(id).map(|outcome| outcome.as_ref().as_ref().map(|_| ()))
     }
 
-    /// Its outcome, and the promise that stores it: itself, or one that it [borrows](crate::loans) from.
-    pub fn value(&mut self, id: PromiseId) -> Option<(PromiseId, &Rc<Outcome>)> {
+    /// Its outcome, and the promise that stores it: itself, or one that it [borrows](crate::graph::loans) from.
+    pub fn value(&mut self, id: PromiseId) -> Option<(PromiseId, &Arc<Outcome>)> {
         let owner = promise_in(self.stored_outcome(id)?).unwrap_or(id);
         Some((owner, self.stored_outcome(owner)?))
     }
 
-    fn stored_outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
+    fn stored_outcome(&mut self, id: PromiseId) -> Option<&Arc<Outcome>> {
         match &self.db.promises.get(&id)?.state {
             PromiseState::Settled(outcome) => Some(outcome),
             PromiseState::Pending(_) => None,
@@ -137,6 +148,7 @@ impl Graph {
 
     pub fn create_promise(&mut self, id: PromiseId, pending: Pending) {
         self.db.promises.create_new(id, Promise::new(pending));
+        self.settled.open(id);
     }
 
     #[inline]
@@ -157,8 +169,18 @@ impl Graph {
         Some(std::mem::replace(&mut self.pending_mut(id)?.decider, decider))
     }
 
+    /// Its call has been given this place in a stream.
+    #[inline]
+    pub fn number_call(&mut self, result: PromiseId, number: u64) {
+        if let Some(PromiseState::Pending(Pending { decider: Decider::Peer { entry, .. }, .. })) =
+            self.db.promises.get_mut(&result).map(|promise| &mut promise.state)
+        {
+            *entry = number;
+        }
+    }
+
     /// Returns what it was, or `None` if it had settled already.
-    pub fn settle(&mut self, id: PromiseId, outcome: Rc<Outcome>) -> Option<Pending> {
+    pub fn settle(&mut self, id: PromiseId, outcome: Arc<Outcome>) -> Option<Pending> {
         self.pending(id)?;
         self.wait_barrier.touch(id.into());
         match std::mem::replace(&mut self.promise_mut(id)?.state, PromiseState::Settled(outcome)) {

@@ -6,7 +6,6 @@ use vatkeep_wire::KernelId;
 
 use super::{
     refuse,
-    settled::SettledRuns,
     status::DrainRate,
     walk::{Holder, Sight},
 };
@@ -16,6 +15,7 @@ use crate::{
     peers::{Ranges, Tally},
     schedule::Source,
     state::{Kind, ObjectId, Slot},
+    waits::Probing,
 };
 
 /// A recount first sums holds into this many buckets, and counts exactly only in those that do not balance.
@@ -77,7 +77,6 @@ pub(crate) struct Audits {
     walking: bool,
     pub ranges: Ranges,
     pub(super) drain_rate: DrainRate,
-    pub settled: SettledRuns,
 }
 
 impl Audits {
@@ -157,7 +156,7 @@ impl Kernel {
             Some((peer, None)) => return refuse(format!("this kernel has no tables with {peer}")),
             None => self.peers.by_id.values().filter_map(|peer| peer.live).collect(),
         };
-        let id = self.next_id();
+        let id = self.ids.draw();
         // One part more than there are, so that an audit of nothing ends the same way as any other.
         let parts = 2 * pairs.len() + usize::from(recount) + 1;
         let peers = pairs.len() as u64;
@@ -242,7 +241,7 @@ impl Kernel {
 
     fn add_walk(&mut self, purpose: Purpose) {
         self.audits.walks.push_back(purpose);
-        self.scheduler.wake(Source::Recount);
+        self.waits.wake(Source::Recount);
     }
 
     pub(crate) fn advance_recount(&mut self) -> bool {
@@ -291,7 +290,7 @@ impl Kernel {
             });
         });
         if has_seen {
-            self.note_headway(Source::Recount);
+            self.waits.note_headway(Source::Recount);
         }
         if self.audits.walking {
             self.audits.walks.push_front(purpose);

@@ -7,10 +7,9 @@ use super::{Answered, refuse};
 use crate::{
     ClientValue, Kernel, Refusal,
     admin::{AdminError, Answer},
-    clients::check_size,
-    crank::Cause,
-    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Task, VatId, VatRow},
-    vats::Vat,
+    clients::{ClientStep, check_size},
+    state::{Message, VatId, VatRow},
+    vats::Cause,
 };
 
 const MAX_MODULE_BYTES: usize = 8 << 20;
@@ -45,7 +44,7 @@ impl Kernel {
             ));
         }
         if let Some(&vat) = self.vats.by_name.get(name) {
-            if self.code_of(vat) != code_id(module) {
+            if self.vats.code_of(vat) != code_id(module) {
                 return refuse(format!(
                     "vat {name:?} exists with other code; upgrade it, or choose another name"
                 ));
@@ -66,25 +65,13 @@ impl Kernel {
                 )),
             };
         }
-        let vat = VatId(self.vats.all.len() as u32);
-        let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
-        let row = VatRow {
-            name: name.to_owned(),
-            code,
-            root,
-            url,
-            terminated: false,
-            first_task: 0,
-            next_task: 0,
-            queued_bytes: 0,
-        };
-        self.vats.all.push(Vat::new(row));
+        let vat = self.with_vats(|vats| vats.add_vat(name));
         if let Err(error) = self.install(vat, module, args, |args| Cause::Start { args }) {
-            self.vats.all.pop();
+            self.with_vats(|vats| vats.remove_last_vat());
             return Err(error);
         }
-        self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.code_of(vat).0)));
-        self.vats.by_name.insert(name.to_owned(), vat);
+        self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.vats.code_of(vat).0)));
+
         self.note_arguments(vat, DEPLOYED, args)?;
         self.note_code(vat, module);
         Ok(self.root_url(vat))
@@ -92,16 +79,17 @@ impl Kernel {
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        let is_other_code = self.code_of(vat) != code_id(module);
+        let is_other_code = self.vats.code_of(vat) != code_id(module);
         if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
-            self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
+            self.record_action(format!(
+                "upgrade vat {name} to code {}",
+                hex::encode(self.vats.code_of(vat).0)
+            ));
         }
         // Also for the same module, since a kernel of version 0.4 may have installed it, and offered nothing.
-        if self.takes_over(vat) {
-            self.enqueue(vat, Task::Offer(CallId(0)));
-        }
+        self.with_vats(|vats| vats.offer_open_calls(vat));
         if is_other_code {
             self.note_code(vat, module);
         } else if self.is_restored_on_old_code(vat) {
@@ -126,7 +114,8 @@ impl Kernel {
 
     /// A reference counts by its object, whatever URL named it.
     pub(super) fn hash_arguments(&mut self, args: &ClientValue) -> Result<[u8; 32], AdminError> {
-        let message = postcard::to_stdvec(&self.client_message(args.clone())?).expect("a message is a row");
+        let message = postcard::to_stdvec(&ClientStep::of(self).client_message(args.clone())?)
+            .expect("a message is a row");
         Ok(*blake3::hash(&message).as_bytes())
     }
 
@@ -150,20 +139,6 @@ impl Kernel {
         Ok(self.db.installs.get(&(vat, which)).map(|recorded| *recorded != hash))
     }
 
-    /// Whether a call of this vat is suspended, and has not trapped.
-    pub(crate) fn has_open_calls(&mut self, vat: VatId) -> bool {
-        let mut found = false;
-        self.db.suspended.scan(&CallId(0), |_, call| {
-            found = call.vat == vat;
-            !found
-        });
-        found
-    }
-
-    pub(super) fn code_of(&self, vat: VatId) -> CodeId {
-        self.runner.codes[self.vats[vat].row.code.0 as usize].0
-    }
-
     /// Runs the first crank of `module`, and makes it the vat's code if that commits.
     fn install(
         &mut self,
@@ -176,43 +151,21 @@ impl Kernel {
             return refuse(format!("the module has {} bytes; the limit is {MAX_MODULE_BYTES}", module.len()));
         }
         check_size(args)?;
-        let (args, id) = (self.client_message(args.clone())?, code_id(module));
-        let known = self.runner.codes.iter().position(|(known, _)| *known == id);
-        let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
-        if known.is_none_or(|known| !self.runner.codes[known].1) {
-            self.runner
-                .load(id, module)
-                .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
-            match known {
-                Some(known) => self.runner.codes[known].1 = true,
-                None => self.runner.codes.push((id, true)),
-            }
-        }
-        let ran = self.crank(vat, code, cause(&args), ReplyTo::Nobody).map_err(AdminError::from);
-        let failed =
-            |error| AdminError(format!("the code's first crank failed, so nothing changed: {error}"));
-        if let Err(error) = ran.and_then(|ran| ran.map_err(failed)) {
-            self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
-            return Err(error);
-        }
-        if known.is_none() {
-            self.db.codes.create(code, id);
-            self.db.modules.create(code, module.to_vec().into());
-        }
-        self.vat_mut(vat).row.code = code;
-        Ok(())
+        let (args, id) = (ClientStep::of(self).client_message(args.clone())?, code_id(module));
+        self.with_vats(|vats| vats.install(vat, id, module, cause(&args)))
     }
 
     pub(super) fn root_url(&mut self, vat: VatId) -> Token {
         let VatRow { url, root, .. } = self.vats[vat].row;
-        if url == Token::default() || self.url(url).is_err() {
+        if url == Token::default() || ClientStep::of(self).url(url).is_err() {
             if url != Token::default() {
                 let mut row = [0; 32];
                 row[..url.0.len()].copy_from_slice(&url.0);
                 let free = self.earlier_urls(vat).iter().take_while(|url| url.is_some()).count();
                 self.db.installs.put((vat, EARLIER_URLS.start().saturating_add(free as u8)), row);
             }
-            self.vat_mut(vat).row.url = self.new_url(root.into(), true);
+            let url = ClientStep::of(self).new_url(root.into(), true);
+            self.with_vats(|vats| vats.vat_mut(vat).row.url = url);
         }
         self.vats[vat].row.url
     }
@@ -226,7 +179,7 @@ impl Kernel {
     fn earlier_urls(&mut self, vat: VatId) -> Vec<Option<Token>> {
         let rows = EARLIER_URLS.map_while(|row| {
             let url = Token(*self.db.installs.get(&(vat, row))?.first_chunk()?);
-            Some((self.url(url) == Err(Refusal::UrlRevoked)).then_some(url))
+            Some((ClientStep::of(self).url(url) == Err(Refusal::UrlRevoked)).then_some(url))
         });
         rows.collect()
     }

@@ -100,9 +100,11 @@ impl Kernel {
     pub(super) fn find_unawaited(&mut self, text: &str, paging: Paging) -> Page<CallInfo> {
         let was_given = was_given(text);
         let mut page = self.list_calls_where(paging, |call, _| was_given(call));
-        page.rows.retain(|info| match self.db.suspended.get(&CallId(info.id)).map(|call| call.reply) {
-            Some(ReplyTo::Promise(result)) => self.graph.pending(result).is_none(),
-            _ => true,
+        page.rows.retain(|info| {
+            match self.vats.rows().suspended.get(&CallId(info.id)).map(|call| call.reply) {
+                Some(ReplyTo::Promise(result)) => self.graph.pending(result).is_none(),
+                _ => true,
+            }
         });
         page
     }
@@ -114,9 +116,10 @@ impl Kernel {
         is_wanted: impl Fn(&Suspended, bool) -> bool,
     ) -> Page<CallInfo> {
         let mut filling = Filling::new(paging);
-        self.db.suspended.scan(&CallId(paging.from), |id, call| {
+        let (vats, rows) = self.vats.with_rows();
+        rows.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
-                let row = &self.vats[call.vat].row;
+                let row = &vats[call.vat].row;
                 let trapped = if let Stage::Trapped { error, .. } = &call.stage {
                     Some(error.to_string())
                 } else {
@@ -160,7 +163,7 @@ impl Kernel {
         });
         for entry in &mut filling.page.rows {
             entry.bytes +=
-                self.db.loans.get(&Borrower::Entry(pair, entry.number)).map_or(0, |loan| loan.bytes);
+                self.graph.loans().get(&Borrower::Entry(pair, entry.number)).map_or(0, |loan| loan.bytes);
         }
         Ok(filling.page)
     }
@@ -171,16 +174,17 @@ impl Kernel {
     }
 
     fn open_promises(&mut self, mut filling: Filling<PromiseId>, from: u64) -> Page<PromiseId> {
-        if self.meta.open_promises == 0 {
+        if self.vats.open_promises == 0 {
             return filling.page;
         }
-        let from = self.audits.settled.skip(from);
+        let from = self.graph.settled.skip(from);
         self.graph.promises().scan(&PromiseId(from), |id, promise| {
             filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
         });
-        if let Some(next) = filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.misses().any())
+        if let Some(next) =
+            filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.waits.misses().any())
         {
-            self.audits.settled.note(from, next);
+            self.graph.settled.note(from, next);
         }
         filling.page
     }
@@ -196,7 +200,7 @@ impl Kernel {
             let Some(pending) = self.graph.pending(id) else { continue };
             let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *text.as_bytes());
             let has_text = matches!(pending.decider, Decider::Suspended(call)
-                if self.db.suspended.get(&call).is_some_and(&was_given));
+                if self.vats.rows().suspended.get(&call).is_some_and(&was_given));
             if has_key || has_text {
                 page.rows.extend(self.describe_promise(id).map(|(info, _)| info));
             }
@@ -238,8 +242,9 @@ impl Kernel {
                 format!("promise {}, which it was resolved to", leader.0)
             }
             Decider::Suspended(call_id) => {
-                let call = self.db.suspended.get(&call_id)?;
-                info.vat = Some(self.vats[call.vat].row.name.clone());
+                let (vats, rows) = self.vats.with_rows();
+                let call = rows.suspended.get(&call_id)?;
+                info.vat = Some(vats[call.vat].row.name.clone());
                 info.deadline = call.deadline.map(|deadline| self.clock.wall_at(deadline));
                 let label = call.label.to_string();
                 awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));

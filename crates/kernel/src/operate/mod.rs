@@ -8,7 +8,7 @@ mod listings;
 mod needs;
 mod old_code;
 mod references;
-mod settled;
+
 mod status;
 mod walk;
 
@@ -18,9 +18,10 @@ use vatkeep_abi::Effect;
 use crate::{
     Kernel, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
-    cold::Waiter,
-    crank::{Cause, Obstacle},
+    clients::ClientStep,
     state::{CallId, Stage, VatId},
+    vats::{Cause, Obstacle, VatStep, sent_method},
+    waits::{Probing, Waiter},
 };
 
 type Answered = Result<Answer, AdminError>;
@@ -43,7 +44,7 @@ fn runs_a_vat(command: &Command) -> bool {
 
 impl Kernel {
     pub(crate) fn command(&mut self, id: RequestId, command: Command) {
-        if runs_a_vat(&command) && self.has_put_off() && self.is_running() {
+        if runs_a_vat(&command) && self.vats.has_put_off() && self.is_running() {
             if self.is_stalled() && self.is_space_low() {
                 return self
                     .answer(id, refuse("the disk is too full to finish earlier work; make room first"));
@@ -53,21 +54,21 @@ impl Kernel {
         if matches!(command, Command::Outbox { .. }) {
             self.close_chunks();
         }
-        self.begin_try(Waiter::Command(id));
+        self.waits.begin_try(Waiter::Command(id));
         let listing = self.probe(|kernel| {
             kernel.need_command(&command);
             kernel.list(&command).transpose()
         });
-        let answered = if listing.is_some() || self.misses().any() {
+        let answered = if listing.is_some() || self.waits.misses().any() {
             listing
         } else {
-            self.bar_asides(true);
+            VatStep::of(self).bar_asides(true);
             let obeyed = self.obey(id, &command);
-            self.bar_asides(false);
-            assert!(obeyed.is_err() || !self.misses().any(), "a command that has run is not put off");
+            VatStep::of(self).bar_asides(false);
+            assert!(obeyed.is_err() || !self.waits.misses().any(), "a command that has run is not put off");
             obeyed.transpose()
         };
-        if self.end_try(Waiter::Command(id)) {
+        if self.waits.end_try(Waiter::Command(id)) {
             self.finish_step();
             answered.into_iter().for_each(|answered| self.answer(id, answered));
         } else {
@@ -93,7 +94,7 @@ impl Kernel {
 
     /// Adds something that the node did, such as a backup, to the record of admin actions.
     pub fn record_action(&mut self, what: String) {
-        let id = self.next_id();
+        let id = self.ids.draw();
         self.db.actions.create(id, Action { id, at: self.wall(), what });
     }
 
@@ -112,7 +113,7 @@ impl Kernel {
             Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
             Command::Find { ref text, paging } => Answer::Promises(self.find_calls(text, paging)),
             Command::FindUnawaited { ref text, paging } => Answer::Calls(self.find_unawaited(text, paging)),
-            Command::Waits => Answer::Waits(self.list_waits()),
+            Command::Waits => Answer::Waits(ClientStep::of(self).list_waits()),
             Command::DeadLetters { export, paging } => {
                 Answer::DeadLetters(self.list_dead_letters(export, paging))
             }
@@ -132,13 +133,16 @@ impl Kernel {
                 Answer::Done
             }
             Command::RetirePeer { .. } => return refuse("a kernel cannot retire itself"),
-            _ if !self.is_running() => return Err(self.unavailable().expect("it is not running").into()),
+            _ if !self.is_running() => {
+                return Err(self.past().unavailable().expect("it is not running").into());
+            }
             Command::Audit { peer, recount } => return self.begin_audit(id, peer, recount).map(|()| None),
             Command::Why { object } => return self.begin_why(id, object).map(|()| None),
             Command::Deploy { ref vat, ref module, ref args } => Answer::Url(self.deploy(vat, module, args)?),
             Command::Upgrade { ref vat, ref module, ref args } => self.upgrade(vat, module, args)?,
             Command::Terminate { ref vat } => {
-                self.terminate(self.vat_named(vat)?);
+                let named = self.vat_named(vat)?;
+                self.with_vats(|vats| vats.terminate(named));
                 self.record_action(format!("terminate vat {vat}"));
                 Answer::Done
             }
@@ -179,14 +183,14 @@ impl Kernel {
 
     fn retry_call(&mut self, id: CallId) -> Answered {
         let Some(call) =
-            self.db.suspended.get(&id).filter(|call| matches!(call.stage, Stage::Trapped { .. }))
+            self.vats.rows().suspended.get(&id).filter(|call| matches!(call.stage, Stage::Trapped { .. }))
         else {
             return refuse(format!("no trapped call has ID {}", id.0));
         };
         let vat = call.vat;
-        self.try_task(vat, &crate::state::Task::Resume(id))?;
+        self.with_vats(|vats| vats.try_task(vat, &crate::state::Task::Resume(id)))?;
         self.record_action(format!("retry call {}", id.0));
-        match self.db.suspended.get(&id).map(|call| &call.stage) {
+        match self.vats.rows().suspended.get(&id).map(|call| &call.stage) {
             Some(Stage::Trapped { error, .. }) => refuse(format!("the call trapped again: {error}")),
             _ => Ok(Answer::Done),
         }
@@ -194,18 +198,20 @@ impl Kernel {
 
     fn cancel_call(&mut self, id: CallId) -> Answered {
         let Some(call) =
-            self.db.suspended.get(&id).filter(|call| !self.vats[call.vat].row.terminated).cloned()
+            self.vats.rows().suspended.get(&id).cloned().filter(|call| !self.vats[call.vat].row.terminated)
         else {
             return refuse(format!("no suspended call has ID {}", id.0));
         };
         let code = self.vats[call.vat].row.code;
-        match self.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply)? {
+        match self
+            .with_vats(|vats| vats.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply))?
+        {
             Ok(()) => {}
             // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
             Err(error) if error.code == vatkeep_abi::Code::Threw => {
                 self.fail(
                     call.reply,
-                    crate::suspend::sent_method(&call.label),
+                    sent_method(&call.label),
                     vatkeep_abi::Rejection { effect: Effect::Ran, ..error },
                 );
             }
@@ -213,7 +219,7 @@ impl Kernel {
                 return refuse(format!("the cancel handler failed, and the call still waits: {error}"));
             }
         }
-        self.take_suspended(id);
+        self.with_vats(|vats| vats.take_suspended(id));
         self.record_action(format!("cancel call {}", id.0));
         Ok(Answer::Done)
     }

@@ -1,10 +1,12 @@
-//! What a command that changes something will read, as [`crate::cold`] says it of other steps.
+//! What a command that changes something will read, as [`crate::waits`] says it of other steps.
 
 use super::deploy::{ADOPTED, DEPLOYED, OLD_CODE, UPGRADED};
 use crate::{
     Kernel,
     admin::Command,
+    clients::ClientStep,
     state::{CallId, ObjectId, Slot},
+    vats::VatStep,
 };
 
 impl Kernel {
@@ -15,21 +17,21 @@ impl Kernel {
             | Command::Upgrade { ref vat, ref args, .. }
             | Command::AdoptArguments { ref vat, ref args } => {
                 self.need_vat(vat);
-                args.refs.iter().for_each(|token| _ = self.need_url(*token));
+                args.refs.iter().for_each(|token| _ = ClientStep::of(self).need_url(*token));
             }
             Command::Terminate { ref vat } | Command::Root { ref vat, .. } => self.need_vat(vat),
             Command::RetryCall { id } | Command::CancelCall { id } => {
-                self.need_to_wake(CallId(id));
-                self.need_suspended(CallId(id));
+                VatStep::of(self).need_to_wake(CallId(id));
+                VatStep::of(self).need_suspended(CallId(id));
             }
             Command::DeleteDeadLetters { through } => _ = self.db.dead_letters.get(&through),
-            Command::Share { url } => self.need_to_end_url(url),
+            Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
             Command::Import { name } => {
                 if let Some(Slot::Object(id)) = self.need_name(name) {
-                    self.db.introductions.get(&id);
+                    self.clients.rows().introductions.get(&id);
                 }
             }
-            Command::Why { object } => self.need(ObjectId(object)),
+            Command::Why { object } => self.graph.need(ObjectId(object)),
             _ => {}
         }
     }
@@ -40,11 +42,11 @@ impl Kernel {
         for which in [DEPLOYED, UPGRADED, ADOPTED, OLD_CODE] {
             self.db.installs.get(&(vat, which));
         }
-        let schema = self.hidden_key(vat, vatkeep_abi::SCHEMA_KEY);
-        self.db.maps.get(&schema);
-        self.takes_over(vat);
-        self.need(root);
-        self.need_url(url);
+        let schema = VatStep::of(self).hidden_key(vat, vatkeep_abi::SCHEMA_KEY);
+        self.vats.rows().maps.get(&schema);
+        VatStep::of(self).takes_over(vat);
+        self.graph.need(root);
+        ClientStep::of(self).need_url(url);
         self.revoked_root_url(vat);
     }
 }

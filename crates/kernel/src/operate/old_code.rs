@@ -4,10 +4,10 @@
 //! may have seen, and a ledger of that time would let the money of a lost leg be spent again. So there the vat is *stopped*: it is
 //! parked until its operator upgrades it. Its tasks wait in order, and only clients' new calls, which nothing has saved, are refused.
 
-use vatkeep_abi::{LATER_HISTORY, Level};
+use vatkeep_abi::LATER_HISTORY;
 
 use super::deploy::OLD_CODE;
-use crate::{Busy, Kernel, Shortage, admin::VatAlarm, crank::Parked, route::Way, state::VatId};
+use crate::{Kernel, admin::VatAlarm, state::VatId};
 
 /// What a vat's [`OLD_CODE`] row may be, other than the history in which the operator last chose such code.
 const REPLACED: [u8; 32] = [0xff; 32];
@@ -31,15 +31,15 @@ impl Kernel {
     pub(super) fn note_code(&mut self, vat: VatId, module: &[u8]) {
         let row = if is_old(module) { self.history_hash() } else { REPLACED };
         self.db.installs.put((vat, OLD_CODE), row);
-        self.unpark_changed(vat);
+        self.with_vats(|vats| vats.unpark_changed(vat));
     }
 
     fn history_hash(&mut self) -> [u8; 32] {
-        *blake3::hash(&self.history_mark().to_le_bytes()).as_bytes()
+        *blake3::hash(&self.past().mark().to_le_bytes()).as_bytes()
     }
 
     pub(super) fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
-        self.history_mark() & LATER_HISTORY != 0 && {
+        self.past().mark() & LATER_HISTORY != 0 && {
             let heeded = [REPLACED, self.history_hash()];
             self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
         }
@@ -52,19 +52,8 @@ impl Kernel {
                 self.db.installs.put((vat, OLD_CODE), STOPPED);
             }
             if self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED) {
-                self.vats[vat].parked = Some(Parked::Stopped);
-                self.log_line(vat, Level::Error, STOPPED_ADVICE);
+                self.with_vats(|vats| vats.stop(vat, STOPPED_ADVICE));
             }
-        }
-    }
-
-    /// Judges a client's new call.
-    pub(crate) fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {
-        let text =
-            "the vat was restored with code from before 0.5, and is stopped until `vatkeep vat upgrade`";
-        match way {
-            Way::Vat(vat, _) if self.vats[vat].is_stopped() => Err(Busy::new(Shortage::QueueFull, text)),
-            _ => Ok(()),
         }
     }
 

@@ -6,6 +6,8 @@ use super::refuse;
 use crate::{
     ClientValue, Kernel,
     admin::{AdminError, Origin, OriginInfo},
+    clients::ClientStep,
+    graph::broken,
     state::{Kind, ObjectId, Slot},
 };
 
@@ -15,13 +17,13 @@ fn origin_key(reference: &str) -> [u8; 32] {
 
 impl Kernel {
     pub(super) fn share(&mut self, url: Token) -> Result<Name, AdminError> {
-        let Slot::Object(id) = self.url(url)? else {
+        let Slot::Object(id) = ClientStep::of(self).url(url)? else {
             return refuse("only an object can be shared, and this is a promise");
         };
         if let Some(code) = self.breakage(id) {
-            return refuse(crate::objects::broken(code).message);
+            return refuse(broken(code).message);
         }
-        self.pin(url)?;
+        ClientStep::of(self).pin(url)?;
         self.record_action(format!("share object {}", id.0));
         Ok(self.shared_name(id))
     }
@@ -47,7 +49,7 @@ impl Kernel {
         let is_vat_older = self.is_of_an_earlier_release(self.vat_named(vat)?);
         let call = self.hash_arguments(call)?;
         let origin = self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default();
-        let object = match origin.url.map(|url| self.url(url)) {
+        let object = match origin.url.map(|url| ClientStep::of(self).url(url)) {
             Some(Ok(Slot::Object(id))) => {
                 Some(self.breakage(id).map_or_else(|| Ok(self.shared_name(id)), Err))
             }
@@ -69,14 +71,14 @@ impl Kernel {
             Some(vatkeep_abi::Code::NoSuchObject) => {
                 return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));
             }
-            Some(code) => return refuse(crate::objects::broken(code).message),
+            Some(code) => return refuse(broken(code).message),
             None => {}
         }
-        if let Some(token) = self.db.introductions.get(&id) {
+        if let Some(token) = self.clients.rows().introductions.get(&id) {
             return Ok(*token);
         }
-        let token = self.new_url(id.into(), true);
-        self.db.introductions.create(id, token);
+        let token = ClientStep::of(self).new_url(id.into(), true);
+        ClientStep::of(self).note_introduction(id, token);
         self.record_action(format!(
             "import object {} of kernel {} as object {}",
             name.number, name.home, id.0

@@ -4,9 +4,10 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Kernel,
-    admin::{PeerInfo, RowCounts, Status, VatInfo},
+    admin::{Counters, PeerInfo, RowCounts, Status, VatInfo},
     graph::Quarry,
     peers::{Pair, Peer},
+    vats::VatStep,
 };
 
 /// The drain rate is measured over at least this long.
@@ -35,16 +36,16 @@ impl Kernel {
         let rows = RowCounts {
             objects: self.graph.objects().len(),
             promises: self.graph.promises().len(),
-            open_promises: self.meta.open_promises,
-            suspended_calls: db.suspended.len(),
-            trapped_calls: self.meta.trapped_calls,
+            open_promises: self.vats.open_promises,
+            suspended_calls: self.vats.rows().suspended.len(),
+            trapped_calls: self.vats.trapped_calls,
             imports: db.imports.len(),
             exports: db.exports.len(),
             in_flight: db.answers.len() + db.passed.len() + db.pins.len() + db.claims.len(),
-            map_entries: db.maps.len(),
-            timers: db.deadlines.len() + db.spans.len() + db.expiries.len(),
-            urls: db.urls.len(),
-            outcomes: db.keys.len() + db.outcomes.len(),
+            map_entries: self.vats.rows().maps.len(),
+            timers: self.timers.len(),
+            urls: self.clients.rows().urls.len(),
+            outcomes: self.clients.rows().keys.len() + self.clients.rows().outcomes.len(),
             dead_letters: db.dead_letters.len(),
             suspects: self.graph.suspect_count(Quarry::Garbage),
         };
@@ -61,12 +62,12 @@ impl Kernel {
             queued: self.vats.all.iter().map(|vat| vat.queue().entries).sum(),
             outbox_entries: self.peers.outbox.entries,
             outbox_bytes: self.peers.outbox.bytes,
-            outbox_percent: Some(self.outboxes_percent()),
+            outbox_percent: Some(self.policy().outboxes_percent()),
             inbound_entries,
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
             jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),
-            counters: self.counters,
-            alarms: [self.describe_alarms(), self.alarms_for_old_code()].concat(),
+            counters: Counters { steps_put_off: self.waits.steps_put_off, ..self.counters },
+            alarms: [VatStep::of(self).describe_alarms(), self.alarms_for_old_code()].concat(),
             time: self.scheduler.time,
             late: self.scheduler.is_late(),
         }
@@ -113,8 +114,8 @@ impl Kernel {
             received: of_live(|pair| pair.row.received),
             outbox_entries: sum(|pair| pair.outbox().entries),
             outbox_bytes: sum(|pair| pair.outbox().bytes),
-            outbox_percent: peer.pairs().map(|pair| self.outbox_percent(pair)).max().unwrap_or(0),
-            oldest_entry_ms: peer.pairs().filter_map(|pair| self.oldest_entry_ms(pair)).max(),
+            outbox_percent: peer.pairs().map(|pair| self.policy().outbox_percent(pair)).max().unwrap_or(0),
+            oldest_entry_ms: peer.pairs().filter_map(|pair| self.policy().oldest_entry_ms(pair)).max(),
             imports: sum(|pair| pair.row.imports.rows),
             exports: sum(|pair| pair.row.exports.rows),
             import_digest: format!("{:016x}", of_live(|pair| pair.row.imports.sum)),
@@ -129,7 +130,7 @@ impl Kernel {
             let vat = &self.vats[*id];
             VatInfo {
                 name: name.clone(),
-                code: hex::encode(self.code_of(*id).0),
+                code: hex::encode(self.vats.code_of(*id).0),
                 root: vat.row.root.0,
                 queued: vat.queue().entries,
                 cranks: vat.cranks,

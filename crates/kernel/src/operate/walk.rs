@@ -4,11 +4,11 @@ use vatkeep_wire::{Question, Token};
 
 use crate::{
     Kernel,
-    objects::{first_map_key, key_slot},
     state::{
         Borrower, CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId,
-        Work,
+        Work, all_tables, first_map_key, key_slot,
     },
+    timers::Dial,
 };
 
 /// What a hold belongs to.
@@ -37,38 +37,38 @@ pub(super) enum Sight {
 impl Kernel {
     /// Fixes the moment, and shows the holds that are only in memory.
     pub(super) fn begin_walk(&mut self, see: &mut dyn FnMut(Sight)) {
-        self.save_vats();
+        self.vats.save();
         for id in self.vats.by_name.values() {
             see(Sight::Hold(Holder::Vat(*id), self.vats[*id].row.root.into()));
         }
         let (db, pair) = (&mut self.db, PairId(0));
         self.graph.objects().freeze(ObjectId(0));
-        db.maps.freeze(first_map_key(ObjectId(0)));
+        self.vats.rows().maps.freeze(first_map_key(ObjectId(0)));
         self.graph.promises().freeze(PromiseId(0));
-        db.tasks.freeze((VatId(0), 0));
-        db.behind.freeze((PromiseId(0), 0));
-        db.suspended.freeze(CallId(0));
-        db.watches.freeze((ObjectId(0), ObjectId(0)));
+        self.vats.rows().tasks.freeze((VatId(0), 0));
+        self.vats.rows().behind.freeze((PromiseId(0), 0));
+        self.vats.rows().suspended.freeze(CallId(0));
+        self.vats.rows().watches.freeze((ObjectId(0), ObjectId(0)));
         db.exports.freeze((pair, ObjectId(0)));
         db.answers.freeze((pair, Question::Result(0)));
         db.passed.freeze((pair, 0));
         db.pins.freeze((pair, 0));
-        db.urls.freeze(Token::default());
+        self.clients.rows().urls.freeze(Token::default());
         db.jobs.freeze(0);
-        db.loans.freeze(Borrower::Entry(pair, 0));
-        db.consequences.freeze(0);
+        self.graph.loans().freeze(Borrower::Entry(pair, 0));
+        self.vats.rows().consequences.freeze(0);
         self.graph.recounts().freeze(Slot::FIRST);
-        db.expiries.freeze((0, 0));
+        self.timers.on(Dial::Uptime).freeze((0, 0));
     }
 
     /// Whether the rows that are kept as they were take over half as much as the row cache may.
     pub(super) fn walk_is_too_large(&mut self) -> bool {
-        let bytes: usize = self.db.all(&mut self.graph).iter().map(|table| table.frozen_bytes()).sum();
+        let bytes: usize = all_tables!(self).iter().map(|table| table.frozen_bytes()).sum();
         bytes > self.log.backing().budget.most_bytes.get() / 2
     }
 
     pub(super) fn abandon_walk(&mut self) {
-        self.db.all(&mut self.graph).into_iter().for_each(|table| table.thaw());
+        all_tables!(self).into_iter().for_each(|table| table.thaw());
     }
 
     /// Shows one more slice. Returns false once the walk has shown everything.
@@ -84,10 +84,12 @@ impl Kernel {
         }) || db
             .pins
             .read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a handoff to"), &[(*id).into()]))
-            || db.tasks.read_frozen(limit, |(vat, _), task| {
+            || self.vats.rows().tasks.read_frozen(limit, |(vat, _), task| {
                 task.each_slot(|slot| hold(Holder::Queue(*vat), &[slot]))
             })
-            || db
+            || self
+                .vats
+                .rows()
                 .behind
                 .read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
             || db.jobs.read_frozen(limit, |_, job| match job.work {
@@ -95,28 +97,32 @@ impl Kernel {
                 Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),
                 _ => {}
             })
-            || db.consequences.read_frozen(limit, |_, it| it.each_slot(|slot| hold(Holder::Job, &[slot])))
-            || db.loans.read_frozen(limit, |borrower, loan| match *borrower {
+            || self
+                .vats
+                .rows()
+                .consequences
+                .read_frozen(limit, |_, it| it.each_slot(|slot| hold(Holder::Job, &[slot])))
+            || self.graph.loans().read_frozen(limit, |borrower, loan| match *borrower {
                 Borrower::Entry(pair, _) => {
                     hold(Holder::Peer(pair, "an answer owed to"), &[loan.owner.into()])
                 }
                 Borrower::Key(_) => {}
             })
-            || db.suspended.read_frozen(limit, |id, call| {
+            || self.vats.rows().suspended.read_frozen(limit, |id, call| {
                 hold(Holder::Call(*id), &call.state.slots);
                 call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));
             })
-            || db.watches.read_frozen(limit, |(target, watcher), ()| {
+            || self.vats.rows().watches.read_frozen(limit, |(target, watcher), ()| {
                 hold(Holder::Watch(*target), &[(*watcher).into()])
             })
-            || db.expiries.read_frozen(limit, |_, timer| {
+            || self.timers.on(Dial::Uptime).read_frozen(limit, |_, timer| {
                 if let Timer::Release(promise) = timer {
                     hold(Holder::Job, &[(*promise).into()]);
                 }
             })
-            || db.urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
+            || self.clients.rows().urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
             || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))
-            || db.maps.read_frozen(limit, |key, value| {
+            || self.vats.rows().maps.read_frozen(limit, |key, value| {
                 hold(Holder::Node(key.0.into()), &value.slots);
                 hold(Holder::Node(key.0.into()), key_slot(key).as_slice());
             });

@@ -16,15 +16,16 @@ use std::collections::BTreeMap;
 
 use vatkeep_wire::{Entry, KernelId, Payload, Reference, Target};
 
+use super::Peer;
 use crate::{
     Kernel,
-    route::Way,
+    graph::Way,
     schedule::Source,
     state::{Load, PairId},
 };
 
 /// The shares of an outbox's limits that a member's answers, and what it has caused for kernels that are away, may take.
-const ANSWERS_SHARE: u64 = 4;
+pub(crate) const ANSWERS_SHARE: u64 = 4;
 const ONWARD_SHARE: u64 = 8;
 /// However low the limits are, a pair's whole table can be handed over.
 const LEAST_ONWARD: u64 = 1 << 16;
@@ -89,7 +90,7 @@ impl Kernel {
 
     pub(super) fn note_repayment(&mut self, pair: PairId) {
         if self.is_overdrawn(pair) {
-            self.scheduler.wake(Source::Peer(pair));
+            self.waits.wake(Source::Peer(pair));
         }
     }
 
@@ -116,26 +117,9 @@ impl Kernel {
         received - received_then >= SLACK + repaid + repaid.min(most.0)
     }
 
-    /// One short acknowledgement pays for a call whose answer may be long, so the first rule alone bounds no bytes.
-    pub(crate) fn owes_too_many_answers(&self, id: PairId) -> bool {
-        let (pair, most) = (&self.peers[id], self.most_answer_bytes());
-        pair.outbox().bytes > most
-            && self.peers.by_id.get(&pair.row.peer).is_some_and(|it| it.account.answers.bytes > most)
-    }
-
-    #[inline]
-    pub(crate) fn may_owe_too_many_answers(&self) -> bool {
-        self.peers.outbox.bytes > self.most_answer_bytes()
-    }
-
-    #[inline]
-    fn most_answer_bytes(&self) -> u64 {
-        self.limits.peer_outbox_bytes / ANSWERS_SHARE * 2
-    }
-
     fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {
         let way = self.target_of(pair, target).map(|slot| self.way(slot));
-        matches!(way, Ok(Way::Vat(vat, _)) if self.holds_back_flush(vat, Source::Peer(pair)))
+        matches!(way, Ok(Way::Vat(vat, _)) if self.waits.hold_back(Source::Peer(pair), vat, self.policy().holds_back_flush(vat)))
     }
 
     /// A home for which it has caused nothing may only have yet to be dialled.
@@ -150,5 +134,12 @@ impl Kernel {
         let is_away =
             |it: &Reference| matches!(it, Reference::Third { name, .. } if onward.contains_key(&name.home));
         value.refs.iter().any(is_away) && onward.values().sum::<u64>() >= most
+    }
+}
+
+impl Peer {
+    /// At most so much of its outbox is answers.
+    pub fn answer_bytes(&self) -> u64 {
+        self.account.answers.bytes
     }
 }

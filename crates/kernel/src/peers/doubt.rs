@@ -7,31 +7,14 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use crate::{
     Kernel,
-    route::Way,
     state::{Decider, PromiseId},
 };
 
-fn is_loss(code: Code) -> bool {
+pub(crate) fn is_loss(code: Code) -> bool {
     matches!(code, Code::PeerRestarted { state_lost: true } | Code::PeerRetired)
 }
 
 impl Kernel {
-    /// A call that has waited for a promise since before this boot is about to go this way. Returns its rejection,
-    /// if the way ends at a lost peer.
-    pub(crate) fn doubt_old_call(&mut self, way: Way) -> Option<Rejection> {
-        match way {
-            Way::Peer(pair, ..) => {
-                let row = &mut self.pair_mut(pair).row;
-                row.left = row.left.max(row.sent + 1);
-                None
-            }
-            Way::Broken(code) if is_loss(code) => {
-                Some(Rejection { effect: Effect::InDoubt, ..crate::objects::broken(code) })
-            }
-            Way::Vat(..) | Way::Behind(_) | Way::Broken(_) => None,
-        }
-    }
-
     /// The peer may have passed the call on before, if an earlier connection carried it too.
     pub(super) fn doubt_answer(&mut self, id: PromiseId, mut error: Rejection) -> Rejection {
         if let Some(&Decider::Peer { pair, entry: entry @ 1.., .. }) = self.graph.decider(id)

@@ -18,10 +18,6 @@ impl Kernel {
         self.db.drainable.slice(&PairId(0), usize::MAX, |id, bytes| self.peers[*id].drainable_bytes = *bytes);
     }
 
-    pub(super) fn most_outbox_bytes(&self, id: PairId) -> u64 {
-        self.limits.peer_outbox_bytes.min(self.peers[id].drainable_bytes)
-    }
-
     /// The link to this peer can carry at most so much.
     pub fn hear_link_rate(&mut self, peer: KernelId, bytes_per_s: u64) {
         let Some(id) = self.peers.live(peer) else { return };

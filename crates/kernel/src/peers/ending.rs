@@ -10,7 +10,7 @@ use vatkeep_wire::{self as wire, Entry, Export, Question, Tag, record, v2::NOTHI
 
 use crate::{
     Kernel,
-    objects::broken,
+    graph::broken,
     state::{
         BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId,
         PromiseState, ReplyTo, Standing, Work,
@@ -88,7 +88,7 @@ impl Kernel {
 
     /// Sweeps one slice. Returns what is left to do.
     pub(crate) fn sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64) -> Option<Work> {
-        let limit = self.step_rows();
+        let limit = self.limits.step_rows();
         let again = |count: usize| (count == limit).then_some(0);
         let (resume, next_step) = match step {
             EndStep::Promises => (self.reject_lost_promises(pair, from), EndStep::Outbox),
@@ -138,8 +138,8 @@ impl Kernel {
     fn list_breaks(&mut self, pair: PairId, kind: BreakKind, locals: Vec<u64>) {
         if !locals.is_empty() {
             // Each gets an ID of its own, ending with the row's.
-            self.meta.last_id += locals.len() as u64;
-            self.db.breaks.create(self.meta.last_id, Breaks { at: self.wall(), pair, kind, locals });
+            let last = self.ids.draw_many(locals.len() as u64);
+            self.db.breaks.create(last, Breaks { at: self.wall(), pair, kind, locals });
         }
     }
 
@@ -149,7 +149,7 @@ impl Kernel {
         if self.peers[pair].row.awaited == 0 {
             return None;
         }
-        let (mut lost, limit) = (BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new(), self.step_rows());
+        let (mut lost, limit) = (BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new(), self.limits.step_rows());
         let next = self.graph.promises().slice(&self.peers.lost_from, limit, |id, promise| {
             if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) =
                 promise.state
@@ -196,7 +196,7 @@ impl Kernel {
                 Entry::Call { .. } | Entry::Resolve { .. } | Entry::Failed { .. } | Entry::Drop { .. } => {}
                 _ => continue,
             }
-            let id = self.next_id();
+            let id = self.ids.draw();
             self.db.dead_letters.create(id, Letter { at: self.wall(), pair, number, entry: bytes.to_vec() });
         }
         self.pair_mut(pair).row.acknowledged = acknowledged.max(end - 1);
@@ -205,8 +205,9 @@ impl Kernel {
 
     fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let mut targets = Vec::new();
-        let (start, limit) = ((ObjectId(from), ObjectId(0)), self.step_rows());
-        let more = self.db.watches.slice(&start, limit, |(target, _), ()| targets.push(*target)).is_some();
+        let (start, limit) = ((ObjectId(from), ObjectId(0)), self.limits.step_rows());
+        let more =
+            self.vats.rows().watches.slice(&start, limit, |(target, _), ()| targets.push(*target)).is_some();
         targets.dedup();
         for target in &targets {
             if matches!(self.graph.object(*target).kind, Kind::Import(import) if import.pair == pair)
@@ -219,7 +220,7 @@ impl Kernel {
     }
 
     fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
-        let names = self.read_exports(pair, from, u64::MAX, self.step_rows());
+        let names = self.read_exports(pair, from, u64::MAX, self.limits.step_rows());
         for name in &names {
             self.add_pin(pair, ObjectId(name.number), false);
             self.remove_export(pair, *name);
@@ -230,7 +231,7 @@ impl Kernel {
 
     /// The objects stay, broken, for as long as vats hold them.
     fn sweep_imports(&mut self, pair: PairId, from: u64) -> Option<u64> {
-        let (start, limit) = ((pair, Export { number: from, tag: Tag::default() }), self.step_rows());
+        let (start, limit) = ((pair, Export { number: from, tag: Tag::default() }), self.limits.step_rows());
         let keys = self.db.imports.keys(&start, limit, |key| key.0 == pair);
         let locals =
             keys.iter().filter_map(|(_, export)| self.set_adrift(pair, *export)).map(|id| id.0).collect();

@@ -10,15 +10,11 @@ use vatkeep_wire::{Entry, KernelId, ReplyTo, record};
 use super::Pair;
 use crate::{
     Kernel,
-    route::Way,
-    state::{Chunk, PairId, Slot},
+    state::{Chunk, PairId},
 };
 
 /// Acknowledgements are delayed and links are redialled, so a shorter wait than this says nothing about a peer.
-const LEAST_PATIENCE_MS: u64 = 1000;
-/// Once an entry has waited longer than a call's span, the call needs the wait to be within this share of it. The
-/// clients that were refused meanwhile all come back at once, and would otherwise queue up to the whole span again.
-const WARY_SHARE: u64 = 4;
+pub(crate) const LEAST_PATIENCE_MS: u64 = 1000;
 /// A long wait is forgotten once no entry has had one for this long.
 const WARY_MS: u64 = 10_000;
 
@@ -64,6 +60,15 @@ impl Pair {
         let unread = self.link.as_ref().map(|link| &link.unread).filter(|it| it.through > self.row.received);
         unread.map(|it| it.made).or((self.outbox().entries > 0).then_some(self.oldest))
     }
+
+    /// Since when the peer has kept an entry or a dial waiting.
+    pub fn silent_since(&self) -> Option<Moment> {
+        self.waiting_since().into_iter().chain(self.down_since).min()
+    }
+
+    pub fn longest_wait_ms(&self, now: Moment) -> u64 {
+        self.longest_wait.ms(now)
+    }
 }
 
 pub(super) fn expired() -> Rejection {
@@ -71,40 +76,9 @@ pub(super) fn expired() -> Rejection {
 }
 
 impl Kernel {
-    pub(crate) fn oldest_entry_ms(&self, id: PairId) -> Option<u64> {
-        let pair = &self.peers[id];
-        (pair.outbox().entries > 0).then(|| self.clock.ms_since(pair.oldest))
-    }
-
-    /// Admission for a call that expires after `span_ms`. A cut that is shorter than the span only delays it.
-    pub(crate) fn refuse_if_late(&mut self, id: PairId, span_ms: u64) -> Option<Rejection> {
-        let pair = &self.peers[id];
-        // Our own downtime is no sign of the peer's.
-        let waited_ms =
-            self.clock.ms_up_since(pair.waiting_since().into_iter().chain(pair.down_since).min()?);
-        let is_wary = pair.longest_wait.ms(self.clock.moment()) > span_ms;
-        let patience_ms = if is_wary { span_ms / WARY_SHARE } else { span_ms };
-        let is_late = waited_ms > patience_ms.max(LEAST_PATIENCE_MS);
-        // The retries that follow a cut may be more than this kernel can run, and the door's queue is every caller's.
-        if !(is_late || is_wary && self.crowd_is_waiting()) {
-            return None;
-        }
-        self.counters.sends_refused += 1;
-        self.counters.sends_refused_as_late += 1;
-        let text = match is_late {
-            true if pair.link.is_some() => {
-                format!("the target's kernel is behind, and an entry has waited {waited_ms} ms for it")
-            }
-            true => format!("the target's kernel cannot be reached, and has not answered for {waited_ms} ms"),
-            false => "the target's kernel has been away, and too many calls have come since".to_owned(),
-        };
-        Some(Rejection::new(Code::OutboxFull, Effect::DidNotRun, text))
-    }
-
-    /// The call to `target` that is routed next expires, if it goes straight into an outbox.
-    pub(crate) fn expire_next_call(&mut self, target: Slot, span_ms: u64) {
+    pub(super) fn expire_next_call(&mut self, id: PairId, span_ms: u64) {
         // A span too long to be stored is over 49 days, and such a call is never withdrawn.
-        if let (Way::Peer(id, ..), Ok(span_ms)) = (self.way(target), u32::try_from(span_ms)) {
+        if let Ok(span_ms) = u32::try_from(span_ms) {
             let pair = &mut self.peers[id];
             pair.tail_expiries.push((pair.tail_count, span_ms));
             if !std::mem::replace(&mut pair.is_watched, true) {

@@ -6,10 +6,10 @@ use vatkeep_wire::{Entry, record};
 use super::Pair;
 use crate::{
     Kernel,
-    cold::Waiter,
     room::SHORT_BYTES,
     schedule::Source,
     state::{Borrower, Load, PairId, REF_BYTES, ReplyTo},
+    waits::{Probing, Waiter},
 };
 
 /// How much of a peer's inbox is probed while its first entry waits, so that their reads run at once.
@@ -21,14 +21,14 @@ impl Kernel {
     #[inline]
     pub(super) fn may_take(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> bool {
         let (source, mut vat) = (Source::Peer(pair), None);
-        if self.is_waiting(source) {
+        if self.waits.is_waiting(source) {
             return false;
         }
         if !self.is_at_hand(source, |kernel| vat = kernel.need_entry(pair, entry)) {
             self.read_ahead(pair, rest);
             return false;
         }
-        vat.is_none_or(|vat| !self.holds_back(vat, source))
+        vat.is_none_or(|vat| !self.waits.hold_back(source, vat, self.policy().holds_back(vat, source)))
             && !self.is_past_its_bounds(pair, entry)
             && self.has_room_for_entry(pair, entry)
     }
@@ -52,7 +52,7 @@ impl Kernel {
     fn read_ahead(&mut self, pair: PairId, rest: &[u8]) {
         // A second miss is of a row that the first led to, and the entries behind it will have such rows too.
         let (received, is_deeper) =
-            (self.peers[pair].row.received, self.tries(Source::Peer(pair).into()) > 1);
+            (self.peers[pair].row.received, self.waits.tries(Source::Peer(pair).into()) > 1);
         let Some(link) = &self.peers[pair].link else { return };
         if self.waits.probed.get(&pair) > Some(&(received + ENTRIES_AHEAD / 2)) && !is_deeper {
             return;
@@ -86,8 +86,8 @@ impl Kernel {
     pub(crate) fn need_chunk(&mut self, pair: PairId, key: u64) -> Option<Load> {
         let chunk = self.db.outbox.get(&(pair, key))?;
         let (entries, stored_bytes) = (chunk.count.into(), chunk.entries.len() as u64);
-        let bytes = stored_bytes + self.need_loan(Borrower::Entry(pair, key));
-        (!self.misses().any()).then_some(Load { entries, bytes })
+        let bytes = stored_bytes + self.graph.need_loan(Borrower::Entry(pair, key));
+        (!self.waits.misses().any()).then_some(Load { entries, bytes })
     }
 
     /// How far the link's outbox can be read now, towards `room_bytes`: the number of the first entry that cannot.
@@ -111,7 +111,7 @@ impl Kernel {
             }
         });
         if !is_whole && chunk > first {
-            self.note_headway(Waiter::Outbox(pair));
+            self.waits.note_headway(Waiter::Outbox(pair));
         }
         if is_whole { sealed + 1 } else { chunk }
     }

@@ -10,6 +10,7 @@ use super::Link;
 use crate::{
     Kernel, LinkError, Output,
     admin::Mode,
+    clients::ClientStep,
     secrets::MarkCheck,
     state::{Given, PairId, PairRow, Standing},
 };
@@ -292,6 +293,6 @@ impl Kernel {
             self.close_link(peer, LinkError::Fenced);
         }
         self.announce_every_member();
-        self.refuse_open_requests();
+        ClientStep::of(self).refuse_open_requests();
     }
 }

@@ -4,7 +4,7 @@
 //! kernels could wait on each other for ever; only its sender's [`super::account`] holds it up, or a disk with no [room](crate::room) for it.
 //! Taking it commits even if the crank that it causes does not.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Buf;
 use smallvec::SmallVec;
@@ -15,8 +15,7 @@ use vatkeep_wire::{
 
 use crate::{
     Kernel, LinkError,
-    graph::By,
-    route::Way,
+    graph::{By, Way},
     schedule::Source,
     state::{
         Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
@@ -79,7 +78,7 @@ impl Kernel {
             // A copied store may hang up before its entry is taken.
             self.pair_mut(id).save_mark(mark);
         }
-        self.scheduler.wake(Source::Peer(id));
+        self.waits.wake(Source::Peer(id));
         Ok(())
     }
 
@@ -123,7 +122,7 @@ impl Kernel {
                 pair.save_mark(batch.mark);
                 self.counters.entries_received += 1;
                 self.peers.drained += 1;
-                self.vats.last_queued = None;
+                self.vats.forget_queued();
                 let entry = entry.as_ref().expect("it was checked");
                 self.keep_order_of(id, entry, |kernel| kernel.apply_entry(id, entry));
                 self.pay_for_queued();
@@ -315,7 +314,7 @@ impl Kernel {
             // No limit refuses a flush, so it must carry nothing, and wait for nothing but the calls ahead of it. Its
             // sender has seen its target resolve. One that breaks these rules may have come by way of an honest kernel.
             if let Ok(Slot::Promise(id)) = slot
-                && let leader = self.last_leader(id)
+                && let leader = self.graph.last_leader(id)
                 && self.graph.pending(leader).is_some()
             {
                 slot = Err(Code::BadTarget);
@@ -323,7 +322,7 @@ impl Kernel {
         }
         let mut way = slot.map_or_else(Way::Broken, |slot| self.way(slot));
         let reply = match reply {
-            wire::ReplyTo::Result(number) if self.runs_at_once(way) && !method.is_empty() => {
+            wire::ReplyTo::Result(number) if self.policy().runs_at_once(way) && !method.is_empty() => {
                 ReplyTo::Asker(pair, number)
             }
             wire::ReplyTo::Result(number) => ReplyTo::Promise(self.owe_result(pair, number)),
@@ -347,18 +346,10 @@ impl Kernel {
                 self.fail(call.reply, &call.method, error);
             }
             Way::Peer(onward, target, slot) if method.is_empty() || !self.is_space_low() => {
-                self.send_call(onward, target, slot, &call, hops.saturating_add(1))
+                self.send_call(onward, target, slot, call, hops.saturating_add(1))
             }
             _ => self.admit_for_peer(pair, way, call),
         }
-    }
-
-    /// Makes the promise for a peer's call, which the peer may send further calls to.
-    pub(crate) fn owe_result(&mut self, pair: PairId, number: u64) -> PromiseId {
-        let result = self.new_promise(Decider::Queued, None);
-        self.listen(result, Listener::Result(pair, number));
-        self.add_answer(pair, Question::Result(number), result);
-        result
     }
 
     fn take_resolution(
@@ -379,7 +370,7 @@ impl Kernel {
             Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => {
                 self.embargo(pair, question, id, object)
             }
-            _ => self.settle(id, Rc::new(outcome)),
+            _ => self.settle(id, Arc::new(outcome)),
         }
         if object.is_some() {
             self.send(pair, &Entry::Finish(question));
@@ -401,7 +392,7 @@ impl Kernel {
         self.listen(flush, Listener::Embargo(id));
         // It goes ahead of any calls that wait here, since those wait for it.
         let call = Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush) };
-        self.send_call(pair, Target::Promise(question), id.into(), &call, 0);
+        self.send_call(pair, Target::Promise(question), id.into(), call, 0);
         self.graph.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));
         self.counters.embargoes += 1;

@@ -13,15 +13,20 @@ mod expiry;
 mod fetching;
 mod handshake;
 mod inbound;
+mod mail;
+mod needs;
 mod outbound;
 mod outbox;
 mod passing;
+mod ports;
 mod reconcile;
 mod repair;
 mod retirement;
 mod roll_call;
+mod rows;
 mod strays;
 mod succession;
+mod surcharges;
 mod tables;
 mod turned_away;
 
@@ -30,10 +35,14 @@ use std::{
     ops::{Index, IndexMut},
 };
 
+pub(crate) use account::ANSWERS_SHARE;
+pub(crate) use doubt::is_loss;
+pub(crate) use expiry::LEAST_PATIENCE_MS;
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::{Ranges, Tally};
+pub(crate) use rows::PairRows;
 pub(crate) use succession::succeed;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
@@ -87,7 +96,7 @@ pub(crate) struct Pair {
     /// As [`crate::state::Chunk::expiries`].
     tail_expiries: smallvec::SmallVec<[(u32, u32); 2]>,
     /// When the first unacknowledged entry was made, if there is one.
-    oldest: Moment,
+    pub oldest: Moment,
     longest_wait: expiry::LongestWait,
     /// It has carried a call with an expiry, so an outage is looked for, and dialled through, even while nothing is owed.
     is_watched: bool,
@@ -100,12 +109,12 @@ pub(crate) struct Pair {
     heard: Option<Ack>,
     awaits_trim: bool,
     /// The size of the last send that found no room, unless the outbox has been emptied since.
-    refused_bytes: std::cell::Cell<u64>,
-    drainable_bytes: u64,
+    pub refused_bytes: std::cell::Cell<u64>,
+    pub drainable_bytes: u64,
     /// About how much of its outbox is in long entries, past what a short one takes.
     pub long_bytes: u64,
     pub checks: reconcile::Checks,
-    /// The vat at which its latest calls may be [overtaken](crate::overtaking).
+    /// The vat at which its latest calls may be [overtaken](crate::vats::overtaking).
     pub loose_at: Option<crate::state::VatId>,
 }
 
@@ -220,6 +229,7 @@ pub(crate) struct Peers {
     announced: Vec<KernelId>,
     /// All outboxes of pairs that have not ended.
     pub outbox: Load,
+    pub surcharges: surcharges::Surcharges,
     to_trim: Vec<PairId>,
     /// When the outboxes are trimmed even if there is nothing else to log.
     pub trim_at: Option<u64>,
@@ -301,6 +311,7 @@ impl Kernel {
             }
         }
         self.load_drainable();
+        self.peers.surcharges = surcharges::Surcharges::load(&mut self.db);
         self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
         self.db.watched.keep_resident(&PairId(0));
         self.db.watched.slice(&PairId(0), usize::MAX, |id, ()| self.peers[*id].is_watched = true);

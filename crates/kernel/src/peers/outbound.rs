@@ -6,15 +6,13 @@
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
-use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Target};
+use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference};
 
 use crate::{
     Kernel, Lookup,
     graph::By,
-    state::{
-        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Report,
-        SequelKey, SequelStage, Slot, VatId,
-    },
+    mail::Outgoing,
+    state::{Consequence, Kind, Message, ObjectId, Outcome, PairId, PromiseId, SequelKey, SequelStage, Slot},
 };
 
 /// What must follow an entry because of the references in it.
@@ -30,41 +28,14 @@ pub(super) struct Sequel {
 }
 
 impl Kernel {
-    pub(crate) fn send_call(
-        &mut self,
-        pair: PairId,
-        target: Target,
-        stands_for: Slot,
-        call: &Call,
-        hops: u8,
-    ) {
-        match stands_for {
-            Slot::Object(id) => _ = self.graph.send(id),
-            Slot::Promise(id) => {
-                if let Some(Decider::Peer { pipelined, .. }) =
-                    self.graph.pending_mut(id).map(|it| &mut it.decider)
-                {
-                    *pipelined = true;
-                }
-            }
-        }
-        let result = match call.reply {
-            ReplyTo::Promise(result) => result,
-            // Only an answer shows that it has ended well: the peer may be lost at any time before.
-            ReplyTo::OneWay { pair: None, vat, label } => {
-                let report = Report::Sender { vat: VatId(vat), label, method: call.method.to_string() };
-                self.new_promise(Decider::Queued, Some(report))
-            }
-            ReplyTo::OneWay { .. } | ReplyTo::Nobody | ReplyTo::Asker(..) => {
-                unreachable!("only calls with a result are forwarded")
-            }
-        };
-        let (question, entry) = (Question::Result(result.0), self.peers[pair].row.sent + 1);
-        self.set_decider(result, Decider::Peer { pair, question, entry, pipelined: false });
+    pub(super) fn append_call(&mut self, call: &Outgoing) {
+        let &Outgoing { pair, target, ref method, ref args, result, hops, expires_in_ms } = call;
+        expires_in_ms.inspect(|span_ms| self.expire_next_call(pair, *span_ms));
+        self.graph.number_call(result, self.peers[pair].row.sent + 1);
         self.pair_mut(pair).row.awaited += 1;
         let mut sequel = Sequel::default();
-        let (args, reply) = (self.payload(pair, &call.args, &mut sequel), wire::ReplyTo::Result(result.0));
-        self.send(pair, &Entry::Call { target, method: &call.method, args, reply, hops });
+        let (args, reply) = (self.payload(pair, args, &mut sequel), wire::ReplyTo::Result(result.0));
+        self.send(pair, &Entry::Call { target, method, args, reply, hops });
         self.counters.calls_sent += 1;
         self.send_sequel(pair, sequel);
     }
@@ -107,7 +78,7 @@ impl Kernel {
             self.note_rejection(pair, question, error);
         }
         sequel.is_nested = matches!(question, Question::Passed(_));
-        let loan = owner.and_then(|owner| self.loan_of(owner, outcome));
+        let loan = owner.and_then(|owner| self.policy().loan_of(owner, outcome));
         let before_bytes = self.peers[pair].row.outbox_bytes + loan.map_or(0, |loan| loan.bytes);
         match (outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone), loan) {
             (Ok(Payload { refs, .. }), Some(loan)) => {
@@ -171,7 +142,7 @@ impl Kernel {
 
     /// Goes on with the stored sequels of one stage.
     pub(crate) fn send_stored_sequels(&mut self, stage: SequelStage) {
-        for _ in 0..self.step_rows() {
+        for _ in 0..self.limits.step_rows() {
             let Some(key @ (_, pair, id)) = self.first_sequels(stage, 1).pop() else { return };
             let number = *self.db.sequels.get(&key).expect("it was just listed");
             // The answer holds the promise. A faulty peer can let go of it early.
@@ -186,7 +157,7 @@ impl Kernel {
                 self.db.sequels.create((SequelStage::Sent, pair, id), number);
             }
             self.db.sequels.remove(&key);
-            if self.is_step_full() {
+            if self.log.is_step_full() {
                 break;
             }
         }
@@ -223,7 +194,7 @@ impl Kernel {
     }
 
     pub(super) fn add_pin(&mut self, pair: PairId, id: ObjectId, has_met: bool) -> u64 {
-        let pin = wire::v2::pin(self.next_id(), has_met);
+        let pin = wire::v2::pin(self.ids.draw(), has_met);
         self.db.pins.create((pair, pin), id);
         self.pair_mut(pair).row.held += 1;
         self.graph.hold(id, By::Root);

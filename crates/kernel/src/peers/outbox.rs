@@ -22,8 +22,6 @@ pub(crate) const MAX_ENTRY_BYTES: usize = Batch::MAX_BYTES - 2 * CHUNK_BYTES;
 const LEAST_LOAN_BYTES: usize = 4 << 10;
 /// How long a trim waits for a record to ride in. It is not worth a sync of its own.
 const TRIM_DELAY_US: u64 = 20_000;
-/// Bytes allowed for each entry of a short outbox.
-const SHORT_ENTRY_BYTES: u64 = 512;
 
 /// What is left of a chunk after its first `count` entries.
 pub(crate) fn skip_entries(mut entries: &[u8], count: u64) -> &[u8] {
@@ -45,7 +43,7 @@ impl Kernel {
             self.close_chunk(id);
             let number = self.append(id, entry, loan.bytes);
             self.close_chunk(id);
-            self.lend(Borrower::Entry(id, number), loan);
+            self.graph.lend(Borrower::Entry(id, number), loan);
         }
     }
 
@@ -98,44 +96,6 @@ impl Kernel {
             self.log.room.add_chunk(&chunk);
             self.db.outbox.create_new((id, pair.row.sent + 1 - u64::from(count)), chunk);
         }
-    }
-
-    /// Whether new work may add `load` to this outbox, and so `total` to all of them.
-    pub(crate) fn outbox_has_room(&self, id: PairId, load: Load, total: Load) -> bool {
-        let fits = self.outbox_fits(id, load, total);
-        if !fits {
-            self.peers[id].refused_bytes.set(load.bytes / load.entries.max(1));
-        }
-        fits
-    }
-
-    /// It is full if it has no room for one more send like the last that it refused.
-    pub(crate) fn outbox_percent(&self, id: PairId) -> u64 {
-        let (pair, limits) = (&self.peers[id], &self.limits);
-        let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
-        let percent = pair.outbox().percent_of(limits.peer_outbox_entries, self.most_outbox_bytes(id));
-        if self.outbox_fits(id, next, next) && !self.is_overcommitted(id) {
-            percent
-        } else {
-            percent.max(100)
-        }
-    }
-
-    fn outbox_fits(&self, id: PairId, load: Load, total: Load) -> bool {
-        let (limits, outbox) = (&self.limits, self.peers[id].outbox() + load);
-        let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
-        outbox.entries == 1
-            || outbox.fits(limits.peer_outbox_entries, self.most_outbox_bytes(id))
-                && (short
-                    || (self.peers.outbox + total)
-                        .fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))
-    }
-
-    pub(crate) fn overdraft_has_room(&self, id: PairId, vat: VatId, load: Load) -> bool {
-        let drawn =
-            self.peers[id].row.overdrafts.iter().find(|(other, _)| *other == vat).map(|(_, drawn)| *drawn);
-        (drawn.unwrap_or_default() + load)
-            .fits(self.limits.vat_overdraft_entries, self.limits.vat_overdraft_bytes)
     }
 
     pub(crate) fn overdraw(&mut self, id: PairId, vat: VatId, load: Load) {
@@ -309,7 +269,7 @@ impl Kernel {
     pub(super) fn take_first_chunk(&mut self, id: PairId) -> Option<Chunk> {
         let first = self.peers[id].row.first_chunk;
         let chunk = self.db.outbox.remove(&(id, first))?;
-        let borrowed_bytes = self.end_loan(Borrower::Entry(id, first));
+        let borrowed_bytes = self.graph.end_loan(Borrower::Entry(id, first), &mut self.log);
         let row = &mut self.pair_mut(id).row;
         row.first_chunk += u64::from(chunk.count);
         row.outbox_bytes -= chunk.entries.len() as u64 + borrowed_bytes;
@@ -340,8 +300,32 @@ impl Kernel {
             self.peers[id].refused_bytes.take();
         }
         let one = Load { entries: 1, bytes: 0 };
-        if !self.peers[id].row.overdrafts.is_empty() && self.outbox_fits(id, one, one) {
+        if !self.peers[id].row.overdrafts.is_empty() && self.policy().outbox_fits(id, one, one) {
             self.peers[id].row.overdrafts.clear();
         }
+    }
+
+    /// Whether the entry's dead letter may have a copy of what it borrowed: there is room, or nothing else has that value.
+    pub(crate) fn may_keep_body(&mut self, pair: PairId, number: u64) -> bool {
+        let Some(&Loan { owner, .. }) = self.graph.loans().get(&Borrower::Entry(pair, number)) else {
+            return false;
+        };
+        !self.policy().is_short_of_room()
+            || self.graph.holds(owner.into()).is_some_and(|holds| holds.all == 1)
+    }
+
+    /// The chunk as it is sent, if that is not how it is stored.
+    #[inline]
+    pub(crate) fn whole_chunk(&mut self, pair: PairId, key: u64) -> Option<Chunk> {
+        let body = self.graph.borrowed_body(Borrower::Entry(pair, key))?;
+        let chunk = self.db.outbox.get(&(pair, key)).expect("a loan ends with its chunk");
+        let stored = record::take_sized(&mut &chunk.entries[..]).ok().and_then(Entry::decode);
+        let Some(Entry::Resolve { question, outcome: Ok(mut value), keep }) = stored else {
+            unreachable!("only a resolution borrows")
+        };
+        value.body = &body;
+        let (entry, mut entries) = (Entry::Resolve { question, outcome: Ok(value), keep }, Vec::new());
+        record::write_sized(&mut entries, |out| record::append(out, &entry));
+        Some(Chunk { entries: entries.into(), ..chunk.clone() })
     }
 }

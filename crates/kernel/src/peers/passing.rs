@@ -52,7 +52,7 @@ impl Kernel {
         if !is_pending && let Some(number) = self.number_in_sequels(pair, id) {
             return number;
         }
-        let number = if is_pending { id.0 } else { self.next_id() };
+        let number = if is_pending { id.0 } else { self.ids.draw() };
         sequel.passed.insert(id, number);
         self.add_answer(pair, Question::Passed(number), id);
         if is_pending {
@@ -94,7 +94,7 @@ impl Kernel {
         if hops > EXACT_HOPS || origin.home == self.identity.id {
             // It may be going round a ring in which no one keeps it.
             self.graph.hold(id, By::Root);
-            self.expire_after(RETURN_MS, Timer::Release(id));
+            self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));
         }
         id
     }

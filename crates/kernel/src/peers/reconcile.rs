@@ -18,6 +18,7 @@ use crate::{
     Kernel,
     schedule::Source,
     state::{ExportRow, ObjectId, PairId},
+    waits::Probing,
 };
 
 /// Past this many saved rows, a marker that is stuck behind a backlog is replaced with a new one.
@@ -186,7 +187,7 @@ const WHOLE_TABLE: Scope = Scope::Range { from: 0, upto: u64::MAX, list: false }
 impl Kernel {
     pub(super) fn reconcile_on_connect(&mut self, pair: PairId) {
         // Its marker may have waited through a restart.
-        self.scheduler.wake(Source::Recount);
+        self.waits.wake(Source::Recount);
         let checks = &mut self.peers[pair].checks;
         checks.reconciled = false;
         // The peer may have restarted, and forgotten that it was asked.
@@ -226,7 +227,7 @@ impl Kernel {
     }
 
     fn send_marker(&mut self, pair: PairId, scope: Scope, tally: Tally, askers: Vec<Asker>) {
-        let marker = self.next_id();
+        let marker = self.ids.draw();
         self.send(pair, &Entry::Reconcile(Reconcile::Marker { id: marker, scope }));
         let (saved, refused) = (Some(BTreeMap::new()), BTreeSet::new());
         self.peers[pair].checks.check =
@@ -265,7 +266,7 @@ impl Kernel {
         match message {
             Reconcile::Marker { id, scope: Scope::Range { from, upto, list: false } } => {
                 self.db.markers.put(pair, (id, from, upto));
-                self.scheduler.wake(Source::Recount);
+                self.waits.wake(Source::Recount);
             }
             // A home asks for a list only after an echo that came behind the last one, and acknowledges before it asks.
             Reconcile::Marker { scope: Scope::Range { .. }, .. } if self.has_unread_list(pair) => {}
@@ -276,7 +277,7 @@ impl Kernel {
                 {
                     let is_first = !std::mem::replace(is_echoed, true);
                     self.audits.ranges.echoes.extend(is_first.then_some((pair, id, upto, digest)));
-                    self.scheduler.wake(Source::Recount);
+                    self.waits.wake(Source::Recount);
                 }
                 Some(Check { marker, .. }) if *marker == id => {
                     let ours = self.read_echoed(pair, upto);

@@ -80,19 +80,19 @@ impl Kernel {
 
     pub(super) fn look_for_missing(&mut self, pair: PairId, names: &[Export]) {
         let searching = !self.db.missing.is_empty();
-        let missing = Missing { entry: self.peers[pair].row.received, reported: self.next_id() };
+        let missing = Missing { entry: self.peers[pair].row.received, reported: self.ids.draw() };
         for name in names {
             self.db.missing.put((pair, *name), missing);
         }
         if !searching && !names.is_empty() {
-            let began = self.next_id();
+            let began = self.ids.draw();
             self.add_job(Work::Reindex { began, from: Some(ObjectId(0)) });
         }
     }
 
     /// Searches one slice of the objects for imports that have lost their rows. After that, drops what it did not find.
     pub(crate) fn reindex(&mut self, began: u64, from: Option<ObjectId>) -> Option<Work> {
-        let limit = self.step_rows();
+        let limit = self.limits.step_rows();
         if let Some(from) = from {
             let mut imports = Vec::new();
             let from = self.graph.objects().slice(&from, 16 * limit, |id, object| {
@@ -122,7 +122,7 @@ impl Kernel {
         match (self.db.missing.is_empty(), searched.is_empty()) {
             (true, _) => None,
             (false, false) => Some(Work::Reindex { began, from: None }),
-            (false, true) => Some(Work::Reindex { began: self.next_id(), from: Some(ObjectId(0)) }),
+            (false, true) => Some(Work::Reindex { began: self.ids.draw(), from: Some(ObjectId(0)) }),
         }
     }
 }

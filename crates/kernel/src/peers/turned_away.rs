@@ -8,7 +8,7 @@ use vatkeep_wire::Question;
 
 use crate::{
     Kernel,
-    route::{target_rejected_as, undeliverable},
+    graph::{target_rejected_as, undeliverable},
     state::PairId,
 };
 

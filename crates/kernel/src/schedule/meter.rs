@@ -15,11 +15,32 @@ pub trait Meter {
 }
 
 /// For a driver that has no clock: every lap takes the same time.
-pub(super) struct EvenLaps;
+struct EvenLaps;
 
 impl Meter for EvenLaps {
     fn lap_ns(&mut self) -> u64 {
         1000
+    }
+}
+
+pub(crate) struct Stopwatch {
+    pub meter: Box<dyn Meter>,
+    /// The sum of the meter's laps.
+    pub(super) clock_ns: u64,
+}
+
+impl Default for Stopwatch {
+    fn default() -> Self {
+        Self { meter: Box::new(EvenLaps), clock_ns: 0 }
+    }
+}
+
+impl Stopwatch {
+    /// The time since the last lap, which is no earlier than the start of this step.
+    pub fn lap_ns(&mut self) -> u64 {
+        let lap_ns = self.meter.lap_ns();
+        self.clock_ns += lap_ns;
+        lap_ns
     }
 }
 

@@ -14,6 +14,7 @@ mod tests;
 pub(crate) use lanes::Backlog;
 use lanes::{Demand, Lane, Lanes, TURN_NS, Turn};
 pub use meter::Meter;
+pub(crate) use meter::Stopwatch;
 
 use crate::{
     Kernel,
@@ -52,12 +53,8 @@ pub enum Pace {
     Later,
 }
 
+#[derive(Default)]
 pub(crate) struct Scheduler {
-    pub meter: Box<dyn Meter>,
-    /// The sum of the meter's laps.
-    clock_ns: u64,
-    /// Sources that may have work, and have yet to be asked how much.
-    woken: Vec<Source>,
     lanes: Lanes,
     lateness: lateness::Lateness,
     pub pacers: pacing::Pacers,
@@ -66,42 +63,9 @@ pub(crate) struct Scheduler {
     since_eviction_ns: u64,
 }
 
-impl Default for Scheduler {
-    fn default() -> Self {
-        Self {
-            meter: Box::new(meter::EvenLaps),
-            clock_ns: 0,
-            woken: Vec::new(),
-            lanes: Lanes::default(),
-            lateness: Default::default(),
-            pacers: Default::default(),
-            time: TimeSpent::default(),
-            since_eviction_ns: 0,
-        }
-    }
-}
-
 impl Scheduler {
-    /// The source takes turns until one of its steps finds nothing to do.
-    pub fn wake(&mut self, source: Source) {
-        if self.woken.last() != Some(&source) && !self.lanes.is_ready(source) {
-            self.woken.push(source);
-        }
-    }
-
-    /// The time since the last lap, which is no earlier than the start of this step.
-    pub fn lap_ns(&mut self) -> u64 {
-        let lap_ns = self.meter.lap_ns();
-        self.clock_ns += lap_ns;
-        lap_ns
-    }
-
     pub fn is_late(&self) -> bool {
         self.lanes.is_late
-    }
-
-    fn is_idle(&self) -> bool {
-        self.lanes.is_idle() && self.woken.is_empty()
     }
 
     pub fn sealed(&mut self) {
@@ -111,7 +75,7 @@ impl Scheduler {
 
 impl Kernel {
     pub fn set_meter(&mut self, meter: Box<dyn Meter>) {
-        self.scheduler.meter = meter;
+        self.stopwatch.meter = meter;
     }
 
     pub fn pace(&self) -> Pace {
@@ -121,7 +85,7 @@ impl Kernel {
     /// Runs cranks and jobs for about `budget_us`, or until short queues have been served and only backlogs and jobs
     /// are left. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
-        self.scheduler.lap_ns();
+        self.stopwatch.lap_ns();
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
             self.resume_commands_behind_consequences();
@@ -131,17 +95,17 @@ impl Kernel {
             }
             return self.eviction_is_due();
         }
-        let until_ns = self.scheduler.clock_ns.saturating_add(budget_us.saturating_mul(1000));
+        let until_ns = self.stopwatch.clock_ns.saturating_add(budget_us.saturating_mul(1000));
         self.check_lateness();
         self.wake_sources();
         self.line_up();
-        while self.scheduler.clock_ns < until_ns
+        while self.stopwatch.clock_ns < until_ns
             && self.catch_up(until_ns)
             && let Some((source, demand)) = self.scheduler.lanes.next()
         {
             self.take_turn(source, demand, until_ns);
             self.line_up();
-            if self.scheduler.is_idle() {
+            if self.is_idle() {
                 self.wake_sources();
                 self.line_up();
             } else if demand.is_short() && self.scheduler.lanes.has_answers_waiting() {
@@ -153,24 +117,28 @@ impl Kernel {
 
     /// Carries out what was put off. Returns whether other steps may follow now.
     fn catch_up(&mut self, until_ns: u64) -> bool {
-        while self.has_put_off() {
-            if self.scheduler.clock_ns >= until_ns || self.is_batch_full() || !self.is_ready() {
+        while self.vats.has_put_off() {
+            if self.stopwatch.clock_ns >= until_ns || self.log.is_batch_full() || !self.is_ready() {
                 return false;
             }
             self.carry_out_stored();
             self.finish_step();
             self.log.footprints().end_step();
             self.resume_commands_behind_consequences();
-            let spent_ns = self.scheduler.lap_ns();
+            let spent_ns = self.stopwatch.lap_ns();
             self.scheduler.time.jobs_ns += spent_ns;
             self.scheduler.since_eviction_ns += spent_ns;
             self.line_up();
         }
-        !self.is_batch_full()
+        !self.log.is_batch_full()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.scheduler.lanes.is_idle() && !self.waits.has_woken()
     }
 
     fn is_ready(&self) -> bool {
-        if self.has_put_off() { !self.is_waiting(Source::Consequences) } else { !self.scheduler.is_idle() }
+        if self.vats.has_put_off() { !self.waits.is_waiting(Source::Consequences) } else { !self.is_idle() }
     }
 
     /// It is in no lane, since it must go on while the kernel is stalled or fenced, and need not delay a seal.
@@ -178,19 +146,22 @@ impl Kernel {
         let turns = if self.eviction_is_late() { TURNS_PER_LATE_EVICTION } else { TURNS_PER_EVICTION };
         let worked_ns =
             std::mem::take(&mut self.scheduler.since_eviction_ns).max(budget_us.saturating_mul(1000));
-        let began_ns = self.scheduler.clock_ns;
-        while self.eviction_is_due() && self.scheduler.clock_ns - began_ns <= worked_ns / turns {
+        let began_ns = self.stopwatch.clock_ns;
+        while self.eviction_is_due() && self.stopwatch.clock_ns - began_ns <= worked_ns / turns {
             self.evict_rows(EVICTED_AT_ONCE);
-            self.scheduler.time.eviction_ns += self.scheduler.lap_ns();
+            self.scheduler.time.eviction_ns += self.stopwatch.lap_ns();
         }
     }
 
     fn line_up(&mut self) {
-        while let Some(source) = self.scheduler.woken.pop() {
+        while let Some(source) = self.waits.next_woken() {
+            if self.scheduler.lanes.is_ready(source) {
+                continue;
+            }
             let demand = self.demand(source);
             // Most of a vat's tasks have been run by the source that queued them.
             let is_done = matches!(source, Source::Vat(_)) && demand.entries == 0;
-            if !is_done && !self.scheduler.lanes.is_ready(source) {
+            if !is_done {
                 self.scheduler.lanes.add(source, demand);
             }
         }
@@ -205,7 +176,7 @@ impl Kernel {
                 (if is_catching_up { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
             }
             Source::Vat(vat) => (Lane::Live, self.vats[vat].queue().entries),
-            Source::Clients if self.scheduler.lanes.is_behind() && self.clients_are_a_crowd() => {
+            Source::Clients if self.scheduler.lanes.is_behind() && self.clients.are_a_crowd() => {
                 (Lane::Crowd, 0)
             }
             Source::Clients | Source::Timers | Source::Consequences | Source::Withheld => (Lane::Live, 0),
@@ -218,7 +189,7 @@ impl Kernel {
 
     /// Wakes the sources whose work is found by looking rather than announced.
     fn wake_sources(&mut self) {
-        self.end_due_throttles();
+        self.with_vats(|vats| vats.end_due_throttles());
         let now = self.clock.now.steady_us;
         let (timers_us, sweeping_us) = (self.timers_at(), self.sweeping_at());
         let may_sweep = sweeping_us.is_some_and(|due| due <= now);
@@ -236,7 +207,7 @@ impl Kernel {
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
         ] {
             if ready {
-                self.scheduler.wake(source);
+                self.waits.wake(source);
             }
         }
     }
@@ -269,32 +240,36 @@ impl Kernel {
 
     fn may_advance_job(&self) -> bool {
         !self.db.jobs.is_empty()
-            && !self.is_waiting(Source::Jobs)
-            && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
+            && !self.waits.is_waiting(Source::Jobs)
+            && !self.log.must_wait_for_checkpoint(self.log.spare_job_steps)
     }
 
     fn may_collect(&self) -> bool {
         self.graph.deferred_count() > 0
-            && !self.is_waiting(Source::Released)
-            && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
+            && !self.waits.is_waiting(Source::Released)
+            && !self.log.must_wait_for_checkpoint(self.log.spare_collection_steps)
     }
 
     fn take_turn(&mut self, source: Source, demand: Demand, until_ns: u64) {
-        let began_ns = self.scheduler.clock_ns;
+        let began_ns = self.stopwatch.clock_ns;
         let until_ns = until_ns.min(began_ns + TURN_NS);
         self.log.footprints().begin_turn(demand.entries);
         let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
-        while has_more && self.scheduler.clock_ns < until_ns && !self.is_batch_full() && !self.has_put_off() {
+        while has_more
+            && self.stopwatch.clock_ns < until_ns
+            && !self.log.is_batch_full()
+            && !self.vats.has_put_off()
+        {
             let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
             has_more = held_until_us <= self.clock.now.steady_us && self.step(source);
             steps += u64::from(has_more);
             self.finish_step();
             self.log.footprints().end_step();
-            self.scheduler.lap_ns();
+            self.stopwatch.lap_ns();
         }
         self.scheduler.pacers.running = None;
-        let spent_ns = self.scheduler.clock_ns - began_ns;
+        let spent_ns = self.stopwatch.clock_ns - began_ns;
         *meter::account_of(&mut self.scheduler.time, source) += spent_ns;
         self.scheduler.since_eviction_ns += spent_ns;
         let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more };
@@ -305,10 +280,10 @@ impl Kernel {
     fn step(&mut self, source: Source) -> bool {
         match source {
             Source::Peer(pair) => self.take_entry(pair),
-            Source::Vat(vat) => self.run_next_task(vat),
+            Source::Vat(vat) => self.with_vats(|vats| vats.run_next_task(vat)),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
-            Source::Withheld => self.release_withheld(),
+            Source::Withheld => self.with_vats(|vats| vats.release_withheld()),
             Source::Released if self.may_collect() => {
                 self.log.spare_collection_steps = self.log.spare_collection_steps.saturating_sub(1);
                 self.collect_stored()
@@ -340,7 +315,8 @@ impl Kernel {
             self.vats.next_throttle_end_us(),
             self.door_overdue_at_us(),
         ];
-        let can_work = self.is_running() && !self.is_stalled() && (self.is_ready() || !self.has_put_off());
+        let can_work =
+            self.is_running() && !self.is_stalled() && (self.is_ready() || !self.vats.has_put_off());
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }
 }

@@ -1,8 +1,10 @@
 //! Local IDs. Objects, promises and suspended calls draw theirs from one counter, and none is ever reused.
 
+use std::rc::Rc;
+
 use serde::{Deserialize, Serialize};
 
-use super::key_via;
+use super::{Backing, key_via};
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident($number:ty);)+) => {$(
@@ -64,3 +66,33 @@ key_via!(
         if kind == 0 { Slot::Object(ObjectId(number)) } else { Slot::Promise(PromiseId(number)) }
     }
 );
+
+/// The counter that IDs are drawn from.
+pub(crate) struct Ids {
+    last: u64,
+    pub last_at_boot: u64,
+    backing: Rc<Backing>,
+}
+
+impl Ids {
+    pub fn after(last: u64, backing: &Rc<Backing>) -> Self {
+        Self { last, last_at_boot: last, backing: backing.clone() }
+    }
+
+    #[inline]
+    pub fn draw(&mut self) -> u64 {
+        self.last += 1;
+        self.backing.footprints.drew(self.last);
+        self.last
+    }
+
+    /// Returns the last of them.
+    pub fn draw_many(&mut self, count: u64) -> u64 {
+        self.last += count;
+        self.last
+    }
+
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+}

@@ -53,6 +53,11 @@ impl Misses {
     pub fn any(&self) -> bool {
         !self.noted.borrow().is_empty()
     }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.noted.borrow().len()
+    }
 }
 
 impl Backing {

@@ -23,21 +23,22 @@ mod unsorted;
 
 use std::rc::Rc;
 
+use vatkeep_abi::CodeId;
+use vatkeep_wire::{Export, KernelId, Question, Token};
+
+use crate::admin::Action;
+
 pub(crate) use chunk::Chunk;
 pub(crate) use footprints::{Footprints, Print};
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
 pub(crate) use misses::Misses;
-pub(crate) use reader::Reader;
+pub(crate) use reader::{Cold, Reader};
 pub(crate) use rows::*;
 pub(crate) use small::Body;
 pub(crate) use table::{AnyTable, Backing, Row, Table};
 pub(crate) use tail::Tail;
 pub(crate) use unsorted::Scope;
-use vatkeep_abi::CodeId;
-use vatkeep_wire::{Export, KernelId, Question, Token};
-
-use crate::{admin::Action, graph::Graph};
 
 /// The version of this layout and of the types in [`rows`].
 /// It only adds to the one before, which therefore reads as it is.
@@ -63,7 +64,23 @@ pub(crate) type Family = (u64, u32);
 /// A table and its tag.
 pub(crate) type Tagged<'a> = (u8, &'a mut dyn AnyTable);
 
+/// One owner's tables. Only that owner has the group, and it may lend others what the group is read as.
 macro_rules! tables {
+    ($group:ident, read as $rows:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
+        ordered $ordered:literal $(, $option:ident($($argument:expr)?))?;)+) => {
+        tables! { $group; $($(#[$doc])* $tag $name: $key => $value, ordered $ordered $(, $option($($argument)?))?;)+ }
+
+        #[expect(dead_code, reason = "no one else reads some of the tables")]
+        pub(crate) struct $rows<'a> {
+            $(pub $name: Reader<'a, $key, $value>,)+
+        }
+
+        impl $group {
+            pub fn rows(&mut self) -> $rows<'_> {
+                $rows { $($name: self.$name.reader(),)+ }
+            }
+        }
+    };
     ($group:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
         ordered $ordered:literal $(, $option:ident($($argument:expr)?))?;)+) => {
         pub(crate) struct $group {
@@ -71,7 +88,7 @@ macro_rules! tables {
         }
 
         impl $group {
-            const OWN_COUNT: usize = [$($tag),+].len();
+            pub const COUNT: usize = [$($tag),+].len();
 
             pub fn new(backing: &Rc<Backing>) -> Self {
                 Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.$option($($argument)?))?,)+ }
@@ -84,16 +101,21 @@ macro_rules! tables {
     };
 }
 
-impl Tables {
-    pub const COUNT: usize = Self::OWN_COUNT + GraphTables::OWN_COUNT;
+pub(crate) const TABLES: usize =
+    Tables::COUNT + GraphTables::COUNT + VatTables::COUNT + ClientTables::COUNT + TimerTables::COUNT;
 
-    /// These and the graph's, in the order of their tags, from 1.
-    pub fn all<'a>(&'a mut self, graph: &'a mut Graph) -> [&'a mut dyn AnyTable; Self::COUNT] {
-        let mut all = [const { None }; Self::COUNT];
-        self.tagged().chain(graph.tables()).for_each(|(tag, table)| all[usize::from(tag) - 1] = Some(table));
+/// Every owner's tables, in the order of their tags, from 1. They can only be logged, replayed and evicted.
+macro_rules! all_tables {
+    ($owners:expr) => {{
+        let tagged = ($owners.db.tagged().chain($owners.graph.tables()).chain($owners.timers.tables()))
+            .chain($owners.vats.tables())
+            .chain($owners.clients.tables());
+        let mut all = [const { None }; $crate::state::TABLES];
+        tagged.for_each(|(tag, table)| all[usize::from(tag) - 1] = Some(table));
         all.map(|table| table.expect("tags have no gaps"))
-    }
+    }};
 }
+pub(crate) use all_tables;
 
 tables! {
     GraphTables;
@@ -107,13 +129,14 @@ tables! {
     32 waiters: Slot => u64, ordered false, numbered();
     /// The counts of large nodes, where those have changed since the node was written.
     51 counts: Slot => Recount, ordered false, numbered();
+    68 loans: Borrower => Loan, ordered false;
+    /// The bodies that promises have left to the keys that borrow them, and how many keys borrow each promise's.
+    70 bodies: PromiseId => Body, ordered false, numbered();
+    71 body_keys: PromiseId => u64, ordered false, numbered();
 }
 
 tables! {
-    Tables;
-    /// One row, at 0.
-    1 identity: u8 => Identity, ordered false;
-    2 branches: u32 => Branch, ordered false;
+    VatTables, read as VatRows;
     3 codes: CodeNo => CodeId, ordered false;
     4 modules: CodeNo => serde_bytes::ByteBuf, ordered false;
     5 vats: VatId => VatRow, ordered false;
@@ -127,12 +150,48 @@ tables! {
     12 suspended: CallId => Suspended, ordered false, numbered();
     /// Promises left open with no stated deadline, which a restart rejects.
     13 volatile: PromiseId => (), ordered false, numbered();
+    /// A target and its watcher.
+    16 watches: (ObjectId, ObjectId) => (), ordered true;
+    40 alarm_kinds: VatId => Vec<AlarmKind>, ordered false;
+    /// Alarms that wait for their time.
+    41 pending_alarms: AlarmKey => AlarmTimer, ordered false;
+    42 raised_alarms: AlarmKey => (), ordered true;
+    /// What earlier steps had no room for, oldest first.
+    52 consequences: u64 => Consequence, ordered true;
+    /// Who must wait for room on the disk before a long value is made: for the pair, or with the last of all IDs, for the store.
+    66 withheld: (PairId, Listener) => (), ordered true;
+}
+
+tables! {
+    ClientTables, read as ClientRows;
+    26 urls: Token => Url, ordered false;
+    /// Only what was stored before format 3.
+    27 outcomes: OutcomeKey => Recorded, ordered false;
+    /// The URLs of objects that operators imported by name.
+    28 introductions: ObjectId => Token, ordered false, numbered();
+    49 keys: KeyHash => KeyRow, ordered false;
+    /// How many calls with keys are open at each URL.
+    56 open_calls: Token => u64, ordered false;
+    /// At 0, the promises from before format 4 that `open_calls` has yet to count.
+    63 uncounted: u8 => std::ops::Range<PromiseId>, ordered false;
+    64 url_keys: Token => UrlKeys, ordered false;
+}
+
+tables! {
+    TimerTables;
     /// Deadlines that programs stated, by the wall clock.
     14 deadlines: TimerKey => Timer, ordered true, numbered();
     /// The kernel's own timers, by its uptime.
     15 expiries: TimerKey => Timer, ordered true, numbered();
-    /// A target and its watcher.
-    16 watches: (ObjectId, ObjectId) => (), ordered true;
+    /// The ends of programs' spans, by the steady clock.
+    43 spans: TimerKey => Timer, ordered true, numbered();
+}
+
+tables! {
+    Tables;
+    /// One row, at 0.
+    1 identity: u8 => Identity, ordered false;
+    2 branches: u32 => Branch, ordered false;
     17 peers: KernelId => PeerRow, ordered false;
     18 pairs: PairId => PairRow, ordered false;
     /// Keyed by the number of each chunk's first entry.
@@ -148,11 +207,6 @@ tables! {
     24 pins: (PairId, u64) => ObjectId, ordered false;
     /// Our unanswered claims, by their numbers in the stream to the home.
     25 claims: (PairId, u64) => Claim, ordered false;
-    26 urls: Token => Url, ordered false;
-    /// Only what was stored before format 3.
-    27 outcomes: OutcomeKey => Recorded, ordered false;
-    /// The URLs of objects that operators imported by name.
-    28 introductions: ObjectId => Token, ordered false, numbered();
     30 jobs: u64 => Job, ordered true;
     /// Imports that a home says we should have rows for.
     33 missing: (PairId, Export) => Missing, ordered false;
@@ -165,12 +219,6 @@ tables! {
     38 stray_names: ObjectId => Stray, ordered false, numbered();
     /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
     39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
-    40 alarm_kinds: VatId => Vec<AlarmKind>, ordered false;
-    /// Alarms that wait for their time.
-    41 pending_alarms: AlarmKey => AlarmTimer, ordered false;
-    42 raised_alarms: AlarmKey => (), ordered true;
-    /// The ends of programs' spans, by the steady clock.
-    43 spans: TimerKey => Timer, ordered true, numbered();
     /// One row, at 0.
     44 anchor: u8 => Anchor, ordered false;
     /// Only what was stored in format 3. Nothing reads it.
@@ -181,20 +229,15 @@ tables! {
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
-    49 keys: KeyHash => KeyRow, ordered false;
     /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
     /// At 1, the last ID that was given out before it began.
     50 history: u8 => u64, ordered false;
-    /// What earlier steps had no room for, oldest first.
-    52 consequences: u64 => Consequence, ordered true;
     /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
     53 sequels: SequelKey => u64, ordered true;
     /// The later incarnation of this kernel that each member says, with no proof, that it knows.
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.
     55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
-    /// How many calls with keys are open at each URL.
-    56 open_calls: Token => u64, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;
     /// Where each reference of a network file came from, by the hash of its name.
@@ -206,19 +249,10 @@ tables! {
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
     /// The bytes that the pair's link can drain in time, once it has been timed.
     62 drainable: PairId => u64, ordered false;
-    /// At 0, the promises from before format 4 that `open_calls` has yet to count.
-    63 uncounted: u8 => std::ops::Range<PromiseId>, ordered false;
-    64 url_keys: Token => UrlKeys, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
-    /// Who must wait for room on the disk before a long value is made: for the pair, or with the last of all IDs, for the store.
-    66 withheld: (PairId, Listener) => (), ordered true;
     /// The last incarnation of each peer to say that it has retired this kernel.
     67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
-    68 loans: Borrower => Loan, ordered false;
     /// One row, at 0.
     69 growth: u8 => Growth, ordered false;
-    /// The bodies that promises have left to the keys that borrow them, and how many keys borrow each promise's.
-    70 bodies: PromiseId => Body, ordered false, numbered();
-    71 body_keys: PromiseId => u64, ordered false, numbered();
 }

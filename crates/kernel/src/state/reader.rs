@@ -1,17 +1,64 @@
-//! A table that is lent out for reading. Reading fills caches, so a shared borrow would not do.
+//! Reading a table without the right to change it.
+//!
+//! A [`Reader`] fills the table's cache, so it is for work that runs alone. A step that may run beside others has only a
+//! shared borrow of another owner's table, and reads past the cache.
 
 use std::borrow::Cow;
 
 use super::{
-    Key, Table,
+    Key, Scope, Table,
     table::{Row, decode, write_key},
 };
+
+/// A probe has missed the row, which may or may not exist. An errand is fetching it.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(crate) struct Cold;
 
 pub(crate) struct Reader<'a, K, V>(&'a mut Table<K, V>);
 
 impl<K: Key, V: Row> Table<K, V> {
     pub fn reader(&mut self) -> Reader<'_, K, V> {
         Reader(self)
+    }
+
+    /// Like `get`, for a probe that must tell a cold row from an absent one.
+    #[inline]
+    pub fn read(&mut self, key: &K) -> Result<Option<&V>, Cold> {
+        let before = self.backing.misses.count();
+        match self.locate(key) {
+            Some(place) => Ok(Some(&self.cache.row(place).value)),
+            None if self.backing.misses.count() > before => Err(Cold),
+            None => Ok(None),
+        }
+    }
+
+    /// Like [`Self::read`], but what the cache keeps stays as it would have been.
+    #[inline]
+    pub fn peek(&self, key: &K) -> Result<Option<Cow<'_, V>>, Cold> {
+        if let Some(place) = self.cache.search(key) {
+            return Ok(Some(Cow::Borrowed(&self.cache.row(place).value)));
+        }
+        let mut row = None;
+        self.read_stored(key, &mut |bytes| row = Some(Cow::Owned(decode(bytes))))?;
+        Ok(row)
+    }
+
+    /// A probe for a row that its owner is about to be sent mail about.
+    #[inline]
+    pub fn need(&self, key: &K) {
+        if self.cached_rows < self.rows && self.cache.search(key).is_none() {
+            _ = self.read_stored(key, &mut |_| {});
+        }
+    }
+
+    /// For a key that has no row in memory.
+    fn read_stored(&self, key: &K, found: &mut dyn FnMut(&[u8])) -> Result<(), Cold> {
+        if self.cached_rows == self.rows || self.is_known_absent(key) {
+            return Ok(());
+        }
+        let mut buffer = self.backing.key_buffer.borrow_mut();
+        write_key(&mut buffer, self.tag, key);
+        if self.backing.get(&buffer, found) { Ok(()) } else { Err(Cold) }
     }
 }
 
@@ -24,6 +71,20 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
     #[inline]
     pub fn get(self, key: &K) -> Option<&'a V> {
         self.0.get(key)
+    }
+
+    #[inline]
+    pub fn read(self, key: &K) -> Result<Option<&'a V>, Cold> {
+        self.0.read(key)
+    }
+
+    /// A cold row looks absent.
+    pub fn peek(self, key: &K) -> Option<Cow<'a, V>> {
+        self.0.peek(key).unwrap_or(None)
+    }
+
+    pub fn scan_within(self, scope: Scope, from: &K, visit: impl FnMut(&K, &V) -> bool) {
+        self.0.scan_within(scope, from, visit);
     }
 
     pub fn scan(self, from: &K, visit: impl FnMut(&K, &V) -> bool) {
@@ -47,20 +108,5 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
     /// The row, if it is in memory.
     pub fn cached(self, key: &K) -> Option<&'a V> {
         Some(&self.0.cache.row(self.0.cache.search(key)?).value)
-    }
-
-    /// Like `get`, but what the cache keeps stays as it would have been.
-    pub fn peek(self, key: &K) -> Option<Cow<'a, V>> {
-        let table = &*self.0;
-        if let Some(place) = table.cache.search(key) {
-            return Some(Cow::Borrowed(&table.cache.row(place).value));
-        }
-        let mut row = None;
-        if !table.is_known_absent(key) {
-            let mut buffer = table.backing.key_buffer.borrow_mut();
-            write_key(&mut buffer, table.tag, key);
-            table.backing.get(&buffer, &mut |bytes| row = Some(decode(bytes)));
-        }
-        row.map(Cow::Owned)
     }
 }

@@ -1,7 +1,7 @@
 //! Bytes that are usually few, kept inside their row. An allocation costs a cache miss when it is made and another
 //! each time that it is read.
 
-use std::{ops::Deref, rc::Rc};
+use std::{ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -13,7 +13,7 @@ pub(crate) type Body = Small<70>;
 pub(crate) enum Small<const N: usize> {
     /// Padded with zeros.
     Short(u8, [u8; N]),
-    Long(Rc<[u8]>),
+    Long(Arc<[u8]>),
 }
 
 impl<const N: usize> Small<N> {

@@ -33,8 +33,9 @@ const TOMBSTONE_BYTES: usize = 96;
 const CHANGE_BYTES: u64 = 32;
 const PREFETCHED_ROWS: usize = 8;
 
-pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
-impl<T: Clone + Serialize + DeserializeOwned + 'static> Row for T {}
+/// It can go to another thread with the part that owns it, and be read from there.
+pub(crate) trait Row: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Row for T {}
 
 /// What all of a kernel's tables share.
 pub(crate) struct Backing {
@@ -154,7 +155,7 @@ pub(crate) struct Table<K, V> {
     changed: Vec<Place>,
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
-    cached_rows: u64,
+    pub(super) cached_rows: u64,
     absences: Absences<K>,
     /// Every live row that the storage may lack, but for those that are `unsorted`. Unless the table is `ordered`, it is
     /// built on the first scan and dropped when idle.
@@ -395,7 +396,7 @@ impl<K: Key, V: Row> Table<K, V> {
 
     /// Brings a row into memory, if there is one.
     #[inline]
-    fn locate(&mut self, key: &K) -> Option<Place> {
+    pub(super) fn locate(&mut self, key: &K) -> Option<Place> {
         match self.cache.find(key) {
             Some(place) => {
                 self.cache.row_mut(place).used = true;

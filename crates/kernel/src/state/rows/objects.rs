@@ -5,7 +5,7 @@ use vatkeep_abi::Code;
 use vatkeep_wire::{Export, Incarnation, Name, Tag};
 
 use super::Message;
-use crate::state::{PairId, PromiseId, VatId, key_via};
+use crate::state::{MapKey, ObjectId, PairId, PromiseId, Tail, VatId, ids::Slot, key_via};
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Holds {
@@ -119,3 +119,13 @@ key_via!(Name, |name: Name| (name.home, name.incarnation.0, name.number, name.ta
 )| {
     Name { home, incarnation: Incarnation(incarnation), number, tag: Tag(tag) }
 });
+
+/// The least key of an owner's maps.
+pub(crate) fn first_map_key(owner: ObjectId) -> MapKey {
+    (owner, 0, ObjectId(0), Tail::default())
+}
+
+/// The object in a map key, if it has one.
+pub(crate) fn key_slot(key: &MapKey) -> Option<Slot> {
+    (key.2 != ObjectId(0)).then_some(Slot::Object(key.2))
+}

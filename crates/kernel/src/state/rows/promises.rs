@@ -1,6 +1,6 @@
 //! Promises: who decides each, and who listens.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Deadline, Moment, Time};
@@ -43,7 +43,7 @@ impl Node for Promise {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Consequence {
     /// If the value is just another promise, it follows that one.
-    Settle(PromiseId, Rc<Outcome>),
+    Settle(PromiseId, Arc<Outcome>),
     /// The promise that it follows has settled.
     Follow(PromiseId),
     /// The promise has a new decider, so the calls queued on it can move on.
@@ -88,8 +88,8 @@ pub(crate) struct Relay {
 pub(crate) enum PromiseState {
     /// It stays until it settles, held or not.
     Pending(Pending),
-    /// If the value is just another promise, it [borrows](crate::loans) that one's.
-    Settled(Rc<Outcome>),
+    /// If the value is just another promise, it [borrows](crate::graph::loans) that one's.
+    Settled(Arc<Outcome>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

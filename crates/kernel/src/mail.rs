@@ -1,0 +1,174 @@
+//! How owners reach each other.
+//!
+//! A step changes only its owner's rows, and posts anything else. Mail is never stored: [the router](crate::router) delivers
+//! all of it before the step ends. It follows these rules.
+//!
+//! 1. An owner gets its mail in the order posted. Nothing depends on the order between two owners' mail.
+//! 2. Mail is not refused and does not wait. Its sender has asked the [policy](crate::policy), and has probed its rows.
+//! 3. A reference in the mail holds nothing, so nothing is collected while any is on its way.
+//! 4. A pair passes a promise as it is when the mail arrives, with the values of all the settled ones that it leads to. So
+//!    such mail is *urgent*: the vats settle nothing and send nothing until it has been delivered.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use smol_str::SmolStr;
+use vatkeep_abi::{Code, Rejection};
+use vatkeep_wire::{Question, Receipt, Target};
+
+use crate::{
+    graph::Way,
+    policy::Cost,
+    state::{
+        Call, Import, Load, Message, ObjectId, Outcome, OutcomeKey, PairId, PromiseId, Relay, Slot, VatId,
+        Work,
+    },
+};
+
+/// About what an entry adds to a record besides its value, and what each of its references adds besides its own bytes.
+const ENTRY_BYTES: u64 = 32;
+const REFERENCE_BYTES: u64 = 64;
+
+pub(crate) enum ToPairs {
+    Call(Outgoing),
+    /// The promise that the peer was owed has settled. `owner` stores the outcome.
+    Resolve {
+        pair: PairId,
+        question: Question,
+        owner: PromiseId,
+        outcome: Arc<Outcome>,
+    },
+    /// The peer's call has ended as it arrived, and never had a promise.
+    Return {
+        pair: PairId,
+        number: u64,
+        outcome: Outcome,
+    },
+    /// The peer's call has not, and this is its result.
+    Owe {
+        pair: PairId,
+        number: u64,
+        result: PromiseId,
+    },
+    /// A one-way call from before release 0.5 has failed.
+    Failed {
+        pair: PairId,
+        receipt: Receipt,
+        method: Box<str>,
+        error: Box<Rejection>,
+    },
+    /// One of the promises that the peer was to decide waits for it no more.
+    Decided(PairId),
+    /// A history that is lost may have sent the next call.
+    MayHaveLeft(PairId),
+    Overdraw(PairId, VatId, Load),
+    /// The last calls will cost so many entries more than their number.
+    Surcharge(PairId, u64),
+    /// Something waits for the peer, though its outbox may be empty.
+    Dial(PairId),
+    /// Our object has broken.
+    Gone(ObjectId, Code),
+    /// Each of these has been collected.
+    DropImport(ObjectId, Import),
+    DropStray(ObjectId),
+    DropRelay(PromiseId, Box<Relay>),
+    /// All that was put off behind the stored sequels is done.
+    EndSequels,
+}
+
+/// A call for a peer. The pair gives `result` the number of its entry.
+pub(crate) struct Outgoing {
+    pub pair: PairId,
+    pub target: Target,
+    pub method: SmolStr,
+    pub args: Message,
+    pub result: PromiseId,
+    pub hops: u8,
+    pub expires_in_ms: Option<u64>,
+}
+
+pub(crate) enum ToVats {
+    /// A client's call has been admitted. Its result has a number, and no row yet.
+    Call { way: Way, call: Call, result: PromiseId, key: Option<OutcomeKey> },
+}
+
+/// A promise that a client waits for, or that has a key, has settled. `owner` stores the outcome.
+pub(crate) struct ToClients {
+    pub promise: PromiseId,
+    pub key: Option<OutcomeKey>,
+    pub since_s: u32,
+    pub owner: PromiseId,
+    pub outcome: Arc<Outcome>,
+}
+
+/// For work that runs alone.
+pub(crate) enum ToKernel {
+    Job(Work),
+    /// The promise has begun to wait for something older than itself.
+    Waits(PromiseId),
+}
+
+#[derive(Default)]
+pub(crate) struct Mail {
+    pairs: VecDeque<ToPairs>,
+    pub vats: VecDeque<ToVats>,
+    pub clients: VecDeque<ToClients>,
+    pub kernel: VecDeque<ToKernel>,
+    /// About how much the pairs' mail will write.
+    bytes: u64,
+    is_urgent: bool,
+    /// What the calls in it that move on from promises will add to each outbox.
+    forwarded: Vec<(PairId, Cost)>,
+}
+
+impl Mail {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty() & self.vats.is_empty() & self.clients.is_empty() & self.kernel.is_empty()
+    }
+
+    #[inline]
+    pub fn post(&mut self, mail: ToPairs) {
+        match &mail {
+            ToPairs::Call(call) => self.weigh(Ok(&call.args)),
+            ToPairs::Resolve { outcome, .. } => self.weigh((**outcome).as_ref()),
+            ToPairs::Return { outcome, .. } => self.weigh(outcome.as_ref()),
+            _ => {}
+        }
+        self.pairs.push_back(mail);
+    }
+
+    #[inline]
+    fn weigh(&mut self, value: Result<&Message, &Rejection>) {
+        let slots = value.map_or(&[][..], |value| &value.slots);
+        self.is_urgent |= slots.iter().any(|slot| matches!(slot, Slot::Promise(_)));
+        self.bytes += ENTRY_BYTES
+            + REFERENCE_BYTES * slots.len() as u64
+            + value.map_or_else(|error| (error.message.len() + error.data.len()) as u64, Message::size_bytes);
+    }
+
+    /// The caller takes all of it.
+    #[inline]
+    pub fn next_for_pairs(&mut self) -> Option<ToPairs> {
+        (self.bytes, self.is_urgent) = (0, false);
+        self.forwarded.clear();
+        self.pairs.pop_front()
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    pub fn forwarded_to(&mut self, pair: PairId) -> &mut Cost {
+        let place = self.forwarded.iter().rposition(|(other, _)| *other == pair).unwrap_or_else(|| {
+            self.forwarded.push((pair, Cost::default()));
+            self.forwarded.len() - 1
+        });
+        &mut self.forwarded[place].1
+    }
+}

@@ -1,0 +1,78 @@
+//! The kernel's identity and history, as other owners see them.
+
+use std::hash::Hasher;
+
+use siphasher::sip128::Hasher128;
+use vatkeep_wire::Tag;
+
+use crate::{
+    ClientValue, Refusal,
+    admin::Mode,
+    secrets::Purpose,
+    state::{Identity, Import, Tables, VatId},
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Past<'a> {
+    identity: &'a Identity,
+    db: &'a Tables,
+}
+
+impl<'a> Past<'a> {
+    #[inline]
+    pub fn new(identity: &'a Identity, db: &'a Tables) -> Self {
+        Self { identity, db }
+    }
+
+    fn row(self, key: u8) -> Option<u64> {
+        self.db.history.peek(&key).expect("the table stays in memory").map(|row| *row)
+    }
+
+    /// What vats tell one history from another by. Only a start that may have lost something changes it.
+    pub fn mark(self) -> u64 {
+        self.row(0).unwrap_or(self.identity.incarnation.0)
+    }
+
+    /// Whether this ID is from before the last restore or move, so that a lost history may have had it too.
+    pub fn predates_restore(self, id: u64) -> bool {
+        self.row(1).is_some_and(|last| id <= last)
+    }
+
+    pub fn unavailable(self) -> Option<Refusal> {
+        Some(Refusal::Unavailable(match &self.identity.mode {
+            Mode::Running => return None,
+            Mode::Fenced { by } => {
+                format!("this kernel is fenced: peer {by} has seen history that its store lacks")
+            }
+            Mode::Unconfirmed { waiting_for } => {
+                format!(
+                    "this kernel's store is a copy, and {} peers have yet to confirm it",
+                    waiting_for.len()
+                )
+            }
+        }))
+    }
+
+    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
+    pub fn fingerprint(self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
+        let mut hasher = self.identity.signer(Purpose::Fingerprint);
+        hasher.write_u32(vat.0.to_le());
+        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
+        if let Some(Import { pair, export, .. }) = import {
+            hasher.write_u32(pair.0.to_le());
+            hasher.write(&export.tag.0);
+        }
+        hasher.finish()
+    }
+
+    /// Tells a repeat of a client's call from another call under the same key.
+    pub fn call_hash(self, method: &str, args: &ClientValue) -> Tag {
+        let mut hasher = self.identity.signer(Purpose::Call);
+        for part in [method.as_bytes(), &args.body] {
+            hasher.write_u64((part.len() as u64).to_le());
+            hasher.write(part);
+        }
+        args.refs.iter().for_each(|token| hasher.write(&token.0));
+        Tag(hasher.finish128().as_bytes())
+    }
+}

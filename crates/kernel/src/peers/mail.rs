@@ -1,0 +1,55 @@
+//! What the pairs do with their [mail](crate::mail).
+
+use vatkeep_wire::{Entry, Question};
+
+use crate::{
+    Kernel,
+    mail::ToPairs,
+    state::{Consequence, Message, SequelStage},
+};
+
+impl Kernel {
+    #[inline]
+    pub(crate) fn take_mail(&mut self, mail: ToPairs) {
+        match mail {
+            ToPairs::Call(ref call) => self.append_call(call),
+            ToPairs::Resolve { pair, question, owner, ref outcome } => {
+                self.send_value_of(pair, question, Some(owner), outcome)
+            }
+            ToPairs::Return { pair, number, ref outcome } => {
+                if let Some(object) = outcome.as_ref().ok().and_then(Message::as_reference) {
+                    self.add_answer(pair, Question::Result(number), object);
+                }
+                self.send_resolution(pair, Question::Result(number), outcome);
+            }
+            ToPairs::Owe { pair, number, result } => self.add_answer(pair, Question::Result(number), result),
+            ToPairs::Failed { pair, receipt, method, error } => {
+                _ = self.send(pair, &Entry::Failed { receipt, method: &method, error: *error })
+            }
+            ToPairs::Decided(pair) => self.pair_mut(pair).row.awaited -= 1,
+            ToPairs::MayHaveLeft(pair) => {
+                let row = &mut self.pair_mut(pair).row;
+                row.left = row.left.max(row.sent + 1);
+            }
+            ToPairs::Overdraw(pair, vat, load) => self.overdraw(pair, vat, load),
+            ToPairs::Surcharge(pair, entries) => {
+                self.peers.add_surcharge(pair, entries, &self.limits, &mut self.db)
+            }
+            // Only a peer that has entries waiting is sure to be dialled.
+            ToPairs::Dial(pair) if self.peers[pair].outbox().entries == 0 => {
+                _ = self.send(pair, &Entry::Ping)
+            }
+            ToPairs::Dial(_) => {}
+            ToPairs::Gone(id, code) => self.announce_gone(id, code),
+            ToPairs::DropImport(id, import) => self.drop_import(id, import),
+            ToPairs::DropStray(id) => self.forget_stray(id),
+            ToPairs::DropRelay(id, relay) => self.forget_relay(id, Some(relay)),
+            ToPairs::EndSequels => {
+                self.send_stored_sequels(SequelStage::Sent);
+                if !self.db.sequels.is_empty() {
+                    self.put_off(Consequence::Sequels);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What a disk that is short of [room](crate::room) can still take.
+
+use super::Policy;
+use crate::{
+    room::{LITTLE_BYTES, Room, SHORT_BYTES},
+    state::{Loan, Outcome, PairId, PromiseId},
+};
+
+/// What long messages may hold of the outboxes in that last room.
+const LAST_LONG_BYTES: u64 = 1 << 20;
+/// Past their share, so many connected peers at a time may each be sent this much, so that one that is away holds up no other.
+const DRAINING_PEERS: usize = 2;
+const DRAINING_BYTES: u64 = 64 << 10;
+/// How much the store may grow in the last room before no other peer is sent even a little, and the outboxes before the kernel stalls.
+const FINISHING_BYTES: u64 = 2 << 20;
+const STALL_BYTES: u64 = 3 << 20;
+/// The room that no long value may take, so that short work goes on.
+const FLOOR_BYTES: u64 = 1 << 20;
+/// Spare segments count for no room, so a store that seems to have none may still grow by this much.
+const GRACE_BYTES: u64 = 256 << 10;
+
+impl Policy<'_> {
+    /// The store is living on its reserve, which is for finishing what has begun.
+    #[inline]
+    pub fn is_space_low(&self) -> bool {
+        self.log.room.is_on_reserve || self.is_out_of_room()
+    }
+
+    #[inline]
+    pub fn is_short_of_room(&self) -> bool {
+        self.log.room.is_last() || self.is_space_low()
+    }
+
+    /// References and errors are not lent, and nothing may overtake a resolution that has them. So the kernel stalls if those outgrow the room.
+    /// Other long entries were judged as they were made, and stall it only if the room runs out all the same.
+    #[inline]
+    pub fn must_drain(&self) -> bool {
+        let Room { bytes, growth, .. } = &self.log.room;
+        growth.outbox_bytes >= STALL_BYTES && (growth.copied_bytes >= STALL_BYTES || *bytes < FLOOR_BYTES / 2)
+    }
+
+    /// Whether a crank may still store a little that does not fit, or send it to a peer with no room for long messages.
+    pub fn has_room_to_finish(&self) -> bool {
+        self.log.room.grown_bytes() < FINISHING_BYTES
+    }
+
+    /// Whether the store can take so many bytes more.
+    #[inline]
+    pub fn has_room_to_store(&self, bytes: u64) -> bool {
+        self.has_room_above(FLOOR_BYTES, bytes)
+    }
+
+    #[inline]
+    fn has_room_above(&self, floor_bytes: u64, bytes: u64) -> bool {
+        let room = &self.log.room;
+        // The store may have measured its room before any of what it has yet to checkpoint was logged.
+        room.grown_bytes() < GRACE_BYTES && bytes <= room.bytes.max(GRACE_BYTES)
+            || room.bytes >= floor_bytes + self.log.unsettled_bytes() + bytes
+    }
+
+    /// Whether a peer's answer of this size can be taken now.
+    pub fn has_room_for_answer(&self, bytes: u64, onward: Option<PairId>) -> bool {
+        let may_go_on = || self.has_room_to_finish() || onward.is_none_or(|it| self.has_room_for_long(it));
+        // A large one leaves room for the crank that will use it up.
+        match bytes {
+            ..=LITTLE_BYTES => self.has_room_to_store(bytes),
+            _ => self.has_room_above(2 * FLOOR_BYTES, bytes) && may_go_on(),
+        }
+    }
+
+    /// Whether work that has begun waits for the last room, or has had its share. If so the disk counts as full.
+    #[inline]
+    fn is_out_of_room(&self) -> bool {
+        let room = &self.log.room;
+        room.is_last()
+            && (!room.answers.is_empty()
+                || !room.vats.is_empty()
+                || self.vats.withholds_for_store
+                || self.is_crammed())
+    }
+
+    /// Whether long messages have had their share of the last room.
+    #[inline]
+    pub fn is_crammed(&self) -> bool {
+        self.log.room.is_last() && self.long_bytes() >= LAST_LONG_BYTES
+    }
+
+    fn long_bytes(&self) -> u64 {
+        self.peers.pairs.iter().filter(|pair| !pair.has_ended()).map(|pair| pair.long_bytes).sum()
+    }
+
+    pub fn has_room_for_long(&self, id: PairId) -> bool {
+        let (pair, pairs) = (&self.peers[id], &self.peers.pairs);
+        let draining = pairs.iter().filter(|it| it.link.is_some() && it.long_bytes >= DRAINING_BYTES);
+        let may_drain =
+            || pair.link.is_some() && pair.long_bytes < DRAINING_BYTES && draining.count() < DRAINING_PEERS;
+        pair.has_ended() || !self.owes_too_many_answers(id) && (!self.is_crammed() || may_drain())
+    }
+
+    pub fn lacks_room(&self, pair: PairId, entry_bytes: u64) -> bool {
+        entry_bytes > SHORT_BYTES && !self.has_room_for_long(pair)
+    }
+
+    /// The loan to make of the value that `owner` has, if it should not be copied.
+    #[inline]
+    pub fn loan_of(&self, owner: PromiseId, outcome: &Outcome) -> Option<Loan> {
+        let bytes = outcome.as_ref().ok()?.body.len() as u64;
+        (bytes > SHORT_BYTES && self.is_short_of_room()).then_some(Loan { owner, bytes })
+    }
+
+    /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.
+    pub fn is_held_up_by_checkpoints(&self) -> bool {
+        self.log.checkpoints_are_behind() || self.log.has_stalled_lately(self.clock.now.steady_us)
+    }
+}

@@ -1,0 +1,55 @@
+//! Which of its clients' new calls a kernel takes.
+//!
+//! This is asked only once the call's key has been found absent, so its "did not run" holds for every try, and a repeat
+//! of a known call is never refused. The rule is that a call may not join a queue that is full, or that has a
+//! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
+
+use super::{OutboxPressure, Policy, SHORT_ENTRIES};
+use crate::{Busy, Shortage, graph::Way, state::PairId, vats::Parked};
+
+/// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.
+const PEER_GROWTH_ENTRIES: u64 = 65_536;
+
+impl Policy<'_> {
+    pub fn admit_new_rows(&self) -> Result<(), Busy> {
+        if self.is_space_low() {
+            Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Judges a new call at the head of its line, so that those which have waited longest are the ones to go.
+    pub fn admit_at_door(&self, way: Way, is_late: bool) -> Result<(), Busy> {
+        self.refuse_if_stopped(way)?;
+        self.admit_new_rows()?;
+        let text = "calls are coming faster than the kernel can run them";
+        if is_late || self.would_pile_up(way) { Err(Busy::new(Shortage::Overload, text)) } else { Ok(()) }
+    }
+
+    fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {
+        let text =
+            "the vat was restored with code from before 0.5, and is stopped until `vatkeep vat upgrade`";
+        match way {
+            Way::Vat(vat, _) if self.vats[vat].is_stopped() => Err(Busy::new(Shortage::QueueFull, text)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The door does not wait for a vat that is slow or failing, so its calls would be stored far faster than they run.
+    fn would_pile_up(&self, way: Way) -> bool {
+        let Way::Vat(vat, _) = way else { return false };
+        let vat = &self.vats[vat];
+        vat.queue().entries > SHORT_ENTRIES
+            && (vat.is_slow() || matches!(vat.parked, Some(Parked::Aside | Parked::Failed)))
+            && self.is_held_up_by_checkpoints()
+    }
+
+    /// Whether clients' calls that would add to this outbox are refused. Slowing the whole door instead would let one
+    /// slow peer hold up every client.
+    pub fn is_peer_swamped(&self, id: PairId, pressure: &mut OutboxPressure) -> bool {
+        let (pair, now_us) = (&self.peers[id], self.clock.now.steady_us);
+        let waited_us = self.oldest_entry_ms(id).unwrap_or(0) * 1000;
+        pressure.refuses(now_us, pair, waited_us) || pair.outbox_growth() > PEER_GROWTH_ENTRIES
+    }
+}

@@ -1,0 +1,219 @@
+//! Committing a crank's draft to the tables. The draft has been checked, so nothing here can fail.
+
+use smol_str::SmolStr;
+use vatkeep_abi::Moment;
+
+use super::{
+    draft::{Act, Change, Draft, Ending, Finish},
+    map_writes::MapWrite,
+};
+use crate::{
+    graph::{By, Slots},
+    mail::ToPairs,
+    state::{
+        CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage,
+        Suspended, key_slot,
+    },
+    vats::{VatStep, suspend::one_way_label},
+};
+
+impl VatStep<'_> {
+    pub(super) fn apply(
+        &mut self,
+        draft: &mut Draft,
+        code: CodeNo,
+        mut ending: Ending,
+        reply: ReplyTo,
+        method: &str,
+    ) {
+        if let Ending::Return(value) = &mut ending
+            && draft.has_only_read()
+            && self.answer_read(value)
+        {
+            return;
+        }
+        self.store_result();
+        // Even a crank that changed nothing has used up IDs and random numbers.
+        self.log.note_change();
+        self.account_for_sends(draft);
+        let root = if let Ending::Started(root) = ending { Some(root) } else { None };
+        self.create_rows(draft, root);
+        let revoked = self.write_records(draft);
+        draft.maps.all.drain(..).for_each(|write| self.write_map_entry(write));
+        if let Some(mut kinds) = draft.alarm_kinds.take() {
+            // A timer may have raised an alarm since a crank that ran aside copied these.
+            for (kind, stored) in
+                kinds.iter_mut().zip(self.db.alarm_kinds.get(&draft.vat).into_iter().flatten())
+            {
+                kind.raised = stored.raised;
+            }
+            self.db.alarm_kinds.put(draft.vat, kinds);
+        }
+        // The crank has a limit of its own. The step's is for what that sets off.
+        self.log.count_written(draft.bytes as u64);
+        self.log.begin_step();
+        draft.acts.extend(revoked.into_iter().map(Act::Revoke));
+        for act in draft.acts.drain(..) {
+            if self.mail.is_urgent() { self.agenda.acts.push_back(act) } else { self.act(act) }
+        }
+        let finish = Finish {
+            vat: draft.vat,
+            code,
+            ending,
+            reply,
+            method: if let ReplyTo::OneWay { .. } = reply { method.into() } else { SmolStr::default() },
+            first_new_id: if draft.is_aside { u64::MAX } else { draft.first_new_id },
+        };
+        if self.mail.is_urgent() {
+            self.agenda.acts.push_back(Act::Finish(finish.into()))
+        } else {
+            self.finish(finish)
+        }
+    }
+
+    /// Goes on with the acts that urgent mail held up, until there is more.
+    pub(crate) fn resume_acts(&mut self) {
+        while !self.mail.is_urgent()
+            && let Some(act) = self.agenda.acts.pop_front()
+        {
+            self.act(act);
+        }
+    }
+
+    #[inline]
+    fn finish(&mut self, Finish { vat, code, ending, reply, method, first_new_id }: Finish) {
+        let is_final = matches!(&ending, Ending::Return(value) if !matches!(value.as_reference(), Some(Slot::Promise(_))));
+        let reply = match reply {
+            ReplyTo::Asker(pair, number) if !is_final || self.has_put_off() => {
+                ReplyTo::Promise(self.owe_result(pair, number))
+            }
+            ReplyTo::OneWay { .. } if !is_final && matches!(ending, Ending::Return(_)) => {
+                let report = Report::Returned { reply, method: method.to_string() };
+                ReplyTo::Promise(self.new_promise(Decider::Queued, Some(report)))
+            }
+            reply => reply,
+        };
+        match (ending, reply) {
+            (Ending::Return(value), ReplyTo::Asker(pair, number)) => {
+                self.mail.post(ToPairs::Return { pair, number, outcome: Ok(value) })
+            }
+            (Ending::Return(value), ReplyTo::Promise(result)) => self.resolve(result, Ok(value)),
+            (Ending::Return(_), _) => {}
+            (Ending::Started(root), _) => {
+                self.graph.hold(root, By::Root);
+                self.vat_mut(vat).row.root = root;
+            }
+            (Ending::Wait { state, promises, until, deadline, label }, _) => {
+                let stage = Stage::Waiting;
+                let label =
+                    if let ReplyTo::OneWay { .. } = reply { one_way_label(label, &method) } else { label };
+                let call = Suspended { vat, code, label, reply, state, promises, until, deadline, stage };
+                self.suspend(call, first_new_id);
+            }
+        }
+    }
+
+    /// Makes a row for each new object and promise, so that what follows can hold them.
+    fn create_rows(&mut self, draft: &Draft, root: Option<ObjectId>) {
+        let vat = draft.vat;
+        for (slot, change) in &draft.handles {
+            match (*slot, change) {
+                (Slot::Object(id), &Change::Created { class, .. }) => {
+                    let state = Message::default();
+                    let local = Local {
+                        vat,
+                        class,
+                        root: root == Some(id),
+                        has_maps: false,
+                        maps_hold: false,
+                        state,
+                    };
+                    self.create_object(id, Kind::Local(local));
+                }
+                (Slot::Object(id), &Change::Resolver(promise)) => {
+                    self.create_object(id, Kind::Resolver { vat, promise })
+                }
+                (Slot::Promise(id), &Change::Opened { deadline }) => self.open_promise(id, vat, deadline),
+                (Slot::Promise(id), Change::Result { .. }) => self.create_promise(id, Decider::Queued, None),
+                (Slot::Promise(id), Change::Refused(error)) => {
+                    self.create_promise(id, Decider::Queued, None);
+                    self.reject(id, (**error).clone());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn local_mut(&mut self, id: ObjectId) -> &mut Local {
+        let Kind::Local(local) = &mut self.graph.object_mut(id).kind else {
+            unreachable!("the host checked it")
+        };
+        local
+    }
+
+    /// Returns the objects that the crank revoked.
+    fn write_records(&mut self, draft: &mut Draft) -> Vec<ObjectId> {
+        let mut revoked = Vec::new();
+        for (slot, change) in &mut draft.handles {
+            let Slot::Object(id) = *slot else { continue };
+            match std::mem::replace(change, Change::None) {
+                Change::Created { revoked: true, .. } | Change::Revoked => revoked.push(id),
+                Change::Created { state, .. } | Change::Written { state, .. } => {
+                    let local = self.local_mut(id);
+                    let (vat, by) = (local.vat, By::object(id, local.root));
+                    let changed_slots = (local.state.slots != state.slots).then(|| state.slots.clone());
+                    let old = std::mem::replace(&mut local.state, state);
+                    if let Some(slots) = changed_slots {
+                        self.exchange_holds(vat, by, &old.slots, &slots);
+                    }
+                }
+                _ => {}
+            }
+        }
+        revoked
+    }
+
+    fn write_map_entry(&mut self, MapWrite { key, value, is_stored }: MapWrite) {
+        let (owner, key_slot) = (key.0, key_slot(&key));
+        let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
+        let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
+        let (is_put, mut slots) = (value.is_some(), Slots::new());
+        if let Some(value) = &value {
+            let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
+            if flags != needed {
+                let local = self.local_mut(owner);
+                (local.has_maps, local.maps_hold) = needed;
+            }
+            if !value.slots.is_empty() {
+                slots.extend_from_slice(&value.slots);
+            }
+        }
+        let old = self.db.maps.set(is_stored, key, value);
+        match (key_slot, old.is_some(), is_put) {
+            (Some(slot), false, true) => self.graph.hold(slot, by),
+            (Some(slot), true, false) => self.graph.release(slot, by),
+            _ => {}
+        }
+        let old = old.as_ref().map_or(&[][..], |old| &old.slots);
+        if !(old.is_empty() && slots.is_empty()) {
+            self.exchange_holds(vat, by, old, &slots);
+        }
+    }
+
+    fn act(&mut self, act: Act) {
+        match act {
+            Act::Send { target, mut call, report, expires_in_ms } => {
+                if report.is_some() {
+                    call.reply = ReplyTo::Promise(self.new_promise(Decider::Queued, report));
+                }
+                let expiry = expires_in_ms.map(|ms| Moment(self.clock.moment().0.saturating_add(ms)));
+                self.carry_out_in_turn(Consequence::Send { target, call, expiry });
+            }
+            Act::Revoke(id) => self.carry_out_in_turn(Consequence::Revoke(id)),
+            Act::Finish(finish) => self.finish(*finish),
+            Act::Resolve(promise, outcome) => self.resolve(promise, outcome),
+            Act::Watch { target, watcher } => self.watch(target, watcher),
+            Act::Alarm(key, when) => self.set_alarm(key, when),
+        }
+    }
+}

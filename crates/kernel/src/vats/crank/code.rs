@@ -1,0 +1,70 @@
+//! Loading modules, and making one a vat's code.
+
+use vatkeep_abi::CodeId;
+
+use super::{Cause, Obstacle};
+use crate::{
+    ErrandKind,
+    admin::AdminError,
+    state::{CodeNo, ReplyTo, VatId},
+    vats::VatStep,
+    waits::Probing,
+};
+
+impl VatStep<'_> {
+    /// Runs the first crank of `module`, and makes it the vat's code if that commits.
+    pub(crate) fn install(
+        &mut self,
+        vat: VatId,
+        id: CodeId,
+        module: &[u8],
+        cause: Cause<'_>,
+    ) -> Result<(), AdminError> {
+        let known = self.runner.codes.iter().position(|(known, _)| *known == id);
+        let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
+        if known.is_none_or(|known| !self.runner.codes[known].1) {
+            self.runner
+                .load(id, module)
+                .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
+            match known {
+                Some(known) => self.runner.codes[known].1 = true,
+                None => self.runner.codes.push((id, true)),
+            }
+        }
+        let ran = self.crank(vat, code, cause, ReplyTo::Nobody).map_err(AdminError::from);
+        let failed =
+            |error| AdminError(format!("the code's first crank failed, so nothing changed: {error}"));
+        if let Err(error) = ran.and_then(|ran| ran.map_err(failed)) {
+            self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
+            return Err(error);
+        }
+        if known.is_none() {
+            self.db.codes.create(code, id);
+            self.db.modules.create(code, module.to_vec().into());
+        }
+        self.vat_mut(vat).row.code = code;
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, Obstacle> {
+        let (id, is_loaded) = self.runner.codes[code.0 as usize];
+        if is_loaded { Ok(id) } else { self.load_code(code, id).map(|()| id) }
+    }
+
+    #[cold]
+    fn load_code(&mut self, code: CodeNo, id: CodeId) -> Result<(), Obstacle> {
+        let errand = self.log.backing().errand_id(id);
+        if self.waits.misses().join(errand) || self.probe(|step| step.db.modules.get(&code).is_none()) {
+            return Err(Obstacle::Loading);
+        }
+        let module = self.db.modules.get(&code).expect("it is at hand");
+        if let Some(work) = self.runner.vm.as_mut().expect("no crank is running").prepare(id, module) {
+            self.waits.misses().start(errand, ErrandKind::Compile, work);
+            return Err(Obstacle::Loading);
+        }
+        self.runner.load(id, module).map_err(Obstacle::Host)?;
+        self.runner.codes[code.0 as usize].1 = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,303 @@
+//! What a running crank has been given and has done so far.
+
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+use vatkeep_abi::{
+    Code, Deadline, End, Fault, Handle, Level, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES,
+    MAX_STATE_REFS, Raise, Rejection, Until, Value,
+};
+
+use super::{Cause, map_writes::MapWrites};
+use crate::{
+    Lookup,
+    policy::Queue,
+    state::{
+        AlarmKey, AlarmKind, Call, CodeNo, Load, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo,
+        Report, Slot, VatId,
+    },
+};
+
+/// Up to this many handles are searched in place; more get an index.
+const SEARCHED_HANDLES: usize = 16;
+
+/// What the crank has done to the reference behind a handle.
+pub(super) enum Change {
+    None,
+    Created {
+        class: u32,
+        state: Message,
+        revoked: bool,
+    },
+    Written {
+        class: u32,
+        state: Message,
+    },
+    Revoked,
+    /// A new resolver.
+    Resolver(PromiseId),
+    /// A new promise that is left open.
+    Opened {
+        deadline: Option<Deadline>,
+    },
+    /// The result of a new call. Calls to it go to the same outbox, if there is one.
+    Result {
+        outbox: Option<PairId>,
+    },
+    Refused(Box<Rejection>),
+}
+
+impl Change {
+    pub fn is_some(&self) -> bool {
+        !matches!(self, Self::None)
+    }
+}
+
+/// What takes effect in the order that the crank did it.
+pub(crate) enum Act {
+    /// A one-way send to a promise has a `report`, and a result that its vat never sees.
+    Send {
+        target: Slot,
+        call: Call,
+        report: Option<Report>,
+        expires_in_ms: Option<u64>,
+    },
+
+    Resolve(PromiseId, Outcome),
+    Watch {
+        target: ObjectId,
+        watcher: ObjectId,
+    },
+    Alarm(AlarmKey, Raise),
+    Revoke(ObjectId),
+    Finish(Box<Finish>),
+}
+
+/// The last of a crank's acts.
+pub(crate) struct Finish {
+    pub vat: VatId,
+    pub code: CodeNo,
+    pub ending: Ending,
+    pub reply: ReplyTo,
+    /// What the sender of a one-way call knows it by.
+    pub method: SmolStr,
+    pub first_new_id: u64,
+}
+
+impl Act {
+    pub fn resolves(&self) -> Option<&PromiseId> {
+        if let Self::Resolve(promise, _) = self { Some(promise) } else { None }
+    }
+}
+
+/// How a crank that commits ends.
+pub(crate) enum Ending {
+    Return(Message),
+    /// The root of a new vat.
+    Started(ObjectId),
+    Wait {
+        state: Message,
+        promises: SmallVec<[PromiseId; 2]>,
+        until: Until,
+        deadline: Option<Deadline>,
+        label: SmolStr,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Draft {
+    pub vat: VatId,
+    pub finishing: bool,
+    pub is_upgrade: bool,
+    /// Other steps run before it ends, and draw IDs too.
+    pub is_aside: bool,
+    /// If so, the promises that it was told had not settled.
+    pub seen_pending: Vec<PromiseId>,
+    /// And how much longer it took than its own work explains, unless it waited for rows.
+    pub starved_us: u64,
+    pub delivered_bytes: u64,
+    pub fuel_per_lent_byte: u64,
+    /// The result of the call that this crank begins, if it begins one.
+    pub new_result: Option<PromiseId>,
+    pub first_new_id: u64,
+    pub handles: Vec<(Slot, Change)>,
+    index: Lookup<Slot, Handle>,
+    pub maps: MapWrites,
+    pub acts: Vec<Act>,
+    /// The kinds of the vat's alarms, if the crank has added one or changed its advice.
+    pub alarm_kinds: Option<Vec<AlarmKind>>,
+    pub resolved: Lookup<PromiseId, ()>,
+    /// What the crank has added to each queue, in the order first used, and where each is in that list.
+    pub queued: Vec<(Queue, Load)>,
+    pub queue_index: Lookup<Queue, usize>,
+    pub queued_in_outboxes: Load,
+    /// The last backpressure that it met.
+    pub refusal: Option<Code>,
+    pub bytes: usize,
+    /// Roughly, its calls to the host. A look-up counts as two, and the next entry of a walk as none.
+    pub questions: usize,
+    pub log_lines: Vec<(Level, String)>,
+    /// The handle last found to be of one of the vat's live objects, with that object's ID and class.
+    pub last_own: Option<(Handle, ObjectId, u32)>,
+    /// Backs the values that the host lends to the vat.
+    pub lent_refs: Vec<Handle>,
+    pub lent_key: crate::state::Tail,
+}
+
+impl Draft {
+    pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
+        (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
+        (self.refusal, self.bytes, self.questions) = (None, 0, 0);
+        (self.queued_in_outboxes, self.last_own) = (Load::default(), None);
+    }
+
+    pub fn has_only_read(&self) -> bool {
+        let has_acted = !self.maps.is_empty() || !self.acts.is_empty() || self.alarm_kinds.is_some();
+        !has_acted && self.handles.iter().all(|(_, change)| matches!(change, Change::None))
+    }
+
+    pub fn clear(&mut self) {
+        // One large crank must not leave every later one with large tables to clear.
+        if self.handles.len().max(self.acts.len()).max(self.maps.len()) > 1024 {
+            *self = Self::default();
+        }
+        (self.is_aside, self.starved_us) = (false, 0);
+        self.seen_pending.clear();
+        self.log_lines.clear();
+        self.handles.clear();
+        self.index.clear();
+        self.maps.clear();
+        self.acts.clear();
+        self.alarm_kinds = None;
+        self.resolved.clear();
+        self.queued.clear();
+        self.queue_index.clear();
+    }
+
+    pub fn find(&self, slot: Slot) -> Option<Handle> {
+        if self.handles.len() > SEARCHED_HANDLES {
+            return self.index.get(&slot).copied();
+        }
+        self.handles.iter().position(|(known, _)| *known == slot).map(|place| Handle(place as u32))
+    }
+
+    pub fn handle(&mut self, slot: Slot) -> Handle {
+        self.find(slot).unwrap_or_else(|| self.add(slot, Change::None))
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, slot: Slot, change: Change) -> Handle {
+        self.handles.push((slot, change));
+        if self.handles.len() > SEARCHED_HANDLES {
+            self.update_index();
+        }
+        Handle(self.handles.len() as u32 - 1)
+    }
+
+    #[cold]
+    fn update_index(&mut self) {
+        let unindexed = self.handles.iter().enumerate().skip(self.index.len());
+        self.index.extend(unindexed.map(|(place, (slot, _))| (*slot, Handle(place as u32))));
+    }
+
+    #[inline]
+    pub fn entry(&mut self, handle: Handle) -> Result<&mut (Slot, Change), Fault> {
+        #[cold]
+        fn unknown(handle: Handle) -> Fault {
+            Fault(format!("handle {} was not given to this crank", handle.0))
+        }
+        self.handles.get_mut(handle.0 as usize).ok_or_else(|| unknown(handle))
+    }
+
+    #[inline]
+    pub fn slot(&mut self, handle: Handle) -> Result<Slot, Fault> {
+        Ok(self.entry(handle)?.0)
+    }
+
+    pub fn object(&mut self, handle: Handle) -> Result<ObjectId, Fault> {
+        match self.slot(handle)? {
+            Slot::Object(id) => Ok(id),
+            Slot::Promise(_) => Err(Fault("a promise was given where an object is needed".to_owned())),
+        }
+    }
+
+    pub fn promise(&mut self, handle: Handle) -> Result<PromiseId, Fault> {
+        match self.slot(handle)? {
+            Slot::Promise(id) => Ok(id),
+            Slot::Object(_) => Err(Fault("an object was given where a promise is needed".to_owned())),
+        }
+    }
+
+    #[inline]
+    pub fn message(&mut self, value: Value<'_>) -> Result<Message, Fault> {
+        self.message_within(value, MAX_BODY_BYTES, MAX_REFS)
+    }
+
+    #[inline(always)]
+    fn message_within(
+        &mut self,
+        value: Value<'_>,
+        max_bytes: usize,
+        max_refs: usize,
+    ) -> Result<Message, Fault> {
+        let (bytes, refs) = (value.body.len(), value.refs.len());
+        if bytes > max_bytes || refs > max_refs {
+            return Err(Fault(format!(
+                "a value has {bytes} bytes and {refs} references; the limits are {max_bytes} and {max_refs}"
+            )));
+        }
+        let mut slots = SmallVec::with_capacity(refs);
+        for handle in value.refs {
+            slots.push(self.slot(*handle)?);
+        }
+        Ok(Message { body: value.body.into(), slots })
+    }
+
+    /// Puts the handles of `slots` in `lent_refs`.
+    pub fn lend(&mut self, slots: &[Slot]) {
+        self.lent_refs.clear();
+        for slot in slots {
+            let handle = self.handle(*slot);
+            self.lent_refs.push(handle);
+        }
+    }
+
+    /// Checks how the crank ended. An error is the end to roll it back with.
+    pub fn conclude(&mut self, cause: Cause<'_>, end: &End) -> Result<Ending, End> {
+        let trap = |fault: Fault| End::Trap(fault.0);
+        match (end, cause) {
+            (End::Return(value), Cause::Start { .. }) => {
+                self.root(value.as_value()).map(Ending::Started).map_err(trap)
+            }
+            (End::Return(value), _) => self.message(value.as_value()).map(Ending::Return).map_err(trap),
+            (End::Wait { .. }, Cause::Start { .. } | Cause::Upgrade { .. }) => {
+                Err(End::Trap("the first crank of a vat's code cannot wait".to_owned()))
+            }
+            (End::Wait { state, promises: handles, until, deadline, label }, _) => {
+                let state =
+                    self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
+                let mut promises = SmallVec::with_capacity(handles.len());
+                for handle in handles {
+                    promises.push(self.promise(*handle).map_err(trap)?);
+                }
+                promises.sort_unstable();
+                promises.dedup();
+                let label = label[..label.floor_char_boundary(MAX_METHOD_BYTES)].into();
+                Ok(Ending::Wait { state, promises, until: *until, deadline: *deadline, label })
+            }
+            (end, _) => Err(end.clone()),
+        }
+    }
+
+    fn root(&mut self, value: Value<'_>) -> Result<ObjectId, Fault> {
+        if let Some(Slot::Object(id)) = self.message(value)?.as_reference()
+            && matches!(self.entry(value.refs[0])?.1, Change::Created { revoked: false, .. })
+        {
+            return Ok(id);
+        }
+        Err(Fault("a vat's first crank must return the root object that it created".to_owned()))
+    }
+}
+
+pub(super) fn too_many_bytes(limit: usize) -> Fault {
+    Fault(format!("the crank read, wrote and sent over {limit} bytes"))
+}

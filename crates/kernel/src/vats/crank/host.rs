@@ -1,0 +1,549 @@
+//! The kernel as a running crank sees it: the tables, under the crank's own draft.
+//!
+//! A vat names things only by handles, and a handle exists only if the kernel gave it in this crank. That is the
+//! whole of a vat's authority.
+
+use std::ops::Bound;
+
+use vatkeep_abi::{
+    AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
+    MAX_ENCODED_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection,
+    Settled, Time, Value,
+};
+
+use super::draft::{Act, Change, Draft, too_many_bytes};
+use crate::{
+    clipped,
+    graph::{Graph, Way, undeliverable},
+    policy::{Class, Cost, Queue},
+    state::{
+        AlarmKind, Call, Cold, Kind, Load, MapKey, Message, Object, ObjectId, Outcome, PromiseId, ReplyTo,
+        Report, Scope, Slot, Tail, key_slot,
+    },
+    vats::VatStep,
+};
+
+/// What any host call counts for against the crank's bytes, which so bound its number of calls too.
+const CALL_BYTES: usize = 96;
+const MAX_LOG_LINES: usize = 100;
+
+pub(super) struct Crank<'a, 'step> {
+    pub step: &'a mut VatStep<'step>,
+    pub draft: &'a mut Draft,
+}
+
+fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
+    Err(Fault(text.into()))
+}
+
+impl Crank<'_, '_> {
+    fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
+        self.draft.bytes += CALL_BYTES + bytes;
+        let limit = self.step.limits.crank_bytes;
+        if self.draft.bytes > limit { Err(too_many_bytes(limit)) } else { Ok(()) }
+    }
+
+    /// Runs a read whose answer means nothing if it has missed.
+    #[inline]
+    fn unless_cold<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T, Fault> {
+        let misses = self.step.waits.misses().count();
+        let found = read(self);
+        if self.step.waits.misses().count() > misses { Err(Fault::COLD) } else { Ok(found) }
+    }
+
+    #[inline(always)]
+    fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
+        let message = self.draft.message(value)?;
+        self.charge(message.size_bytes() as usize)?;
+        message.leave_footprint(self.step.log.footprints());
+        Ok(message)
+    }
+
+    /// The ID and class of a live object of this vat.
+    #[inline]
+    fn own(&mut self, handle: Handle) -> Result<(ObjectId, u32), Fault> {
+        if let Some((_, id, class)) = self.draft.last_own.filter(|last| last.0 == handle) {
+            self.draft.questions += 1;
+            return Ok((id, class));
+        }
+        let Some(class) = self.class_of(handle)? else {
+            return fault("the object is not this vat's, or was revoked");
+        };
+        let id = self.draft.object(handle)?;
+        // Aside, the object's row may be evicted before the next question.
+        self.draft.last_own = (!self.draft.is_aside).then_some((handle, id, class));
+        Ok((id, class))
+    }
+
+    #[inline(always)]
+    fn map_key(&mut self, map: MapId, key: Key<'_>) -> Result<MapKey, Fault> {
+        if key.bytes.len() > MAX_ENCODED_KEY_BYTES {
+            return fault(format!(
+                "an encoded map key has {} bytes; the limit is {MAX_ENCODED_KEY_BYTES}",
+                key.bytes.len()
+            ));
+        }
+        self.charge(key.bytes.len())?;
+        let object = key.object.map(|handle| self.draft.object(handle)).transpose()?;
+        Ok((self.own(map.owner)?.0, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
+    }
+
+    fn map_value(&mut self, key: &MapKey) -> Result<Option<Value<'_>>, Fault> {
+        if let Some(place) = self.draft.maps.find(key) {
+            let written = self.draft.maps.all[place].value.as_ref();
+            let Some(slots) = written.map(|value| value.slots.clone()) else { return Ok(None) };
+            self.draft.lend(&slots);
+            let body = self.draft.maps.all[place].value.as_ref().map_or(&[][..], |value| &value.body);
+            self.draft.bytes += body.len();
+            return Ok(Some(Value { body, refs: &self.draft.lent_refs }));
+        }
+        if key.0.0 >= self.draft.first_new_id {
+            return Ok(None);
+        }
+        Ok(self.step.db.maps.read(key)?.map(|stored| lend(self.draft, stored)))
+    }
+
+    /// The first key at or after `from` in the same map.
+    fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Option<MapKey> {
+        let in_map = |key: &MapKey| (key.0, key.1) == (from.0, from.1);
+        let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
+        let mut skipped = 0;
+        let writes = self.draft.maps.starting_at(start).take_while(|write| in_map(&write.key));
+        let mut next = writes
+            .inspect(|_| skipped += 1)
+            .find(|write| write.value.is_some())
+            .map(|write| write.key.clone());
+        self.step.db.maps.scan_within(Scope::Family, from, |key, _| {
+            if next.as_ref().is_some_and(|drafted| drafted <= key) {
+                return false;
+            }
+            let hidden = (!inclusive && key == from) || self.draft.maps.find(key).is_some();
+            if !hidden {
+                next = Some(key.clone());
+            }
+            skipped += 1;
+            hidden
+        });
+        self.draft.bytes += 8 * skipped;
+        next
+    }
+
+    /// The bounded queue that a send to `target` would join.
+    fn queue_for(&mut self, target: Handle) -> Result<Option<Queue>, Fault> {
+        Ok(match self.draft.entry(target)? {
+            (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
+            (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
+            (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
+            &mut (slot, _) => {
+                self.unless_cold(|crank| crank.step.graph.need_way(slot))?;
+                match self.step.way_even_if_cold(slot) {
+                    Way::Vat(vat, _) => Some(Queue::Vat(vat)),
+                    Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
+                    Way::Behind(_) | Way::Broken(_) => None,
+                }
+            }
+        })
+    }
+
+    /// Makes room for a send, or says why there is none. Returns the queue that it will join.
+    fn reserve(&mut self, target: Handle, bytes: u64) -> Result<Result<Option<Queue>, Code>, Fault> {
+        let Some(queue) = self.queue_for(target)? else { return Ok(Ok(None)) };
+        let draft = &mut *self.draft;
+        let place = *draft.queue_index.entry(queue).or_insert(draft.queued.len());
+        if place == draft.queued.len() {
+            draft.queued.push((queue, Load::default()));
+        }
+        let one = Load { entries: 1, bytes };
+        let load = draft.queued[place].1 + one;
+        let class = match draft.finishing {
+            true => Class::Finishing(draft.vat),
+            false if draft.is_upgrade => Class::Upgrade,
+            false => Class::New,
+        };
+        let cost = Cost { load, in_outboxes: draft.queued_in_outboxes + one, overdrawn: load };
+        let is_clients = draft.new_result.is_some_and(|result| self.step.clients.awaits(result));
+        let verdict = match queue {
+            Queue::Outbox(pair) if is_clients && self.step.is_peer_swamped(pair) => Err(Code::OutboxFull),
+            _ => self.step.policy().admit(class, queue, cost),
+        };
+        if let Err(code) = verdict {
+            self.step.counters.sends_refused += 1;
+            draft.refusal = Some(code);
+            return Ok(Err(code));
+        }
+        draft.queued[place].1 = load;
+        if matches!(queue, Queue::Outbox(_)) {
+            draft.queued_in_outboxes = draft.queued_in_outboxes + one;
+        }
+        Ok(Ok(Some(queue)))
+    }
+
+    /// The place of a name among those of the vat's alarms. With `advice`, a new name is given one.
+    fn alarm_kind(&mut self, name: &str, advice: Option<&str>) -> Result<Option<u8>, Fault> {
+        self.unless_cold(|crank| _ = crank.step.db.alarm_kinds.get(&crank.draft.vat))?;
+        let drafted = self.draft.alarm_kinds.as_ref();
+        let kinds =
+            drafted.or_else(|| self.step.db.alarm_kinds.get(&self.draft.vat)).map_or(&[][..], |kinds| kinds);
+        let found = kinds.iter().position(|kind| kind.name == name);
+        let Some(advice) = advice.filter(|advice| found.is_none_or(|place| kinds[place].advice != *advice))
+        else {
+            return Ok(found.map(|place| place as u8));
+        };
+        let (place, mut kinds) = (found.unwrap_or(kinds.len()), kinds.to_vec());
+        match kinds.get_mut(place) {
+            Some(kind) => advice.clone_into(&mut kind.advice),
+            None if place < MAX_ALARM_NAMES => {
+                kinds.push(AlarmKind { name: name.to_owned(), advice: advice.to_owned(), raised: 0 });
+            }
+            None => return fault(format!("a vat's alarms may have {MAX_ALARM_NAMES} names")),
+        }
+        self.charge(kinds.iter().map(|kind| kind.name.len() + kind.advice.len()).sum())?;
+        self.draft.alarm_kinds = Some(kinds);
+        Ok(Some(place as u8))
+    }
+
+    fn new_call(&mut self, method: &str, args: Value<'_>) -> Result<Call, Fault> {
+        if method.is_empty() || method.len() > MAX_METHOD_BYTES {
+            return fault(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes"));
+        }
+        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody })
+    }
+
+    fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {
+        let id = self.draft.object(resolver)?;
+        let (promise, open) = match self.draft.entry(resolver)?.1 {
+            Change::Resolver(promise) => (promise, true),
+            Change::None => match object(self.step.graph, id)?.kind {
+                Kind::Resolver { vat, promise } if vat == self.draft.vat => {
+                    (promise, self.unless_cold(|crank| crank.step.is_open(promise))?)
+                }
+                _ => return fault("the reference is not one of this vat's resolvers"),
+            },
+            _ => return fault("the reference is not a resolver"),
+        };
+        let in_time = open && self.draft.resolved.insert(promise, ()).is_none();
+        if in_time {
+            self.draft.acts.push(Act::Resolve(promise, outcome));
+        }
+        Ok(in_time)
+    }
+}
+
+#[inline]
+fn object(graph: &mut Graph, id: ObjectId) -> Result<&Object, Cold> {
+    Ok(graph.objects().read(&id)?.expect("what a crank has been given exists"))
+}
+
+impl From<Cold> for Fault {
+    fn from(_: Cold) -> Self {
+        Self::COLD
+    }
+}
+
+fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
+    draft.lend(&message.slots);
+    draft.bytes += message.size_bytes() as usize;
+    Value { body: &message.body, refs: &draft.lent_refs }
+}
+
+impl Host for Crank<'_, '_> {
+    fn charged_bytes(&mut self) -> Option<&mut usize> {
+        Some(&mut self.draft.bytes)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.step.clock.now.steady_us >= self.step.runner.asides.idle_from_us
+    }
+
+    fn fuel_per_lent_byte(&self) -> u64 {
+        self.draft.fuel_per_lent_byte
+    }
+
+    fn now(&mut self) -> Time {
+        self.step.clock.now.wall
+    }
+
+    fn moment(&mut self) -> Moment {
+        self.step.clock.moment_rounded_up()
+    }
+
+    fn incarnation(&mut self) -> u64 {
+        self.draft.questions += 1;
+        self.step.past.mark()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draft.questions += 1;
+        self.step.secrets.random()
+    }
+
+    fn has_open_calls(&mut self) -> Result<bool, Fault> {
+        match self.draft.is_upgrade {
+            true => Ok(self.step.has_open_calls(self.draft.vat)),
+            false => fault("only an upgrade may ask whether calls are open"),
+        }
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        self.draft.questions += 1;
+        if self.draft.log_lines.len() < MAX_LOG_LINES {
+            self.draft.log_lines.push((level, clipped(text).to_owned()));
+        }
+    }
+
+    fn set_alarm(&mut self, alarm: AlarmId<'_>, advice: &str, when: Raise) -> Result<(), Fault> {
+        if [alarm.name, alarm.subject, advice].iter().any(|text| text.len() > MAX_ALARM_BYTES) {
+            return fault(format!("an alarm's name, advice or subject is over {MAX_ALARM_BYTES} bytes"));
+        }
+        self.charge(alarm.subject.len())?;
+        if let Some(place) = self.alarm_kind(alarm.name, (when != Raise::Never).then_some(advice))? {
+            let key = (self.draft.vat, place, Tail::from_slice(alarm.subject.as_bytes()));
+            self.draft.acts.push(Act::Alarm(key, when));
+        }
+        Ok(())
+    }
+
+    fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
+        let state = self.take(state)?;
+        let id = ObjectId(self.step.ids.draw());
+        Ok(self.draft.add(id.into(), Change::Created { class, state, revoked: false }))
+    }
+
+    fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
+        self.draft.questions += 1;
+        let vat = self.draft.vat;
+        Ok(match self.draft.entry(handle)? {
+            (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
+                Some(*class)
+            }
+            (Slot::Object(id), Change::None) => match &object(self.step.graph, *id)?.kind {
+                Kind::Local(local) if local.vat == vat => Some(local.class),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
+    fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault> {
+        self.draft.questions += 1;
+        Ok(matches!(self.draft.slot(handle)?, Slot::Promise(_)))
+    }
+
+    fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
+        self.draft.questions += 1;
+        self.charge(0)?;
+        let (id, import) = match *self.draft.entry(handle)? {
+            (Slot::Promise(id), _) => (id.0, None),
+            (Slot::Object(id), Change::None)
+                if let Kind::Import(import) = object(self.step.graph, id)?.kind =>
+            {
+                (id.0, Some(import))
+            }
+            (Slot::Object(id), _) => (id.0, None),
+        };
+        Ok(self.step.past.fingerprint(self.draft.vat, id, import))
+    }
+
+    fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
+        self.draft.questions += 1;
+        self.charge(0)?;
+        let (id, _) = self.own(object)?;
+        if let Change::Created { state, .. } | Change::Written { state, .. } = &self.draft.entry(object)?.1 {
+            let slots = state.slots.clone();
+            self.draft.lend(&slots);
+        }
+        if let Change::None = self.draft.entry(object)?.1 {
+            let Kind::Local(local) = &self.step.graph.object(id).kind else {
+                unreachable!("it is this vat's")
+            };
+            return Ok(lend(self.draft, &local.state));
+        }
+        let (Change::Created { state, .. } | Change::Written { state, .. }) =
+            &self.draft.handles[object.0 as usize].1
+        else {
+            unreachable!("it is this vat's")
+        };
+        self.draft.bytes += state.size_bytes() as usize;
+        Ok(Value { body: &state.body, refs: &self.draft.lent_refs })
+    }
+
+    fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault> {
+        self.draft.questions += 1;
+        let (_, class) = self.own(object)?;
+        let state = self.take(state)?;
+        match &mut self.draft.entry(object)?.1 {
+            Change::Created { state: drafted, .. } => *drafted = state,
+            change => *change = Change::Written { class, state },
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
+        self.charge(0)?;
+        if self.own(object)?.0 == self.step.vats[self.draft.vat].row.root {
+            return fault("a vat cannot revoke its root");
+        }
+        self.draft.last_own = None;
+        match &mut self.draft.entry(object)?.1 {
+            Change::Created { revoked, .. } => *revoked = true,
+            change => *change = Change::Revoked,
+        }
+        Ok(())
+    }
+
+    fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault> {
+        self.charge(0)?;
+        let act = Act::Watch { target: self.draft.object(target)?, watcher: self.own(watcher)?.0 };
+        self.draft.acts.push(act);
+        Ok(())
+    }
+
+    fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
+        self.draft.questions += 1;
+        let key = self.map_key(map, key)?;
+        self.map_value(&key)
+    }
+
+    fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
+        self.draft.questions += 1;
+        let key = self.map_key(map, key)?;
+        let value = value.map(|value| self.take(value)).transpose()?;
+        self.draft.maps.set(key, value);
+        Ok(())
+    }
+
+    fn map_next(
+        &mut self,
+        map: MapId,
+        from: Key<'_>,
+        inclusive: bool,
+    ) -> Result<Option<MapEntry<'_>>, Fault> {
+        let from = self.map_key(map, from)?;
+        // A crank aside is given a walk's entries many at a time.
+        self.draft.questions -= usize::from(!inclusive && from.3 == self.draft.lent_key);
+        let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
+        let object = key_slot(&key).map(|slot| self.draft.handle(slot));
+        self.map_value(&key)?;
+        self.draft.lent_key.clone_from(&key.3);
+        let message = match self.draft.maps.find(&key) {
+            Some(place) => self.draft.maps.all[place].value.as_ref(),
+            None => self.step.db.maps.get(&key),
+        };
+        let value = Value { body: &message.expect("it was just found").body, refs: &self.draft.lent_refs };
+        Ok(Some(MapEntry { key: Key { object, bytes: &self.draft.lent_key }, value }))
+    }
+
+    fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
+        let call = self.new_call(method, args)?;
+        let room = self.reserve(target, call.args.size_bytes())?;
+        let result = PromiseId(self.step.ids.draw());
+        let change = match room {
+            Ok(queue) => {
+                let (target, call) =
+                    (self.draft.slot(target)?, Call { reply: ReplyTo::Promise(result), ..call });
+                self.draft.acts.push(Act::Send { target, call, report: None, expires_in_ms: None });
+                Change::Result {
+                    outbox: if let Some(Queue::Outbox(pair)) = queue { Some(pair) } else { None },
+                }
+            }
+            Err(code) => Change::Refused(Box::new(undeliverable(code))),
+        };
+        Ok(self.draft.add(result.into(), change))
+    }
+
+    fn call_expiring(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        span_ms: u64,
+    ) -> Result<Handle, Fault> {
+        if let Some(Queue::Outbox(pair)) = self.queue_for(target)?
+            && let Some(refusal) =
+                self.step.policy().refuse_if_late(pair, span_ms, self.step.clients.crowd_is_waiting())
+        {
+            self.step.counters.sends_refused += 1;
+            self.step.counters.sends_refused_as_late += 1;
+            self.new_call(method, args)?;
+            self.draft.refusal = Some(refusal.code);
+            let result = PromiseId(self.step.ids.draw());
+            return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
+        }
+        let place = self.draft.acts.len();
+        let result = self.call(target, method, args)?;
+        if let Some(Act::Send { expires_in_ms, .. }) = self.draft.acts.get_mut(place) {
+            *expires_in_ms = Some(span_ms);
+        }
+        Ok(result)
+    }
+
+    fn notify(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        label: u64,
+    ) -> Result<Option<Code>, Fault> {
+        let call = self.new_call(method, args)?;
+        if let Err(code) = self.reserve(target, call.args.size_bytes())? {
+            return Ok(Some(code));
+        }
+        let (target, vat) = (self.draft.slot(target)?, self.draft.vat);
+        let report = matches!(target, Slot::Promise(_)).then(|| Report::Sender {
+            vat,
+            label,
+            method: method.to_owned(),
+        });
+        let call = Call { reply: ReplyTo::OneWay { pair: None, vat: vat.0, label }, ..call };
+        self.draft.acts.push(Act::Send { target, call, report, expires_in_ms: None });
+        Ok(None)
+    }
+
+    fn open(&mut self, deadline: Option<Deadline>) -> Result<(Handle, Handle), Fault> {
+        self.charge(CALL_BYTES)?;
+        let (promise, resolver) = (PromiseId(self.step.ids.draw()), ObjectId(self.step.ids.draw()));
+        Ok((
+            self.draft.add(promise.into(), Change::Opened { deadline }),
+            self.draft.add(resolver.into(), Change::Resolver(promise)),
+        ))
+    }
+
+    fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault> {
+        let value = self.take(value)?;
+        self.resolve(resolver, Ok(value))
+    }
+
+    fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault> {
+        if data.len() > MAX_TEXT_BYTES {
+            return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
+        }
+        self.charge(message.len() + data.len())?;
+        let error =
+            Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) };
+        self.resolve(resolver, Err(error))
+    }
+
+    fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
+        self.draft.questions += 1;
+        self.charge(0)?;
+        let id = self.draft.promise(promise)?;
+        if self.draft.entry(promise)?.1.is_some() {
+            let change = &self.draft.entry(promise)?.1;
+            return Ok(if let Change::Refused(error) = change {
+                Some(Settled::Rejected(error))
+            } else {
+                None
+            });
+        }
+        self.step.graph.promises().read(&id)?;
+        if self.step.graph.pending(id).is_some() {
+            self.draft.seen_pending.extend(self.draft.is_aside.then_some(id));
+            return Ok(None);
+        }
+        let (_, outcome) = self.step.graph.value(id).ok_or(Fault::COLD)?;
+        Ok(Some(match &**outcome {
+            Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
+            Err(error) => Settled::Rejected(error),
+        }))
+    }
+}

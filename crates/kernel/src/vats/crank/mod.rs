@@ -1,0 +1,503 @@
+//! Running one crank.
+//!
+//! A crank only reads the kernel's tables. What it does gathers in a [`Draft`], which is applied if the crank
+//! commits and thrown away if not. So there is nothing to undo, and no other input can be undone with it.
+
+mod apply;
+mod aside;
+mod code;
+mod draft;
+mod host;
+mod low_space;
+mod map_writes;
+mod needs;
+mod parking;
+mod rehearsal;
+mod takeover;
+mod throttle;
+
+use vatkeep_abi::{
+    Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY,
+    SCHEMA_MAP, TAKE_OVER_KEY, Value, Vm,
+};
+
+use self::{
+    aside::{Venue, trial_fuel},
+    draft::{Draft, too_many_bytes},
+    host::Crank,
+    parking::Parking,
+    rehearsal::REHEARSAL_FUEL,
+};
+use super::{VatStep, sent_method, suspend::Joins};
+use crate::{
+    Lookup, Output, clipped,
+    graph::broken,
+    policy::OutboxPressure,
+    state::{CallId, CodeNo, Kind, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
+    waits::Probing,
+};
+
+pub(crate) use self::draft::Act;
+pub(crate) use self::parking::{Obstacle, Parked};
+pub(crate) use self::rehearsal::Rehearsals;
+
+/// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
+const DELAY_FACTOR: u64 = 20;
+/// But for at most this, shared among the tasks in its queue, whose promises must still settle in time. All the delays ahead of the
+/// thousandth add up to 30 s.
+const LONGEST_DELAY_US: u64 = 4_000_000;
+/// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
+const COMPARING_FACTOR: u64 = 4;
+const KEPT_LENT_BYTES: u64 = 16 << 10;
+
+pub(crate) struct Runner {
+    /// Both are taken out while a crank runs.
+    vm: Option<Box<dyn Vm>>,
+    draft: Option<Box<Draft>>,
+    lent: Lent,
+    /// Each module's hash, and whether the VM has it yet.
+    pub codes: Vec<(CodeId, bool)>,
+    pub parking: Parking,
+    pub joins: Joins,
+    asides: aside::Asides,
+    declined: takeover::Declined,
+    /// What clients' calls have met at each outbox.
+    pressures: Lookup<PairId, OutboxPressure>,
+}
+
+/// What a delivery borrows. The tables may change while it does.
+#[derive(Default)]
+struct Lent {
+    record: Vec<u8>,
+    handles: Vec<Handle>,
+}
+
+impl Runner {
+    pub fn new(vm: Box<dyn Vm>) -> Self {
+        Self {
+            vm: Some(vm),
+            draft: Some(Box::default()),
+            lent: Lent::default(),
+            codes: Vec::new(),
+            parking: Parking::default(),
+            joins: Joins::default(),
+            asides: Default::default(),
+            declined: Default::default(),
+            pressures: Lookup::default(),
+        }
+    }
+
+    pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.vm.as_mut().expect("no crank is running").load(code, module)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum How {
+    Now,
+    Trial,
+    Rehearsal,
+    Aside,
+}
+
+/// Why a vat is being run, in the kernel's terms.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause<'a> {
+    Start { args: &'a Message },
+    Call { target: ObjectId, method: &'a str, args: &'a Message },
+    Resume { state: &'a Message, timed_out: bool, label: &'a str },
+    SendFailed { label: u64, method: &'a str, error: &'a Rejection },
+    Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
+    Upgrade { args: &'a Message },
+    Cancel { state: &'a Message },
+    TakeOver { state: &'a Message, label: &'a str },
+}
+
+impl<'a> Cause<'a> {
+    fn message(self) -> Option<&'a Message> {
+        match self {
+            Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
+            Self::Resume { state, .. } | Self::Cancel { state } | Self::TakeOver { state, .. } => Some(state),
+            Self::SendFailed { .. } | Self::Broken { .. } => None,
+        }
+    }
+
+    /// What cranks that are alike have in common.
+    fn method(self) -> &'a str {
+        match self {
+            Self::Call { method, .. }
+            | Self::Resume { label: method, .. }
+            | Self::TakeOver { label: method, .. } => method,
+            _ => "",
+        }
+    }
+
+    /// What the sender calls it, if the crank is part of a one-way call.
+    fn sent_method(self) -> &'a str {
+        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } = self {
+            sent_method(label)
+        } else {
+            self.method()
+        }
+    }
+
+    /// Whether the crank finishes something already begun, so that its sends have room beyond the limits.
+    fn is_finishing(self) -> bool {
+        !matches!(self, Self::Start { .. } | Self::Call { .. } | Self::Upgrade { .. })
+    }
+}
+
+impl VatStep<'_> {
+    /// Runs a task for a vat whose queue is empty, or queues it if it cannot run yet.
+    pub(crate) fn run_task(&mut self, vat: VatId, task: Task) {
+        if let Err(obstacle) = self.try_task(vat, &task) {
+            self.postpone(vat, task, obstacle);
+        }
+    }
+
+    /// After an obstacle, nothing has changed.
+    pub(crate) fn try_task(&mut self, vat: VatId, task: &Task) -> Result<(), Obstacle> {
+        let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
+        match *task {
+            Task::Call { target, ref call } => {
+                let ran = match (self.breakage(target), call.reply) {
+                    (Some(code), _) => Err(broken(code)),
+                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
+                        self.resolve(flush, Ok(Message::null()));
+                        Ok(())
+                    }
+                    (None, _) => {
+                        let cause = Cause::Call { target, method: &call.method, args: &call.args };
+                        self.crank(vat, code, cause, call.reply)?
+                    }
+                };
+                ran.unwrap_or_else(|error| self.fail(call.reply, &call.method, error));
+            }
+            Task::Resume(id) => {
+                if terminated {
+                    self.end_terminated_call(id)
+                } else {
+                    self.resume_or_withhold(id)?
+                }
+                self.note_resumed(id);
+            }
+            Task::Ran => {}
+            _ if terminated => {}
+            Task::Offer(id) => self.offer_in_turn(id, vat)?,
+            // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.
+            Task::SendFailed { label, ref method, ref error } => {
+                if let Err(failure) =
+                    self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)?
+                {
+                    let text = format!(
+                        "send_failed was rolled back, for {method} with label {label}: {failure}. The send had failed as {error}"
+                    );
+                    self.log_line(vat, Level::Error, &text);
+                }
+            }
+            Task::Broken { watcher, target, code: why } => {
+                let error = &broken(why);
+                if self.breakage(watcher).is_none()
+                    && let Err(failure) =
+                        self.crank(vat, code, Cause::Broken { watcher, target, error }, ReplyTo::Nobody)?
+                {
+                    let text = format!(
+                        "on_broken of object {} was rolled back: {failure}. Object {} had broken as {error}",
+                        watcher.0, target.0
+                    );
+                    self.log_line(vat, Level::Error, &text);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An operator who retries a trapped call is told of the obstacle instead.
+    fn resume_or_withhold(&mut self, id: CallId) -> Result<(), Obstacle> {
+        match self.resume(id) {
+            Err(Obstacle::NoRoom(want))
+                if self
+                    .db
+                    .suspended
+                    .get(&id)
+                    .is_some_and(|call| matches!(call.stage, Stage::Woken { .. })) =>
+            {
+                self.withhold(want, id);
+                Ok(())
+            }
+            resumed => resumed,
+        }
+    }
+
+    fn resume(&mut self, id: CallId) -> Result<(), Obstacle> {
+        let Some(call) = self.db.suspended.get(&id) else { return Ok(()) };
+        let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
+            unreachable!("only a call that has woken is resumed")
+        };
+        let Suspended { vat, code, reply, .. } = *call;
+        let (state, label) = (call.state.clone(), call.label.clone());
+        let taken_over = if code == self.vats[vat].row.code { None } else { self.offer_to_resume(id, vat)? };
+        let ran = match taken_over {
+            Some(ran) => ran,
+            None => {
+                self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?
+            }
+        };
+        let call = self.take_suspended(id);
+        let Err(error) = ran else { return Ok(()) };
+        let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
+            .then(|| error.message.clone());
+        self.fail(reply, sent_method(&label), Rejection { effect: Effect::Ran, ..error });
+        if let Some(trap) = trap {
+            self.keep_trapped(id, call.expect("a crank that trapped changed nothing"), timed_out, trap);
+        }
+        Ok(())
+    }
+
+    /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed, and the error
+    /// is the vat's verdict only if it is a rejection.
+    pub(crate) fn crank(
+        &mut self,
+        vat: VatId,
+        code: CodeNo,
+        cause: Cause<'_>,
+        reply: ReplyTo,
+    ) -> Result<Result<(), Rejection>, Obstacle> {
+        let id = self.loaded_code(code)?;
+        let venue = self.runner.asides.venue(vat, cause.method());
+        let (mut draft, end, fuel, aside_ns) = if let Venue::Aside { .. } = venue {
+            self.run_aside(vat, id, cause, reply)?
+        } else {
+            self.abandon_aside(vat);
+            let mut draft = self.new_draft(vat, cause, reply);
+            let how = if venue == Venue::Trial { How::Trial } else { How::Now };
+            let (end, fuel) = self.run_here(&mut draft, id, cause, how);
+            (draft, end, fuel, 0)
+        };
+        let cost_ns = self.stopwatch.lap_ns().max(aside_ns);
+        let concluded = draft.conclude(cause, &end);
+        self.probe(|step| step.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
+        let unsendable = self.probe(|step| step.unsendable(&draft, concluded.as_ref().ok()?, reply));
+        let limit = self.limits.crank_bytes;
+        let concluded = match concluded { _ if draft.bytes > limit => Err(End::Trap(too_many_bytes(limit).0)),
+            Ok(_) if draft.is_upgrade && self.skips(&mut draft, SCHEMA_KEY) => Err(End::Trap(
+                "the new code does not check that it can read what this vat has stored; build it with SDK 0.4 or later".to_owned(),
+            )),
+            Ok(_) if draft.is_upgrade && self.skips(&mut draft, TAKE_OVER_KEY) => Err(End::Trap(
+                "this vat takes over open calls, which the new code cannot; build it with SDK 0.5 or later".to_owned(),
+            )),
+            _ => concluded,
+        };
+        let trial_fuel = trial_fuel(draft.delivered_bytes);
+        let needs_more = venue == Venue::Trial
+            && end == End::OutOfFuel
+            && trial_fuel < self.fuel_for(draft.delivered_bytes);
+        self.note_fuel(&draft, cause, if needs_more { trial_fuel } else { fuel }, concluded.is_ok());
+        let obstacle = match &end {
+            _ if self.waits.misses().any() => Some(Obstacle::Cold),
+            _ if needs_more => Some(Obstacle::Aside),
+            End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
+            _ if let (Ok(ending), Cause::Resume { .. } | Cause::TakeOver { .. }) = (&concluded, cause) => {
+                self.want_of_room(&draft, cause, ending, unsendable).map(Obstacle::NoRoom)
+            }
+            // Its whole vat waits with a notice, so that never waits for a peer.
+            _ if let (Ok(ending), Cause::SendFailed { .. } | Cause::Broken { .. }) = (&concluded, cause) => {
+                self.want_of_room(&draft, cause, ending, None).map(Obstacle::NoRoom)
+            }
+            _ => None,
+        };
+        if let Some(obstacle) = obstacle {
+            self.runner.vm.as_mut().expect("the crank is over").discard();
+            self.keep_draft(draft);
+            return Err(obstacle);
+        }
+        self.counters.cranks += 1;
+        let ran_away =
+            matches!(end, End::OutOfFuel | End::OutOfMemory) || draft.bytes > self.limits.crank_bytes;
+        let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
+        if ran_away {
+            self.throttle(
+                vat,
+                (delay_ns / 1000).min(LONGEST_DELAY_US / self.vats[vat].queue().entries.max(1)),
+            );
+        }
+        self.vats[vat].note_crank(cost_ns + delay_ns);
+
+        let result = match concluded {
+            Ok(ref ending)
+                if let Some(error) = self.refusal_for_room(&draft, cause, (reply, ending), unsendable) =>
+            {
+                self.runner.vm.as_mut().expect("the crank is over").decline();
+                self.counters.cranks_rolled_back += 1;
+                Err(error)
+            }
+            Ok(ending) => {
+                let waits = matches!(end, End::Wait { .. });
+                self.runner.vm.as_mut().expect("the crank is over").recycle(end);
+                self.write_log(&mut draft);
+                self.note_growth(&draft, cause, &ending);
+                self.apply(&mut draft, code, ending, reply, cause.sent_method());
+                if waits {
+                    self.add_surcharges(&draft, fuel);
+                }
+                Ok(())
+            }
+            Err(end) => {
+                self.write_log(&mut draft);
+                Err(self.roll_back(vat, end, draft.refusal))
+            }
+        };
+        self.keep_draft(draft);
+        Ok(result)
+    }
+
+    /// Whether the vat has saved this entry, and this crank has not replaced it.
+    fn skips(&mut self, draft: &mut Draft, name: &[u8]) -> bool {
+        let key = self.hidden_key(draft.vat, name);
+        draft.maps.find(&key).is_none() && self.db.maps.get(&key).is_some()
+    }
+
+    pub(crate) fn hidden_key(&self, vat: VatId, name: &[u8]) -> crate::state::MapKey {
+        (self.vats[vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(name))
+    }
+
+    fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {
+        let mut draft = self.runner.draft.take().expect("cranks do not nest");
+        draft.begin(vat, cause.is_finishing(), self.ids.last() + 1);
+        draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
+        draft.new_result = match (cause, reply) {
+            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
+            _ => None,
+        };
+        draft
+    }
+
+    fn keep_draft(&mut self, mut draft: Box<Draft>) {
+        draft.clear();
+        self.runner.draft = Some(draft);
+    }
+
+    #[inline]
+    fn run_here(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> (End, u64) {
+        let Progress::Ended(end, fuel) = self.deliver(draft, code, cause, how) else {
+            unreachable!("only a crank that runs aside has turns")
+        };
+        (end, fuel)
+    }
+
+    /// An operator's command needs its answer in the step that runs its crank.
+    pub(crate) fn bar_asides(&mut self, are_barred: bool) {
+        self.runner.asides.are_barred = are_barred;
+    }
+
+    fn fuel_for(&self, delivered_bytes: u64) -> u64 {
+        self.limits.crank_fuel.saturating_add(delivered_bytes.saturating_mul(self.limits.fuel_per_byte))
+    }
+
+    fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {
+        let mut lent = std::mem::take(&mut self.runner.lent);
+        let Lent { record, handles } = &mut lent;
+        let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
+        if let Cause::Call { target: object, .. } | Cause::Broken { watcher: object, .. } = cause {
+            let Kind::Local(local) = &self.graph.object(object).kind else {
+                unreachable!("the caller checked it")
+            };
+            (class, bytes) = (local.class, bytes + local.state.size_bytes());
+            record.extend_from_slice(&local.state.body);
+            handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));
+        }
+        let in_record = handles.len();
+        let (body, slots) =
+            cause.message().map_or((&[][..], &[][..]), |message| (&message.body, &message.slots));
+        handles.extend(slots.iter().map(|slot| draft.handle(*slot)));
+        let (record_refs, refs) = handles.split_at(in_record);
+        let value = Value { body, refs };
+        let root = self.vats[draft.vat].row.root;
+        let mut handle = |id: ObjectId| draft.handle(id.into());
+        let delivery = match cause {
+            Cause::Start { .. } => Delivery::Start { args: value },
+            Cause::Call { target, method, .. } => {
+                let state = Value { body: record, refs: record_refs };
+                Delivery::Call { target: handle(target), class, state, method, args: value }
+            }
+            Cause::Resume { timed_out, .. } => {
+                let current = self.runner.codes[self.vats[draft.vat].row.code.0 as usize].0;
+                Delivery::Resume { state: value, timed_out, old_code: code != current }
+            }
+            Cause::SendFailed { label, method, error } => {
+                Delivery::SendFailed { root: handle(root), label, method, error }
+            }
+            Cause::Broken { watcher, target, error } => {
+                Delivery::Broken { watcher: handle(watcher), class, target: handle(target), error }
+            }
+            Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
+            Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
+            Cause::TakeOver { .. } => Delivery::TakeOver { state: value },
+        };
+        (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
+        let fuel = self.fuel_for(bytes);
+        draft.fuel_per_lent_byte = match (how, delivery) {
+            (How::Rehearsal, _) => 0,
+            (How::Trial, _) if trial_fuel(bytes) < fuel => 0,
+            (_, Delivery::Resume { old_code: true, .. } | Delivery::Upgrade { .. }) => {
+                self.limits.fuel_per_byte.saturating_mul(COMPARING_FACTOR)
+            }
+            _ => self.limits.fuel_per_byte,
+        };
+        let mut vm = self.runner.vm.take().expect("cranks do not nest");
+        let ran = self.probe(|step| {
+            let (vat, host) = (draft.vat, &mut Crank { step, draft });
+            let (end, fuel) = match how {
+                How::Now => vm.run(code, fuel, delivery, host),
+                How::Trial => vm.run(code, fuel.min(trial_fuel(bytes)), delivery, host),
+                How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
+                How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
+            };
+            Progress::Ended(end, fuel)
+        });
+        self.runner.vm = Some(vm);
+        if bytes <= KEPT_LENT_BYTES {
+            lent.record.clear();
+            lent.handles.clear();
+            self.runner.lent = lent;
+        }
+        ran
+    }
+
+    /// The error for a crank that did not commit.
+    fn roll_back(&mut self, vat: VatId, end: End, refusal: Option<Code>) -> Rejection {
+        self.counters.cranks_rolled_back += 1;
+        self.vats[vat].rolled_back += 1;
+        let (code, message, data) = match end {
+            End::Throw { data, .. } if data.len() > MAX_TEXT_BYTES => {
+                (Code::Trapped, format!("an error's data is over {MAX_TEXT_BYTES} bytes"), Vec::new())
+            }
+            End::Throw { message, data } => (refusal.unwrap_or(Code::Threw), message, data),
+            End::NoSuchMethod(message) => (Code::NoSuchMethod, message, Vec::new()),
+            End::BadArguments(message) => (Code::BadArguments, message, Vec::new()),
+            End::Trap(message) => (Code::Trapped, message, Vec::new()),
+            End::OutOfFuel => (Code::OutOfFuel, "the crank ran out of fuel".to_owned(), Vec::new()),
+            End::OutOfMemory => (Code::OutOfMemory, "the crank ran out of memory".to_owned(), Vec::new()),
+            End::Return(_) | End::Wait { .. } => unreachable!("these commit"),
+            End::HostFailed(_) => unreachable!("this is no verdict"),
+        };
+        let message = clipped(&message).to_owned();
+        if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {
+            self.log_line(vat, Level::Error, &message);
+        }
+        Rejection { code, effect: Effect::DidNotRun, message, data }
+    }
+
+    #[inline]
+    fn write_log(&mut self, draft: &mut Draft) {
+        draft.log_lines.drain(..).for_each(|(level, text)| self.log_line(draft.vat, level, &text));
+    }
+
+    pub(crate) fn log_line(&mut self, vat: VatId, level: Level, text: &str) {
+        self.outputs.push(Output::Log {
+            vat: self.vats[vat].row.name.clone(),
+            level,
+            text: clipped(text).to_owned(),
+        });
+    }
+}
