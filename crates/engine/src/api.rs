@@ -14,11 +14,18 @@ pub struct Options {
     /// Set this when the kernel has copies. A reply or greeting that changed nothing then waits for an empty
     /// record, so a leader that has been deposed answers no stale read.
     pub read_barrier: bool,
+    /// No other copy vouches for the store, so the kernel greets its members before it runs or answers anything.
+    pub is_only_copy: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { links: Settings::default(), max_unsynced_bytes: 16 << 20, read_barrier: false }
+        Self {
+            links: Settings::default(),
+            max_unsynced_bytes: 16 << 20,
+            read_barrier: false,
+            is_only_copy: true,
+        }
     }
 }
 
@@ -79,6 +86,8 @@ pub enum Action {
 pub enum Closing {
     #[error("another connection to the peer took its place")]
     Replaced,
+    #[error("the handshake only checked this kernel's store")]
+    Mustered,
     #[error("{0}")]
     Expired(Expired),
     #[error("the peer broke the protocol: {0}")]
@@ -97,7 +106,10 @@ impl Closing {
     pub fn is_routine(&self) -> bool {
         matches!(
             self,
-            Self::Replaced | Self::Expired(Expired::Idle) | Self::Kernel(LinkError::Probe | LinkError::Stale)
+            Self::Replaced
+                | Self::Mustered
+                | Self::Expired(Expired::Idle)
+                | Self::Kernel(LinkError::Probe | LinkError::Stale)
         )
     }
 }

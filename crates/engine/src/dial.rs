@@ -49,6 +49,8 @@ pub(crate) struct Due {
 
 pub(crate) struct Dialler {
     settings: Settings,
+    /// No peer can dial us, so one that has just started hears from us in time only if we keep dialling.
+    pub is_hidden: bool,
     random: fastrand::Rng,
     targets: BTreeMap<KernelId, Target>,
     queue: BTreeSet<(u64, KernelId)>,
@@ -56,7 +58,7 @@ pub(crate) struct Dialler {
 
 impl Dialler {
     pub fn new(settings: Settings, random: fastrand::Rng) -> Self {
-        Self { settings, random, targets: BTreeMap::new(), queue: BTreeSet::new() }
+        Self { settings, is_hidden: false, random, targets: BTreeMap::new(), queue: BTreeSet::new() }
     }
 
     pub fn set_want(&mut self, now_us: u64, peer: KernelId, want: Want, is_connected: bool) {
@@ -138,8 +140,8 @@ impl Dialler {
     fn wait_us(&mut self, peer: KernelId, least_ms: u64) -> u64 {
         let target = &self.targets[&peer];
         let wait_ms = match target.want {
-            Want::Owed if target.has_given_up => self.settings.given_up_redial_ms,
-            want if want == Want::Owed || target.is_watched => {
+            Want::Owed if target.has_given_up && !self.is_hidden => self.settings.given_up_redial_ms,
+            want if want == Want::Owed || target.is_watched || self.is_hidden => {
                 (FIRST_WAIT_MS << target.attempts.min(32)).min(self.settings.redial_ms)
             }
             _ => (FIRST_WAIT_MS << target.attempts.min(32)).min(self.settings.table_redial_ms),
@@ -148,7 +150,7 @@ impl Dialler {
         self.random.u64(wait_us / 2..=wait_us)
     }
 
-    fn schedule(&mut self, peer: KernelId, at_us: Option<u64>) {
+    pub fn schedule(&mut self, peer: KernelId, at_us: Option<u64>) {
         let target = self.targets.get_mut(&peer).expect("callers make the target");
         let at_us = at_us.filter(|_| target.want != Want::Nothing && !target.is_engaged);
         if let Some(before) = std::mem::replace(&mut target.next_us, at_us) {

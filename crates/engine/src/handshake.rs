@@ -28,7 +28,7 @@ impl Engine {
         if !self.roster.contains(&peer) && refusal.is_none() {
             return None;
         }
-        let links = self.options.links.among(self.peers.len());
+        let links = self.options.links.among(self.known_peers().count());
         let state = self.peers.entry(peer).or_default();
         if side == Side::Dialled && (state.live.is_some() || state.dialled.is_some()) {
             return None;
@@ -45,7 +45,11 @@ impl Engine {
                 state.dialled = Some(conn);
                 self.dialler.engage(peer);
                 self.kernel.set_dialled(peer, true);
-                Stage::Dialled(self.greet(conn, peer, link.base_window_bytes()))
+                self.muster.iter_mut().for_each(|muster| muster.note_dial(peer, true));
+                // A muster opens no link to the many members that the kernel has no business with.
+                let only_asks = self.kernel.want(peer) == Want::Nothing && self.kernel.is_running();
+                let ours = self.greet(conn, peer, link.base_window_bytes(), only_asks);
+                if only_asks { Stage::Asked } else { Stage::Dialled(ours) }
             }
         };
         self.sessions.insert(conn, Session::new(peer, link, stage));
@@ -71,6 +75,7 @@ impl Engine {
     }
 
     pub fn dial_failed(&mut self, peer: KernelId, why: String) {
+        self.muster.iter_mut().for_each(|muster| muster.note_dial(peer, false));
         let state = self.peers.entry(peer).or_default();
         if state.live.is_none() && state.dialled.is_none() {
             state.last_error = Some(why);
@@ -89,8 +94,9 @@ impl Engine {
         }
     }
 
-    fn greet(&mut self, conn: ConnId, peer: KernelId, window_bytes: u64) -> Hello {
-        let hello = self.kernel_mut().greet(peer);
+    fn greet(&mut self, conn: ConnId, peer: KernelId, window_bytes: u64, only_asks: bool) -> Hello {
+        let mut hello = self.kernel_mut().greet(peer);
+        hello.probe |= only_asks;
         self.serial.number += 1;
         let greeting = Greeting { hello, serial: self.serial, window_bytes };
         self.unsealed.push((conn, Message::Greeting(greeting)));
@@ -101,18 +107,24 @@ impl Engine {
         let Session { peer, stage, .. } = self.sessions[&conn];
         let ours = match stage {
             Stage::Dialled(ours) => ours,
+            Stage::Asked => {
+                let verdict = self.kernel_mut().judge_hello(peer, theirs.hello);
+                self.note_answer(peer, theirs.hello, verdict)?;
+                return Err(Closing::Mustered);
+            }
             _ if self.loses(peer, &theirs) => {
                 self.counters.dials_crossed += 1;
                 return Err(Closing::Replaced);
             }
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
-            _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes()),
+            _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes(), false),
         };
         if theirs.hello.probe {
             self.peers.get_mut(&peer).expect("made by `opened`").probed_by = Some(theirs.serial.boot);
         }
         let protocol = self.sessions[&conn].link.protocol();
-        self.kernel_mut().connect(peer, ours, theirs.hello, protocol).map_err(Closing::Kernel)?;
+        let verdict = self.kernel_mut().connect(peer, ours, theirs.hello, protocol);
+        self.note_answer(peer, theirs.hello, verdict)?;
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];
@@ -126,6 +138,23 @@ impl Engine {
         self.counters.handshakes += 1;
         self.actions.push_back(Action::Connected(conn, peer));
         Ok(())
+    }
+
+    /// A store that only probes, or whose incarnation has ended, does not speak for its member.
+    fn note_answer(
+        &mut self,
+        peer: KernelId,
+        theirs: Hello,
+        verdict: Result<(), LinkError>,
+    ) -> Result<(), Closing> {
+        if let Some(muster) = &mut self.muster
+            && !theirs.probe
+            && !matches!(verdict, Err(LinkError::EndedIncarnation { .. }))
+        {
+            muster.strike_off(peer);
+            self.read_want(peer);
+        }
+        verdict.map_err(Closing::Kernel)
     }
 
     fn loses(&self, peer: KernelId, theirs: &Greeting) -> bool {

@@ -11,6 +11,7 @@ mod api;
 mod commit;
 mod dial;
 mod handshake;
+mod muster;
 mod seal;
 mod sessions;
 
@@ -21,8 +22,9 @@ pub use commit::{Committer, Handover};
 use dial::Dialler;
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
+use muster::Muster;
 use sessions::{Peer, Session};
-use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};
+use vatkeep_kernel::{Kernel, Now, Output};
 pub use vatkeep_link::{ConnId, Settings};
 use vatkeep_link::{Gate, Held, Link, Message, Pool, Serial};
 use vatkeep_wire::KernelId;
@@ -38,6 +40,7 @@ pub struct Engine {
     last_conn: u64,
     serial: Serial,
     dialler: Dialler,
+    muster: Option<Muster>,
     pool: Pool,
     gate: Gate<Output>,
     /// Greetings and goodbyes, which depend on state that the next seal will record.
@@ -63,7 +66,8 @@ impl Engine {
         seed: u64,
     ) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
-        Self {
+        let mut engine = Self {
+            muster: None,
             kernel,
             id,
             options,
@@ -83,7 +87,11 @@ impl Engine {
             is_ready: true,
             actions: VecDeque::new(),
             counters: Counters::default(),
+        };
+        if options.is_only_copy {
+            engine.begin_muster();
         }
+        engine
     }
 
     /// Sets the time for the inputs and work that follow.
@@ -99,18 +107,19 @@ impl Engine {
         let changed: Vec<KernelId> = before.symmetric_difference(&self.roster).copied().collect();
         for peer in changed {
             self.close_all(peer, "the peer has left the roster");
+            match &mut self.muster {
+                Some(muster) if self.kernel.would_connect(peer) => muster.add(peer),
+                Some(muster) => muster.strike_off(peer),
+                None => {}
+            }
             self.read_want(peer);
         }
         self.is_ready = true;
     }
 
-    /// Every request gets one [`Action::Reply`], unless it is cancelled or the engine is dropped.
-    pub fn request(&mut self, id: RequestId, request: Request) {
-        self.kernel_mut().request(id, request);
-    }
-
-    pub fn cancel_request(&mut self, id: RequestId) {
-        self.kernel.cancel_request(id);
+    /// Says whether the roster gives this kernel no address.
+    pub fn set_hidden(&mut self, is_hidden: bool) {
+        self.dialler.is_hidden = is_hidden;
     }
 
     /// Runs timers, then cranks and jobs for about `budget_us`. Returns whether the kernel has more to run.
@@ -118,6 +127,7 @@ impl Engine {
         if self.tick_at_us.is_some_and(|at| at <= self.now_us) {
             self.tick();
         }
+        self.advance_muster();
         self.dial_due();
         self.is_ready = self.can_crank() && self.kernel.work(budget_us);
         self.is_ready
@@ -125,7 +135,8 @@ impl Engine {
 
     fn can_crank(&self) -> bool {
         // On a full disk or under overload, a kernel that has stalled still answers its clients.
-        self.gate.unsynced_bytes() < self.options.max_unsynced_bytes
+        !self.is_mustering()
+            && self.gate.unsynced_bytes() < self.options.max_unsynced_bytes
             && (!self.kernel.is_stalled() || self.kernel.refuses_while_stalled())
     }
 
@@ -148,7 +159,8 @@ impl Engine {
         // A kernel that is stalled can crank again once it has a call to refuse.
         let overdue = || self.kernel.door_overdue_at_us().filter(|at_us| *at_us > self.now_us);
         let kernel = if self.can_crank() { self.kernel.wake_at() } else { overdue() };
-        [kernel, self.kernel.look_at_room_at_us(), self.tick_at_us, self.dialler.wake_at()]
+        let muster = self.muster.as_ref().map(Muster::wake_at);
+        [kernel, muster, self.kernel.look_at_room_at_us(), self.tick_at_us, self.dialler.wake_at()]
             .into_iter()
             .flatten()
             .min()
@@ -179,7 +191,11 @@ impl Engine {
         self.gate.durable_records() == self.gate.records()
     }
 
-    /// Every peer that has been dialled or met, in order.
+    fn known_peers(&self) -> impl Iterator<Item = (&KernelId, &Peer)> {
+        self.peers.iter().filter(|(_, state)| !state.is_only_mustered)
+    }
+
+    /// Every peer that has been wanted or met, in order.
     pub fn links(&self) -> Vec<LinkInfo> {
         let describe = |(&peer, state): (&KernelId, &Peer)| {
             let (down_since_us, given_up) = self.dialler.outage(peer);
@@ -194,7 +210,7 @@ impl Engine {
                 last_error: state.last_error.clone(),
             }
         };
-        let mut links = Vec::from_iter(self.peers.iter().map(describe));
+        let mut links = Vec::from_iter(self.known_peers().map(describe));
         links.sort_unstable_by_key(|link| link.peer);
         links
     }

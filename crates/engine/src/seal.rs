@@ -39,6 +39,7 @@ impl Engine {
             if let Some(conn) = self.read_want(peer) {
                 self.visit(conn);
             }
+            self.peers[&peer].is_only_mustered = false;
         }
         self.serve_visits(budget_bytes);
         self.dial_due();
@@ -63,6 +64,9 @@ impl Engine {
     fn hold(&mut self, output: Output) {
         let live = |peer| self.peers.get(&peer).and_then(|state| state.live);
         match output {
+            Output::Ack(peer, ack) if self.is_mustering() => {
+                live(peer).into_iter().for_each(|conn| self.sessions[&conn].held_ack = Some(ack));
+            }
             Output::Ack(peer, ack) => {
                 if let Some(conn) = live(peer) {
                     self.gate.hold_message(conn, Message::Ack(ack));
@@ -114,7 +118,8 @@ impl Engine {
         let share_bytes = settings.pool_bytes / self.backlogged.max(1);
         let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
         let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes).min(most_bytes);
-        let batch = if room_bytes > 0 { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
+        let may_send = room_bytes > 0 && self.muster.is_none();
+        let batch = if may_send { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
         let backlog = self.kernel.backlog(peer);
         let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
         if let Some(batch) = batch {

@@ -4,7 +4,7 @@
 
 use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Event, Expired, Interest, Link, Serial};
-use vatkeep_wire::{Hello, KernelId, Retirement};
+use vatkeep_wire::{Ack, Hello, KernelId, Retirement};
 
 use crate::{Action, Closing, Engine};
 
@@ -14,6 +14,8 @@ pub(crate) enum Stage {
     Accepted,
     /// Waiting for the answer to this greeting.
     Dialled(Hello),
+    /// Waiting for the answer to a probe, which no link will follow.
+    Asked,
     Live {
         serial: Serial,
         since_us: u64,
@@ -29,6 +31,8 @@ pub(crate) struct Session {
     pub refusal: Option<Closing>,
     /// The kernel wants a new handshake. That waits until the next seal has offered a batch, whose mark the peer may lack.
     pub is_hanging_up: bool,
+    /// It has a mark, so it waits for the end of the muster.
+    pub held_ack: Option<Ack>,
     /// It is in [`Engine::visits`].
     pub is_listed: bool,
     /// It is counted in [`Engine::backlogged`].
@@ -45,6 +49,7 @@ impl Session {
             stage,
             refusal: None,
             is_hanging_up: false,
+            held_ack: None,
             is_listed: false,
             has_backlog: false,
             is_announced: false,
@@ -60,6 +65,8 @@ pub(crate) struct Peer {
     /// Every open connection, oldest first.
     pub conns: Vec<ConnId>,
     pub last_error: Option<String>,
+    /// The kernel knows of it only from the roster.
+    pub is_only_mustered: bool,
     /// The start of the peer that last sent a probe.
     pub probed_by: Option<u64>,
 }
@@ -73,6 +80,7 @@ impl Default for Peer {
             dialled: None,
             conns: Vec::new(),
             last_error: None,
+            is_only_mustered: false,
             probed_by: None,
         }
     }
@@ -122,6 +130,7 @@ impl Engine {
     fn take_retirement(&mut self, conn: ConnId, retirement: Retirement) {
         let peer = self.sessions[&conn].peer;
         self.close(conn, Closing::Kernel(LinkError::HasRetiredUs));
+        self.muster.iter_mut().for_each(|muster| muster.strike_off(peer));
         self.kernel_mut().hear_of_retirement(peer, retirement);
     }
 
@@ -238,6 +247,7 @@ impl Engine {
     /// Returns the peer's live connection.
     pub(crate) fn read_want(&mut self, peer: KernelId) -> Option<ConnId> {
         let want = if self.roster.contains(&peer) { self.kernel.want(peer) } else { Want::Nothing };
+        let want = if self.musters(peer) { want.max(Want::Table) } else { want };
         let state = self.peers.entry(peer).or_default();
         let (live, is_watched) = (state.live, self.kernel.is_watching(peer));
         if std::mem::replace(&mut state.is_watched, is_watched) != is_watched {

@@ -208,6 +208,7 @@ impl Kernel {
             Start::Resume if self.is_running() => {}
             Start::Resume | Start::Copied => self.await_confirmation(),
             Start::NewIncarnation { .. } => {
+                self.peers.succession.is_new = true;
                 self.set_mode(Mode::Running);
                 self.end_every_pair(Code::PeerRestarted { state_lost: true });
                 self.record_action(format!("begin incarnation {}", self.identity.incarnation));

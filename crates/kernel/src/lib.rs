@@ -79,7 +79,7 @@ impl Kernel {
         self.clock.now.wall
     }
 
-    fn is_running(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         self.identity.mode == admin::Mode::Running
     }
 

@@ -136,6 +136,8 @@ pub(crate) fn boot(
     let roster = shared.members().others(config.id);
     let (is_pending, last) = (dir.has_pending_incarnation()?, dir.last_incarnation()?);
     let has_copies = copies.is_some();
+    let is_only_copy =
+        copies.as_ref().is_none_or(|status| status.copies.iter().filter(|copy| copy.voter).count() < 2);
     // Only the copy that founded the log knew why it did.
     let is_first_run = copies.as_ref().map_or(is_pending, |copies| copies.is_first_log);
     let asked_elsewhere = copies.and_then(|copies| copies.incarnation_to_end).map(Incarnation);
@@ -203,7 +205,8 @@ pub(crate) fn boot(
         "running as incarnation {incarnation}, after a boot of {} ms with {behind} entries to replay",
         began.elapsed().as_millis()
     );
-    let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };
+    let options =
+        Options { links: config.links, read_barrier: has_copies, is_only_copy, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));
     Ok(Booted { engine, reader, unnoted: Unnoted { incarnation, was_pending: is_pending } })
 }

@@ -154,6 +154,7 @@ impl Running {
     pub fn reload(&mut self) {
         self.roster.exchange(&self.shared, &mut self.engine, &mut self.committer);
         self.engine.set_roster(&self.shared.members().others(self.shared.config.id));
+        self.engine.set_hidden(crate::offers::is_hidden(&self.shared));
         self.sockets.close_withdrawn(&mut self.engine);
     }
 

@@ -3,6 +3,8 @@
 //! A handshake is checked in full before it changes anything, except that true evidence of our own rollback fences
 //! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
 
+use std::cmp::Reverse;
+
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
@@ -21,6 +23,10 @@ const SPARE_RUMOURS: usize = 256;
 /// And how many of each home that it says it has met, until we meet one. Names that others invent, and it only passes
 /// on, cannot use these up.
 const MET_RUMOURS: usize = 4;
+
+fn violation<T>(text: &str) -> Result<T, LinkError> {
+    Err(LinkError::Violation(text.to_owned()))
+}
 
 impl Kernel {
     /// Our half of a handshake. It does not disturb a connection that is up.
@@ -63,8 +69,8 @@ impl Kernel {
         theirs: Hello,
         protocol: Protocol,
     ) -> Result<(), LinkError> {
-        self.peers.succession.ungreeted.remove(&peer);
-        let their_received = self.check_hello(peer, ours, theirs)?;
+        self.judge_hello(peer, theirs)?;
+        let their_received = self.check_streams(peer, ours, theirs)?;
         if !self.weigh_hello(peer, ours, theirs) {
             return Err(LinkError::Probe);
         }
@@ -108,9 +114,21 @@ impl Kernel {
         Ok(())
     }
 
-    /// Returns how much of our stream the peer has.
-    fn check_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
-        let violation = |text: &str| Err(LinkError::Violation(text.to_owned()));
+    /// The members that may have seen more of this incarnation than its store has, the last to be given a mark first.
+    /// That includes those which the store has never met.
+    pub fn witnesses(&mut self) -> Vec<KernelId> {
+        if !self.is_running() || self.peers.succession.is_new {
+            return Vec::new();
+        }
+        let mut members =
+            Vec::from_iter(self.peers.roster.iter().copied().filter(|it| self.peers.is_member(*it)));
+        members.sort_by_cached_key(|peer| Reverse(self.db.given.get(peer).and_then(Given::newest)));
+        members
+    }
+
+    /// Heeds what a hello shows of the two kernels' histories. It opens no link.
+    pub fn judge_hello(&mut self, peer: KernelId, theirs: Hello) -> Result<(), LinkError> {
+        self.peers.succession.ungreeted.remove(&peer);
         if matches!(self.identity.mode, Mode::Fenced { .. }) {
             return Err(LinkError::Fenced);
         }
@@ -145,6 +163,12 @@ impl Kernel {
         if self.has_retired_us(peer, theirs.incarnation) {
             return Err(LinkError::HasRetiredUs);
         }
+        Ok(())
+    }
+
+    /// Returns how much of our stream the peer has.
+    fn check_streams(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
+        let knows_us = theirs.knows == self.identity.incarnation;
         // The peer checks the mark that we greeted it with, so that must still be the newest.
         if ours != self.greet(peer) {
             return Err(LinkError::Stale);

@@ -29,6 +29,8 @@ pub(crate) struct Succession {
     has_spoken: BTreeSet<KernelId>,
     /// One of the stored disputes.
     dispute: Option<(KernelId, Incarnation)>,
+    /// This boot began the incarnation.
+    pub is_new: bool,
     /// Members that are dialled until they have answered once.
     pub ungreeted: BTreeSet<KernelId>,
 }

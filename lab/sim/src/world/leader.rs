@@ -130,8 +130,9 @@ impl World {
             last: (0, None),
             compiled: (self.setup.cold_percent > 0).then(Vec::new),
         };
-        let (options, seed) =
-            (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
+        let is_only_copy = self.setup.copies == 1;
+        let options = Options { read_barrier: !is_only_copy, is_only_copy, ..self.setup.engine };
+        let seed = self.rng.u64(..);
         let meter = SimMeter { stage: self.stage.clone(), rng: self.rng.fork() };
         let pages = PageCache::default();
         let (incarnation, engine) = reading(|| {

@@ -19,6 +19,7 @@ mod incarnations;
 mod keys;
 mod large_rows;
 mod large_steps;
+mod muster;
 mod nonsense;
 mod one_way;
 mod open_promises;

@@ -1,0 +1,165 @@
+//! The muster: after each start, a single copy hears from its members before it runs or answers anything.
+//!
+//! Its disk may have been rolled back, and only a member's hello can show that. Links open meanwhile, but nothing is taken
+//! from them and no mark is given, so a store that is then fenced has left no trace. A member is *silent* while it has no
+//! connection. A failed dial excuses no one, since the member may be able to dial us.
+
+use std::collections::BTreeSet;
+
+use vatkeep_kernel::{Output, Refusal, Reply, Request, RequestId};
+use vatkeep_link::Message;
+use vatkeep_wire::KernelId;
+
+use crate::Engine;
+
+/// Silent members get this many beats. Time is counted in beats, so that a process which stalls does not use it up.
+const BEATS: u32 = 20;
+const BEAT_US: u64 = 50_000;
+/// A first dial that gets through earns the rest this many, since they may be waiting only for our own processors.
+const SPARE_BEATS: u32 = 5;
+/// No member holds it up for longer, whatever it does with its connections.
+const MOST_BEATS: u32 = 200;
+/// About how much memory the requests that wait may take.
+const HELD_BYTES: usize = 64 << 20;
+const REQUEST_BYTES: usize = 512;
+
+enum Held {
+    Request(RequestId, Request),
+    Cancel(RequestId),
+}
+
+pub(crate) struct Muster {
+    unheard: BTreeSet<KernelId>,
+    /// Those of them whose first dial has not ended.
+    untried: BTreeSet<KernelId>,
+    beats: u32,
+    /// For those that are silent.
+    beats_left: u32,
+    beat_at_us: u64,
+    held: Vec<Held>,
+    /// The requests among those that have not been cancelled.
+    open: BTreeSet<RequestId>,
+    held_bytes: usize,
+}
+
+impl Muster {
+    fn new(now_us: u64, members: &[KernelId]) -> Self {
+        let unheard = BTreeSet::from_iter(members.iter().copied());
+        Self {
+            untried: unheard.clone(),
+            unheard,
+            beats: 0,
+            beats_left: BEATS,
+            beat_at_us: now_us + BEAT_US,
+            held: Vec::new(),
+            open: BTreeSet::new(),
+            held_bytes: 0,
+        }
+    }
+
+    pub fn add(&mut self, member: KernelId) {
+        self.unheard.insert(member);
+    }
+
+    pub fn strike_off(&mut self, member: KernelId) {
+        self.unheard.remove(&member);
+    }
+
+    pub fn note_dial(&mut self, member: KernelId, got_through: bool) {
+        if self.untried.remove(&member) && got_through && self.beats_left > 0 {
+            self.beats_left = self.beats_left.max(SPARE_BEATS);
+        }
+    }
+
+    pub fn hold(&mut self, id: RequestId, request: Request) -> Result<(), Refusal> {
+        if self.held_bytes > HELD_BYTES {
+            return Err(Refusal::Unavailable(
+                "this kernel has just started, and is greeting its peers".into(),
+            ));
+        }
+        if let Request::Call { args, .. } = &request {
+            self.held_bytes += args.body.len() + size_of_val(&args.refs[..]);
+        }
+        self.held_bytes += REQUEST_BYTES;
+        self.held.push(Held::Request(id, request));
+        self.open.insert(id);
+        Ok(())
+    }
+
+    pub fn cancel(&mut self, id: RequestId) {
+        self.held.extend(self.open.take(&id).map(Held::Cancel));
+    }
+
+    pub fn wake_at(&self) -> u64 {
+        self.beat_at_us
+    }
+
+    /// Returns whether it is over.
+    fn advance(&mut self, now_us: u64, has_connection: impl Fn(KernelId) -> bool) -> bool {
+        if self.beat_at_us <= now_us {
+            self.beat_at_us = (self.beat_at_us + BEAT_US).max(now_us + BEAT_US / 2);
+            self.beats_left = self.beats_left.saturating_sub(1);
+            self.beats += 1;
+        }
+        if self.beats_left == 0 {
+            self.unheard.retain(|member| has_connection(*member));
+        }
+        self.unheard.is_empty() || self.beats >= MOST_BEATS
+    }
+}
+
+impl Engine {
+    /// Every request gets one [`crate::Action::Reply`], unless it is cancelled or the engine is dropped.
+    pub fn request(&mut self, id: RequestId, request: Request) {
+        let Some(muster) = &mut self.muster else { return self.kernel_mut().request(id, request) };
+        if let Err(refusal) = muster.hold(id, request) {
+            self.gate.hold_output(Output::Reply(id, Reply::Refused(refusal)));
+            self.is_ready = true;
+        }
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        match &mut self.muster {
+            Some(muster) => muster.cancel(id),
+            None => self.kernel.cancel_request(id),
+        }
+    }
+
+    pub fn is_mustering(&self) -> bool {
+        self.muster.is_some()
+    }
+
+    pub(crate) fn musters(&self, peer: KernelId) -> bool {
+        self.muster.as_ref().is_some_and(|muster| muster.unheard.contains(&peer))
+    }
+
+    pub(crate) fn begin_muster(&mut self) {
+        let witnesses = self.kernel.witnesses();
+        self.muster = (!witnesses.is_empty()).then(|| Muster::new(self.now_us, &witnesses));
+        for (rank, peer) in (0..).zip(witnesses) {
+            self.read_want(peer);
+            self.peers[&peer].is_only_mustered = true;
+            self.dialler.schedule(peer, Some(self.now_us + rank));
+        }
+    }
+
+    pub(crate) fn advance_muster(&mut self) {
+        let has_connection = |peer| self.peers.get(&peer).is_some_and(|state| !state.conns.is_empty());
+        let is_over =
+            |muster: &mut Muster| muster.advance(self.now_us, has_connection) || !self.kernel.is_running();
+        let Some(muster) = self.muster.take_if(is_over) else { return };
+        for peer in Vec::from_iter(self.peers.keys().copied()) {
+            let Some(conn) = self.read_want(peer) else { continue };
+            if let Some(ack) = self.sessions[&conn].held_ack.take().filter(|_| self.kernel.is_running()) {
+                self.unsealed.push((conn, Message::Ack(ack)));
+            }
+            self.visit(conn);
+        }
+        for held in muster.held {
+            match held {
+                Held::Request(id, request) => self.request(id, request),
+                Held::Cancel(id) => self.cancel_request(id),
+            }
+        }
+    }
+}
