@@ -19,6 +19,10 @@ pub enum NodeCommand {
     Backup { to: PathBuf },
     /// [`NodeAnswer::Done`]: reads the roster, the key and `[copies]` again, and closes connections made with withdrawn keys.
     Reload,
+    /// [`NodeAnswer::Done`], at once: reloads when no command holds `roster.editing`, whether it has ended or been killed.
+    ReloadAfterEdits,
+    /// [`NodeAnswer::Roster`]: the one in force, in the form of `roster.toml`.
+    Roster,
     /// [`NodeAnswer::Done`]: the process then ends, as it does on SIGTERM.
     Stop,
     /// [`NodeAnswer::HandingOver`]: asks the leader to pass the lead to this copy, or to the one that is least behind.
@@ -35,6 +39,7 @@ pub enum NodeAnswer {
     Info(NodeInfo),
     Links(Vec<LinkInfo>),
     Logs(Vec<LogLine>),
+    Roster(String),
     HandingOver { to: u64 },
 }
 
@@ -62,14 +67,8 @@ pub struct CopiesInfo {
     pub waiting_for: Vec<u64>,
     /// This one included.
     pub copies: Vec<CopyInfo>,
-    /// This copy knows of a change to the roster that two copies have not yet saved. Release 0.3.0 does not say,
-    /// and saves none.
-    #[serde(default = "unless_told")]
+    /// This copy knows of a change to the roster that two copies have not yet saved.
     pub roster_unsaved: bool,
-}
-
-fn unless_told() -> bool {
-    true
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -123,16 +122,4 @@ pub struct LogLine {
     pub vat: String,
     pub level: Level,
     pub text: String,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_copy_that_says_nothing_of_the_roster_has_not_saved_it() {
-        let of_0_3 =
-            r#"{"this": 1, "role": "leader", "leader": 1, "term": 2, "waiting_for": [], "copies": []}"#;
-        assert!(serde_json::from_str::<CopiesInfo>(of_0_3).unwrap().roster_unsaved);
-    }
 }

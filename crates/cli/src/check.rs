@@ -168,10 +168,6 @@ impl Survey {
                 format!("vats have raised {more} more kinds of alarm; see `vatkeep status --json`"),
             );
         }
-        if status.is_of_an_earlier_release() {
-            let text = "the kernel runs an earlier release, which cannot say all that is stuck; restart it";
-            self.add(Severity::Warning, text.into());
-        }
         self.judge_fullness("all outboxes together are", status.outbox_percent.unwrap_or(0));
         if status.rows.trapped_calls > 0 {
             let count = status.rows.trapped_calls;

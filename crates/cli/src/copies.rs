@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyInfo, CopyRole, NodeAnswer, NodeCommand};
-use vatkeep_node::{Config, Copies, Dir, PublicKey, Withdrawn};
+use vatkeep_node::{Config, Copies, Dir, PublicKey};
 
 use crate::members::own;
 use crate::operator::Operator;
@@ -242,13 +242,14 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     let old_addresses = std::mem::replace(&mut member.addresses, addresses);
     config.copies = Some(Copies { this, listen, members });
     Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
-    config.save(&operator.dir.config_path())?;
-    if let Err(refusal) = operator.save_roster(&seen, &roster, Withdrawn::Stay).await {
-        operator.config.save(&operator.dir.config_path())?;
-        let seen = operator.history()?;
-        let mut roster = seen.in_force();
-        own(operator, &mut roster)?.addresses = old_addresses;
-        return operator.save_roster(&seen, &roster, Withdrawn::Stay).await.and(Err(refusal));
+    if let Err(refusal) = operator.save(Some(&seen), Some(&roster), Some(&config)).await {
+        if operator.dir.config()? != operator.config {
+            let seen = operator.history()?;
+            let mut roster = seen.in_force();
+            own(operator, &mut roster)?.addresses = old_addresses;
+            operator.save(Some(&seen), Some(&roster), Some(&operator.config)).await?;
+        }
+        return Err(refusal.context("the copies are as they were"));
     }
     eprintln!(
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\

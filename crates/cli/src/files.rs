@@ -22,5 +22,5 @@ pub fn secret(argument: &str) -> Result<String> {
 }
 
 pub fn write_secret(path: &Path, text: &str) -> Result<()> {
-    files::write_file(path, text.as_bytes(), 0o600)
+    files::Replacement::of_shared(path, text.as_bytes(), 0o600)?.commit()
 }

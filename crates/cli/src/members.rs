@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use vatkeep_node::{History, Key, Member, PublicKey, Roster, Withdrawn};
+use vatkeep_node::{History, Member, PublicKey, Roster, Withdrawn};
 
 use crate::files;
 use crate::operator::Operator;
@@ -57,14 +57,14 @@ pub struct Change {
 
 impl MemberVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
+        if matches!(self, Self::List) {
+            return list(operator).await;
+        }
         let seen = operator.history()?;
         let (mut roster, output) = (seen.in_force(), operator.output);
         let withdrawn = if matches!(self, Self::Set { .. }) { Withdrawn::MayReturn } else { Withdrawn::Stay };
         let done = match self {
-            Self::List => {
-                let row = |it: &Member| cells![it.name, it.id, it.addresses.join(" "), keys(it)];
-                return output.rows(&["NAME", "ID", "ADDRESSES", "KEYS"], &roster.members, row);
-            }
+            Self::List => unreachable!("it needs no history"),
             Self::Card => return print_card(output, own(operator, &mut roster)?),
             Self::Reload => {
                 operator.reload().await?;
@@ -107,6 +107,20 @@ impl MemberVerb {
         operator.save_roster(&seen, &roster, withdrawn).await?;
         finish(operator, &done).await
     }
+}
+
+async fn list(operator: &Operator) -> Result<()> {
+    let roster = operator.roster_in_force().await?;
+    match operator.roster().map(|saved| saved.changes_since(&roster)) {
+        Ok(changes) if changes.is_empty() => {}
+        Ok(changes) => eprintln!(
+            "This is what the kernel enforces. Its files differ; see `vatkeep member reload`: {}",
+            printable(&changes.join(" "))
+        ),
+        Err(error) => eprintln!("This is what the kernel enforces. Its files cannot be used: {error:#}"),
+    }
+    let row = |it: &Member| cells![it.name, it.id, it.addresses.join(" "), keys(it)];
+    operator.output.rows(&["NAME", "ID", "ADDRESSES", "KEYS"], &roster.members, row)
 }
 
 /// A change that a failover would undo is not done. At a stopped copy it is as done as it can be.
@@ -195,8 +209,7 @@ impl KeyVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         let (dir, name) = (&operator.dir, &operator.config.name);
         let key = dir.key()?.public();
-        let next = dir.next_key_path().exists().then(|| Key::load(&dir.next_key_path())).transpose()?;
-        let next = next.map(|next| next.public());
+        let next = dir.next_key()?.map(|next| next.public());
         match self {
             Self::Show => {
                 next.inspect(|next| eprintln!("The next key is {next}."));
@@ -227,8 +240,7 @@ impl KeyVerb {
                     "This deletes the present private key. A member that has not added {next}\n\
                      cannot connect until it does; its messages wait."
                 ))?;
-                dir.switch_key()?;
-                operator.reload().await?;
+                operator.edit(async || dir.switch_key().map(drop)).await?;
                 eprintln!(
                     "Now have every member, this one too, run `vatkeep member set {name} --withdraw-key {key}`."
                 );

@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::geteuid;
 use serde_json::json;
-use vatkeep_client::node::NodeCommand;
-use vatkeep_client::{Admin, Ref};
-use vatkeep_node::{Config, Dir, History, Roster, Withdrawn};
+use vatkeep_client::node::{NodeAnswer, NodeCommand};
+use vatkeep_client::{Admin, Code, Ref};
+use vatkeep_node::{Config, Dir, Editing, History, Roster, Withdrawn};
 use vatkeep_wire::KernelId;
 
 use crate::output::Output;
@@ -108,18 +108,66 @@ impl Operator {
         self.admin.info().await.is_ok()
     }
 
+    /// `None` if no kernel is running, or it does not know the command.
+    async fn ask_node(&self, command: NodeCommand) -> Result<Option<NodeAnswer>> {
+        match self.admin.node(command).await {
+            Err(error) if Admin::found_no_kernel(&error) || error.code == Code::BadRequest => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    }
+
+    /// Whom the running kernel lets in; or whom a stopped one will.
+    pub async fn roster_in_force(&self) -> Result<Roster> {
+        match self.ask_node(NodeCommand::Roster).await? {
+            Some(NodeAnswer::Roster(text)) => Ok(toml::from_str(&text)?),
+            _ => self.roster(),
+        }
+    }
+
     /// Has the kernel, if it is running, read its roster and key again.
     pub async fn reload(&self) -> Result<()> {
-        match self.admin.node(NodeCommand::Reload).await {
-            Err(error) if !Admin::found_no_kernel(&error) => Err(error.into()),
-            _ => Ok(()),
-        }
+        self.ask_node(NodeCommand::Reload).await.map(drop)
+    }
+
+    /// The one way to change the files that a running kernel reads. It takes them in however `edit` ends.
+    pub async fn edit(&self, edit: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        let _editing = Editing::begin(&self.dir)?;
+        self.ask_node(NodeCommand::ReloadAfterEdits).await?;
+        edit().await?;
+        self.reload().await
     }
 
     /// Makes the changes by which `roster` differs from the one that was `seen`.
     pub async fn save_roster(&self, seen: &History, roster: &Roster, withdrawn: Withdrawn) -> Result<()> {
-        History::change(&self.dir, &self.config, Some(seen), roster, withdrawn)?;
-        self.reload().await
+        self.edit(async || History::change(&self.dir, &self.config, Some(seen), roster, withdrawn)).await?;
+        let (before, after) = (seen.in_force().owners(), roster.owners());
+        let in_force = self.roster_in_force().await?.owners();
+        for key in before.keys().chain(after.keys()).filter(|key| before.get(key) != after.get(key)) {
+            ensure!(
+                in_force.get(key) == after.get(key),
+                "the change to {key} is not in force: another command undid it, or the kernel sees another file at {}",
+                self.dir.roster_path(&self.config).display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Saves those that are given, or neither if one cannot be written. The roster goes first, which is how a copy is
+    /// left anyway when another has made the same change.
+    pub async fn save(
+        &self,
+        seen: Option<&History>,
+        roster: Option<&Roster>,
+        config: Option<&Config>,
+    ) -> Result<()> {
+        self.edit(async || {
+            let config = config.map(|config| config.stage(&self.dir.config_path())).transpose()?;
+            if let Some(roster) = roster {
+                History::change(&self.dir, &self.config, seen, roster, Withdrawn::Stay)?;
+            }
+            config.map_or(Ok(()), |config| config.commit())
+        })
+        .await
     }
 
     /// Waits until what this copy knows of the roster would outlast a failover. If it would not, says why.

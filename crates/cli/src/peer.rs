@@ -173,10 +173,14 @@ impl PeerVerb {
                     peer.count(|it| it.imports),
                     peer.count(|it| it.exports),
                 ))?;
-                operator.admin.kernel(Command::RetirePeer { peer: peer.id }).await?;
                 // The store alone would forget it in a restore.
-                vatkeep_node::History::lock_out(&operator.dir, &operator.config, peer.id)?;
-                operator.reload().await?;
+                let retire = Command::RetirePeer { peer: peer.id };
+                operator
+                    .edit(async || {
+                        operator.admin.kernel(retire).await?;
+                        vatkeep_node::History::lock_out(&operator.dir, &operator.config, peer.id)
+                    })
+                    .await?;
                 wait_until_cleared(operator).await?;
                 eprintln!("See `vatkeep dead-letter list` and `vatkeep broken list`.");
                 crate::members::finish(operator, &format!("Retired {}.", peer.name)).await

@@ -38,8 +38,7 @@ impl Why {
             calls.push(chain);
         }
         let find = async |paging| ask!(operator, Command::FindUnawaited { text: self.text.clone(), paging } => Calls);
-        let is_older = operator.admin.status().await?.is_of_an_earlier_release();
-        let unawaited = if is_older { Vec::new() } else { Pages::first(MOST_CALLS).collect(find).await? };
+        let unawaited = Pages::first(MOST_CALLS).collect(find).await?;
         for call in &unawaited {
             let mut waits = Vec::new();
             for id in &call.waits_on {
@@ -55,12 +54,6 @@ impl Why {
             lines.push(format!(
                 "No open call has that key, and no suspended call was given that text. {advice}"
             ));
-        }
-        if is_older {
-            lines.push(
-                "The kernel runs an earlier release, which cannot find calls whose result no one awaits."
-                    .into(),
-            );
         }
         operator.output.either(&json!({ "calls": calls, "unawaited": unawaited }), lines.join("\n"))?;
         Ok(if calls.is_empty() { Exit::Failure } else { Exit::Success })

@@ -41,6 +41,17 @@ impl vatkeep_gateway::Backend for Backend {
         let (answerer, answer) = oneshot::channel();
         match command {
             NodeCommand::Reload => self.run_aside(answerer, Shared::reload),
+            NodeCommand::ReloadAfterEdits => {
+                self.0.reload_after_edits();
+                drop(answerer.send(Ok(NodeAnswer::Done)));
+            }
+            NodeCommand::Roster => {
+                let members = self.0.members();
+                self.0.side.spawn_blocking(move || {
+                    let text = toml::to_string(members.roster()).expect("its keys are all text");
+                    drop(answerer.send(Ok(NodeAnswer::Roster(text))));
+                });
+            }
             NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
                 let store =
                     lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
@@ -74,7 +85,7 @@ impl Backend {
     fn run_aside(
         &self,
         answerer: crate::mailbox::Answerer,
-        job: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
+        job: impl FnOnce(&Arc<Shared>) -> Result<()> + Send + 'static,
     ) {
         let shared = self.0.clone();
         self.0.side.spawn_blocking(move || {

@@ -140,8 +140,12 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
+        self.stage(path)?.commit()
+    }
+
+    pub fn stage(&self, path: &Path) -> Result<files::Replacement> {
         self.check()?;
-        files::write_toml(path, self)
+        files::Replacement::of_shared(path, toml::to_string(self)?.as_bytes(), 0o644)
     }
 
     pub fn memory(&self) -> Memory {

@@ -4,6 +4,7 @@
 //! kernel.toml       the [`Config`]
 //! roster.toml       the [`Roster`], unless the config names another file
 //! roster.history    the roster's [`History`]; `roster.lock` guards it
+//! roster.editing    locked by each command that is [`Editing`](crate::Editing)
 //! roster.restored   while a store that may be old boots, since the keys that it admits are in doubt
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
@@ -101,6 +102,10 @@ impl Dir {
         self.0.join("roster.history")
     }
 
+    pub(crate) fn editing_path(&self) -> PathBuf {
+        self.0.join("roster.editing")
+    }
+
     pub fn key_path(&self) -> PathBuf {
         self.0.join("key.pem")
     }
@@ -164,9 +169,16 @@ impl Dir {
         }
     }
 
+    /// During a rotation. A switch that was cut short may have left the present key in that file too.
+    pub fn next_key(&self) -> Result<Option<Key>> {
+        let (path, present) = (self.next_key_path(), self.key()?.public());
+        let next = files::exists(&path)?.then(|| Key::load(&path)).transpose()?;
+        Ok(next.filter(|next| next.public() != present))
+    }
+
     /// The first step of a rotation: makes the next key, unless there is one, for every roster to list.
     pub fn prepare_key(&self) -> Result<PublicKey> {
-        if !files::exists(&self.next_key_path())? {
+        if self.next_key()?.is_none() {
             Key::generate().save(&self.next_key_path())?;
         }
         Ok(Key::load(&self.next_key_path())?.public())
@@ -174,12 +186,14 @@ impl Dir {
 
     /// The second step: the next key becomes the key, which a running kernel uses from its next reload.
     pub fn switch_key(&self) -> Result<PublicKey> {
-        let next = Key::load(&self.next_key_path()).context("no next key has been prepared")?.public();
+        let key = self.next_key()?.context("no next key has been prepared")?;
+        let next = key.public();
         if !self.roster()?.member(self.config()?.id).is_some_and(|member| member.keys.contains(&next)) {
             bail!("the roster does not list {next} for this kernel; add it to every member's roster first");
         }
-        fs::rename(self.next_key_path(), self.key_path())?;
-        files::sync_parent(&self.key_path())?;
+        key.save(&self.key_path())?;
+        fs::remove_file(self.next_key_path())?;
+        files::sync_parent(&self.next_key_path())?;
         Ok(next)
     }
 

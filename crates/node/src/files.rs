@@ -5,11 +5,16 @@ use std::{
     fs::{self, File, Permissions},
     io::Write,
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
 
 /// Unlike [`Path::exists`], it does not take a failure to look for an absence.
 pub fn exists(path: &Path) -> Result<bool> {
@@ -91,17 +96,76 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write_file(path, toml::to_string(value)?.as_bytes(), 0o644)
 }
 
-/// Replaces a file in one step. It never has wider permissions than `mode`.
+/// Replaces a file that only this program writes. A hard link to it is someone's snapshot, and keeps the old text.
 pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
-    let write = || -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
-        file.write_all(bytes)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        sync_parent(path)
+    Replacement::new(path, bytes, mode)?.commit()
+}
+
+/// A file's next text, synced beside it. Whatever could refuse it has been tried, so several can be made ready
+/// before any takes effect. A symbolic link stays, and its target is replaced.
+#[must_use]
+pub struct Replacement {
+    next: NamedTempFile,
+    target: PathBuf,
+}
+
+impl Replacement {
+    /// For a file that people provide or share, whose other names must not be left with the old text.
+    pub fn of_shared(path: &Path, bytes: &[u8], mode: u32) -> Result<Self> {
+        if let Ok(found) = statx(CWD, path, AtFlags::empty(), StatxFlags::NLINK) {
+            let path = path.display();
+            ensure!(
+                !found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+                "cannot write {path} in one step, since it is a mount point; edit it by hand, or mount its directory"
+            );
+            ensure!(
+                found.stx_nlink <= 1,
+                "cannot write {path} in one step, since it has another hard link; edit it by hand, or use a symbolic link"
+            );
+        }
+        Self::new(path, bytes, mode)
+    }
+
+    /// The file never has wider permissions than `mode`.
+    fn new(path: &Path, bytes: &[u8], mode: u32) -> Result<Self> {
+        let write = || -> Result<Self> {
+            let target = follow(path)?;
+            let mut next = NamedTempFile::new_in(parent(&target))?;
+            next.write_all(bytes)?;
+            next.as_file().set_permissions(Permissions::from_mode(mode))?;
+            next.as_file().sync_all()?;
+            Ok(Self { next, target })
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn commit(self) -> Result<()> {
+        let Self { next, target } = self;
+        next.persist(&target).with_context(|| format!("cannot write {}", target.display()))?;
+        sync_parent(&target).with_context(|| format!("{} is written, but not synced", target.display()))
+    }
+}
+
+/// Unlike [`fs::canonicalize`], it also follows a link to a file that is yet to be made.
+fn follow(path: &Path) -> Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINKS {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        path = parent(&path).join(path.read_link()?);
+    }
+    bail!("its symbolic links go round in a circle")
+}
+
+/// Waits for a lock, which lasts until the file is closed. Another user may have made the file.
+pub(crate) fn lock(path: &Path, take: fn(&File) -> std::io::Result<()>) -> Result<File> {
+    let create = |_| {
+        File::create(path).and_then(|file| file.set_permissions(Permissions::from_mode(0o644)).map(|()| file))
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    let file = File::open(path).or_else(create);
+    file.and_then(|file| take(&file).map(|()| file))
+        .with_context(|| format!("cannot lock {}", path.display()))
 }
 
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {

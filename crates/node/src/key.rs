@@ -109,7 +109,7 @@ impl Key {
     pub fn save(&self, path: &Path) -> Result<()> {
         let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
         let text = pem::encode_config(&pem::Pem::new("PRIVATE KEY", &self.pkcs8[..]), config);
-        files::write_file(path, text.as_bytes(), 0o600)
+        files::Replacement::of_shared(path, text.as_bytes(), 0o600)?.commit()
     }
 
     pub fn public(&self) -> PublicKey {

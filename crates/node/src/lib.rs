@@ -42,6 +42,6 @@ pub use logging::{LevelFilter, Log};
 pub use memory::{LEAST_MEMORY_BYTES, Memory};
 pub use names::Names;
 pub use process::{run, run_on};
-pub use roster::{History, Member, Roster, Withdrawn};
+pub use roster::{Editing, History, Member, Roster, Withdrawn};
 pub use tls::Members;
 pub use vatkeep_sandbox::compile_in_children;

@@ -134,6 +134,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     .with_public_address(config.client_url.as_deref());
     // A command that found no admin socket has asked for no reload.
     shared.reload()?;
+    shared.reload_after_edits();
 
     let event_loop = EventLoop::new(shared.clone(), gateway.port(), disk)?;
     tracing::info!(

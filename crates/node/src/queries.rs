@@ -40,7 +40,11 @@ impl View<'_> {
                 self.shared.record_at_leader("forced a join without hearing from all the others");
                 NodeAnswer::Done
             }
-            NodeCommand::Backup { .. } | NodeCommand::Reload | NodeCommand::Stop => {
+            NodeCommand::Backup { .. }
+            | NodeCommand::Reload
+            | NodeCommand::ReloadAfterEdits
+            | NodeCommand::Roster
+            | NodeCommand::Stop => {
                 unreachable!("the backend runs these itself")
             }
         })

@@ -1,6 +1,7 @@
 //! The roster: who is in the network. No two members share an ID, a name or a key, so a key says who a peer is.
 
 mod amendments;
+mod editing;
 mod history;
 mod live;
 
@@ -15,11 +16,11 @@ use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
 pub(crate) use self::live::{Live, Row};
-pub use self::{amendments::Withdrawn, history::History};
+pub use self::{amendments::Withdrawn, editing::Editing, history::History};
 use crate::{
     PublicKey,
     config::{FORMAT_VERSION, check_address, check_name, check_version, format_version},
-    files::{self, Mistake},
+    files::{self, Mistake, Replacement},
 };
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -59,22 +60,22 @@ impl Roster {
         Ok(roster)
     }
 
-    /// No two saves have the same text, so a change that is undone cannot be taken for an old file.
     pub fn save(&self, path: &Path) -> Result<()> {
+        Replacement::of_shared(path, self.text()?.as_bytes(), 0o644)?.commit()
+    }
+
+    /// No two are the same, so a change that is undone cannot be taken for an old file.
+    fn text(&self) -> Result<String> {
         self.check()?;
         let saved_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
-        files::write_file(
-            path,
-            format!("# Revision {saved_us}\n{}", toml::to_string(self)?).as_bytes(),
-            0o644,
-        )
+        Ok(format!("# Revision {saved_us}\n{}", toml::to_string(self)?))
     }
 
     pub fn member(&self, id: KernelId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
     }
 
-    fn owners(&self) -> BTreeMap<PublicKey, KernelId> {
+    pub fn owners(&self) -> BTreeMap<PublicKey, KernelId> {
         self.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id))).collect()
     }
 

@@ -155,7 +155,7 @@ impl Shared {
     }
 
     /// Reads the roster, the key and `[copies]` again. What is wrong leaves the old in force. This blocks.
-    pub fn reload(&self) -> Result<()> {
+    pub fn reload(self: &Arc<Self>) -> Result<()> {
         // Held throughout, so that a slow reload cannot put back what a later one withdrew.
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
@@ -164,11 +164,14 @@ impl Shared {
             self.alarm(Condition::Roster, Some(format!("the last reload {what}: {error:#}")))
         };
         let (read, before) = (self.read_copies(), lock(&self.copies).clone());
-        // A key must be withdrawn, whatever is wrong with kernel.toml.
-        let copies = read.as_ref().map_or(before, Clone::clone);
-        self.reload_roster(&Config { copies, ..self.config.clone() })
+        // A key must be withdrawn, whatever is wrong with kernel.toml or key.pem.
+        let (copies, key) = (read.as_ref().map_or(before, Clone::clone), self.dir.key());
+        // Commands change the file that kernel.toml names now.
+        let roster = self.dir.config().map_or_else(|_| self.config.roster.clone(), |config| config.roster);
+        self.reload_roster(&Config { copies, roster, ..self.config.clone() }, key.as_ref().ok().cloned())
             .inspect_err(|error| alarm("changed nothing", error))?;
-        let copies = read.inspect_err(|error| alarm("took in only the roster", error))?;
+        let copies = key.and(read).inspect_err(|error| alarm("took in only the roster", error));
+        let copies = copies.context("the kernel took in only the roster")?;
         if std::mem::replace(&mut *lock(&self.copies), copies.clone()) != copies
             && let Some(copies) = copies
         {

@@ -148,7 +148,7 @@ pub struct Status {
     pub queued: u64,
     pub outbox_entries: u64,
     pub outbox_bytes: u64,
-    /// How full all outboxes together are, with waiting calls counted at their cost. Release 0.4.0 and those before it do not say.
+    /// How full all outboxes together are, with waiting calls counted at their cost.
     #[serde(default)]
     pub outbox_percent: Option<u64>,
     /// Entries that connected peers say they still have for this kernel.
@@ -164,12 +164,6 @@ pub struct Status {
     /// A backlog has most of the thread, so that its promises settle in time.
     #[serde(default)]
     pub late: bool,
-}
-
-impl Status {
-    pub fn is_of_an_earlier_release(&self) -> bool {
-        self.outbox_percent.is_none()
-    }
 }
 
 /// Identifies a call by its target, method and arguments. A reference counts by its object, whatever URL named it.

@@ -16,7 +16,7 @@ use file::{Kernel, NetworkFile};
 use part::Part;
 use serde::Serialize;
 use vatkeep_client::{Code, Trust};
-use vatkeep_node::{Config, History, Member, Roster, Withdrawn};
+use vatkeep_node::{Config, History, Member, Roster};
 
 use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
@@ -140,21 +140,26 @@ impl Apply {
             );
         }
 
-        let changes = write_roster(operator, file.roster(), self.adopt, report)?;
-        let has_new_roster = !changes.is_empty();
-        report.changed.extend(changes);
+        let (seen, mut roster) = (operator.history().ok(), file.roster());
+        let changes = plan_roster(seen.as_ref(), &mut roster, self.adopt, report)?;
+        let (has_new_roster, has_new_config) = (!changes.is_empty(), config != operator.config);
         let listening =
             |config: &Config| (config.peer_listen, config.client_listen, config.client_tls.clone());
         let moved = listening(&config) != listening(&operator.config);
-        if config != operator.config {
-            config.save(&operator.dir.config_path())?;
-            report.changed.push("Wrote kernel.toml.".into());
+        let saved = operator
+            .save(seen.as_ref(), has_new_roster.then_some(&roster), has_new_config.then_some(&config))
+            .await;
+        let unmade = roster.changes_since(&operator.roster_in_force().await?);
+        if unmade.is_empty() {
+            report.changed.extend(changes);
         }
-        if let Err(refusal) = operator.reload().await {
+        if saved.is_err() && operator.dir.config()? != operator.config {
             // The next start would fail on it.
-            operator.config.save(&operator.dir.config_path())?;
-            return operator.reload().await.and(Err(refusal));
+            operator.save(None, None, Some(&operator.config)).await?;
         }
+        saved?;
+        ensure!(unmade.is_empty(), "this is not in force, so apply again: {}", unmade.join(" "));
+        report.changed.extend(has_new_config.then(|| "Wrote kernel.toml.".into()));
         if has_new_roster && operator.is_running().await {
             let shortfall = operator.roster_shortfall().await;
             report.waiting.extend(shortfall.map(|shortfall| format!("{shortfall}.")));
@@ -167,9 +172,6 @@ impl Apply {
             Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
             Ok(info) if moved || info.client_address != config.client_url() => "restart the kernel".into(),
             Ok(_) => match operator.admin.status().await {
-                Ok(status) if has_work && status.is_of_an_earlier_release() => {
-                    "restart the kernel, which runs an earlier release".into()
-                }
                 Ok(_) => return Ok(true),
                 Err(error) if error.code == Code::NotLeader => {
                     eprintln!("Vats and references are applied at the copy that leads: {}", error.message);
@@ -188,18 +190,17 @@ impl Apply {
     }
 }
 
-/// Returns what it changed, in words.
-fn write_roster(
-    operator: &Operator,
-    mut roster: Roster,
+/// Leaves out of `roster` the keys that no file can give. Returns what saving it would change, in words.
+fn plan_roster(
+    history: Option<&History>,
+    roster: &mut Roster,
     is_adopting: bool,
     report: &mut Report,
 ) -> Result<Vec<String>> {
-    let history = operator.history().ok();
-    if let Some(history) = &history {
+    if let Some(history) = history {
         let lacking: Vec<_> =
-            history.withdrawn_in(&roster).into_iter().map(|(name, _)| name.to_owned()).collect();
-        leave_out_withdrawn(history, &mut roster);
+            history.withdrawn_in(roster).into_iter().map(|(name, _)| name.to_owned()).collect();
+        leave_out_withdrawn(history, roster);
         for Member { name, .. } in
             roster.members.iter().filter(|it| it.keys.is_empty() && lacking.contains(&it.name))
         {
@@ -211,8 +212,8 @@ fn write_roster(
             member.keys.retain(|_| !history.is_retired(member.id));
         }
     }
-    let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());
-    let before = history.as_ref().map_or(Roster::new(Vec::new()), History::in_force);
+    let has_relapsed = history.is_some_and(|history| history.relapse.is_some());
+    let before = history.map_or(Roster::new(Vec::new()), History::in_force);
     // An earlier release kept no note of what was withdrawn by hand.
     for member in roster.members.iter().filter(|_| is_adopting) {
         let was = before.member(member.id);
@@ -226,7 +227,6 @@ fn write_roster(
     }
     let mut changes = roster.changes_since(&before);
     if !changes.is_empty() || has_relapsed {
-        History::change(&operator.dir, &operator.config, history.as_ref(), &roster, Withdrawn::Stay)?;
         changes.push(format!("Wrote the roster of {} members.", roster.members.len()));
     }
     Ok(changes)

@@ -17,6 +17,7 @@ mod network_file;
 mod operators;
 mod reapply;
 mod roster;
+mod roster_files;
 mod stuck;
 mod under_load;
 mod upgrade;

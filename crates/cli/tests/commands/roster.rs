@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use vatkeep_local::{Network, Options, Slot};
-use vatkeep_node::Key;
+use vatkeep_node::{Dir, Key};
 
 use crate::harness::{At, Workshop, World, committed, eventually};
 
@@ -151,7 +151,7 @@ async fn apply_names_what_it_changes_and_an_old_network_file_does_not_bring_back
 }
 
 /// A stopped kernel that knows two others, and the key of the first.
-async fn north(shop: &mut Workshop) -> (At, String) {
+pub async fn north(shop: &mut Workshop) -> (At, String) {
     let north = shop.init("north").await;
     for name in ["south", "west"] {
         north.put("card", shop.init(name).await.ok("member card").await);
@@ -195,7 +195,7 @@ async fn with_one_copy_a_withdrawn_key_returns_by_no_file_and_a_new_copy_knows_o
     }
 }
 
-async fn own_place(at: &At) -> String {
+pub async fn own_place(at: &At) -> String {
     format!(" 1={} ", at.json("member card").await["addresses"][0].as_str().unwrap())
 }
 
@@ -259,7 +259,7 @@ async fn a_retired_peer_is_given_no_new_key_at_any_copy_by_a_command_or_a_file()
     let leader = world.network.ready(0).await.unwrap();
     world.at(leader).ok(format_args!("peer retire k{ROBBED} --yes")).await;
     for at in slots.map(|slot| world.at(slot)) {
-        eventually("it had heard", async || !at.ok("member list").await.contains(&old)).await;
+        eventually("it had heard", async || !is_saved(&at, &old)).await;
         at.refuses(format_args!("member set k{ROBBED} --add-key {new}"), "has been retired").await;
         let path = at.0.join("roster.toml");
         fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
@@ -303,8 +303,13 @@ async fn a_stopped_copy_does_not_switch_to_a_key_that_the_others_may_refuse() {
     stopped.refuses("key switch --yes", "the other copies may refuse the next key").await;
 }
 
+/// Whether the copy would admit the key after a restart.
+fn is_saved(at: &At, key: &str) -> bool {
+    Dir::new(&at.0).roster().unwrap().owners().contains_key(&key.parse().unwrap())
+}
+
 /// Until the file that it returns is removed.
-fn keep_from_saving(at: &At) -> std::path::PathBuf {
+pub fn keep_from_saving(at: &At) -> std::path::PathBuf {
     let lock = at.0.join("roster.lock");
     fs::remove_file(&lock).unwrap();
     std::os::unix::fs::symlink("no/such/file", &lock).unwrap();
@@ -334,7 +339,7 @@ async fn a_copy_that_could_not_save_a_change_says_so_and_saves_it_once_it_can() 
     world.at(slots[0]).ok(format_args!("member set k{ROBBED} --withdraw-key {key}")).await;
     stuck.until("check", "not saved at this copy").await;
     fs::remove_file(&lock).unwrap();
-    eventually("it was saved", async || !stuck.ok("member list").await.contains(&key)).await;
+    eventually("it was saved", async || !is_saved(&stuck, &key)).await;
 }
 
 #[tokio::test]

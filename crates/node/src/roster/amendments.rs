@@ -198,12 +198,6 @@ impl Amendments {
         members.chain(names).chain(moves).chain(keys).collect()
     }
 
-    /// Whether both have the same changes. Marks do not count, since a leader of release 0.4 logs none.
-    pub fn agrees_with(&self, other: &Self) -> bool {
-        (&self.members, &self.names, &self.addresses, &self.keys)
-            == (&other.members, &other.names, &other.addresses, &other.keys)
-    }
-
     fn set_standing(&mut self, key: PublicKey, standing: Standing) {
         if matches!(standing, Standing::Of(_)) {
             self.lifted.extend(self.bars.range((key, 0)..=(key, u32::MAX)));

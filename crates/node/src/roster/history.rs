@@ -1,15 +1,19 @@
 //! What a directory remembers of its roster, which tells an edit of the file from an old file.
 //!
-//! The node and the operator's commands both change it, under a lock.
+//! The node and the operator's commands both change it, under a lock. A command's change takes effect in one step,
+//! when the roster's file is replaced: the history is first given what it becomes if the file has that text.
 
-use std::fs::File;
+use std::{fs::File, os::unix::fs::MetadataExt, path::Path};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
 use super::{Withdrawn, amendments::Amendments};
-use crate::{Config, Dir, PublicKey, Roster, files};
+use crate::{
+    Config, Dir, PublicKey, Roster,
+    files::{self, Replacement},
+};
 
 const REMEMBERED_FILES: usize = 1000;
 
@@ -26,6 +30,12 @@ pub struct History {
     /// The directory was prepared by another copy, whose texts those are, and has had none of its own.
     #[serde(default)]
     is_prepared: bool,
+    /// What a command was about to make of it. That holds if the file has the last of its texts, and otherwise never did.
+    #[serde(default)]
+    next: Option<Box<History>>,
+    /// The digests that were on disk when it was last read or saved.
+    #[serde(skip)]
+    saved_digests: Vec<String>,
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
@@ -39,24 +49,32 @@ impl History {
 
     fn load(dir: &Dir) -> Result<Option<Self>> {
         let path = dir.roster_history_path();
-        files::exists(&path)?.then(|| files::read_toml(&path)).transpose()
+        let saved: Option<Self> = files::exists(&path)?.then(|| files::read_toml(&path)).transpose()?;
+        Ok(saved.map(|saved| Self { saved_digests: saved.digests.clone(), ..saved }))
+    }
+
+    fn beginning_with(file: Roster, digest: String) -> Self {
+        Self {
+            digests: vec![digest],
+            amendments: Amendments::default(),
+            file,
+            key: None,
+            is_prepared: false,
+            next: None,
+            saved_digests: Vec::new(),
+            relapse: None,
+        }
     }
 
     fn read_after(dir: &Dir, config: &Config, saved: Option<Self>) -> Result<Self> {
         let path = dir.roster_path(config);
         let text = files::read_text(&path)?;
-        let (file, digest) =
-            (Roster::parse(&path, &text)?, blake3::hash(text.as_bytes()).to_hex()[..16].to_owned());
-        let Some(mut history) = saved else {
-            return Ok(Self {
-                digests: vec![digest],
-                amendments: Amendments::default(),
-                file,
-                key: None,
-                is_prepared: false,
-                relapse: None,
-            });
-        };
+        let (file, digest) = (Roster::parse(&path, &text)?, digest(&text));
+        let Some(mut history) = saved else { return Ok(Self::beginning_with(file, digest)) };
+        if let Some(mut next) = history.next.take().filter(|next| next.digests.last() == Some(&digest)) {
+            next.amendments.merge(&history.amendments);
+            history = Self { saved_digests: history.saved_digests, ..*next };
+        }
         // An only copy's file is rewritten with every change, so any other text of it is an edit.
         let may_be_stale = if config.copies.is_some() { history.digests.len() } else { 1 };
         let is_known = history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest);
@@ -72,9 +90,7 @@ impl History {
             for member in file.members.iter().filter(|member| member.keys.is_empty() && had_keys(member.id)) {
                 history.amendments.lock_out(&file, member.id);
             }
-            history.digests.push(digest);
-            history.digests.drain(..history.digests.len().saturating_sub(REMEMBERED_FILES));
-            history.file = file;
+            history.take_text(file, digest);
         } else if (history.is_prepared || history.digests.last() != Some(&digest)) && history.file != file {
             history.relapse = Some(format!(
                 "{} has gone back to an earlier version, which is not in force; put the newer one back, or, to go \
@@ -85,30 +101,49 @@ impl History {
         Ok(history)
     }
 
-    /// Reads it, adds `known` and the `key` that this copy is to run with, and saves it.
-    pub(crate) fn update(dir: &Dir, config: &Config, known: &Amendments, key: PublicKey) -> Result<Self> {
-        let _lock = lock(dir)?;
+    fn take_text(&mut self, file: Roster, digest: String) {
+        self.digests.push(digest);
+        self.digests.drain(..self.digests.len().saturating_sub(REMEMBERED_FILES));
+        (self.file, self.is_prepared) = (file, false);
+    }
+
+    /// What is `saved`, with all that a running kernel has in force. That may include edits which it could not save,
+    /// and the next edit must be compared with the last of those.
+    fn laid_over(&self, saved: Option<Self>) -> Self {
+        let mut history = saved.unwrap_or_else(|| Self { relapse: None, ..self.clone() });
+        if history.saved_digests == self.saved_digests {
+            (history.digests, history.file) = (self.digests.clone(), self.file.clone());
+            history.is_prepared = self.is_prepared;
+        }
+        history.amendments.merge(&self.amendments);
+        history
+    }
+
+    /// Reads it, adds what is `known` and the `key` that this copy is to run with, and tries to save it. A disk that is
+    /// too full for that must not keep a kernel from starting, or a key from being withdrawn.
+    pub(crate) fn update(
+        dir: &Dir,
+        config: &Config,
+        known: Option<&Self>,
+        key: PublicKey,
+    ) -> Result<(Self, Result<()>)> {
+        let lock = lock(dir);
         let saved = Self::load(dir)?;
-        let mut history = Self::read_after(dir, config, saved.clone())?;
-        history.amendments.merge(known);
+        let base = known.map_or_else(|| saved.clone(), |known| Some(known.laid_over(saved.clone())));
+        let mut history = Self::read_after(dir, config, base)?;
         if history.key.replace(key).is_some_and(|before| before != key) {
             history.amendments.note_action(config, &format!("switched to key {key}"));
         }
-        if saved.is_none_or(|saved| {
-            (&saved.digests, &saved.amendments, saved.key)
-                != (&history.digests, &history.amendments, history.key)
-        }) {
-            history.save(dir)?;
-        }
-        Ok(history)
+        let is_saved =
+            saved.is_some_and(|saved| Self { relapse: history.relapse.clone(), ..saved } == history);
+        let saving = if is_saved { Ok(()) } else { lock.and_then(|_lock| history.save(dir)) };
+        Ok((history, saving))
     }
 
-    /// Adds `known` to what is saved, and leaves the roster's file unread: an edit of that waits for a reload.
-    pub(crate) fn remember(dir: &Dir, config: &Config, known: &Amendments) -> Result<()> {
+    /// Adds this to what is saved, and leaves the roster's file unread: an edit of that waits for a reload.
+    pub(crate) fn remember(&self, dir: &Dir) -> Result<()> {
         let _lock = lock(dir)?;
-        let mut history = Self::load(dir)?.map_or_else(|| Self::read_after(dir, config, None), Ok)?;
-        history.amendments.merge(known);
-        history.save(dir)
+        self.laid_over(Self::load(dir)?).save(dir)
     }
 
     /// An operator's change, from the roster that they had `seen` to `after`. Only that difference is recorded, so whatever
@@ -121,15 +156,17 @@ impl History {
         withdrawn: Withdrawn,
     ) -> Result<()> {
         after.check()?;
-        let _lock = lock(dir)?;
         let path = dir.roster_path(config);
+        let _locks = (lock(dir)?, take_turn(&path).ok());
         let saved = Self::load(dir)?;
         // A file that is missing or has a mistake in it is about to be replaced.
         let mut history = match (Self::read_after(dir, config, saved.clone()), saved) {
             (Ok(history), _) | (Err(_), Some(history)) => history,
-            (Err(_), None) => return after.save(&path).and_then(|()| Self::read(dir, config)?.save(dir)),
+            (Err(_), None) => return after.save(&path),
         };
-        let seen = seen.unwrap_or(&history).clone();
+        history.next = None;
+        let unchanged = history.clone();
+        let seen = seen.unwrap_or(&unchanged);
         let before = seen.in_force();
         let listed = before.owners();
         for (key, owner) in after.owners().into_iter().filter(|(key, _)| !listed.contains_key(key)) {
@@ -144,11 +181,14 @@ impl History {
             member.keys.extend(history.file.member(member.id).iter().flat_map(|listed| &listed.keys));
         }
         in_force.check().map_err(|mistake| anyhow!("the roster cannot take this: {}", mistake.problem))?;
-        history.save(dir)?;
-        in_force.save(&path)?;
-        // What was just written is no edit: it differs from the last text by changes that are recorded already.
-        history.file = in_force;
-        Self::read_after(dir, config, Some(history))?.save(dir)
+        let text = in_force.text()?;
+        let replacement = Replacement::of_shared(&path, text.as_bytes(), 0o644)?;
+        history.take_text(in_force, digest(&text));
+        Self { next: Some(history.clone().into()), ..unchanged }.save(dir)?;
+        replacement.commit()?;
+        // The change is made. If this fails, whoever reads the history next comes to the same.
+        drop(history.save(dir));
+        Ok(())
     }
 
     /// Leaves a member no key, for good. The roster's file is left as it is, since other kernels may share it.
@@ -166,8 +206,10 @@ impl History {
         Self { is_prepared: true, file, ..self.clone() }.save(dir)
     }
 
-    fn save(&self, dir: &Dir) -> Result<()> {
-        files::write_toml(&dir.roster_history_path(), self)
+    fn save(&mut self, dir: &Dir) -> Result<()> {
+        files::write_toml(&dir.roster_history_path(), self)?;
+        self.saved_digests.clone_from(&self.digests);
+        Ok(())
     }
 
     pub fn in_force(&self) -> Roster {
@@ -186,9 +228,21 @@ impl History {
     }
 }
 
+fn digest(text: &str) -> String {
+    blake3::hash(text.as_bytes()).to_hex()[..16].to_owned()
+}
+
+/// Kernels that share a roster's file each have their own history and lock, so their commands lock the file itself.
+fn take_turn(path: &Path) -> std::io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
 fn lock(dir: &Dir) -> Result<File> {
-    let path = dir.roster_history_path().with_extension("lock");
-    let file = File::open(&path).or_else(|_| File::create(&path));
-    file.and_then(|file| file.lock().map(|()| file))
-        .with_context(|| format!("cannot lock {}", path.display()))
+    files::lock(&dir.roster_history_path().with_extension("lock"), File::lock)
 }

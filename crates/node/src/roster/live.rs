@@ -44,8 +44,8 @@ struct Notice {
     is_logged: bool,
     /// The sender's number and its `client_url`.
     client_url: Option<(u64, String)>,
-    /// The keys of this kernel that the sender would admit after a restart. Release 0.4.0 does not say.
-    saved_keys: Option<Vec<PublicKey>>,
+    /// The keys of this kernel that the sender would admit after a restart.
+    saved_keys: Vec<PublicKey>,
     amendments: Amendments,
 }
 
@@ -55,23 +55,15 @@ impl State {
     }
 
     fn is_logged(&self) -> bool {
-        self.logged.agrees_with(&self.history.amendments)
+        self.logged == self.history.amendments
     }
-}
-
-/// A disk that is too full for the history must not keep a kernel from starting, or a key from being withdrawn.
-fn read_history(dir: &Dir, config: &Config, known: &Amendments, key: &Key) -> Result<History> {
-    History::update(dir, config, known, key.public()).or_else(|error| {
-        let history = History::read(dir, config)?;
-        tracing::warn!("{error:#}");
-        Ok(history)
-    })
 }
 
 impl Live {
     pub fn read(dir: &Dir, config: &Config) -> Result<Self> {
         let key = dir.key()?;
-        let history = read_history(dir, config, &Amendments::default(), &key)?;
+        // The reload that ends each start tries again to save it, and raises the alarm.
+        let (history, _saving) = History::update(dir, config, None, key.public())?;
         Ok(Self(Mutex::new(State {
             saved: history.amendments.clone(),
             history,
@@ -103,18 +95,26 @@ impl Live {
         lock(&self.0).saved_keys.get(&copy).cloned()
     }
 
+    fn history(&self) -> History {
+        lock(&self.0).history.clone()
+    }
+
     fn amendments(&self) -> Amendments {
         lock(&self.0).history.amendments.clone()
     }
 }
 
 impl Shared {
-    /// Reads the roster and the key again. This blocks.
-    pub fn reload_roster(&self, config: &Config) -> Result<()> {
-        let key = self.dir.key()?;
-        let mut history = read_history(&self.dir, config, &self.roster.amendments(), &key)?;
+    /// Reads the roster again, and goes on with `key` if there is one. This blocks.
+    pub fn reload_roster(self: &Arc<Self>, config: &Config, key: Option<Key>) -> Result<()> {
+        let key = key.unwrap_or_else(|| lock(&self.roster.0).key.clone());
+        let (mut history, saving) =
+            History::update(&self.dir, config, Some(&self.roster.history()), key.public())?;
         let state = &mut *lock(&self.roster.0);
-        state.saved.merge(&history.amendments);
+        match saving {
+            Ok(()) => state.saved.merge(&history.amendments),
+            Err(_) => drop(self.side.spawn(self.clone().save_roster())),
+        }
         history.amendments.merge(&state.history.amendments);
         (state.history, state.key) = (history, key);
         self.enforce(state);
@@ -131,8 +131,8 @@ impl Shared {
             return;
         };
         self.amend(amendments, is_logged);
-        if let Some(((copy, _), keys)) = client_url.as_ref().zip(saved_keys) {
-            lock(&self.roster.0).saved_keys.insert(*copy, keys);
+        if let Some((copy, _)) = &client_url {
+            lock(&self.roster.0).saved_keys.insert(*copy, saved_keys);
         }
         if let Some((copy, url)) = client_url
             && lock(&self.roster.0).client_urls.insert(copy, url.clone()) != Some(url)
@@ -168,8 +168,8 @@ impl Shared {
         loop {
             let shared = self.clone();
             let save = move || {
-                let amendments = shared.roster.amendments();
-                History::remember(&shared.dir, &shared.config, &amendments).map(|()| amendments)
+                let history = shared.roster.history();
+                history.remember(&shared.dir).map(|()| history.amendments)
             };
             let Ok(saved) = tokio::task::spawn_blocking(save).await else { return };
             let text = |error| {
@@ -230,7 +230,7 @@ impl Shared {
             let notice = Notice {
                 is_logged: state.is_logged(),
                 client_url,
-                saved_keys: Some(saved.member(id).map(|own| own.keys.clone()).unwrap_or_default()),
+                saved_keys: saved.member(id).map(|own| own.keys.clone()).unwrap_or_default(),
                 amendments: state.history.amendments.clone(),
             };
             copies.set_notice(encode(&notice).into());
@@ -259,11 +259,11 @@ impl Row {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
             shared.amend(shared.vet_if_restored(&amendments), false);
-            shared.note_retirements(engine.kernel_mut().retired_peers());
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
             amendments
         });
+        shared.note_retirements(engine.kernel_mut().retired_peers());
         let amendments = shared.roster.amendments();
         amendments.retired.iter().for_each(|peer| engine.kernel_mut().recall_retirement(*peer));
         if *stored != amendments {
