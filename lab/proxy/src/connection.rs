@@ -67,7 +67,10 @@ impl Connection {
 
     pub fn obey(&mut self, rules: &Rules) {
         for side in 0..2 {
-            self.pipes[side].verdict = rules.verdict(self.ends[side], self.ends[1 - side]);
+            let mut verdict = rules.verdict(self.ends[side], self.ends[1 - side]);
+            verdict.strands |= self.pipes[side].verdict.strands;
+            verdict.silent |= verdict.strands;
+            self.pipes[side].verdict = verdict;
             if self.pipes[side].verdict.sender_off && side < self.sides.len() {
                 self.forgotten_by = Some(side);
             }

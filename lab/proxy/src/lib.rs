@@ -131,6 +131,17 @@ impl Proxy {
         drop(self.refuse(a, b));
     }
 
+    /// Silences the present connections between `a` and `b` for good, as a firewall does that has lost its table.
+    pub fn strand(&self, a: impl Into<Ends>, b: impl Into<Ends>) {
+        drop(self.begin(Outage::Stranding(a.into(), b.into())));
+    }
+
+    /// Holds up bytes between `a` and `b` as TCP would if each packet had this chance of being lost. It does not narrow
+    /// the sender's window, as TCP would too. Of several such faults the worst counts.
+    pub fn lose_packets(&self, a: impl Into<Ends>, b: impl Into<Ends>, chance: f64) -> Fault {
+        self.begin(Outage::Loss(a.into(), b.into(), chance))
+    }
+
     /// Takes `end` away as a power cut does: no one is told. Once it is back, whoever sends on one of its old
     /// connections gets a reset.
     pub fn power_off(&self, end: End) -> Fault {

@@ -20,6 +20,9 @@ const MAX_HELD_BYTES: usize = 8 << 20;
 const PIECE_GAP: Duration = Duration::from_micros(50);
 /// A capped direction may catch up by this much after a late wake-up, and writes about this much time at once.
 const RATE_SLICE: Duration = Duration::from_millis(2);
+const PACKET_BYTES: usize = 1448;
+/// Linux's least wait for an acknowledgement, besides the round trip.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A socket, and what its edge-triggered events have said since it last would have blocked.
 pub(crate) struct Side {
@@ -40,6 +43,8 @@ struct Chunk {
     due: Instant,
     bytes: Vec<u8>,
     written: usize,
+    /// One of its packets was lost, and it is due only when the sender has timed out.
+    is_lost: bool,
 }
 
 pub(crate) struct Pipe {
@@ -83,11 +88,37 @@ impl Pipe {
                 from.readable = length == buffer.len() || from.hung_up;
                 self.counter.fetch_add(length as u64, Ordering::Relaxed);
                 self.held_bytes += length;
-                self.held.push_back(Chunk { due, bytes: buffer[..length].to_vec(), written: 0 });
+                self.held.push_back(Chunk {
+                    due,
+                    bytes: buffer[..length].to_vec(),
+                    written: 0,
+                    is_lost: false,
+                });
+                if self.verdict.loss > 0.0 {
+                    self.lose_packets();
+                }
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => from.readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(_) => self.ending = Some((Ending::Reset, due)),
+        }
+    }
+
+    /// For the newest chunk. If it arrives, the sender learns of earlier losses, and makes them good a round trip later.
+    fn lose_packets(&mut self) {
+        let (round_trip, loss) = (2 * self.verdict.shape.delay, self.verdict.loss);
+        let is_lost = || fastrand::f64() < loss;
+        let newest = self.held.back_mut().expect("the caller added a chunk");
+        if is_lost() {
+            (newest.due, newest.is_lost) = (newest.due + round_trip + RESEND_TIMEOUT, true);
+            return;
+        }
+        let resent = newest.due + round_trip;
+        if (1..newest.bytes.len().div_ceil(PACKET_BYTES)).any(|_| is_lost()) {
+            newest.due = resent;
+        }
+        for chunk in self.held.iter_mut().filter(|chunk| chunk.is_lost && !is_lost()) {
+            (chunk.due, chunk.is_lost) = (chunk.due.min(resent), false);
         }
     }
 

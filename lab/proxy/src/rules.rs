@@ -64,6 +64,8 @@ pub(crate) enum Outage {
     OneWayCut(Ends, Ends),
     Down(Ends, Ends),
     Off(End),
+    Stranding(Ends, Ends),
+    Loss(Ends, Ends, f64),
 }
 
 /// The rules for one direction.
@@ -73,6 +75,10 @@ pub(crate) struct Verdict {
     pub silent: bool,
     pub down: bool,
     pub sender_off: bool,
+    /// The connection will be silent for good.
+    pub strands: bool,
+    /// The chance that a packet is lost.
+    pub loss: f64,
 }
 
 #[derive(Default)]
@@ -93,6 +99,9 @@ impl Rules {
                 Outage::Cut(a, b) => verdict.silent |= between(a, b),
                 Outage::OneWayCut(a, b) => verdict.silent |= a.has(from) && b.has(to),
                 Outage::Down(a, b) => verdict.down |= between(a, b),
+                Outage::Stranding(a, b) => verdict.strands |= between(a, b),
+                Outage::Loss(a, b, chance) if between(a, b) => verdict.loss = verdict.loss.max(*chance),
+                Outage::Loss(..) => {}
                 Outage::Off(end) => {
                     verdict.silent |= *end == from || *end == to;
                     verdict.sender_off |= *end == from;

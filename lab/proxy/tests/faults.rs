@@ -166,3 +166,26 @@ fn a_dead_upstream_ends_the_dialler_s_connection() {
     let seen = TcpStream::connect(address).map_err(|error| error.kind()).and_then(|mut a| next_byte(&mut a));
     assert_eq!(seen, Err(ErrorKind::ConnectionReset));
 }
+
+#[test]
+fn a_stranded_connection_stays_silent_and_a_new_one_works() {
+    let bench = Bench::new();
+    let (mut a, mut b) = bench.connect(A);
+    bench.proxy.strand(A, B);
+    a.write_all(b"x").unwrap();
+    let (mut new_a, mut new_b) = bench.connect(A);
+    carries(&mut new_a, &mut new_b);
+    assert!(is_silent(&mut b));
+}
+
+#[test]
+fn a_lost_packet_that_nothing_follows_arrives_after_a_timeout_and_the_stream_is_whole() {
+    let bench = Bench::new();
+    let ((mut a, mut b), began) = (bench.connect(A), Instant::now());
+    let loss = bench.proxy.lose_packets(A, B, 1.0);
+    carries(&mut a, &mut b);
+    assert!(began.elapsed() >= Duration::from_millis(200));
+    drop(loss);
+    let _loss = bench.proxy.lose_packets(A, B, 0.3);
+    transfer(&bench, 1 << 20);
+}
