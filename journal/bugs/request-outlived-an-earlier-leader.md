@@ -5,3 +5,4 @@
 - **Fix:** Such a leader settles it by leading, as it did.
 - **Test:** `a_leader_of_an_earlier_release_settles_the_incarnation_too` in crates/copies/tests/copies/histories.rs.
 - **Cost:** None.
+- **Since 0.6:** copies of 0.4 are not spoken to, and the code and tests for them are gone.

@@ -71,8 +71,8 @@ impl Leaving {
 
     fn hear_report(&mut self, context: &mut Context, from: u64, report: &Report) {
         // One that was already on its way may be from a copy that has died since.
-        let is_fresh = report.vitals.as_ref().is_some_and(|vitals| vitals.echo_us >= Some(self.began_us));
-        if self.is_given && report.standing.is_none_or(|standing| standing.keeps_pledge) {
+        let is_fresh = report.vitals.echo_us >= Some(self.began_us);
+        if self.is_given && report.standing.keeps_pledge {
             self.links.clear();
         } else if !self.is_given && is_fresh {
             self.give(context, from);

@@ -74,6 +74,11 @@ pub enum Output {
         to: u64,
         bytes: bytes::Bytes,
     },
+    /// This copy or that one has long heard nothing from the other. The connection may be dead though it takes bytes, as
+    /// behind a relay, so replace it unless it is new.
+    Redial {
+        to: u64,
+    },
     Lead {
         tenure: u64,
         store: Store,
@@ -100,7 +105,7 @@ pub enum Output {
     Note(String),
     /// See [`Core::set_notice`].
     Notice(bytes::Bytes),
-    /// What the leader gave to [`Core::set_incarnation`], or zero if its release does not say.
+    /// What the leader gave to [`Core::set_incarnation`].
     Incarnation(u64),
 }
 

@@ -11,7 +11,7 @@ use crate::{
     Trouble,
     core::BEATS_PER_TICK,
     measures::Times,
-    message::{Body, Envelope, Lineage, Pledge, Report, Stamp, Standing, VERSION, Vitals},
+    message::{Body, Envelope, Lineage, Outlook, Pledge, Report, Stamp, Standing, VERSION, Vitals},
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
@@ -22,17 +22,18 @@ pub(crate) struct Link {
     pub ours: Stamp,
     pub theirs: Stamp,
     pub heard_at_beat: Option<u64>,
+    /// When anything last came from it, even a stale message or part of a long one.
+    pub stirred_at_tick: u64,
     pub appended_at_beat: u64,
     /// From its present session.
     pub report: Option<Report>,
     /// As it last reported, in any session.
     pub committed_index: u64,
-    /// The lineage of its entries if it has any, and [`Report::original`]. These four are as it last reported, in any
+    /// The lineage of its entries if it has any, and [`Report::original`]. These three are as it last reported, in any
     /// session.
     pub holds: Option<Lineage>,
     pub is_original: bool,
     pub is_empty: bool,
-    pub is_of_earlier_release: bool,
     /// What had been committed when it was last out of reach.
     pub missed_index: u64,
     /// Its log is of another lineage.
@@ -62,6 +63,7 @@ impl Link {
     }
 
     pub fn admit(&mut self, envelope: &Envelope, beat: u64) -> Verdict {
+        self.stirred_at_tick = beat / BEATS_PER_TICK;
         if envelope.echo != self.ours {
             return Verdict::Stale;
         }
@@ -88,12 +90,20 @@ impl Link {
         self.heard_within(SILENT_TICKS, now_tick) && !self.foreign
     }
 
+    pub fn hears_nothing(&self, now_tick: u64) -> bool {
+        now_tick - self.stirred_at_tick > SILENT_TICKS
+    }
+
     pub fn vitals(&self) -> Option<&Vitals> {
-        self.report.as_ref()?.vitals.as_ref()
+        Some(&self.report.as_ref()?.vitals)
     }
 
     pub fn standing(&self) -> Option<Standing> {
-        self.report.as_ref()?.standing
+        Some(self.report.as_ref()?.standing)
+    }
+
+    pub fn outlook(&self) -> Option<Outlook> {
+        self.report.as_ref()?.outlook
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

@@ -36,7 +36,7 @@ pub(crate) struct Envelope {
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
-            Body::Report(report) => encode(&(self, &report.vitals, report.standing)),
+            Body::Report(report) => encode(&(self, report.outlook)),
             _ => encode(self),
         }
     }
@@ -44,8 +44,7 @@ impl Envelope {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         if let Body::Report(report) = &mut envelope.body {
-            let (vitals, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            (report.vitals, report.standing) = (vitals, postcard::from_bytes(rest).unwrap_or_default());
+            report.outlook = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some(envelope)
     }
@@ -138,12 +137,32 @@ pub(crate) struct Report {
     pub original: bool,
     /// A leader keeps its log from here on for a slow copy. Followers do too, in case they lead next.
     pub keep_from: u64,
-    /// It follows the envelope. A copy of 0.3.0 sends none.
+    #[serde(with = "present")]
+    pub vitals: Vitals,
+    #[serde(with = "present")]
+    pub standing: Standing,
+    /// It follows the envelope. A copy of 0.5 sends none, and could not run from what this release has written.
     #[serde(skip)]
-    pub vitals: Option<Vitals>,
-    /// It follows the vitals. A copy of 0.4.0 sends none.
-    #[serde(skip)]
-    pub standing: Option<Standing>,
+    pub outlook: Option<Outlook>,
+}
+
+/// For a field that is written as an option, and is always there.
+mod present {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_some(value)
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a>, D: Deserializer<'a>>(from: D) -> Result<T, D::Error> {
+        Option::deserialize(from)?.ok_or_else(|| D::Error::custom("a field is absent"))
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Outlook {
+    /// Nothing has come from the receiver for a while. See [`crate::Output::Redial`].
+    pub hears_nothing: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use vatkeep_store::Position;
 
 use crate::{
     Config,
-    message::{Lineage, Pledge, Report, Vitals},
+    message::{Lineage, Pledge, Report},
 };
 
 /// Raft's order of logs.
@@ -63,12 +63,6 @@ struct Heard {
     lowest_last: (u64, u64),
     /// The floor never falls below this, so a second lost disk stops the kernel rather than rewinding it.
     first_committed: (u64, u64),
-}
-
-impl Heard {
-    fn vitals(&self) -> Option<&Vitals> {
-        self.latest.vitals.as_ref()
-    }
 }
 
 /// What the others said, once enough have spoken.
@@ -120,25 +114,25 @@ impl Rejoin {
         self.others(own).into_iter().filter_map(|copy| self.heard.get(&copy))
     }
 
-    /// By the most recent log among the others. `None` if that is of a release which does not say.
+    /// By the most recent log among the others.
     fn voters(&self) -> Option<&BTreeSet<u64>> {
-        let latest = self
+        let heard = self
             .heard
             .values()
             .max_by_key(|heard| (recency(heard.latest.members.0), recency(heard.latest.last)))?;
-        Some(&latest.vitals()?.voters)
+        Some(&heard.latest.vitals.voters)
     }
 
     /// Whether this copy's disk, or a sound copy's, holds all that was pledged. A floor that none could reach would
     /// keep this copy out for good.
     fn is_kept(&self, own: &Own, pledge: &Pledge) -> bool {
         let sound = self.heard_of_others(own).filter(|heard| heard.latest.joined);
-        let durable = sound.filter_map(Heard::vitals).map(|vitals| vitals.durable);
+        let durable = sound.map(|heard| heard.latest.vitals.durable);
         durable.chain([own.last]).any(|last| recency(last) >= recency(pledge.last))
     }
 
     fn usable_pledge(&self, own: &Own) -> Option<Pledge> {
-        let kept = self.heard_of_others(own).filter_map(|heard| heard.vitals()?.kept_pledge);
+        let kept = self.heard_of_others(own).filter_map(|heard| heard.latest.vitals.kept_pledge);
         let has_company = self.heard_of_others(own).any(|heard| heard.latest.joined);
         kept.chain(own.pledge).find(|pledge| has_company && self.is_kept(own, pledge))
     }
@@ -156,7 +150,7 @@ impl Rejoin {
             voters.filter(|_| self.phase == Phase::Listening && !self.overridden).into_iter().flatten();
         let empty =
             voters.filter_map(|copy| self.heard.get_key_value(copy).filter(|it| it.1.latest.last.index == 0));
-        empty.map(|(&copy, heard)| (copy, heard.vitals().and_then(|vitals| vitals.own_pledge)))
+        empty.map(|(&copy, heard)| (copy, heard.latest.vitals.own_pledge))
     }
 
     /// The copies that may have shared a confirmed entry with this one alone, and have lost their stores too.

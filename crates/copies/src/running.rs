@@ -11,7 +11,6 @@ mod flow;
 mod handing_over;
 mod health;
 mod hearing;
-mod holding_back;
 mod leading;
 mod lineage;
 mod notices;
@@ -61,8 +60,6 @@ struct Ballot {
     lineage: Option<Lineage>,
     term: u64,
     vote: u64,
-    /// A kernel of this release has led, so one of an earlier release could not run from the log.
-    is_upgraded: bool,
 }
 
 pub(crate) struct Running {
@@ -105,7 +102,6 @@ pub(crate) struct Running {
     comparison: comparing::Comparison,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
-    held_back: VecDeque<holding_back::HeldBack>,
     standing_by: standing_by::StandingBy,
 }
 
@@ -144,9 +140,10 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.4.0 wrote no last field.
-            bytes => postcard::from_bytes(&[bytes, &[0]].concat())
-                .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
+            // 0.5 wrote one more byte, which is ignored.
+            bytes => {
+                postcard::from_bytes(bytes).map_err(|_| Error::Damaged("its ballot is malformed".into()))?
+            }
         };
         context.config.trusted &=
             !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
@@ -187,7 +184,6 @@ impl Running {
             comparison: Default::default(),
             request: None,
             sparing: Default::default(),
-            held_back: VecDeque::new(),
             standing_by: Default::default(),
         };
         if running.has_joined() {
@@ -226,10 +222,6 @@ impl Running {
         self.node.raft.state == StateRole::Leader
     }
 
-    fn is_of_earlier_release(&self, copy: u64) -> bool {
-        self.links.get(&copy).is_some_and(|link| link.is_of_earlier_release)
-    }
-
     fn position(&self, index: u64) -> Position {
         Position { index, term: self.store().term_at(index).unwrap_or(0) }
     }
@@ -263,6 +255,9 @@ impl Running {
         let report_ticks = if self.has_steady_traffic() { BUSY_REPORT_TICKS } else { REPORT_TICKS };
         if context.tick.is_multiple_of(report_ticks) || !self.has_joined() || self.links.is_empty() {
             self.report_to_all(context);
+        }
+        if context.tick.is_multiple_of(REPORT_TICKS) {
+            self.redial_the_silent(context);
         }
         if self.rejoin.phase == Phase::Listening {
             return self.try_to_finish_listening(context);
@@ -304,7 +299,6 @@ impl Running {
             self.handle_ready(context)?;
         }
         self.send_saved_if_due(context);
-        self.send_held_back(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -323,9 +317,7 @@ impl Running {
 
     fn ballot(&self) -> Ballot {
         let raft = &self.node.raft;
-        let leader = self.links.get(&raft.leader_id);
-        let is_upgraded = self.saved.is_upgraded || self.leads() || leader.and_then(Link::standing).is_some();
-        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, is_upgraded }
+        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote }
     }
 
     fn save_ballot(&mut self, context: &Context) -> Result<()> {
@@ -375,10 +367,6 @@ impl Running {
                 }
                 MessageType::MsgHeartbeatResponse => false,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
-                MessageType::MsgAppend if self.is_of_earlier_release(message.to) => {
-                    self.hold_back(context, message);
-                    continue;
-                }
                 // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,

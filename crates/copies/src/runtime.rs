@@ -38,6 +38,8 @@ pub trait Post: Send + Sync {
     fn queue(&self, to: u64, message: Bytes);
     /// Starts to send what is queued for that copy.
     fn flush(&self, to: u64);
+    /// See [`Output::Redial`].
+    fn redial(&self, to: u64);
     /// For the operator's log.
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
@@ -280,6 +282,7 @@ impl Shared {
                         addressed.push(to);
                     }
                 }
+                Output::Redial { to } => self.post.redial(to),
                 Output::Note(text) => self.post.note(text),
                 Output::StandBy(log) => self.post.stand_by(log),
                 Output::Notice(bytes) => self.post.notice(bytes),

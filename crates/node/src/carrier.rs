@@ -39,7 +39,8 @@ const KEPT_BUFFER_BYTES: usize = 1 << 20;
 /// A dial that takes longer has another started beside it: it may have gone into a cut, or the path may only be slow.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
-/// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff.
+/// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff. A new one
+/// has as long to show that it works.
 const STALL_MS: u32 = 2000;
 
 #[derive(Clone)]
@@ -152,9 +153,14 @@ impl Ends {
         let mut pipe = Pipe::new(stream, Waker::noop().clone());
         pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
         let outlet = self.shared.outlets.open(to, pipe);
+        let doubted = async {
+            sleep(Duration::from_millis(STALL_MS.into())).await;
+            outlet.doubts.notified().await;
+        };
         tokio::select! {
             () = poll_fn(|context| outlet.poll_ended(context)) => {}
             () = outlet.send_modules() => {}
+            () = doubted => {}
             () = self.withdrawn(key) => {}
         }
         self.shared.outlets.close(to);

@@ -36,6 +36,10 @@ impl vatkeep_copies::Post for Post {
         self.shared.outlets.flush(to);
     }
 
+    fn redial(&self, to: u64) {
+        self.shared.outlets.doubt(to);
+    }
+
     fn note(&self, text: String) {
         tracing::info!("{text}");
     }

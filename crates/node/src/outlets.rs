@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 
 use self::modules::{Backlog, keep_newest};
 use crate::{pipe::Pipe, shared::lock};
@@ -35,6 +36,8 @@ pub(crate) struct Outlet {
     /// Whoever lets go of it looks at the queue again.
     pipe: Mutex<Pipe>,
     modules: Backlog,
+    /// Tells those who are waiting that nothing seems to get through.
+    pub doubts: Notify,
 }
 
 impl Outlet {
@@ -89,6 +92,7 @@ impl Outlets {
             queue: Mutex::default(),
             pipe: Mutex::new(pipe),
             modules: Backlog::new(modules.clone()),
+            doubts: Notify::new(),
         });
         lock(&self.by_number).insert(to, outlet.clone());
         outlet
@@ -96,6 +100,10 @@ impl Outlets {
 
     pub fn close(&self, to: u64) {
         lock(&self.by_number).remove(&to);
+    }
+
+    pub fn doubt(&self, to: u64) {
+        lock(&self.by_number).get(&to).inspect(|outlet| outlet.doubts.notify_waiters());
     }
 
     pub fn close_all(&self) {

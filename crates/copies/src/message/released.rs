@@ -1,4 +1,4 @@
-//! A copy must be able to talk to one of release 0.4.0. `released.hex` is what that release wrote for every kind of
+//! A copy must be able to talk to one of release 0.5.0. `released.hex` is what that release wrote for every kind of
 //! message, a line each. Never record it again: add to the format instead.
 
 use vatkeep_store::Kind;
@@ -31,8 +31,17 @@ fn report(trouble: Trouble) -> Body {
         joined: true,
         original: false,
         keep_from: 13,
-        vitals: Some(vitals),
-        standing: None,
+        vitals,
+        standing: Standing {
+            incarnation: Some(15),
+            has_booted: true,
+            doubts_history: false,
+            may_found: true,
+            keeps_pledge: false,
+            incarnation_to_end: Some(16),
+            owed_index: 297,
+        },
+        outlook: None,
     }))
 }
 
@@ -57,6 +66,7 @@ fn envelopes() -> Vec<Envelope> {
     use MessageType::*;
     use Trouble::*;
     let piece = |content| Body::Piece(Piece { transfer: (5, 1), number: 2, content });
+    let question = Question { transfer: (5, 1), sent: 4 };
     let mut bodies = vec![
         Body::Knock,
         piece(Content::Rows("rows".into())),
@@ -66,8 +76,11 @@ fn envelopes() -> Vec<Envelope> {
         Body::Pulse(Pulse { term: 5, is_promised: true, unheard_beats: 7 }),
         Body::Echo,
         Body::Parting(PLEDGE),
+        Body::Leaving,
+        Body::Asking(question),
+        Body::Answer { question, is_open: true },
     ];
-    bodies.extend([Full, Failing, Hung, Damaged, Stuck, Unfit].map(report));
+    bodies.extend([Full, Failing, Hung, Damaged, Stuck, Unfit, Expired].map(report));
     bodies
         .extend([MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow].map(raft));
     bodies.extend(
@@ -80,13 +93,13 @@ fn envelopes() -> Vec<Envelope> {
 }
 
 #[test]
-fn every_message_is_written_and_read_as_release_0_4_0_did() {
+fn every_message_is_written_and_read_as_release_0_5_0_did() {
     let (lines, envelopes) = (include_str!("released.hex").lines(), envelopes());
     assert_eq!(lines.clone().count(), envelopes.len());
     for (line, envelope) in lines.zip(envelopes) {
         let (released, written) = (hex::decode(line).unwrap(), envelope.encode());
-        let no_standing: &[u8] = if matches!(envelope.body, Body::Report(_)) { &[0] } else { &[] };
-        assert_eq!(written, [&released, no_standing].concat());
+        let no_outlook: &[u8] = if matches!(envelope.body, Body::Report(_)) { &[0] } else { &[] };
+        assert_eq!(written, [&released, no_outlook].concat());
         assert_eq!(Envelope::decode(&released).unwrap().encode(), written);
     }
 }

@@ -70,8 +70,7 @@ impl Running {
     fn successor(&self, context: &Context, to: Option<u64>, is_able: impl Fn(u64) -> bool) -> Option<u64> {
         let (config, voters) = (&context.config, self.history.current.voters.iter().copied());
         let others = voters.filter(|copy| *copy != config.this && config.wanted.contains(copy));
-        // A copy of an earlier release cannot run from what this one's kernel has written.
-        let others = others.filter(|copy| self.links.get(copy).and_then(Link::standing).is_some());
+        let others = others.filter(|copy| self.links.get(copy).and_then(Link::outlook).is_some());
         let able = others.filter(|&copy| to.is_none_or(|to| to == copy) && is_able(copy));
         able.max_by_key(|&copy| self.node.raft.prs().get(copy).map(|it| it.matched))
     }

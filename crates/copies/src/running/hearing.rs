@@ -9,7 +9,7 @@ use crate::{
     core::Context,
     internals::Internals,
     link::{Link, Verdict},
-    message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, VERSION, Vitals},
+    message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, Standing, VERSION, Vitals},
     rejoin::{Own, Phase},
 };
 
@@ -103,12 +103,6 @@ impl Running {
                 }
                 false
             }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if self.is_too_old(context, from) =>
-            {
-                self.stand_instead(&message);
-                false
-            }
             MessageType::MsgRequestPreVote if self.outranks(context, &message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
@@ -144,37 +138,29 @@ impl Running {
             self.rejoin.hear(from, &report, holds);
             if self.rejoin.phase == Phase::Listening {
                 // The keeper gives it to one session, and the store may have to be opened again.
-                context.pledge = context.pledge.or(report.vitals.as_ref().and_then(|it| it.kept_pledge));
+                context.pledge = context.pledge.or(report.vitals.kept_pledge);
             }
         }
         if from == self.node.raft.leader_id && lineage == self.lineage {
             self.store().keep_log_from(report.keep_from);
         }
         if self.lineage.is_none_or(|ours| lineage == Some(ours)) {
-            self.hear_of_boot(context, from, &report);
+            self.hear_of_boot(context, &report);
         }
         // It waits to hear of a store that it can be filled from.
         if lineage.is_none() && self.has_joined() {
             self.report_to(context, from);
         }
-        if let Some(vitals) = &report.vitals {
-            self.hear_vitals(context, from, report.term, vitals);
-        }
+        self.hear_vitals(context, from, report.term, &report.vitals);
         let link = self.links.get_mut(&from).expect("it was just admitted");
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
-        link.is_of_earlier_release = report.standing.is_none();
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
     }
 
-    fn hear_of_boot(&mut self, context: &mut Context, from: u64, report: &Report) {
-        // An earlier release says only that it leads, and not as which incarnation.
-        let leads = from == self.node.raft.leader_id || report.vitals.as_ref().is_some_and(|it| it.leads);
-        let (has_booted, incarnation) = match report.standing {
-            Some(standing) => (standing.has_booted, standing.incarnation),
-            None => (leads && report.original, leads.then_some(0)),
-        };
+    fn hear_of_boot(&mut self, context: &mut Context, report: &Report) {
+        let Standing { has_booted, incarnation, .. } = report.standing;
         self.vouched_for |= has_booted && report.term >= self.node.raft.term;
         if let Some(incarnation) = incarnation
             && self.told_incarnation.replace((incarnation, report.term)) != self.told_incarnation

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use super::Running;
 use crate::{
-    CopyStatus, Role, Status,
+    CopyStatus, Output, Role, Status,
     core::Context,
     link::Link,
     measures::LAG_TICKS,
-    message::{Body, Report, Standing, Vitals},
+    message::{Body, Outlook, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
@@ -57,8 +57,8 @@ impl Running {
             joined: self.has_joined() && trouble.is_none(),
             original: !store.is_empty() && !store.is_copied(),
             keep_from: self.keep_from,
-            vitals: Some(vitals),
-            standing: Some(Standing {
+            vitals,
+            standing: Standing {
                 incarnation: self.tickets.as_ref().and_then(|tickets| tickets.incarnation),
                 has_booted: self.tickets.as_ref().is_some_and(|tickets| tickets.has_booted),
                 doubts_history: self.doubts_history(context),
@@ -69,9 +69,20 @@ impl Running {
                     .incarnation_to_end
                     .filter(|_| !context.is_incarnation_settled),
                 owed_index: self.commits.ago(LAG_TICKS),
+            },
+            outlook: Some(Outlook {
+                hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
+    }
+
+    pub(super) fn redial_the_silent(&self, context: &mut Context) {
+        let tick = context.tick;
+        let is_silent =
+            |link: &Link| link.hears_nothing(tick) || link.outlook().is_some_and(|it| it.hears_nothing);
+        let silent = self.links.iter().filter(|(_, link)| is_silent(link));
+        context.outputs.extend(silent.map(|(&to, _)| Output::Redial { to }));
     }
 
     /// At each tick.
@@ -160,10 +171,6 @@ impl Running {
                 list(in_the_way)
             )
         });
-        let must_be_upgraded = self.others(context).into_iter().find(|&copy| {
-            let is_stuck = status.leader.is_none() && self.saved.is_upgraded;
-            is_stuck && self.is_of_earlier_release(copy) && self.is_ahead_of_this_release(context, copy)
-        });
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -192,10 +199,6 @@ impl Running {
             "no copy has the kernel's store, or two have different ones; restore one, or start a new incarnation".into()
         } else if self.receiving.is_open() {
             "this copy is receiving a checkpoint".into()
-        } else if let Some(copy) = must_be_upgraded {
-            format!(
-                "only a copy of an earlier release has the latest records, and it cannot lead; upgrade copy {copy}"
-            )
         } else if sound < 3 {
             let explain = |copy: &CopyStatus| match copy.trouble {
                 Some(trouble) => format!("copy {}: {trouble}", copy.number),

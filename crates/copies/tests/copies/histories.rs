@@ -282,14 +282,6 @@ fn stores_that_are_moved_one_at_a_time_are_no_backup() {
 }
 
 #[test]
-fn a_leader_of_an_earlier_release_settles_the_incarnation_too() {
-    let mut world = World::with_seed(12);
-    world.machine(1).is_older = true;
-    world.run_ms(1000);
-    assert_eq!(world.incarnations, [(2, 0), (3, 0)]);
-}
-
-#[test]
 fn a_leader_that_was_paused_does_not_go_on_beside_two_stores_that_were_put_back() {
     for seed in 0..16 {
         let mut world = World::with_seed(seed);

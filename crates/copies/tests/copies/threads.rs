@@ -21,6 +21,8 @@ impl Post for Postbox {
 
     fn flush(&self, _: u64) {}
 
+    fn redial(&self, _: u64) {}
+
     fn note(&self, _: String) {}
 
     fn notice(&self, _: Bytes) {}

@@ -4,7 +4,7 @@
 //! leader has confirmed, and includes all that was confirmed before the ticket was issued.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -56,6 +56,8 @@ pub struct World {
     pub incarnations: Vec<(u64, u64)>,
     /// What the copies have logged since the first three were sound.
     pub notes: Vec<String>,
+    /// The first has asked for a new connection to the second.
+    pub redials: BTreeSet<(u64, u64)>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
     clear_at_us: BTreeMap<(u64, u64), u64>,
     /// By term.
@@ -75,7 +77,7 @@ pub struct Machine {
     held_until_us: u64,
     pub disk_hangs: bool,
     pub kernel_hangs: bool,
-    /// Unless it has been told an incarnation, it ends its reports where 0.4.0 did.
+    /// Its reports have no outlook that can be read, as those of 0.5.
     pub is_older: bool,
     /// Added to each message that it sends or is sent.
     pub delay_us: u64,
@@ -135,12 +137,10 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
     record.finish(number % 16 == 15)
 }
 
-fn without_standing(message: Bytes) -> Bytes {
+fn without_outlook(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // It is seven bytes and then a number, of which only the last byte is under 128.
-    let number_bytes = 1 + message.iter().rev().skip(1).take_while(|&&byte| byte >= 128).count();
-    if kind == REPORT { message.slice(..message.len() - number_bytes - 7) } else { message }
+    if kind == REPORT { message.slice(..message.len() - 1) } else { message }
 }
 
 impl World {
@@ -171,6 +171,7 @@ impl World {
             notices: Vec::new(),
             incarnations: Vec::new(),
             notes: Vec::new(),
+            redials: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             clear_at_us: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -440,7 +441,7 @@ impl World {
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
                 (Output::Send { to, bytes }, kernel) => {
-                    let bytes = if machine.is_older { without_standing(bytes) } else { bytes };
+                    let bytes = if machine.is_older { without_outlook(bytes) } else { bytes };
                     burst += bytes.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     let delay_us =
@@ -470,6 +471,7 @@ impl World {
                 }
                 (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
                 (Output::Incarnation(number), _) => self.incarnations.push((copy, number)),
+                (Output::Redial { to }, _) => _ = self.redials.insert((copy, to)),
                 (Output::Written { .. }, _) => self.told_written += 1,
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}

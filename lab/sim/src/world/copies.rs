@@ -188,7 +188,11 @@ impl World {
                 }
             }
             Output::SpaceLow(is_low) => self.hear_of_space(machine, is_low),
-            Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) | Output::Incarnation(_) => {}
+            Output::Follow { .. }
+            | Output::Redial { .. }
+            | Output::Notice(_)
+            | Output::StandBy(_)
+            | Output::Incarnation(_) => {}
         }
     }
 }
