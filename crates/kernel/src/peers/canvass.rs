@@ -78,6 +78,11 @@ impl Canvass {
             || self.untold.range((peer, PairId(0))..).next().is_some_and(|(key, _)| key.0 == peer)
     }
 
+    /// The asker would only dial again if the link were closed as idle.
+    pub fn is_asking_for(&self, pair: PairId) -> bool {
+        self.passed_on.contains_key(&pair)
+    }
+
     /// Whether a question is open on this pair. A member that restarts forgets it, so the link must be watched.
     pub fn has_asked(&self, member: KernelId, pair: PairId) -> bool {
         self.questions_to(member).any(|(_, key)| key.is_some_and(|(asked, _)| asked == pair))

@@ -440,7 +440,7 @@ impl Kernel {
             let unanswered = unanswered || self.peers.canvass.has_asked(peer, id);
             if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
                 Want::Owed
-            } else if row.imports.rows > 0 || row.exports.rows > 0 {
+            } else if row.imports.rows > 0 || row.exports.rows > 0 || self.peers.canvass.is_asking_for(id) {
                 Want::Table
             } else {
                 Want::Nothing
