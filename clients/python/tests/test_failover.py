@@ -167,7 +167,8 @@ def test_a_standby_that_is_redirected_learns_of_the_third_copy(
 ) -> None:
     assert served_by(client) == 1
     copies.await_standbys()
-    redirect = json.dumps({"error": {"leader": "http://127.0.0.1:3"}}).encode()
+    refusal = {"code": "NotLeader", "effect": "did_not_run", "message": "", "retry": True}
+    redirect = json.dumps({"error": refusal | {"leader": "http://127.0.0.1:3"}}).encode()
     answer = SimpleNamespace(status=307, read=lambda: redirect)
     monkeypatch.setattr(_Link, "getresponse", lambda link: answer if link.port == 2 else copies.respond(link))
     copies.leader, copies.term, copies.resets = 3, 12, 1

@@ -131,7 +131,7 @@ def test_what_is_not_acknowledged_is_given_up_within_seconds() -> None:
         link = _Link(Address(False, *server.getsockname()), None)
         link.connect()
         with server.accept()[0] as far:
-            far.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+            far.sendall(b'HTTP/1.1 200 OK\r\nContent-Length: 12\r\n\r\n{"result":1}')
             assert link.exchange("POST", "/", b"[]", 30).status == 200
             assert link.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 10_000
         link.close()

@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 from ._errors import Effect
 from ._values import loads
 
+_LEADER_PATH = "/v1/leader"
 _CONNECT_TIMEOUT_S = 5.0
 # The gateway closes a connection that has been idle for 30 s.
 _KEEP_IDLE_S = 20.0
@@ -59,6 +60,28 @@ class Answer(NamedTuple):
 
 def _failure(code: str, effect: Effect, message: str) -> Answer:
     return Answer(503, {"error": {"code": code, "effect": effect.value, "message": message, "retry": True}})
+
+
+def _read_answer(verb: str, path: str, status: int, text: bytes) -> Answer:
+    """Raises `ValueError` unless a kernel could have answered so. A proxy's page says nothing of the call."""
+    with suppress(AttributeError, TypeError, ValueError, RecursionError):
+        body = loads(text)
+        match "LEADER" if path.startswith(_LEADER_PATH) else verb, status, body:
+            case (
+                ("LEADER", 200, {"term": int()})
+                | ("POST" | "GET", 200, {"result": _})
+                | ("POST" | "GET", 202, {"pending": True})
+                | ("PUT" | "DELETE", 200, {"done": True})
+            ):
+                return Answer(status, body)
+            case _, _, {"error": {"code": str(), "message": str(), "retry": bool()} as error} if (
+                status >= 300
+            ):
+                Effect(error.get("effect"))
+                if error.get("leader"):
+                    Address.parse(error["leader"])
+                return Answer(status, body)
+    raise ValueError(f"HTTP {status} is not a kernel's answer")
 
 
 class _Link(HTTPConnection):
@@ -129,13 +152,10 @@ class _Link(HTTPConnection):
                 self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
             self.request(verb, path, body, {"Content-Type": "application/json"})
             response = self.getresponse()
-            answer = loads(response.read())
-            if not isinstance(answer, dict) or not (response.status < 300 or "error" in answer):
-                raise ValueError(f"HTTP {response.status} is not a kernel's answer")
+            return _read_answer(verb, path, response.status, response.read())
         except (OSError, HTTPException, ValueError) as error:
             self.close()
             return _failure("Interrupted", Effect.IN_DOUBT, f"no answer came from {where}: {error}")
-        return Answer(response.status, answer)
 
 
 class Transport:
@@ -287,7 +307,7 @@ def _stand_by(owner: "weakref.ref[Transport]", link: _Link) -> None:
     term = 0
     while not link.is_broken:
         began = time.monotonic()
-        status, answer = link.exchange("GET", f"/v1/leader?after={term}", None, _STANDBY_TIMEOUT_S)
+        status, answer = link.exchange("GET", f"{_LEADER_PATH}?after={term}", None, _STANDBY_TIMEOUT_S)
         term = answer["term"] if status == 200 else 0
         if (transport := owner()) is not None:
             transport._hear(link, term if status == 200 else None, answer.get("error", {}).get("leader"))
