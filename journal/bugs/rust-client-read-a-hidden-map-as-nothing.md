@@ -5,5 +5,4 @@
 - **Fix:** A `$map` or `$float` in that buffer is `BadResult`.
 - **Test:** `a_special_form_whose_type_serde_hides_is_not_read_as_nothing` in crates/api/tests/values.rs.
 - **Cost:** It is refused even if the type would have ignored it, or held it in a `Value`.
-- **Still open:** Integer keys are sent as text, which the buffer cannot tell from text keys that are digits. See
-  `known_issue_a_map_with_integer_keys_whose_type_serde_hides_is_read_as_nothing`.
+- **Integer keys** were [fixed later](rust-client-misread-keys-and-numbers.md).

@@ -1,5 +1,7 @@
 //! The Rust types for JSON values that plain `serde` types cannot express.
 
+mod hidden;
+mod number;
 mod read;
 mod write;
 
@@ -116,7 +118,7 @@ impl Json {
     /// Reads a call's result as a `T`.
     pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Error> {
         let mut text = serde_json::Deserializer::from_str(self.as_str());
-        T::deserialize(read::Exact(&mut text, read::Want::Any)).map_err(|error| Error {
+        hidden::watch(|| T::deserialize(read::Exact(&mut text, read::Want::Any))).map_err(|error| Error {
             data: Some(self.clone()),
             ..Error::new(Code::BadResult, Effect::Ran, format!("the result has another type: {error}"))
         })

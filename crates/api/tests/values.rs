@@ -126,12 +126,43 @@ fn a_special_form_whose_type_serde_hides_is_not_read_as_nothing() {
 }
 
 #[test]
-#[should_panic = "it is read as nothing"]
-fn known_issue_a_map_with_integer_keys_whose_type_serde_hides_is_read_as_nothing() {
+fn a_map_with_integer_keys_whose_type_serde_hides_is_not_read_as_something_else() {
+    #[derive(Deserialize, PartialEq, Debug)]
+    #[serde(untagged)]
+    enum Debts<Key: Ord> {
+        Listed { owed: BTreeMap<Key, u64> },
+        None {},
+    }
     let mut cbor = Vec::new();
     ciborium::into_writer(&BTreeMap::from([(1, 500)]), &mut cbor).unwrap();
-    let owed = transcode::to_json(&cbor, &[]).unwrap().decode().unwrap();
-    assert_ne!(hidden::<BTreeMap<u8, u64>>(owed), Ok(None), "it is read as nothing");
+    let owed: Value = transcode::to_json(&cbor, &[]).unwrap().decode().unwrap();
+    let debts = Json::of(&json!({ "owed": owed })).unwrap();
+    assert_eq!(hidden::<BTreeMap<u8, u64>>(owed.clone()), Err(()));
+    assert!(debts.decode::<Debts<u8>>().unwrap_err().message.contains("the key `1`"));
+    let spread = Json::of(&json!({ "id": 7, "1": 500 })).unwrap();
+    assert!(spread.decode::<Flattened<Option<BTreeMap<u8, u64>>>>().is_err());
+
+    let as_text = BTreeMap::from([("1".to_owned(), 500)]);
+    assert_eq!(hidden(owed), Ok(Some(as_text.clone())));
+    assert_eq!(debts.decode(), Ok(Debts::Listed { owed: as_text }));
+}
+
+#[test]
+fn a_number_is_read_exactly_or_not_at_all() {
+    fn read<T: DeserializeOwned>(text: &str) -> Option<T> {
+        text.parse::<Json>().unwrap().decode().ok()
+    }
+    assert_eq!((read("0.25"), read("-3"), read("1e300")), (Some(0.25), Some(-3.0), Some(1e300)));
+    assert_eq!((read("0.1"), read("0.10000000149011612")), (Some(0.1f32), Some(0.1f32)));
+    for text in ["9007199254740993", "-9007199254740993", &u128::MAX.to_string(), "\"1\"", "[\"inf\"]"] {
+        assert_eq!(read::<f64>(text), None, "{text}");
+    }
+    for text in ["1e300", "16777217", "0.3333333333333333"] {
+        assert_eq!(read::<f32>(text), None, "{text}");
+    }
+    let long = format!(r#"{{"id":1,"owed":[{}]}}"#, u128::MAX - 1);
+    assert!(read::<Value>(&long).is_none_or(|value| Json::of(&value).unwrap().as_str() == long));
+    assert!(read::<Flattened<Option<BTreeMap<String, Vec<u128>>>>>(&long).is_none());
 }
 
 /// Makes the same calls as `serde_json`'s maps do.

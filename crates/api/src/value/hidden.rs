@@ -1,0 +1,56 @@
+//! Notices when serde swallows a failure to read a map's integer keys.
+//!
+//! Within an untagged enum or a flattened field, serde copies a value to a buffer before it knows the type. An integer key is
+//! text in JSON and stays so in that buffer, where the mismatch is taken for another variant, or for `None`. Its only trace is
+//! the error that serde makes and drops, so the reader has an error type of its own.
+
+use std::{cell::RefCell, collections::HashSet, fmt};
+
+use serde::de::{Error, Expected, Unexpected};
+
+#[derive(Default)]
+struct Keys {
+    /// Those that went to a buffer, and may be integers.
+    buffered: HashSet<String>,
+    /// One of them that a type would not take as text.
+    refused: Option<String>,
+}
+
+thread_local! {
+    // Serde gives an error's constructor no context.
+    static KEYS: RefCell<Keys> = RefCell::default();
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Fault(String);
+
+impl Error for Fault {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self(message.to_string())
+    }
+
+    fn invalid_type(found: Unexpected<'_>, wanted: &dyn Expected) -> Self {
+        if let Unexpected::Str(text) = found {
+            KEYS.with_borrow_mut(|keys| keys.refused = keys.refused.take().or(keys.buffered.take(text)));
+        }
+        Self::custom(serde_json::Error::invalid_type(found, wanted))
+    }
+}
+
+pub(super) fn note_key(key: &str) {
+    if key.parse::<i128>().is_ok() || key.parse::<u128>().is_ok() {
+        KEYS.with_borrow_mut(|keys| keys.buffered.insert(key.to_owned()));
+    }
+}
+
+/// Fails if `read` met such a key, whatever it made of it.
+pub(super) fn watch<T>(read: impl FnOnce() -> Result<T, Fault>) -> Result<T, Fault> {
+    let outer = KEYS.take();
+    let value = read();
+    KEYS.replace(outer).refused.map_or(value, |key| {
+        Err(Fault(format!(
+            "the key `{key}` can be read only as text within an untagged or internally tagged enum, or a flattened field"
+        )))
+    })
+}
