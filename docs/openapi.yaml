@@ -192,7 +192,7 @@ components:
 
   schemas:
     Key:
-      description: An idempotency key, of up to 256 bytes. It is scoped to the URL.
+      description: An idempotency key, of up to 256 bytes. It is scoped to the URL, and means the same in double quotes.
       type: string
       minLength: 1
       maxLength: 256

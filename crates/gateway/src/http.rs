@@ -22,7 +22,7 @@ use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
     stream::{PROTOCOL, TERM_HEADER},
 };
-use vatkeep_kernel::{Refusal, Reply, Request};
+use vatkeep_kernel::{Refusal, Reply, Request, plain_key};
 use vatkeep_wire::Token;
 
 use crate::{
@@ -347,11 +347,10 @@ impl<'a> Options<'a> {
     }
 
     fn set_key(&mut self, key: Cow<'a, str>) -> Result<(), Error> {
-        match self.key.replace(key) {
-            Some(other) if self.key.as_ref() != Some(&other) => {
-                Err(bad("the request has two idempotency keys"))
-            }
-            _ => Ok(()),
+        if self.key.as_ref().is_some_and(|other| plain_key(other) != plain_key(&key)) {
+            return Err(bad("the request has two idempotency keys"));
         }
+        self.key.get_or_insert(key);
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use vatkeep_abi::MAX_METHOD_BYTES;
 use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, transcode};
-use vatkeep_kernel::{MAX_IDEMPOTENCY_KEY_BYTES, Request};
+use vatkeep_kernel::{MAX_IDEMPOTENCY_KEY_BYTES, Request, plain_key};
 use vatkeep_wire::Token;
 
 pub(crate) fn bad(message: impl Into<String>) -> Error {
@@ -13,18 +13,20 @@ pub(crate) fn too_large() -> Error {
     Error::refused(Code::TooLarge, format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"))
 }
 
-fn bounded(what: &str, text: &str, limit: usize) -> Result<String, Error> {
+fn check_length(what: &str, text: &str, limit: usize) -> Result<(), Error> {
     match text.len() {
         0 => Err(bad(format!("{what} cannot be empty"))),
         length if length > limit => {
             Err(bad(format!("{what} may take {limit} bytes, and this takes {length}")))
         }
-        _ => Ok(text.to_owned()),
+        _ => Ok(()),
     }
 }
 
 fn key(key: &str) -> Result<String, Error> {
-    bounded("an idempotency key", key, MAX_IDEMPOTENCY_KEY_BYTES)
+    check_length("an idempotency key", &plain_key(key), MAX_IDEMPOTENCY_KEY_BYTES)?;
+    check_length("an idempotency key with its quotes", key, 2 * MAX_IDEMPOTENCY_KEY_BYTES + 2)?;
+    Ok(key.to_owned())
 }
 
 pub(crate) fn call(
@@ -33,9 +35,10 @@ pub(crate) fn call(
     args: &str,
     with_key: Option<&str>,
 ) -> Result<Request, Error> {
+    check_length("a method's name", method, MAX_METHOD_BYTES)?;
     Ok(Request::Call {
         target,
-        method: bounded("a method's name", method, MAX_METHOD_BYTES)?,
+        method: method.to_owned(),
         key: with_key.map(key).transpose()?,
         args: transcode::arguments(args)?,
     })

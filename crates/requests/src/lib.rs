@@ -2,6 +2,9 @@
 //! nothing else.
 
 pub mod admin;
+mod key;
+
+pub use key::plain_key;
 mod waits;
 
 use serde::{Deserialize, Serialize};

@@ -3,4 +3,5 @@
 mod bad_input;
 mod calls;
 mod handoff;
+mod spellings;
 mod world;

@@ -40,11 +40,11 @@ fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     (world, scratch)
 }
 
-fn unpack_as_a_copy(archive: &Path, copies: usize) -> (World, TempDir) {
+fn unpack_network(archive: &Path, options: Options) -> (Network, TempDir) {
     let scratch = tempfile::tempdir().unwrap();
     assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status().unwrap().success());
     let root = scratch.path().join("net");
-    let network = Network::create(Options { copies, dir: Some(root.clone()), ..World::options() }).unwrap();
+    let network = Network::create(Options { dir: Some(root.clone()), ..options }).unwrap();
 
     let keys = [(); 3].map(|()| Key::generate());
     let mut roster = Roster::load(&root.join("roster.toml")).unwrap();
@@ -53,8 +53,12 @@ fn unpack_as_a_copy(archive: &Path, copies: usize) -> (World, TempDir) {
     for slot in network.slots() {
         keys[slot.kernel].save(&network.dir(slot).join("key.pem")).unwrap();
     }
+    (network, scratch)
+}
 
-    let variables = std::fs::read_to_string(root.join("example.env")).unwrap();
+fn unpack_as_a_copy(archive: &Path, copies: usize) -> (World, TempDir) {
+    let (network, scratch) = unpack_network(archive, Options { copies, ..World::options() });
+    let variables = std::fs::read_to_string(scratch.path().join("net/example.env")).unwrap();
     let url = |name: &str| -> Ref {
         variables
             .lines()
@@ -226,6 +230,25 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         }
         assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
     }
+}
+
+/// Release 0.5.0 made these calls, in this order, at one kernel with the probe vat.
+#[tokio::test]
+async fn stored_keys_keep_their_outcomes_however_they_were_spelt() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.gz");
+    let (network, scratch) = unpack_network(&archive, Options { kernels: 1, ..World::options() });
+    put_in_place(&network, 0);
+    network.start_all().await.unwrap();
+    let probe: Ref =
+        std::fs::read_to_string(scratch.path().join("net/probe.url")).unwrap().trim().parse().unwrap();
+    let client = network.client(0);
+    for (key, total) in [(r#""quoted""#, 5), ("quoted", 10), (r#""only""#, 15)] {
+        assert_eq!(client.call_with_key(probe, "add", &(5,), key).await, Ok(total));
+        assert_eq!(client.outcome(probe, key).await, Ok(Some(total)));
+    }
+    let unsorted: vatkeep_client::Json = r#"{"b":2.0,"a":1}"#.parse().unwrap();
+    let first: Value = client.await_outcome(probe, "unsorted").await.unwrap();
+    assert_eq!(client.call_with_key(probe, "echo", &(unsorted,), "unsorted").await, Ok(first));
 }
 
 #[tokio::test]

@@ -10,7 +10,12 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::{ClientStep, Clients, Verdict, callee, keys::Pin, outcome_key, waits::Timing};
+use super::{
+    ClientStep, Clients, Verdict, callee,
+    keys::{Pin, places_of},
+    outcome_key,
+    waits::Timing,
+};
 use crate::{
     Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage,
     mail::ToVats,
@@ -152,7 +157,7 @@ impl ClientStep<'_> {
         let may_pass = door.revocation.is_none();
         let is_live = self.knows_url(request.target());
         if place.is_none() && (is_slow || !is_live) {
-            let is_known = key.as_ref().is_some_and(|key| self.knows_key(key));
+            let is_known = places_of(&request).iter().flatten().any(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
                 self.serve(&[id], request, now_us, false);
                 return self.evict_excess();

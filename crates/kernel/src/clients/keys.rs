@@ -6,17 +6,19 @@
 //!
 //! A request is judged when its turn comes. If its key expires while it waits, the outcome stays in memory for it.
 //!
-//! Until row format 3, an outcome was in its key's row, in `outcomes`. Those are served until they expire.
+//! Until row format 3, an outcome was in its key's row, in `outcomes`. Until format 5, a key kept its quotes. Those are
+//! served until they expire.
 
 use std::collections::hash_map::Entry;
 
 use siphasher::sip128::SipHasher24;
+use vatkeep_requests::plain_key;
 use vatkeep_wire::{Tag, Token};
 
-use super::{ClientPart, ClientStep};
+use super::{ClientPart, ClientStep, outcome_key};
 use crate::{
-    ClientOutcome, Lookup, Request,
-    state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Timer, TimerKey},
+    ClientOutcome, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Refusal, Request,
+    state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Tail, Timer, TimerKey},
     timers::Dial,
 };
 
@@ -30,11 +32,23 @@ pub(super) struct Filling(Option<(TimerKey, usize)>);
 
 /// The URL's token is the hash's secret, so no client can make a key collide with another URL's.
 fn hash((token, key): &OutcomeKey) -> KeyHash {
-    hash_parts(token, key)
+    SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
 }
 
-fn hash_parts(token: &Token, key: &[u8]) -> KeyHash {
-    SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
+/// Where a key in quotes is, if it was stored before row format 5.
+fn with_quotes(target: Token, spelling: &str) -> Option<OutcomeKey> {
+    let could_be_stored = spelling.len() <= MAX_IDEMPOTENCY_KEY_BYTES && plain_key(spelling) != spelling;
+    could_be_stored.then(|| (target, Tail::from_slice(spelling.as_bytes())))
+}
+
+/// Each place where a request's key may be.
+pub(super) fn places_of(request: &Request) -> [Option<OutcomeKey>; 2] {
+    match request {
+        Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. } => {
+            [outcome_key(*target, key).ok(), with_quotes(*target, key)]
+        }
+        _ => [None, None],
+    }
 }
 
 /// The keys of the requests that wait for their turn: how many have each, and its outcome if that has expired since.
@@ -42,24 +56,22 @@ fn hash_parts(token: &Token, key: &[u8]) -> KeyHash {
 pub(super) struct Pins(Lookup<KeyHash, (u32, Option<Box<Recorded>>)>);
 
 /// To be given back once the request has been judged, or has joined another queue.
-pub(super) struct Pin(Option<KeyHash>);
+pub(super) struct Pin([Option<KeyHash>; 2]);
 
 impl Pins {
     pub fn pin(&mut self, request: &Request) -> Pin {
-        let (Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. }) = request
-        else {
-            return Pin(None);
-        };
-        let hash = hash_parts(target, key.as_bytes());
-        self.0.entry(hash).or_default().0 += 1;
-        Pin(Some(hash))
+        let hashes = places_of(request).map(|key| key.as_ref().map(hash));
+        hashes.iter().flatten().for_each(|hash| self.0.entry(*hash).or_default().0 += 1);
+        Pin(hashes)
     }
 
-    pub fn unpin(&mut self, Pin(hash): Pin) {
-        let Some(Entry::Occupied(mut pinned)) = hash.map(|hash| self.0.entry(hash)) else { return };
-        pinned.get_mut().0 -= 1;
-        if pinned.get().0 == 0 {
-            pinned.remove();
+    pub fn unpin(&mut self, Pin(hashes): Pin) {
+        for hash in hashes.into_iter().flatten() {
+            let Entry::Occupied(mut pinned) = self.0.entry(hash) else { continue };
+            pinned.get_mut().0 -= 1;
+            if pinned.get().0 == 0 {
+                pinned.remove();
+            }
         }
         if self.0.is_empty() {
             self.0.shrink_to(4096);
@@ -96,6 +108,12 @@ impl ClientPart {
 }
 
 impl ClientStep<'_> {
+    /// Where this key is, or is to be put.
+    pub(super) fn stored_key(&mut self, target: Token, spelling: &str) -> Result<OutcomeKey, Refusal> {
+        let earlier = with_quotes(target, spelling).filter(|key| self.recorded_under(key).is_some());
+        earlier.map_or_else(|| outcome_key(target, spelling), Ok)
+    }
+
     /// Whether a call with this key would begin nothing.
     pub(super) fn knows_key(&mut self, key: &OutcomeKey) -> bool {
         self.recorded_under(key).is_some_and(|recorded| !recorded.was_turned_back())

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     ClientStep,
-    door::{Line, QUEUE_BYTES, key_of, size_bytes},
-    keys::Pin,
+    door::{Line, QUEUE_BYTES, size_bytes},
+    keys::{Pin, places_of},
 };
 use crate::{
     Refusal, Reply, Request, RequestId,
@@ -27,7 +27,7 @@ pub(super) struct Lanes {
 impl ClientStep<'_> {
     /// Returns the vat that the request calls, if that is known.
     pub(super) fn need_request(&mut self, request: &Request) -> Option<VatId> {
-        key_of(request).inspect(|key| self.need_key(key));
+        places_of(request).iter().flatten().for_each(|key| self.need_key(key));
         let target = self.need_url(request.target());
         match request {
             Request::Call { args, .. } => {

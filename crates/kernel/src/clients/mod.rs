@@ -8,7 +8,7 @@ mod crowd;
 mod door;
 mod keys;
 mod lanes;
-
+mod spelling;
 mod url_keys;
 mod urls;
 mod waiters;
@@ -204,6 +204,7 @@ fn callee(way: Way, method: &str) -> Callee {
 }
 
 fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
+    let key = vatkeep_requests::plain_key(key);
     if key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
         return Err(Refusal::Invalid(format!(
             "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
@@ -275,7 +276,7 @@ impl ClientStep<'_> {
                 self.judge_call(target, method, args, key.as_deref(), is_late)
             }
             Request::Outcome { target, key, wait } => {
-                let key = outcome_key(target, &key)?;
+                let key = self.stored_key(target, &key)?;
                 let recorded = self.recorded(&key)?;
                 let Some(recorded) =
                     recorded.filter(|it| !(it.was_turned_back() && self.is_key_restored(&key)))
@@ -328,16 +329,17 @@ impl ClientStep<'_> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
         }
-        let key = key
-            .map(|key| outcome_key(target, key))
-            .transpose()?
-            .map(|key| (key, self.past.call_hash(&method, &args)));
+        let key = key.map(|key| self.stored_key(target, key)).transpose()?.map(|key| {
+            (key, self.past.call_hash(&method, spelling::canonical(&args).as_ref().unwrap_or(&args)))
+        });
         let mut is_announced = false;
         if let Some((key, hash)) = &key
             && let Some(recorded) = self.recorded(key)?
         {
+            // Until row format 5, the digest was of the arguments as they were spelt.
+            let is_repeat = recorded.call == *hash || recorded.call == self.past.call_hash(&method, &args);
             match recorded.outcome {
-                _ if recorded.call != *hash => return Err(Refusal::KeyReused),
+                _ if !is_repeat => return Err(Refusal::KeyReused),
                 _ if recorded.was_turned_back() => is_announced = true,
                 Ok(outcome) => return Ok(Verdict::Reply(Reply::Outcome(outcome))),
                 Err(promise) => {

@@ -198,7 +198,7 @@ impl Kernel {
                 return Page { next: Some(id.0), ..page };
             }
             let Some(pending) = self.graph.pending(id) else { continue };
-            let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *text.as_bytes());
+            let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *vatkeep_requests::plain_key(text).as_bytes());
             let has_text = matches!(pending.decider, Decider::Suspended(call)
                 if self.vats.rows().suspended.get(&call).is_some_and(&was_given));
             if has_key || has_text {

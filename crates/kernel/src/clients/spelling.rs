@@ -1,0 +1,110 @@
+//! One form for all the ways in which JSON libraries spell the same arguments. A repeat is told by its digest.
+//!
+//! Maps are sorted, their integer keys are text, a whole float is an integer, and a reference is its token and not its
+//! place. No vat sees this form: a call runs with the arguments of its first try.
+
+use std::ops::Range;
+
+use ciborium_ll::{Decoder, Encoder, Header};
+use smallvec::SmallVec;
+use vatkeep_wire::Token;
+
+use crate::ClientValue;
+
+/// Deeper than the gateway allows.
+const MAX_DEPTH: usize = 128;
+/// How `{"$ref": place}` begins.
+const REFERENCE: &[u8] = b"\xa1\x64$ref";
+/// Past this, a float stands for more than one integer.
+const MAX_WHOLE_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// `None` for what no gateway writes, which has only the one spelling.
+pub(super) fn canonical(args: &ClientValue) -> Option<ClientValue> {
+    let out = Vec::with_capacity(2 * args.body.len() + size_of_val(&args.refs[..]));
+    let mut copier = Copier { rest: &args.body, refs: &args.refs, refs_seen: 0, out };
+    copier.value(0)?;
+    let is_whole = copier.rest.is_empty() && copier.refs_seen == args.refs.len();
+    is_whole.then_some(ClientValue { body: copier.out, refs: Vec::new() })
+}
+
+struct Copier<'a> {
+    rest: &'a [u8],
+    refs: &'a [Token],
+    refs_seen: usize,
+    out: Vec<u8>,
+}
+
+impl Copier<'_> {
+    fn pull(&mut self) -> Option<Header> {
+        Decoder::from(&mut self.rest).pull().ok()
+    }
+
+    fn push(&mut self, header: Header) -> Option<()> {
+        Encoder::from(&mut self.out).push(header).ok()
+    }
+
+    fn value(&mut self, depth: usize) -> Option<()> {
+        if let Some(rest) = self.rest.strip_prefix(REFERENCE) {
+            self.rest = rest;
+            return self.reference();
+        }
+        let header = match self.pull().filter(|_| depth < MAX_DEPTH)? {
+            Header::Float(whole) if whole.fract() == 0.0 && whole.abs() < MAX_WHOLE_FLOAT => {
+                if whole < 0.0 {
+                    Header::Negative(-whole as u64 - 1)
+                } else {
+                    Header::Positive(whole as u64)
+                }
+            }
+            header => header,
+        };
+        self.push(header)?;
+        match header {
+            Header::Bytes(length) | Header::Text(length) => self.out.extend(self.rest.split_off(..length?)?),
+            Header::Array(length) => (0..length?).try_for_each(|_| self.value(depth + 1))?,
+            Header::Map(length) => self.entries(length?, depth + 1)?,
+            Header::Tag(_) => self.value(depth + 1)?,
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn reference(&mut self) -> Option<()> {
+        self.pull().filter(|place| *place == Header::Positive(self.refs_seen as u64))?;
+        let token = self.refs.get(self.refs_seen)?;
+        self.refs_seen += 1;
+        self.out.extend(REFERENCE);
+        Encoder::from(&mut self.out).bytes(&token.0, None).ok()
+    }
+
+    fn key(&mut self, depth: usize) -> Option<()> {
+        let before = self.rest;
+        let number = match self.pull()? {
+            Header::Positive(number) => i128::from(number),
+            Header::Negative(number) => -1 - i128::from(number),
+            _ => {
+                self.rest = before;
+                return self.value(depth);
+            }
+        };
+        Encoder::from(&mut self.out).text(&number.to_string(), None).ok()
+    }
+
+    /// Equal keys keep their order, since that decides which a vat takes.
+    fn entries(&mut self, count: usize, depth: usize) -> Option<()> {
+        let start = self.out.len();
+        let mut entries = SmallVec::<[(Range<usize>, usize); 8]>::new();
+        for _ in 0..count {
+            let key_start = self.out.len();
+            self.key(depth)?;
+            let key = key_start..self.out.len();
+            self.value(depth)?;
+            entries.push((key, self.out.len()));
+        }
+        entries.sort_by_key(|(key, _)| &self.out[key.clone()]);
+        let unsorted = start..self.out.len();
+        entries.into_iter().for_each(|(key, end)| self.out.extend_from_within(key.start..end));
+        self.out.drain(unsorted);
+        Some(())
+    }
+}
