@@ -12,6 +12,12 @@ use crate::{crank, history};
 #[serde(transparent)]
 pub struct Time(pub u64);
 
+impl Time {
+    /// A promise that is open until then never expires. Nothing says that it will settle, so a call that waits for the
+    /// first of it and a promise that waits on that call is in a cycle.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

@@ -58,6 +58,9 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
     let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
     let ledgers = [east, west].map(|kernel| world.deploy::<Ledger>(kernel, "ledger", ledger.clone(), ()));
     ledgers.iter().for_each(|ledger| _ = ledger.open_accounts(0, 500, 1_000_000_000, None).wait().unwrap());
+    for (name, ledger) in ["east", "west"].into_iter().zip(ledgers) {
+        escrow.connect(name, ledger.reference().cast()).wait().unwrap();
+    }
     samples.take();
     let logged =
         || [hub, east, west].map(|kernel| world.status(kernel).counters.record_bytes).iter().sum::<u64>();

@@ -9,7 +9,7 @@ mod scope;
 
 pub use escrow::{
     Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
-    Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Witness,
+    Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
 pub use feed::{Cursor, Parted, Pruned};
 pub use ledger::{

@@ -17,7 +17,7 @@ pub use stranded::Stranded;
 use tokio::sync::mpsc;
 use vatkeep_client::{Bytes, Json, Ref, Request};
 use vatkeep_rig::examples::{
-    Balance, Decision, Leg, Settlement, Status, Summary, for_each_row, open_accounts,
+    Balance, Decision, Leg, Settlement, Status, Summary, connect_all, for_each_row, open_accounts,
 };
 
 use crate::rig::{NewIds, Object, Rig};
@@ -86,6 +86,9 @@ impl Bank {
             for (index, ledger) in ledgers.iter().enumerate().filter(|(_, l)| l.object.kernel != kernel) {
                 escrow.ledgers.push((index, rig.introduce(&ledger.object, kernel).await?));
             }
+            let named: Vec<_> =
+                escrow.ledgers.iter().map(|(index, url)| (format!("root {index}"), *url)).collect();
+            connect_all(&escrow.object.client, escrow.object.url, &named).await?;
             escrows.push(escrow);
         }
         let memo = (memo_bytes > 0).then(|| Bytes((0..memo_bytes).map(|_| rand::random()).collect()));

@@ -38,6 +38,9 @@ async fn story() {
         }));
     }
     let client = network.client(ESCROW);
+    for (place, ledger) in ledgers.iter().enumerate() {
+        client.call::<Ref>(escrow, "connect", &(place.to_string(), ledger)).await.unwrap();
+    }
     let settle = |payee: usize| {
         let leg =
             |kernel: usize, amount: i64| json!({ "ledger": ledgers[kernel], "account": 1, "amount": amount });

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
-use vatkeep_client::{Bytes, Client, Error, Json, Ref, Request};
+use vatkeep_client::{Bytes, Client, Code, Error, Json, Ref, Request};
 
 use crate::waits::{PATIENCE, POLL, pieces};
 
@@ -76,6 +76,40 @@ pub struct Summary {
 pub async fn open_accounts(client: &Client, ledger: Ref, count: u64, balance: i64) -> Result<(), Error> {
     for (first, count) in pieces(count, ACCOUNTS_AT_ONCE) {
         client.call::<u64>(ledger, "open_accounts", &(first, count, balance)).await?;
+    }
+    Ok(())
+}
+
+/// Whether an error that a vat passed on as text was backpressure.
+pub fn is_backpressure(text: &str) -> bool {
+    text.contains("OutboxFull") || text.contains("QueueFull")
+}
+
+/// Connects each ledger under its name, so that legs may name it through the escrow's root. It waits out backpressure.
+pub async fn connect_all(client: &Client, escrow: Ref, ledgers: &[(String, Ref)]) -> Result<(), Error> {
+    #[derive(Deserialize)]
+    struct Unconnected {
+        ledger: String,
+        error: String,
+    }
+    let mut left = ledgers.to_vec();
+    loop {
+        let failures: Vec<Unconnected> = match client.call(escrow, "connect_all", &(&left,)).await {
+            // The module of an earlier release, with which this one is being compared.
+            Err(Error { code: Code::NoSuchMethod, .. }) => break,
+            answer => answer?,
+        };
+        if let Some(Unconnected { ledger, error }) = failures.iter().find(|it| !is_backpressure(&it.error)) {
+            return Err(Error::refused(Code::Threw, format!("cannot connect `{ledger}`: {error}")));
+        }
+        left.retain(|(name, _)| failures.iter().any(|it| it.ledger == *name));
+        if left.is_empty() {
+            return Ok(());
+        }
+        sleep(POLL).await;
+    }
+    for ledger in ledgers {
+        client.call::<Ref>(escrow, "connect", ledger).await?;
     }
     Ok(())
 }

@@ -62,6 +62,9 @@ pub async fn run(program: &Path, copies: usize, seed: u64, earlier: Option<&Upgr
         ledgers.push((home.clone(), site.introduce(&home, 0).await?));
     }
     let escrow = site.deploy(0, "escrow", &escrow).await?;
+    for (place, (_, ledger)) in ledgers.iter().enumerate() {
+        site.change(&escrow, "connect", json!([place.to_string(), ledger.argument()])).await?;
+    }
     let books = Books { site, escrow, ledgers, seed, told: RefCell::default(), verdict: RefCell::default() };
     let done = books.age(earlier.map(|_| program)).await;
     done.map_err(|error| anyhow!("{error:#}{}", books.site.deaths()))?;

@@ -21,8 +21,11 @@ pub async fn open_bank(at: &At) -> String {
         .to_owned()
 }
 
-/// Has the escrow at `at` move 200 from account 1 of one ledger to account 1 of the other.
+/// Has the escrow at `at` connect two ledgers, and move 200 from account 1 of one to account 1 of the other.
 pub async fn pay(at: &At, id: &str, from: &str, to: &str) {
+    for (name, mandate) in [("from", from), ("to", to)] {
+        at.call(format_args!(r#"escrow connect '"{name}"' '{}'"#, json!({ "$ref": mandate }))).await;
+    }
     let leg = |teller, amount| json!({ "ledger": { "$ref": teller }, "account": 1, "amount": amount });
     let terms = json!({ "id": id, "legs": [leg(from, -200), leg(to, 200)] });
     assert_eq!(at.call(format_args!("escrow settle '{terms}'")).await, committed(id));

@@ -74,6 +74,9 @@ impl Bank {
         }
         let remote_ledger = Ref(network.introduce(1, ledgers[1].0, 0).await.unwrap());
         let client = network.client(0).with_timeout(Some(PATIENCE));
+        for ledger in [("here", ledgers[0]), ("there", remote_ledger)] {
+            client.call::<Ref>(escrow, "connect", &ledger).await.unwrap();
+        }
         Self { network, client, escrow, ledgers, remote_ledger, payments: AtomicU64::new(0) }
     }
 

@@ -29,7 +29,7 @@ use crate::{
     graph::Watch,
     schedule::Source,
     state::{
-        Counts, Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage,
+        Counts, Decider, Expiry, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage,
         first_map_key, key_slot,
     },
     waits::Probing,
@@ -452,8 +452,10 @@ impl Kernel {
                             until == Until::First || until == Until::AllOrRejection && outcome.is_err()
                         })
                     });
-                    let pending =
-                        promises.into_iter().filter(|id| !about_to_wake && self.graph.pending(*id).is_some());
+                    // Only a promise that is bound to settle is a way out.
+                    let pending = promises.into_iter().filter(|id| {
+                        !about_to_wake && self.graph.pending(*id).is_some() && !self.is_endless(*id)
+                    });
                     (pending.collect(), until != Until::All)
                 }
                 _ => (Vec::new(), true),
@@ -465,6 +467,11 @@ impl Kernel {
         }
         facts.push(Fact::Waits { node, any });
         awaited.into_iter().for_each(|other| session.edge(slot, other.into(), facts));
+    }
+
+    /// Whether it is open with a deadline that never comes.
+    fn is_endless(&mut self, id: PromiseId) -> bool {
+        matches!(self.graph.decider(id), Some(Decider::Open { expiry: Expiry::Stated(time), .. }) if time.0 == u64::MAX)
     }
 
     pub(super) fn changes(&mut self, session: &Session) -> Trace {

@@ -111,6 +111,11 @@ impl Record {
             .collect()
     }
 
+    /// Only code before version 0.6 settled with a ledger that it had not connected.
+    pub fn has_unconnected_ledger(&self) -> bool {
+        self.postings().iter().any(|leg| matches!(leg.ledger, Label::Direct(_)))
+    }
+
     /// Puts each leg at the place that it had when it was paid, by which its ledger knows it.
     pub fn reorder(&mut self, places: &[u32]) {
         let mut legs: Vec<_> = places.iter().zip(self.postings()).collect();
@@ -249,7 +254,7 @@ impl Escrow {
     /// Returns the new settlement's number. `key` is its ID's, and must be unused.
     pub(super) fn admit(&mut self, settlement: &Settlement, key: &IdKey, routes: &[Route]) -> u64 {
         let legs = routes.iter().zip(&settlement.legs);
-        let legs: Vec<_> = legs.map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
+        let legs: Vec<_> = legs.map(|(route, leg)| (&route.name, leg.account, leg.amount)).collect();
         let record = Record {
             legs: cbor::encode(&legs).body.into(),
             outcome: Outcome::Pending,

@@ -3,10 +3,10 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Attempt, Escrow, Introduction, LegId, LegResolution, Run, Status,
+    Attempt, Escrow, LegId, LegResolution, Run, Status,
     room::{LONGEST_PAUSE_MS, has_room, is_backpressure, wait_for_room},
 };
-use crate::{Decision, Hold, Mandate, MandateCalls, PATIENCE};
+use crate::{Decision, Hold, Mandate, MandateCalls};
 
 /// Only its escrow ever holds it.
 #[object(compact)]
@@ -60,14 +60,6 @@ impl Closer {
         wait_for_room(this.read(|closer| closer.escrow), ledger, ledger.cast()).await;
         if ledger.notify().receipt(&id, leg, &note).is_err() {
             tail!(Self::send_receipt(this, ledger, id, leg, note));
-        }
-    }
-
-    pub async fn introduce(this: Ref<Self>, ledger: Ref<Mandate>) {
-        let escrow = this.read(|closer| closer.escrow);
-        let answer = ledger.with_expiry(PATIENCE).misses_no_escrow(escrow.read(Escrow::name));
-        if answer.await == Ok(true) {
-            escrow.update(|escrow| escrow.introductions.insert(&ledger.fingerprint(), &Introduction::Made));
         }
     }
 

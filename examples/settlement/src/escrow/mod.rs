@@ -7,7 +7,7 @@
 
 mod book;
 mod closer;
-mod introductions;
+mod connections;
 mod known;
 mod names;
 mod outcomes;
@@ -26,13 +26,13 @@ mod when;
 
 use book::{EARLIER, EarlierRecord, Record, Verdict};
 pub use closer::Closer;
-use introductions::Introduction;
+use connections::Connected;
+pub use connections::{Connection, Unconnected};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use restores::{Restores, Review};
 use run::{Attempt, Run};
-use tellers::Connected;
-pub use tellers::{Connection, Teller};
+pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::prelude::*;
 pub use when::Lookout;
@@ -76,9 +76,9 @@ pub struct Escrow {
     disconnected: Map<String, u64>,
     /// The ledger that each known number stands for.
     names: Map<u64, String>,
-    /// For each ledger that direct legs have named, by its number.
-    #[map(name = "introductions")]
-    introductions: Map<u64, Introduction>,
+    /// The names under which each mandate is connected, in order.
+    #[map(name = "connected_as")]
+    connected_as: Map<Ref<Mandate>, Vec<String>>,
     /// How many settlements with a `when` it has, or has pruned.
     #[map(name = "conditional")]
     conditional: Map<u8, u64>,
@@ -140,7 +140,7 @@ impl Escrow {
             former: Map::new(),
             disconnected: Map::new(),
             names: Map::new(),
-            introductions: Map::new(),
+            connected_as: Map::new(),
             conditional: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
@@ -165,8 +165,8 @@ impl Escrow {
         run.await_condition(this, when, timeout_ms).await
     }
 
-    async fn decide(this: Ref<Self>, run: Run, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
-        run.decide(this, timeout_ms, checked).await
+    async fn decide(this: Ref<Self>, run: Run, checked: Option<u64>) -> Result<Status> {
+        run.decide(this, checked).await
     }
 
     async fn inquire(this: Ref<Self>, run: Run, reason: String) -> Result<Status> {
@@ -207,7 +207,7 @@ impl Escrow {
             );
             (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
-            self.end_connections(|_| true);
+            self.end_connections(&self.ledgers.iter().map(|(name, _)| name).collect::<Vec<_>>());
         }
         self.set_restore_alarm();
         Ok(())
@@ -278,38 +278,31 @@ impl Escrow {
     /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
     /// name again, as after a restore, makes all its tellers lead to the new mandate.
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
-        check_name(&ledger, "a ledger's")?;
-        this.read(Escrow::check_named)?;
-        ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
-        let identity = this.read(Escrow::identity);
-        let (name, is_ready, has_met, is_vouched_for) = this.read(|escrow| {
-            let has_met = escrow.ledgers.contains(&ledger)
-                || escrow.former.contains(&ledger)
-                || escrow.is_heir() && escrow.is_unreconciled();
-            (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.restores.is_vouched_for)
-        });
-        let witness = Some(this.read(|escrow| escrow.witness.cast()));
-        let mut greeted = mandate
-            .greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for), witness, Some(ledger.clone()))
-            .await;
-        let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
-        if !counts_legs {
-            ensure!(!this.read(Escrow::is_newcomer), "{}", introductions::OLD_LEDGER);
-            greeted = mandate.call("greet", (&name,)).await;
+        if let Some(failure) = connections::connect(this, &[(ledger.clone(), mandate)], None).await?.pop() {
+            bail!("{}", failure.error);
         }
-        let currency = greeted.map_err(|error| match error.code() {
-            Some(Code::NoSuchMethod) => {
-                format!("that is no mandate, or its ledger is older than 0.4: {error}")
-            }
-            _ => format!("the ledger did not accept this escrow: {error}"),
-        })?;
-        ensure!(
-            this.read(Escrow::identity) == identity,
-            "the escrow was given another name or restored meanwhile; `connect` again"
-        );
-        let teller =
-            this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
+        let teller = this.update(|escrow| escrow.full_teller(this, &ledger))?;
         tail!(Self::finish_connecting(this, teller, Review::Doubts(None)))
+    }
+
+    /// As `connect`, for up to 1,000 names and mandates, and with no tellers. Returns those that refused, or did not
+    /// answer in time. The rest are connected.
+    pub async fn connect_all(
+        this: Ref<Self>,
+        ledgers: Vec<(String, Ref<Mandate>)>,
+    ) -> Result<Vec<Unconnected>> {
+        let failures = connections::connect(this, &ledgers, Some(3 * PATIENCE)).await?;
+        tail!(Self::finish_connecting_all(this, failures, Review::Doubts(None)))
+    }
+
+    async fn finish_connecting_all(
+        this: Ref<Self>,
+        failures: Vec<Unconnected>,
+        review: Review,
+    ) -> Result<Vec<Unconnected>> {
+        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return Ok(failures) };
+        sleep(Duration::ZERO).await;
+        tail!(Self::finish_connecting_all(this, failures, review))
     }
 
     async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, review: Review) -> Result<Ref<Teller>> {
@@ -335,14 +328,11 @@ impl Escrow {
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub fn disconnect(&mut self, ledger: String) {
-        let Some(Connected { mandate, .. }) = self.ledgers.remove(&ledger) else { return };
-        self.disconnected.insert(&ledger, &mandate.fingerprint());
-        if !self.former.contains(&ledger) {
-            self.former.insert(&ledger, &0);
-        }
+        self.remove_ledger(&ledger);
     }
 
-    /// Says which connected ledger the direct legs with this number are at, or with `None` that theirs is gone for good.
+    /// For legs that code before version 0.6 recorded under a number. Says which connected ledger they are at, or with
+    /// `None` that theirs is gone for good.
     pub fn identify(&mut self, number: u64, ledger: Option<String>) -> Result<()> {
         ledger.as_deref().map(|name| self.connected(name)).transpose()?;
         self.names.insert(&number, &ledger.unwrap_or(names::GONE.to_owned()));
@@ -461,7 +451,7 @@ impl Escrow {
     #[on_broken]
     fn mandate_lost(&mut self, mandate: Ref, error: Error) {
         if matches!(error.code(), Some(Code::PeerRestarted { state_lost: true } | Code::PeerRetired)) {
-            self.end_connections(|it| it.mandate.cast() == mandate);
+            self.end_connections(&self.connected_as.get(&mandate.cast()).unwrap_or_default());
         }
         self.suspect_open_holds();
     }
@@ -472,7 +462,7 @@ impl Vat for Escrow {
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
     const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
-    const DROPPED: &[&str] = &["Desk.v1.tellers_only"];
+    const DROPPED: &[&str] = &["Desk.v1.tellers_only", "Escrow.maps.introductions"];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
@@ -510,7 +500,7 @@ impl Vat for Escrow {
         let why = "an operator cancelled the settlement";
         this.update(|escrow| _ = escrow.waiting.remove(&run.number));
         Ok(Reply::new(&this.update(|escrow| {
-            let unpaid = !escrow.may_be_paid(&run) || run.is_shown_unpaid();
+            let unpaid = !escrow.may_have_forgotten() || run.is_shown_unpaid();
             let verdict = if unpaid { Verdict::Refund } else { Verdict::Unknown }(why.to_owned());
             let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
             let mut doubts = Vec::new();

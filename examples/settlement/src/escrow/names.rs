@@ -1,7 +1,8 @@
 //! Which ledger a leg means, if it has no live teller.
 //!
-//! Such a leg has only a number. The escrow notes whose number each mandate and each revoked teller has, and its operator
-//! may say so of others. A number that has no name is never taken for another ledger.
+//! A revoked teller has only a number, and so has a leg that code before version 0.6 sent to a ledger that it had not
+//! connected. The escrow notes whose number each mandate and each revoked teller has, and its operator may say so of
+//! others. A number that has no name is never taken for another ledger.
 
 use vatkeep_sdk::prelude::*;
 
@@ -30,7 +31,7 @@ impl Escrow {
         record.postings().into_iter().map(name).collect()
     }
 
-    /// For the repeat, with tellers, of a settlement that was paid at ledgers with no name, as all of version 0.3 were.
+    /// For the repeat of a settlement that was paid at ledgers with no name, as all of version 0.3 were.
     pub(super) fn ask_where_it_was_paid(
         &self,
         this: Ref<Self>,
@@ -44,7 +45,7 @@ impl Escrow {
         }
         let (mut given, mut ledgers) = (Vec::new(), Vec::new());
         for (leg, &Leg { ledger, account, amount, .. }) in (0..).zip(legs) {
-            let name = Self::name_of(this, ledger)?;
+            let name = Self::name_of(this, ledger).or_else(|| self.name_of_mandate(ledger.cast()))?;
             ledgers.push(Some(self.ledgers.get(&name)?.mandate));
             given.push(Posting { leg, ledger: Label::Connected(name), account, amount });
         }
@@ -64,6 +65,7 @@ impl Escrow {
         }
         let label = |leg: &Leg| {
             Self::name_of(this, leg.ledger)
+                .or_else(|| self.name_of_mandate(leg.ledger.cast()))
                 .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
         };
         let sorted = |legs: Vec<(u64, i64, Label)>| {

@@ -2,13 +2,17 @@
 //!
 //! A restored ledger is put right from `outcomes`, which is read after that `connect`. So a settlement that was open at
 //! a `connect` must not commit later on a hold that was lost, and checks its holds first. So does one that was open when a
-//! mandate broke. The escrow's kernel knows by then which have broken, so silence means that a hold stands. Direct legs
-//! need no `connect`, so they check whenever they have waited, and need every ledger's answer. So does a settlement whose
-//! ledger's name now has another mandate.
+//! mandate broke. The escrow's kernel knows by then which have broken, so silence means that a hold stands. A settlement
+//! needs every ledger's answer if its ledger's name now has another mandate, or if earlier code sent it to one with no name.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, LegId, Run, Status, book::Verdict, room::is_backpressure};
+use super::{
+    Escrow, LegId, Run, Status,
+    book::Verdict,
+    room::{is_backpressure, wait_for_room},
+    run::{Sent, TIMED_OUT},
+};
 use crate::{HoldCalls, SLICE_ROWS, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
@@ -25,8 +29,8 @@ const UNNAMED: Alarm = Alarm::new("unnamed_escrow", UNNAMED_ADVICE);
 /// How long a commit waits for a ledger to say that its hold is still open.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Less time than it takes to restore a ledger and reopen it.
-pub(super) const FRESH: Duration = Duration::from_secs(1);
+pub(super) const OLD_LEDGER: &str = "a ledger of version 0.4 cannot tell whether this escrow takes a lost one's place. Upgrade \
+    the ledger, or call the escrow's `replace` or `never_restored`";
 
 #[record(packed)]
 #[derive(Default)]
@@ -94,6 +98,11 @@ impl Escrow {
         self.counts.born == 0
     }
 
+    /// It drew its own name, and may be taking a lost one's place until its operator says otherwise.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.restores.has_always_counted && !self.restores.is_vouched_for
+    }
+
     pub(super) fn is_replacement(&self) -> bool {
         self.is_heir() && self.name != self.upgraded_name()
     }
@@ -151,9 +160,7 @@ impl Escrow {
     }
 
     pub(super) fn must_check(&self, run: &Run, checked: Option<u64>) -> bool {
-        let is_suspect =
-            run.number <= self.restores.connected_after || run.stale_at.is_some_and(|at| now() >= at);
-        is_suspect && checked != Some(self.connections())
+        run.number <= self.restores.connected_after && checked != Some(self.connections())
     }
 }
 
@@ -173,6 +180,10 @@ impl Run {
             if heard().is_ok_and(|standings| !standings.iter().any(vouches)) {
                 _ = try_join_all(&answers).await;
             }
+            if let Some(leg) = self.first_refused(&answers) {
+                wait_for_room(this, leg.ledger, leg.hold.pipeline().cast()).await;
+                tail!(Escrow::await_condition(this, self, when, timeout_ms));
+            }
             let standings = heard().unwrap_or_default();
             if standings.iter().all(|standing| standing.open) && standings.iter().any(vouches) {
                 self.incarnation = history;
@@ -182,17 +193,28 @@ impl Run {
         self.refund(this, String::new()).await
     }
 
-    /// For a settlement that has all its holds, but cannot simply commit. Its timeout ends at `due`.
-    pub async fn check_holds(self, this: Ref<Escrow>, due: Moment) -> Result<Status> {
+    /// A leg whose question backpressure has refused, which says nothing of its hold.
+    fn first_refused(&self, answers: &[Promise<Standing>]) -> Option<Sent> {
+        let is_refused = |answer: &Promise<Standing>| answer.settled().is_some_and(|it| is_backpressure(&it));
+        answers.iter().position(is_refused).map(|place| self.legs[place])
+    }
+
+    /// For a settlement that has all its holds, but cannot simply commit.
+    pub async fn check_holds(self, this: Ref<Escrow>) -> Result<Status> {
         if self.incarnation != incarnation() {
             return self.conclude(this, Verdict::Commit).await;
         }
+        if Moment::now() > self.due {
+            return self.refund(this, TIMED_OUT.to_owned()).await;
+        }
         let checked = this.read(Escrow::connections);
         let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
-        let needs_all = self.stale_at.is_some()
-            || this.read(|escrow| escrow.has_former_ledger(self.number, &escrow.kept(self.number, &self.id)));
-        let soon = Moment::now() + CHECK_PATIENCE;
-        _ = timeout_at(if needs_all { due.max(soon) } else { soon }, join_all(&answers)).await;
+        let needs_all = this.read(|escrow| {
+            let record = escrow.kept(self.number, &self.id);
+            record.has_unconnected_ledger() || escrow.has_former_ledger(self.number, &record)
+        });
+        let until = if needs_all { self.due } else { self.due.min(Moment::now() + CHECK_PATIENCE) };
+        let is_unanswered = timeout_at(until, join_all(&answers)).await.is_err();
         for (leg, answer) in answers.iter().enumerate() {
             let loss = match answer.settled() {
                 Some(Ok(Standing { open: false, .. })) => {
@@ -203,12 +225,13 @@ impl Run {
             };
             return self.refund(this, format!("leg {leg}: {loss}")).await;
         }
-        let is_silent = |answer: &Promise<Standing>| answer.settled().is_none_or(|it| is_backpressure(&it));
-        let left_ms = due.0.saturating_sub(Moment::now().0);
-        if (needs_all || left_ms == 0) && answers.iter().any(is_silent) {
-            return self.refund(this, "timed out".to_owned()).await;
+        if is_unanswered && until == self.due {
+            return self.refund(this, TIMED_OUT.to_owned()).await;
         }
-        tail!(Escrow::decide(this, self, left_ms, Some(checked)))
+        if let Some(leg) = self.first_refused(&answers).filter(|_| needs_all) {
+            return self.decide_once_there_is_room(this, leg).await;
+        }
+        tail!(Escrow::decide(this, self, Some(checked)))
     }
 }
 

@@ -3,19 +3,21 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Label, Settlement, Status, WaitUntil,
+    Escrow, Settlement, Status, WaitUntil,
     book::Verdict,
     closer::{Closer, CloserCalls},
-    introductions::OLD_LEDGER,
     known::Known,
     progress::Progress,
-    restores::FRESH,
+    restores::OLD_LEDGER,
     room::{is_backpressure, is_room, pause_if_refused},
 };
 use crate::{
     DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default,
     ledger::{found_no_room, is_closed},
 };
+
+/// The reason for a refund at [`Run::due`], and for no other.
+pub(super) const TIMED_OUT: &str = "timed out";
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
 #[record(compact)]
@@ -29,9 +31,13 @@ pub(super) struct Run {
     /// Its client is answered at the decision.
     #[serde(default, skip_serializing_if = "is_default")]
     pub early: bool,
-    /// For direct legs: from then on it checks its holds before it commits.
+    /// Only calls of version 0.5 have it, and it is kept for its place.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stale_at: Option<Time>,
+    stale_at: Option<Time>,
+    /// The last moment at which it may commit, and the first at which it may time out. It is zero while it waits for its
+    /// `when`, and in a call from before version 0.6.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub due: Moment,
 }
 
 /// A leg whose reserve has been sent.
@@ -43,7 +49,7 @@ pub(super) struct Sent {
     /// In a call of version 0.4: it will not be sent again in the form of version 0.3.
     #[serde(default, skip_serializing_if = "is_default")]
     final_form: bool,
-    /// The call that told a direct leg's hold how many legs there are.
+    /// In a call of version 0.5: the call that told the hold at an unconnected ledger how many legs there are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     count: Option<Promise<()>>,
     /// Version 0.4 may have sent it again, and made a hold that only its own call knew.
@@ -73,6 +79,12 @@ impl Sent {
         attempt == self.hold.cast()
     }
 
+    /// Whether it is on hold, and its ledger has all that its line will need.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.hold.settled(), Some(Ok(_)))
+            && self.count.is_none_or(|count| matches!(count.settled(), Some(Ok(()))))
+    }
+
     pub fn refusal(&self) -> Option<Error> {
         self.hold.settled()?.err()
     }
@@ -90,19 +102,19 @@ fn made_no_hold(refusal: &Error) -> bool {
 }
 
 #[tails]
-pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
-    let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, direct))? {
+pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, is_operator: bool) -> Result<Status> {
+    let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, is_operator))? {
         Ok(begun) => begun,
         Err(known) => return known.answer(settlement.when).await,
     };
-    let stale_at = (direct && !settlement.legs[0].ledger.is_own()).then(|| now() + FRESH);
     let Settlement { id, timeout_ms, when, note, wait_until, .. } = settlement;
     let early = wait_until == WaitUntil::Decided;
-    let run = Run { id, legs, note, incarnation: incarnation(), number, early, stale_at };
+    let run =
+        Run { id, legs, note, incarnation: incarnation(), number, early, stale_at: None, due: Moment(0) };
     let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     match when {
         Some(when) => tail!(Escrow::await_condition(this, run, when, timeout_ms)),
-        None => tail!(Escrow::decide(this, run, timeout_ms, None::<u64>)),
+        None => tail!(Escrow::decide(this, run.due_in(timeout_ms), None::<u64>)),
     }
 }
 
@@ -130,7 +142,7 @@ impl Escrow {
         &mut self,
         this: Ref<Self>,
         settlement: &Settlement,
-        direct: bool,
+        is_operator: bool,
     ) -> Result<Result<(u64, Vec<Sent>), Known>> {
         let Settlement { id, legs, timeout_ms, when, .. } = settlement;
         let key = self.key(id);
@@ -139,7 +151,7 @@ impl Escrow {
         }
         self.check_named()?;
         settlement.check()?;
-        let routes = self.route(this, legs, direct)?;
+        let routes = self.route(this, legs, is_operator)?;
         let number = self.admit(settlement, &key, &routes);
         let due_ms = when.is_none().then(|| timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
         let mut sent = Vec::with_capacity(legs.len());
@@ -160,15 +172,13 @@ impl Escrow {
                     (id, place, account, amount, witness, memo, name, currency, due_ms),
                 )?
             };
-            // A direct leg's ledger may be of version 0.4, which refuses a count in a reserve, and may refuse this
-            // harmlessly. No part of a pair can pass for a settlement, so a pair needs none.
-            let count = (matches!(route.label, Label::Direct(_)) && count > 2)
-                .then(|| send(hold.pipeline().cast(), "count", due_ms, (count,)))
-                .transpose()?;
-            sent.push(Sent { ledger: route.ledger, hold, final_form: false, count, may_be_resent: false });
-        }
-        if self.is_newcomer() && matches!(routes[0].label, Label::Direct(_)) {
-            routes.iter().for_each(|route| self.introduce(this, route.ledger));
+            sent.push(Sent {
+                ledger: route.ledger,
+                hold,
+                final_form: false,
+                count: None,
+                may_be_resent: false,
+            });
         }
         Ok(Ok((number, sent)))
     }
@@ -188,61 +198,49 @@ impl Run {
         self.legs.iter().any(|leg| leg.may_be_resent)
     }
 
+    /// Whether version 0.5 began it, at ledgers that it had not connected.
+    pub fn is_unconnected(&self) -> bool {
+        self.stale_at.is_some()
+    }
+
+    /// Starts its timeout.
+    pub fn due_in(self, timeout_ms: u64) -> Self {
+        Self { due: Moment::now() + Duration::from_millis(timeout_ms), ..self }
+    }
+
     /// `checked` is what [`Escrow::connections`] gave before its holds were last found whole.
-    pub async fn decide(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
-        let due = Moment::now() + Duration::from_millis(timeout_ms);
-        let reason = match timeout_at(due, try_join_all(&self.holds())).await {
-            Ok(Ok(_)) if self.legs[0].count.is_none() => return self.commit(this, due, checked).await,
-            Ok(Ok(_)) => match self.lost_count(due).await {
-                None => return self.commit(this, due, checked).await,
-                Some(reason) => reason,
-            },
+    pub async fn decide(self, this: Ref<Escrow>, checked: Option<u64>) -> Result<Status> {
+        let reason = match timeout_at(self.due, try_join_all(&self.holds())).await {
+            Ok(Ok(_)) => return self.commit(this, checked).await,
             Ok(Err((leg, error))) if is_closed(&error) => {
-                return self.withdraw(this, format!("leg {leg}: {error}"), due).await;
+                return self.withdraw(this, format!("leg {leg}: {error}")).await;
             }
             Ok(Err((leg, error)))
                 if error.code() == Some(Code::BadArguments) && this.read(Escrow::is_newcomer) =>
             {
-                return self.withdraw(this, format!("leg {leg}: {OLD_LEDGER} ({error})"), due).await;
+                return self.withdraw(this, format!("leg {leg}: {OLD_LEDGER} ({error})")).await;
             }
-            Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
-            _ => "timed out".to_owned(),
+            Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) || Moment::now() < self.due => {
+                format!("leg {leg}: {error}")
+            }
+            _ => TIMED_OUT.to_owned(),
         };
         self.refund(this, reason).await
     }
 
-    /// A line that lacked its count would pass for one of a pair. A ledger of version 0.4 owns up to keeping none.
-    async fn lost_count(&self, due: Moment) -> Option<String> {
-        let counts: Vec<_> = self.legs.iter().filter_map(|leg| leg.count).collect();
-        let Ok(answers) = timeout_at(due, join_all(&counts)).await else {
-            return Some("timed out".to_owned());
-        };
-        let mut errors =
-            answers.into_iter().enumerate().filter_map(|(leg, answer)| Some((leg, answer.err()?)));
-        errors
-            .find(|(_, error)| error.code() != Some(Code::NoSuchMethod))
-            .map(|(leg, error)| format!("leg {leg}: {error}"))
-    }
-
     /// A ledger that is closed is no reason to use up the ID. That is freed once no ledger has anything of it.
-    async fn withdraw(self, this: Ref<Escrow>, reason: String, due: Moment) -> Result<Status> {
+    async fn withdraw(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
         if self.incarnation != incarnation() {
             return self.refund(this, reason).await;
         }
         let releases: Vec<_> = self.legs.iter().map(|leg| leg.end(Decision::Release, &self.note)).collect();
-        let Ok(ends) = timeout_at(due, join_all(&releases)).await else {
-            return self.refund(this, "timed out".to_owned()).await;
+        let Ok(ends) = timeout_at(self.due, join_all(&releases)).await else {
+            return self.refund(this, TIMED_OUT.to_owned()).await;
         };
         let mut refused =
             self.legs.iter().zip(&ends).filter(|(leg, end)| is_backpressure(end) && !leg.declined());
-        if let Some((leg, _)) = refused.next() {
-            let room = this.update(|escrow| escrow.room(this, leg.ledger, leg.hold.pipeline().cast()));
-            pause_if_refused(&[room]).await;
-            _ = timeout_at(due, room).await;
-            match due.0.saturating_sub(Moment::now().0) {
-                0 => return self.refund(this, "timed out".to_owned()).await,
-                left_ms => tail!(Escrow::decide(this, self, left_ms, None::<u64>)),
-            }
+        if let Some((&leg, _)) = refused.next() {
+            return self.decide_once_there_is_room(this, leg).await;
         }
         let is_free = self.legs.iter().zip(ends).all(|(leg, end)| end.is_ok() || leg.declined());
         if !is_free || self.is_repeat() || self.incarnation != incarnation() {
@@ -251,22 +249,35 @@ impl Run {
         self.refuse(this, format!("{reason}; this try moved nothing, and may be repeated").into()).await
     }
 
+    /// For a call to this leg's hold that backpressure has refused.
+    pub async fn decide_once_there_is_room(self, this: Ref<Escrow>, leg: Sent) -> Result<Status> {
+        let room = this.update(|escrow| escrow.room(this, leg.ledger, leg.hold.pipeline().cast()));
+        pause_if_refused(&[room]).await;
+        _ = timeout_at(self.due, room).await;
+        if Moment::now() >= self.due {
+            return self.refund(this, TIMED_OUT.to_owned()).await;
+        }
+        tail!(Escrow::decide(this, self, None::<u64>))
+    }
+
     pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
-        if self.is_repeat() || this.read(|escrow| escrow.may_be_paid(&self)) {
+        if self.is_repeat() || this.read(Escrow::may_have_forgotten) {
             tail!(Escrow::inquire(this, self, reason));
         }
         self.conclude(this, Verdict::Refund(reason)).await
     }
 
-    /// The usual way, on which nothing has to be read from the record.
-    async fn commit(self, this: Ref<Escrow>, due: Moment, checked: Option<u64>) -> Result<Status> {
+    /// The only way to a commit. The clock is read in the crank that decides, since the ledgers' answers may have waited
+    /// in the vat's queue, through an outage too.
+    async fn commit(self, this: Ref<Escrow>, checked: Option<u64>) -> Result<Status> {
         let sent = this.update(|escrow| {
-            (self.incarnation == incarnation() && !escrow.must_check(&self, checked)).then(|| {
+            let is_current = self.incarnation == incarnation() && Moment::now() <= self.due;
+            (is_current && !escrow.must_check(&self, checked)).then(|| {
                 escrow.commit(self.number);
                 self.legs.iter().map(|leg| leg.end(Decision::Commit, &self.note)).collect::<Vec<_>>()
             })
         });
-        let Some(commits) = sent else { return self.check_holds(this, due).await };
+        let Some(commits) = sent else { return self.check_holds(this).await };
         if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()).await {
             return Ok(Status::committed(self.id, false));
         }

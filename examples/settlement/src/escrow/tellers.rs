@@ -5,8 +5,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Leg, Record};
+use super::{Connected, Escrow, Leg};
 use crate::{Accounts, Mandate};
+
+const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
+const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
+    the escrow has connected; `connect` it first";
 
 /// The right to name one ledger in one escrow's settlements.
 #[object(name = "EscrowTeller", compact)]
@@ -19,124 +23,49 @@ pub struct Teller {
 }
 
 #[methods]
-impl Teller {}
+impl Teller {
+    pub(super) fn create(escrow: Ref<Escrow>, ledger: String, debit: Option<Accounts>) -> Ref<Self> {
+        Ref::new(Self { escrow, ledger, debit })
+    }
 
-#[record(compact)]
-pub(super) struct Connected {
-    pub mandate: Ref<Mandate>,
-    pub currency: Option<String>,
-    teller: Ref<Teller>,
-    incarnation: u64,
-    /// A ledger of version 0.4 takes no count of legs.
-    #[serde(default)]
-    pub counts_legs: bool,
-}
-
-#[record]
-#[derive(Clone, PartialEq, Eq, Debug)]
-pub struct Connection {
-    pub ledger: String,
-    pub currency: Option<String>,
+    /// Returns its ledger's name.
+    fn admit(&self, escrow: Ref<Escrow>, leg: &Leg) -> Result<String> {
+        ensure!(self.escrow == escrow, "{NO_TELLER}");
+        let in_scope = leg.amount >= 0 || self.debit.as_ref().is_none_or(|it| it.contains(leg.account));
+        ensure!(in_scope, "this teller may not debit account {}", leg.account);
+        Ok(self.ledger.clone())
+    }
 }
 
 /// Where a leg goes.
 pub(super) struct Route {
-    pub label: Label,
+    pub name: String,
     pub ledger: Ref<Mandate>,
     pub currency: Option<String>,
     pub counts_legs: bool,
 }
 
 impl Escrow {
-    pub(super) fn add_ledger(
-        &mut self,
-        this: Ref<Self>,
-        name: &str,
-        mandate: Ref<Mandate>,
-        currency: Option<String>,
-        counts_legs: bool,
-    ) -> Ref<Teller> {
-        let known = self.ledgers.get(name);
-        self.note_connection(
-            known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
-        );
-        let is_as_left = self.disconnected.remove(name) == Some(mandate.fingerprint());
-        if known
-            .as_ref()
-            .map_or_else(|| self.former.contains(name) && !is_as_left, |it| it.mandate != mandate)
-        {
-            self.former.insert(name, &self.counts.admitted);
-        }
-        mandate.object().inspect(|mandate| mandate.watch(this));
-        self.names.insert(&mandate.fingerprint(), &name.to_owned());
-        let teller = match known {
-            Some(known) if known.teller.is_own() => known.teller,
-            _ => Ref::new(Teller { escrow: this, ledger: name.to_owned(), debit: None }),
-        };
-        self.ledgers
-            .insert(name, &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs });
-        teller
-    }
-
-    /// Refuses these ledgers' tellers until they are connected again.
-    pub(super) fn end_connections(&mut self, ends: impl Fn(&Connected) -> bool) {
-        let names: Vec<_> = self.ledgers.iter().filter(|(_, it)| ends(it)).map(|(name, _)| name).collect();
-        names.iter().for_each(|name| _ = self.ledgers.update(name, |it| it.incarnation = 0));
-    }
-
-    /// For a mandate that has shown that it outlasted a restore. Returns whether that is news.
-    pub(super) fn keep_connection(&mut self, name: &str, mandate: Ref<Mandate>) -> bool {
-        let renew = |it: &mut Connected| {
-            it.mandate == mandate && std::mem::replace(&mut it.incarnation, incarnation()) != it.incarnation
-        };
-        let is_renewed = self.ledgers.update(name, renew) == Some(true);
-        if is_renewed {
-            self.note_connection(true);
-        }
-        is_renewed
-    }
-
-    /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.
-    pub(super) fn has_former_ledger(&self, number: u64, record: &Record) -> bool {
-        let is_former = |name: &str| self.former.get(name).is_some_and(|last| number <= last);
-        record.postings().iter().any(|leg| matches!(&leg.ledger, Label::Connected(name) if is_former(name)))
-    }
-
     pub(super) fn new_teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
         debit.check()?;
         self.connected(&ledger)?;
-        Ok(Ref::new(Teller { escrow: this, ledger, debit: Some(debit) }))
+        Ok(Teller::create(this, ledger, Some(debit)))
     }
 
-    pub(super) fn connected(&self, name: &str) -> Result<Connected> {
-        self.ledgers.get(name).ok_or_else(|| format!("no ledger `{name}` is connected").into())
-    }
-
-    /// Finds each leg's ledger, and checks that the legs balance in each currency. With `direct`, the legs may
-    /// instead all be references to ledgers, since whoever has those can do as much without an escrow. They cannot
-    /// be mixed with tellers, or one that is no ledger would pay for a real one's credit.
-    pub(super) fn route(&self, this: Ref<Self>, legs: &[Leg], direct: bool) -> Result<Vec<Route>> {
-        let direct = direct && !legs.iter().any(|leg| leg.ledger.is_own());
-        // The ledger may have been lost with the escrow, and a new one learns that only from `connect`.
-        ensure!(
-            !(direct && self.is_unreconciled() && self.is_replacement()),
-            "the escrow has taken another's place, and takes only tellers until its operator has called `reconciled`"
-        );
-        // A settlement would bar the repeat of a `replace` that the restore has undone. That comes before any `connect`.
-        let has_connected = || self.ledgers.iter().any(|(_, it)| it.incarnation == incarnation());
-        ensure!(
-            !(direct && self.is_unreconciled() && self.may_take_a_name() && !has_connected()),
-            "the escrow was restored from before its first settlement. Its operator must repeat any `replace` that came \
-             after the backup, and then call `connect` or `reconciled`"
-        );
+    /// Finds each leg's ledger, and checks that the legs balance in each currency. The escrow's operator may name a
+    /// ledger by the reference that was connected, in place of a teller.
+    pub(super) fn route(&self, this: Ref<Self>, legs: &[Leg], is_operator: bool) -> Result<Vec<Route>> {
         let mut routes = Vec::with_capacity(legs.len());
         for (place, leg) in legs.iter().enumerate() {
-            routes.push(if direct {
-                let label = Label::Direct(leg.ledger.fingerprint());
-                Route { label, ledger: leg.ledger.cast(), currency: leg.currency.clone(), counts_legs: false }
+            let name = if leg.ledger.is_own() {
+                leg.ledger.read(|teller| teller.admit(this, leg))
+            } else if is_operator {
+                self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
             } else {
-                self.follow_teller(this, leg).map_err(|error| format!("leg {place}: {error}"))?
-            });
+                Err(NO_TELLER.into())
+            };
+            let route = name.and_then(|name| self.route_to(name, leg));
+            routes.push(route.map_err(|error| format!("leg {place}: {error}"))?);
         }
         let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
         for (leg, Route { currency, .. }) in legs.iter().zip(&routes) {
@@ -152,15 +81,11 @@ impl Escrow {
         Ok(routes)
     }
 
-    fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<Route> {
-        const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
-        ensure!(leg.ledger.is_own(), "{NO_TELLER}");
-        let name = leg.ledger.read(|teller| -> Result<String> {
-            ensure!(teller.escrow == this, "{NO_TELLER}");
-            let in_scope = leg.amount >= 0 || teller.debit.as_ref().is_none_or(|it| it.contains(leg.account));
-            ensure!(in_scope, "this teller may not debit account {}", leg.account);
-            Ok(teller.ledger.clone())
-        })?;
+    pub(super) fn name_of_mandate(&self, mandate: Ref<Mandate>) -> Option<String> {
+        self.connected_as.get(&mandate.object()?)?.into_iter().next()
+    }
+
+    fn route_to(&self, name: String, leg: &Leg) -> Result<Route> {
         let Connected { mandate, currency, incarnation: then, counts_legs, .. } = self.connected(&name)?;
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
         ensure!(
@@ -170,6 +95,6 @@ impl Escrow {
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }
-        Ok(Route { label: Label::Connected(name), ledger: mandate, currency, counts_legs })
+        Ok(Route { name, ledger: mandate, currency, counts_legs })
     }
 }

@@ -43,7 +43,7 @@ pub enum WaitUntil {
 #[derive(Clone, Debug)]
 #[serde(deny_unknown_fields)]
 pub struct Leg {
-    /// One of the escrow's tellers. Its operator may instead give every leg a ledger's root or mandate.
+    /// One of the escrow's tellers. Its operator may instead give the mandate or root that was connected.
     pub ledger: Ref<Teller>,
     pub account: u64,
     /// Negative to pay, positive to receive.
@@ -63,7 +63,7 @@ pub struct Leg {
 pub enum Label {
     /// The name that was given to `connect`.
     Connected(String),
-    /// A number for a direct reference, which lasts until that breaks.
+    /// What code before version 0.6 called a ledger that it had not connected: its reference's fingerprint.
     Direct(u64),
 }
 

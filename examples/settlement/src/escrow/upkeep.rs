@@ -14,7 +14,7 @@ impl Escrow {
         this.update(|escrow| {
             // A follower on the old code must read before the new code writes.
             escrow.feed.wake();
-            escrow.ledgers.iter().filter_map(|(_, it)| it.mandate.object()).for_each(|it| it.watch(this));
+            escrow.index_once(this);
             if escrow.counts.salt != 0 {
                 escrow.set_restore_alarm();
                 return Ok(());

@@ -9,9 +9,6 @@ use vatkeep_sdk::{
 use super::{Escrow, Run, Status};
 use crate::SLICE_ROWS;
 
-/// A promise must have a deadline to outlast a restart. The call then opens another.
-const WAKER_LIFE: Duration = Duration::from_secs(365 * 24 * 3600);
-
 /// A value that is never looked at, since a client could make it too long to read in a crank. A promise of it that
 /// is fulfilled gives an error with no code.
 pub(super) struct Unread;
@@ -108,15 +105,16 @@ impl Run {
             match leg.hold.settled() {
                 None => open.push(leg.hold.cast()),
                 Some(Ok(hold)) => holds.push(hold),
-                Some(Err(_)) => tail!(Escrow::decide(this, self, timeout_ms, None::<u64>)),
+                Some(Err(_)) => tail!(Escrow::decide(this, self.due_in(timeout_ms), None::<u64>)),
             }
         }
         match verdict(when) {
-            Some(Ok(())) => tail!(Escrow::decide(this, self, timeout_ms, None::<u64>)),
+            Some(Ok(())) => tail!(Escrow::decide(this, self.due_in(timeout_ms), None::<u64>)),
             Some(Err(error)) => return self.refund(this, format!("the condition failed: {error}")).await,
             None => {}
         }
-        let (woken, waker) = Promise::<String>::open_until(now() + WAKER_LIFE);
+        // With a deadline, it would count as a way out of any cycle that runs through `when`.
+        let (woken, waker) = Promise::<String>::open_until(Time::NEVER);
         this.update(|escrow| {
             escrow.waiting.insert(&self.number, &Waiting { history: self.incarnation, when, waker });
             if open.len() == 1 {

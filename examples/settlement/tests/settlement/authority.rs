@@ -58,7 +58,7 @@ fn a_ledger_or_an_escrow_of_the_clients_own_cannot_pay_a_real_ledger() {
 
     // The real teller is of no use to another escrow, in a leg or as a mandate.
     let through_own = vec![Leg::new(fake.reference(), 1, -500), Leg::new(market.tellers[1], 2, 500)];
-    assert!(reason(own_escrow.settle(Settlement::new("mint", through_own))).contains("NoSuchMethod"));
+    assert!(own_escrow.settle(Settlement::new("mint", through_own)).wait().is_err());
     assert!(own_escrow.connect("real", market.tellers[1].cast()).wait().is_err());
     assert_eq!(market.balances(), [OPENING; 2]);
     market.assert_nothing_frozen();

@@ -39,6 +39,14 @@ impl Conditions {
         desk.settle(settlement)
     }
 
+    /// Makes each settlement the other's condition.
+    pub fn cross(&self, desk: Ref<Desk>, first: Settlement, second: Settlement) -> Promise<Status> {
+        let (when, resolver) = Promise::open();
+        let settled = desk.settle(Settlement { when: Some(when.cast()), ..first });
+        resolver.follow(desk.settle(Settlement { when: Some(settled.cast()), ..second }));
+        settled
+    }
+
     pub fn fulfil(&mut self, list: Vec<u8>) -> bool {
         self.resolvers.pop().is_some_and(|resolver| resolver.fulfil(list))
     }

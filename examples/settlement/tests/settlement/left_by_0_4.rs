@@ -92,14 +92,13 @@ fn a_ledger_of_0_4_takes_no_leg_from_an_escrow_that_may_be_a_replacement_with_a_
     market.escrow = world.deploy(market.hub, "escrow", ESCROW, ());
     market.tellers = market.ledgers.map(|ledger| ledger.reference().cast());
     let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
-    for refusal in [market.settle("x", 250).wait().err(), market.escrow.connect("east", mandate).wait().err()]
-    {
-        assert!(refusal.unwrap().message().contains("Upgrade the ledger"));
-    }
+    let connect = || market.escrow.connect("east", mandate).wait().unwrap_err();
+    assert!(connect().message().contains("Upgrade the ledger"));
+    market.settle("x", 250).wait().unwrap_err();
     assert_eq!((market.outcome("x"), market.balances()), (None, [750, 1250]));
 
     (1..3).for_each(|part| market.upgrade(part));
-    assert!(market.settle("x", 250).wait().unwrap_err().message().contains(&name));
+    assert!(connect().message().contains(&name));
     assert_eq!(market.balances(), [750, 1250]);
 }
 

@@ -216,6 +216,9 @@ fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
     let world = World::new();
     let market = Market::native(&world);
     world.resume_from(market.banks[0], &world.backup(market.banks[0]));
+    for (name, ledger) in ["east's root", "west's root"].into_iter().zip(market.ledgers) {
+        market.escrow.connect(name, ledger.reference().cast()).wait().unwrap();
+    }
     let roots = Market { tellers: market.ledgers.map(|ledger| ledger.reference().cast()), ..market };
     for settling in [market.settle("by a mandate", 1), roots.settle("by the root", 1)] {
         assert!(settling.wait().unwrap_err().message().contains("has not called `reopen`"));
@@ -270,23 +273,6 @@ fn direct_legs_do_not_commit_on_a_lost_hold_though_nothing_was_connected() {
 }
 
 #[test]
-fn direct_legs_do_not_commit_on_a_hold_whose_ledger_is_silent() {
-    let world = World::new();
-    let market = Market::direct(&world, escrow::run, ledger::run);
-    let backup = world.backup(market.banks[0]);
-    world.cut(market.hub, market.banks[1]);
-    let settling = market.settle("x", 250);
-    world.advance(std::time::Duration::from_secs(5));
-    world.heal();
-    world.cut(market.hub, market.banks[0]);
-    world.restore(market.banks[0], &backup);
-    world.advance(std::time::Duration::from_secs(56));
-    assert_eq!((market.balances(), market.open_holds(1)), ([1000, 1000], 0));
-    world.heal();
-    assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
-}
-
-#[test]
 fn a_settlement_does_not_commit_on_a_lost_hold_whose_mandate_was_revoked() {
     let world = World::new();
     let market = Market::native(&world);
@@ -304,7 +290,7 @@ fn a_settlement_does_not_commit_on_a_lost_hold_whose_mandate_was_revoked() {
 
 /// The escrow is restored from before its decision on the direct legs of `x`. If it was paid, only the first ledger knows.
 fn forget_direct_legs(world: &World, was_paid: bool) -> Market<'_> {
-    let market = Market::direct(world, escrow::run, ledger::run);
+    let market = Market::direct(world, connections::ESCROW_0_5, ledger::run);
     world.cut(market.hub, market.banks[0]);
     market.settle("x", 250);
     world.run();
@@ -317,13 +303,14 @@ fn forget_direct_legs(world: &World, was_paid: bool) -> Market<'_> {
     world.restore(market.hub, &undecided);
     world.heal();
     world.advance(std::time::Duration::from_secs(120));
+    market.upgrade(0);
     market
 }
 
 #[test]
 fn direct_legs_are_not_released_until_each_ledger_has_been_asked() {
     for was_paid in [false, true] {
-        let world = World::new();
+        let world = sandboxed();
         let market = forget_direct_legs(&world, was_paid);
         let connect = |side: usize| {
             let mandate = market.ledgers[side].mandate("hub", any_terms()).wait().unwrap();

@@ -3,7 +3,9 @@ mod authority;
 mod back_office;
 mod closed;
 mod conditions;
+mod connections;
 mod cost;
+mod deadlines;
 mod early;
 mod faults;
 mod left_by_0_4;
@@ -58,9 +60,9 @@ impl<'w> Market<'w> {
     }
 
     fn new(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
-        let mut market = Self::direct(world, escrow, ledger);
+        let mut market = Self::deployed(world, escrow, ledger);
         market.tellers = market.connect(market.escrow);
-        market
+        market.introduced()
     }
 
     /// Gives an escrow a mandate of each ledger.
@@ -100,13 +102,21 @@ impl<'w> Market<'w> {
         Self { world, hub, banks: [east, west], escrow, ledgers, tellers }
     }
 
-    /// Introduces the kernels to each other, so that a test may start with a fault.
+    fn connect_roots(&self, escrow: Remote<'w, Escrow>) {
+        let roots = [0, 1].map(|side| (NAMES[side].to_owned(), self.ledgers[side].reference().cast()));
+        assert_eq!(escrow.connect_all(roots.to_vec()).wait(), Ok(Vec::new()));
+    }
+
+    /// Introduces the kernels to each other, so that a test may start with a fault. An earlier release's escrow is left
+    /// with no ledger connected.
     fn introduced(self) -> Self {
-        let nothing = self.ledgers.map(|ledger| Leg::new(ledger.reference(), 0, 0));
-        assert_eq!(
-            self.escrow.settle(Settlement::new("-", nothing.into())).wait().unwrap().outcome,
-            Outcome::Refunded
-        );
+        let nothing = self.tellers.map(|ledger| Leg::new(ledger, 0, 0));
+        let settle = || self.escrow.settle(Settlement::new("-", nothing.to_vec())).wait();
+        let status = settle().or_else(|_| {
+            self.connect_roots(self.escrow);
+            settle()
+        });
+        assert_eq!(status.unwrap().outcome, Outcome::Refunded);
         self
     }
 

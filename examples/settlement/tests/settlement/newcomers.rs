@@ -1,9 +1,5 @@
 //! An escrow that comes to a ledger under a new name, at a kernel that knows of no loss.
 
-use std::time::Duration;
-
-use vatkeep_sdk::abi::{Delivery, End, Host};
-
 use super::*;
 
 /// Once `x` is paid, the escrow's kernel is wiped or only vanishes. Another kernel then has a new escrow.
@@ -35,12 +31,8 @@ fn a_replacement_at_another_kernel_pays_no_id_again_and_is_told_the_name_that_it
         let world = World::new();
         let (mut market, name) = after_a_loss(&world, is_noticed);
         let mandate = market.ledgers[0].mandate("new", any_terms()).wait().unwrap();
-        let refusals =
-            [market.escrow.connect("east", mandate).wait().err(), market.settle("x", 250).wait().err()];
-        assert!(
-            refusals.iter().all(|it| it.as_ref().is_some_and(|it| it.message().contains(&name))),
-            "{refusals:?}"
-        );
+        assert!(market.escrow.connect("east", mandate).wait().unwrap_err().message().contains(&name));
+        market.settle("x", 250).wait().unwrap_err();
         assert_eq!(market.escrow.status("x").wait(), Ok(None));
 
         market.escrow.replace(&name).wait().unwrap();
@@ -56,16 +48,15 @@ fn on_either_operators_word_a_newcomer_is_another_escrow() {
     for is_the_ledgers_word in [true, false] {
         let world = World::new();
         let (market, _) = after_a_loss(&world, true);
-        assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
         market.settle("x", 250).wait().unwrap_err();
         if is_the_ledgers_word {
             _ = market.ledgers.map(|it| it.admit(market.escrow.name().wait().unwrap()).wait().unwrap());
         } else {
             market.escrow.never_restored().wait().unwrap();
-            market.connect(market.escrow);
         }
+        market.connect_roots(market.escrow);
         assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-        assert_eq!(market.balances(), [499, 1501]);
+        assert_eq!(market.balances(), [500, 1500]);
         market.assert_nothing_frozen();
     }
 }
@@ -80,6 +71,8 @@ fn a_newcomer_needs_no_word_while_the_earlier_escrow_answers() {
         let mut market = first.with_another_escrow();
         if has_tellers {
             market.tellers = market.connect(market.escrow);
+        } else {
+            market.connect_roots(market.escrow);
         }
         assert_eq!(market.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
         world.crash(first_hub);
@@ -127,42 +120,6 @@ fn an_escrow_that_was_restored_and_has_connected_again_is_not_missing() {
 }
 
 #[test]
-fn a_paid_id_is_refused_and_not_refunded_however_long_its_escrow_has_been_away() {
-    let world = World::new();
-    let (market, name) = after_a_loss(&world, false);
-    for _ in 0..3 {
-        let refusal = market.settle("x", 250).wait().unwrap_err();
-        assert!(refusal.message().contains(&name) && !refusal.message().contains("OutboxFull"), "{refusal}");
-        assert_eq!(market.escrow.status("x").wait(), Ok(None));
-        world.advance(Duration::from_secs(11));
-    }
-    market.assert_nothing_frozen();
-    market.escrow.replace(name).wait().unwrap();
-}
-
-#[test]
-fn nor_is_it_refunded_if_the_reserve_that_waits_for_that_escrow_meets_backpressure() {
-    let world = World::new();
-    // A call that throws after a refused send ends as backpressure, as one does that a full queue sheds.
-    let hasty = |delivery: Delivery<'_>, host: &mut dyn Host| {
-        let is_put_off = matches!(delivery, Delivery::Call { method: "reserve_after_roll_call", .. });
-        let end = ledger::run(delivery, host);
-        if is_put_off { End::Throw { message: String::new(), data: Vec::new() } } else { end }
-    };
-    let market = Market::new(&world, escrow::run, hasty);
-    market.settle("x", 250).wait().unwrap();
-    world.crash(market.hub);
-    let market = market.with_another_escrow();
-    // The ledgers then have something that waits for the lost escrow's kernel.
-    let mandates = market.ledgers.map(|ledger| ledger.mandate("new", any_terms()).wait().unwrap());
-    _ = mandates.map(|mandate| market.escrow.connect("-", mandate).wait().unwrap_err());
-    world.advance(Duration::from_secs(11));
-    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("OutboxFull (ran)"));
-    assert_eq!(market.escrow.status("x").wait(), Ok(None));
-    market.assert_nothing_frozen();
-}
-
-#[test]
 fn an_escrow_that_has_only_connected_is_not_missing_once_another_has_been_restored() {
     let world = World::new();
     let market = Market::native(&world);
@@ -200,58 +157,6 @@ fn a_ledger_that_was_connected_before_replace_takes_no_leg_until_it_is_reopened(
 }
 
 #[test]
-fn a_paid_id_that_no_ledger_has_read_is_not_refunded_by_a_newcomer() {
-    for has_paid_another in [false, true] {
-        let world = World::new();
-        let (market, _) = after_a_loss(&world, true);
-        if has_paid_another {
-            assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
-            world.advance(Duration::from_secs(11));
-        }
-        market.cut_off_the_hub();
-        let repeat = market.settle("x", 250);
-        world.advance(Duration::from_secs(90));
-        assert_ne!(market.outcome("x"), Some(Outcome::Refunded));
-        world.heal();
-        assert!(repeat.wait().unwrap_err().message().contains("no ledger has said whether `x` was settled"));
-        assert_eq!(market.outcome("x"), None);
-        market.assert_nothing_frozen();
-    }
-}
-
-#[test]
-fn nor_does_a_direct_leg_get_a_newcomer_past_the_roll_call_of_connect() {
-    let world = World::new();
-    let (market, name) = after_a_loss(&world, true);
-    market.settle("y", 1).wait().unwrap();
-    let mandate = market.ledgers[0].mandate("new", any_terms()).wait().unwrap();
-    assert!(market.escrow.connect("east", mandate).wait().unwrap_err().message().contains(&name));
-}
-
-#[test]
-fn a_newcomer_refunds_direct_legs_unasked_once_a_ledger_has_missed_no_earlier_escrow() {
-    for is_away_at_first in [false, true] {
-        let world = World::new();
-        let first = Market::native(&world);
-        let first_hub = first.hub;
-        let market = first.with_another_escrow();
-        if is_away_at_first {
-            world.crash(first_hub);
-            market.settle("early", 1).wait().unwrap();
-            world.advance(Duration::from_secs(61));
-            world.restart(first_hub);
-            world.advance(Duration::from_secs(61));
-        }
-        market.settle("y", 1).wait().unwrap();
-        world.run();
-        market.cut_off_the_hub();
-        market.settle("z", 1);
-        world.advance(Duration::from_secs(61));
-        assert_eq!(market.outcome("z"), Some(Outcome::Refunded));
-    }
-}
-
-#[test]
 fn an_heir_sends_no_direct_leg_to_a_ledger_that_may_have_been_replaced_too() {
     let world = World::new();
     let (mut market, name) = after_a_loss(&world, true);
@@ -262,9 +167,9 @@ fn an_heir_sends_no_direct_leg_to_a_ledger_that_may_have_been_replaced_too() {
     ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
     (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
     let spend_everything = || market.settle("y", OPENING).wait();
-    assert!(spend_everything().unwrap_err().message().contains("`reconciled`"));
+    assert!(spend_everything().unwrap_err().message().contains("`connect`"));
 
-    market.connect(market.escrow);
+    market.connect_roots(market.escrow);
     ledger.adjust("x", 0, 1, -250, "lost", Some(name), None, Some(2)).wait().unwrap();
     market.escrow.reconciled().wait().unwrap();
     ledger.reopen().wait().unwrap();
@@ -309,9 +214,9 @@ fn an_escrow_that_is_restored_from_before_its_replace_is_refused_until_it_has_th
     let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
     market.tellers = mandates.map(Ref::cast);
     assert!(market.escrow.connect("east", mandates[0]).wait().unwrap_err().message().contains(&name));
-    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("`replace`"));
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("`connect`"));
     market.escrow.reconciled().wait().unwrap();
-    assert!(market.settle("x", 250).wait().unwrap_err().message().contains(&name));
+    market.settle("x", 250).wait().unwrap_err();
     pay(&mut market);
 }
 
@@ -342,28 +247,12 @@ fn no_direct_leg_bars_the_repeat_of_a_replace_that_a_restore_has_undone() {
     market.connect(market.escrow);
     world.restore(market.hub, &backup);
     market.tellers = roots;
-    assert!(market.settle("y", 1).wait().unwrap_err().message().contains("`replace`"));
+    assert!(market.settle("y", 1).wait().unwrap_err().message().contains("`connect`"));
 
     market.escrow.replace(&name).wait().unwrap();
     market.tellers = market.connect(market.escrow);
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
-}
-
-#[test]
-fn an_escrow_that_is_restored_from_before_its_first_settlement_takes_direct_legs_after_either_step() {
-    for is_connected in [true, false] {
-        let world = World::new();
-        let market = Market::deployed(&world, escrow::run, ledger::run);
-        world.restore(market.hub, &world.backup(market.hub));
-        market.settle("x", 250).wait().unwrap_err();
-        if is_connected {
-            market.connect(market.escrow);
-        } else {
-            market.escrow.reconciled().wait().unwrap();
-        }
-        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-    }
 }
 
 #[test]
@@ -395,19 +284,4 @@ fn known_issue_no_ledger_misses_an_undone_replace_that_came_straight_after_a_res
     market.tellers = market.connect(market.escrow);
     _ = market.settle("x", 250).wait();
     assert_eq!(market.balances(), [750, 1250], "paid twice");
-}
-
-#[test]
-#[should_panic = "spent twice"]
-fn known_issue_a_replaced_ledger_that_only_direct_legs_name_is_open_before_it_is_put_right() {
-    let world = World::new();
-    let mut market = Market::direct(&world, escrow::run, ledger::run);
-    market.settle("x", OPENING).wait().unwrap();
-    world.crash(market.banks[0]);
-    [market.banks[0]] = world.kernels();
-    let ledger = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
-    ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
-    (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
-    _ = market.settle("y", OPENING).wait();
-    assert_eq!(market.balances()[1], 2 * OPENING, "spent twice");
 }

@@ -47,7 +47,8 @@ fn a_restored_escrow_that_repeats_a_settlement_learns_that_it_was_committed() {
         world.run();
         // Under another name, or with none, it is still the same escrow's leg.
         let mandates = market.ledgers.map(|ledger| ledger.mandate("other", any_terms()).wait().unwrap());
-        market.tellers = if direct { mandates.map(Ref::cast) } else { market.connect(market.escrow) };
+        let tellers = [0, 1].map(|side| market.escrow.connect(NAMES[side], mandates[side]).wait().unwrap());
+        market.tellers = if direct { mandates.map(Ref::cast) } else { tellers };
 
         let status = market.settle("x", 250).wait().unwrap();
         assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));

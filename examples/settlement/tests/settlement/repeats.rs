@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use vatkeep_sdk::abi::{Delivery, End, Host};
 use vatkeep_testkit::admin::Command;
 
 use super::*;
@@ -158,17 +157,18 @@ fn repeat_the_surviving_half(
     market: &Market<'_>,
     once_restored: impl Fn(),
 ) -> Result<Status, vatkeep_sdk::Error> {
-    let exchange = |ledgers: &[Remote<'_, Ledger>], name: &str| {
-        let mandates = ledgers.iter().map(|ledger| ledger.mandate(name, any_terms()).wait().unwrap());
+    let exchange = |ledgers: &[Remote<'_, Ledger>]| {
+        let mandates = ledgers.iter().map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
         let legs = mandates.flat_map(|mandate| [Leg::new(mandate, 1, -5), Leg::new(mandate, 2, 5)]);
         market.escrow.settle(Settlement::new("x", legs.collect())).wait()
     };
     let backups = [market.hub, market.banks[1]].map(|kernel| (kernel, market.world.backup(kernel)));
-    assert_eq!(exchange(&market.ledgers, "before").unwrap().outcome, Outcome::Committed);
+    market.connect(market.escrow);
+    assert_eq!(exchange(&market.ledgers).unwrap().outcome, Outcome::Committed);
     backups.iter().for_each(|(kernel, backup)| market.world.restore(*kernel, backup));
     once_restored();
     market.connect(market.escrow);
-    exchange(&market.ledgers[..1], "after")
+    exchange(&market.ledgers[..1])
 }
 
 #[test]
@@ -196,10 +196,10 @@ fn nor_does_it_if_a_module_of_0_4_took_part_and_so_nothing_says_how_many_legs_it
 #[test]
 fn a_pair_that_only_this_version_settled_is_known_to_be_whole_while_another_ledger_is_closed() {
     let world = World::new();
-    let market = Market::direct(&world, escrow::run, ledger::run);
+    let market = Market::native(&world);
     let backups = [market.hub, market.banks[1]].map(|kernel| (kernel, world.backup(kernel)));
     let pay = || {
-        let mandate = market.ledgers[0].mandate("direct", any_terms()).wait().unwrap();
+        let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
         let legs = vec![Leg::new(mandate, 1, -5), Leg::new(mandate, 2, 5)];
         assert_eq!(
             market.escrow.settle(Settlement::new("x", legs)).wait().unwrap().outcome,
@@ -211,21 +211,6 @@ fn a_pair_that_only_this_version_settled_is_known_to_be_whole_while_another_ledg
     market.connect(market.escrow);
     pay();
     assert_eq!(market.balances()[0], OPENING - 5);
-}
-
-#[test]
-fn an_exchange_whose_count_fails_at_a_ledger_does_not_commit() {
-    let world = World::new();
-    let deaf = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
-        Delivery::Call { method: "count", .. } => End::OutOfMemory,
-        delivery => ledger::run(delivery, host),
-    };
-    let market = Market::direct(&world, escrow::run, deaf);
-    let legs =
-        market.tellers.into_iter().flat_map(|teller| [Leg::new(teller, 1, -5), Leg::new(teller, 2, 5)]);
-    let status = market.escrow.settle(Settlement::new("x", legs.collect())).wait().unwrap();
-    assert_eq!(status.outcome, Outcome::Refunded);
-    market.assert_nothing_frozen();
 }
 
 #[test]

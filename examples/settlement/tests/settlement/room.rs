@@ -9,7 +9,7 @@ use super::{
     *,
 };
 
-fn tight() -> World {
+pub fn tight() -> World {
     let limits = Limits { peer_outbox_entries: 8, vat_overdraft_entries: 2, ..Limits::default() };
     World::with_limits(Limits { short_outbox_entries: 1, ..limits })
 }

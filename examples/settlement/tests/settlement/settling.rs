@@ -67,13 +67,12 @@ fn an_amount_that_would_overflow_is_declined_before_anything_commits() {
 }
 
 #[test]
-fn a_leg_that_is_no_ledger_refunds_the_others() {
+fn a_leg_that_is_no_ledger_is_refused() {
     let world = World::new();
     let market = Market::direct(&world, escrow::run, ledger::run);
     let mut settlement = market.swap("odd", 5);
     settlement.legs[1].ledger = market.escrow.reference().cast();
-    let status = market.escrow.settle(settlement).wait().unwrap();
-    assert_eq!((status.outcome, status.applied), (Outcome::Refunded, true));
+    assert!(market.escrow.settle(settlement).wait().unwrap_err().message().starts_with("leg 1"));
     market.assert_nothing_frozen();
 }
 
@@ -166,14 +165,6 @@ fn legs_balance_in_each_currency() {
     for other in [dollars, market.tellers[0]] {
         let error = settle("odd", vec![Leg::new(euros, 1, -100), Leg::new(other, 1, 100)]).unwrap_err();
         assert_eq!(error.message(), "the legs' amounts must add up to zero in each currency");
-    }
-    // With direct references, only the ledgers know.
-    for (id, currency) in [("unstated", None), ("misstated", Some("EUR".to_owned()))] {
-        let leg = |side: usize, amount| Leg {
-            currency: currency.clone(),
-            ..Leg::new(ledgers[side].reference(), 1, amount)
-        };
-        assert_eq!(settle(id, vec![leg(0, -100), leg(1, 100)]).unwrap().outcome, Outcome::Refunded);
     }
     let exchange = [(euros, 1, -100), (euros, 2, 100), (dollars, 2, -110), (dollars, 1, 110)];
     let legs = exchange.map(|(teller, account, amount)| Leg::new(teller, account, amount));

@@ -24,11 +24,13 @@ fn assert_waits_idle(world: &World, kernel: Kernel, name: &str) {
     }
 }
 
-/// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and a second payment of that money.
-fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Status>) {
+/// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and the `connect` that a second payment would need.
+fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Ref<Teller>>) {
     let market = Market::vouched(world, ESCROW, LEDGER);
     let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
     own.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    let connect = || market.escrow.connect("own", own.reference().cast());
+    connect().wait().unwrap();
     let backup = world.backup(market.hub);
     let spend = |id, payee: Ref<Ledger>| {
         let legs = vec![Leg::new(own.reference(), 1, -OPENING), Leg::new(payee, 2, OPENING)];
@@ -36,7 +38,8 @@ fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, St
     };
     assert_eq!(spend("x", market.ledgers[0].reference()).wait().unwrap().outcome, Outcome::Committed);
     world.restore(market.hub, &backup);
-    let second = spend("y", own.reference());
+    assert!(spend("y", own.reference()).wait().is_err(), "the money was spent twice");
+    let second = connect();
     world.run();
     (market, own, second)
 }
@@ -46,7 +49,9 @@ fn a_restored_ledger_of_0_4_takes_no_direct_leg() {
     let world = sandboxed();
     let (market, own, second) = spend_twice(&world);
     world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
-    assert!(second.wait().is_err(), "the money was spent twice");
+    let teller = second.wait().unwrap();
+    let again = Market { tellers: [teller; 2], ..market }.settle("y", OPENING);
+    assert!(again.wait().is_err(), "the money was spent twice");
     world.run();
     assert_eq!([1, 2].map(|account| own.balance(account).wait().unwrap().balance), [OPENING; 2]);
     assert_eq!(own.summary().wait().unwrap().open_holds, 0);
@@ -102,12 +107,13 @@ fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_k
     ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
     world.restore(bank, &world.backup(bank));
     let legs = vec![Leg::new(ledger.reference(), 1, -5), Leg::new(ledger.reference(), 2, 5)];
-    let settling = escrow.settle(Settlement { timeout_ms: Some(600_000), ..Settlement::new("x", legs) });
+    let connecting = escrow.connect("bank", ledger.reference().cast());
 
     assert_waits_idle(&world, bank, "ledger");
     world.upgrade(bank, "ledger", LAST_LEDGER, ()).unwrap();
 
-    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    connecting.wait().unwrap();
+    assert_eq!(escrow.settle(Settlement::new("x", legs)).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!([1, 2].map(|account| ledger.balance(account).wait().unwrap().balance), [995, 1005]);
 }
 

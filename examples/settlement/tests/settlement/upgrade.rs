@@ -135,7 +135,7 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
     assert!(desk.settle(old.swap("new", 1)).wait().unwrap_err().message().contains("not a teller"));
     _ = [1, 2].map(|part| old.upgrade(part));
     assert!(connect().message().contains("a teller of version 0.3"));
-    assert!(old.settle("too late", 1).wait().unwrap().reason.unwrap().ends_with("`0.3` has been revoked"));
+    assert!(old.settle("too late", 1).wait().unwrap_err().message().contains("`connect` it first"));
     assert!(old.ledgers[0].mandate("0.3", any_terms()).wait().is_err());
     assert!(old.ledgers[0].renew_mandate("0.3").wait().is_err());
 
@@ -199,6 +199,7 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
         world.run();
         world.upgrade(market.hub, "escrow", if upgraded { ESCROW } else { OLD_ESCROW }, ()).unwrap();
         if upgraded {
+            market.connect(market.escrow);
             market.escrow.reconciled().wait().unwrap();
         }
         market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
@@ -241,10 +242,12 @@ fn an_upgraded_escrow_needs_no_ledgers_word_for_a_refund_once_it_is_known_never_
     let world = sandboxed();
     let market = Market::old(&world);
     market.upgrade(0);
-    let nowhere = || Settlement::new("x", market.tellers.map(|teller| Leg::new(teller, 99, 0)).into());
-    assert!(market.escrow.settle(nowhere()).wait().unwrap_err().message().contains("no ledger has said"));
+    _ = [1, 2].map(|part| market.upgrade(part));
+    let market = Market { tellers: market.connect(market.escrow), ..market };
+    _ = market.ledgers.map(|ledger| ledger.revoke_mandate("hub").wait().unwrap());
+    assert!(market.settle("x", 1).wait().unwrap_err().message().contains("no ledger has said"));
     market.escrow.never_restored().wait().unwrap();
-    assert_eq!(market.escrow.settle(nowhere()).wait().unwrap().outcome, Outcome::Refunded);
+    assert_eq!(market.settle("x", 1).wait().unwrap().outcome, Outcome::Refunded);
 
     world.restore(market.hub, &world.backup(market.hub));
     market.escrow.never_restored().wait().unwrap_err();

@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 use vatkeep_api::Code;
+pub use vatkeep_rig::examples::is_backpressure;
 
 use super::{Findings, Run, Track};
 use crate::{
@@ -15,11 +16,8 @@ pub const OVERDUE: Micros = 30_000_000;
 /// Vats' clocks count milliseconds, and machines' clocks differ.
 const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
-
-/// Whether an error that a vat passed on as text was backpressure.
-pub fn is_backpressure(text: &str) -> bool {
-    text.contains("OutboxFull") || text.contains("QueueFull")
-}
+/// An escrow refuses a leg with this once its ledger's reference has broken for lost state.
+const CONNECTION_LOST: &str = "the escrow or the ledger was restored or lost";
 
 pub fn check(run: &Run, findings: &mut Findings) {
     // By account, the most that could ever have been set aside or paid.
@@ -114,7 +112,8 @@ fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str
     } else if !run.faults.excuses_any(track) {
         Some((4, "an operation failed with no disk lost"))
     } else {
-        (!error.contains("PeerRestarted")).then_some((4, "lost state was not reported as such"))
+        (!error.contains("PeerRestarted") && !error.contains(CONNECTION_LOST))
+            .then_some((4, "lost state was not reported as such"))
     }
 }
 

@@ -3,6 +3,8 @@
 //! A kernel is set up by the machine on which it leads, since only that one has its operator's socket. Every step
 //! may be repeated. A wiped kernel is set up again as its next generation.
 
+mod connections;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -123,6 +125,8 @@ async fn build(site: &Site, kernel: usize) -> Result<Directory> {
             site.workload.peers[kernel].keys().map(|peer| link(site, kernel, *peer, &admin, &directory));
         let rosters = try_join_all(links).await?;
         directory.peers = site.workload.peers[kernel].keys().copied().zip(rosters).collect();
+        let peers = directory.peers.iter().map(|(peer, roster)| (*peer, roster)).collect();
+        connections::connect(site, kernel, &directory.escrows, peers).await?;
         Ok(directory)
     })
     .await
@@ -210,6 +214,7 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
                 .into());
             }
             let roster = link(site, kernel, wiped, &admin, &directory).await?;
+            connections::connect(site, kernel, &directory.escrows, vec![(wiped, &roster)]).await?;
             // Another peer may have been linked meanwhile.
             let mut shared = site.kernels[kernel].directory.write();
             if let Some(now) = shared.as_mut().filter(|now| now.generation == directory.generation) {

@@ -8,7 +8,7 @@ mod parts;
 mod station;
 
 pub use origin::{Origin, OriginCalls};
-use parts::{Account, Step, Thrower, Token};
+use parts::{Account, Step, Token};
 pub use station::{Station, StationCalls};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
@@ -18,7 +18,7 @@ use vatkeep_settlement::{
 
 #[rustfmt::skip]
 vat!(
-    Program, Origin, Station, Account, Step, Thrower, Token,
+    Program, Origin, Station, Account, Step, Token,
     Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader
 );
 export!(run);

@@ -75,7 +75,7 @@ impl Origin {
         })
     }
 
-    /// The first leg's ledger is reached by `depth` calls, none of them awaited.
+    /// The first leg's ledger is reached by `depth` calls, of which only the last is awaited.
     pub async fn pipelined(
         this: Ref<Self>,
         mut settlement: Settlement,
@@ -87,7 +87,10 @@ impl Origin {
             for _ in 1..depth {
                 step = admitted(step.pipeline().cast().next(&settlement.note))?;
             }
-            settlement.legs[0].ledger = step.pipeline().cast();
+            ensure!(
+                step.await? == settlement.legs[0].ledger.cast(),
+                "identity: a chain of calls led to another ledger"
+            );
         }
         settle(this, settlement).await
     }
@@ -104,8 +107,9 @@ impl Origin {
     }
 
     pub async fn throw(this: Ref<Self>, mut settlement: Settlement, second: Ref<Station>) -> Result<Status> {
-        let thrower = admitted(second.thrower(this, take_payload(&mut settlement, 1)))?;
-        settlement.legs[1].ledger = thrower.pipeline().cast();
+        let payload = take_payload(&mut settlement, 1);
+        admitted(second.expect_throw(&settlement.id, this, payload))?;
+        settlement.legs[1].ledger = second.cast();
         settle(this, settlement).await
     }
 

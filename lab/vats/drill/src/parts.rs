@@ -3,8 +3,6 @@
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::Ledger;
 
-use crate::{Origin, OriginCalls};
-
 /// An object that is only ever held and compared.
 #[object]
 pub struct Token {
@@ -50,51 +48,5 @@ impl Step {
 
     pub fn next(&self, _note: Option<Bytes>) -> Ref {
         Self::towards(self.ledger, self.left - 1)
-    }
-}
-
-/// Stands in for a ledger, and throws after doing everything that must then be undone.
-#[object]
-pub struct Thrower {
-    pub(crate) ledger: Ref<Ledger>,
-    pub(crate) origin: Ref<Origin>,
-}
-
-#[methods]
-impl Thrower {
-    #[expect(clippy::too_many_arguments, reason = "they are a ledger's")]
-    pub fn reserve(
-        &self,
-        id: String,
-        leg: u32,
-        account: u64,
-        amount: i64,
-        witness: Ref,
-        _memo: Option<Bytes>,
-        escrow: Option<String>,
-        _currency: Option<String>,
-        timeout_ms: Option<u64>,
-    ) -> Result<()> {
-        self.ledger.update(|ledger| {
-            let (id, name) = (id.clone(), escrow.clone());
-            ledger.reserve(
-                self.ledger,
-                id,
-                leg,
-                account,
-                amount,
-                witness,
-                None,
-                name,
-                None,
-                timeout_ms,
-                None,
-            )?;
-            // An escrow of an older release sends no name, and a ledger that several use needs one.
-            let name = escrow.clone().or(Some("unnamed".into()));
-            ledger.adjust("thrown".into(), leg, account, amount, "to be rolled back".into(), name, None, None)
-        })?;
-        self.origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
-        bail!("thrown on purpose")
     }
 }

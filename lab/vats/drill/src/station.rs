@@ -4,8 +4,8 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::Ledger;
 
 use crate::{
-    Notice, Origin, PAGE_ROWS,
-    parts::{Account, AccountCalls, Step, Thrower, Token},
+    Notice, Origin, OriginCalls, PAGE_ROWS,
+    parts::{Account, AccountCalls, Step, Token},
 };
 
 /// How far past its release a hold's stated deadline is. No drill is down for that long.
@@ -22,6 +22,8 @@ pub struct Station {
     churns: Map<u64, Vec<Ref<Token>>>,
     /// What each handoff under way was given first.
     taken: Map<String, Ref<Account>>,
+    /// Where each throw came from.
+    throws: Map<String, Ref<Origin>>,
     notices: Map<u64, Notice>,
     heard: u64,
     follower: Option<Resolver<()>>,
@@ -40,7 +42,17 @@ fn is_token(token: Ref<Token>, churn: Option<u64>, number: u32) -> bool {
 impl Station {
     pub(crate) fn create(ledger: Ref<Ledger>) -> Ref<Self> {
         let (roster, churns, taken, notices) = (Map::new(), Map::new(), Map::new(), Map::new());
-        Ref::new(Self { ledger, roster, churns, taken, notices, heard: 0, follower: None, closed: false })
+        Ref::new(Self {
+            ledger,
+            roster,
+            churns,
+            taken,
+            throws: Map::new(),
+            notices,
+            heard: 0,
+            follower: None,
+            closed: false,
+        })
     }
 
     pub fn set_roster(&mut self, roster: Roster) {
@@ -91,8 +103,61 @@ impl Station {
         Step::towards(self.ledger, left)
     }
 
-    pub fn thrower(&self, origin: Ref<Origin>, _payload: Option<Bytes>) -> Ref<Thrower> {
-        Ref::new(Thrower { ledger: self.ledger, origin })
+    pub fn expect_throw(&mut self, id: String, origin: Ref<Origin>, _payload: Option<Bytes>) {
+        self.throws.insert(&id, &origin);
+    }
+
+    /// An escrow connects the station as if it were a ledger, to send it the legs that throw.
+    pub fn greet(
+        &self,
+        _escrow: String,
+        _is_ready: Option<bool>,
+        _has_met: Option<bool>,
+        _is_vouched_for: Option<bool>,
+        _witness: Option<Ref>,
+        _knows_as: Option<String>,
+    ) -> Option<String> {
+        None
+    }
+
+    /// Throws, after doing everything that must then be undone.
+    #[expect(clippy::too_many_arguments, reason = "they are a ledger's")]
+    pub fn reserve(
+        &self,
+        id: String,
+        leg: u32,
+        account: u64,
+        amount: i64,
+        witness: Ref,
+        _memo: Option<Bytes>,
+        escrow: Option<String>,
+        _currency: Option<String>,
+        timeout_ms: Option<u64>,
+        legs: Option<u32>,
+    ) -> Result<()> {
+        self.ledger.update(|ledger| {
+            let (id, name) = (id.clone(), escrow.clone());
+            ledger.reserve(
+                self.ledger,
+                id,
+                leg,
+                account,
+                amount,
+                witness,
+                None,
+                name,
+                None,
+                timeout_ms,
+                legs,
+            )?;
+            let (note, name) = ("to be rolled back".into(), escrow.clone());
+            ledger.adjust("thrown".into(), leg, account, amount, note, name, None, None)
+        })?;
+        // Backpressure may have shed the call that named it.
+        if let Some(origin) = self.throws.get(&id) {
+            origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
+        }
+        bail!("thrown on purpose")
     }
 
     /// Leaves its result open, with or without a stated deadline, and fulfils it at `release`.
@@ -181,7 +246,9 @@ impl Station {
         for id in &taken {
             self.taken.remove(id);
         }
-        churns.is_empty() && taken.is_empty()
+        let throws: Vec<_> = self.throws.iter().take(PAGE_ROWS).map(|(id, _)| id).collect();
+        throws.iter().for_each(|id| _ = self.throws.remove(id));
+        churns.is_empty() && taken.is_empty() && throws.is_empty()
     }
 
     fn wake_follower(&mut self) {

@@ -6,10 +6,9 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use vatkeep_kernel::admin::Command;
 
 use super::{
-    A, B, C, EVERY_ROW, Stage,
+    A, B, C, Stage,
     market::{Condition, Market, PAYER},
 };
 use crate::{
@@ -18,9 +17,6 @@ use crate::{
     site::{Url, until},
     storm::lose_power,
 };
-
-/// Direct legs that have waited this long check their holds.
-const STALE: Duration = Duration::from_millis(1100);
 
 /// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C.
 struct Bank {
@@ -44,7 +40,9 @@ impl Bank {
             let imported = if has_tellers {
                 site.connect(&escrow, &ledger, &json!({"debit": [[1, 1]], "limit": 100})).await?
             } else {
-                site.introduce(&ledger, A).await?
+                let root = site.introduce(&ledger, A).await?;
+                site.change(&escrow, "connect", json!([kernel.to_string(), root.argument()])).await?;
+                root
             };
             legs.push(json!({"ledger": imported.argument(), "account": 1, "amount": amount}));
             ledgers.push(ledger);
@@ -115,38 +113,16 @@ pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
     lose_a_committed_leg(stage, bank, from_b).await
 }
 
-/// Direct legs that have waited commit only once every ledger has said again that its hold stands. B says so, and is cut
-/// off before C does.
-pub async fn a_ledger_of_direct_legs_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
+pub async fn a_ledger_lost_before_the_decision(stage: &mut Stage) -> Result<()> {
     let when = Condition::new(&stage.site, "condition").await?;
     let (bank, cut) = Bank::begin(stage, false, Some(&when)).await?;
+    let from_b = bank.part_from_b(stage).await?;
     drop(cut);
     let funded = || async {
         let status: Value = stage.site.get(&bank.escrow, "status", json!(["s"])).await.ok()?;
         (status["funded"] == true).then_some(())
     };
     until("the settlement to be funded", funded).await?;
-    sleep(STALE).await;
-    let cut = stage.part(A, C).await?;
-    when.fulfil(&stage.site).await?;
-    let asked = || async {
-        let calls =
-            stage.command(A, Command::Calls { vat: None, stuck: false, paging: EVERY_ROW }).await.ok()?;
-        calls.to_string().contains("decide").then_some(())
-    };
-    until("the escrow to ask for its holds", asked).await?;
-    let from_b = bank.part_from_b(stage).await?;
-    drop(cut);
-    lose_a_committed_leg(stage, bank, from_b).await
-}
-
-pub async fn a_ledger_of_direct_legs_lost_before_the_decision(stage: &mut Stage) -> Result<()> {
-    let (bank, cut) = Bank::begin(stage, false, None).await?;
-    let from_b = bank.part_from_b(stage).await?;
-    sleep(STALE).await;
-    drop(cut);
-    let held = || async { stage.site.listing::<Hold>(&bank.ledgers[C], "holds").await.ok()?.pop() };
-    until("the last hold", held).await?;
     stage.site.wipe(B).await?;
     drop(from_b);
 

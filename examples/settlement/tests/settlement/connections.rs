@@ -1,0 +1,107 @@
+//! An escrow settles only with the ledgers that it has connected.
+
+use std::time::Duration;
+
+use super::{
+    conditions::{Conditions, ConditionsCalls},
+    *,
+};
+
+/// The last that settled with ledgers which it had not connected.
+pub const ESCROW_0_5: &[u8] = include_bytes!("../0.5.0/escrow.wasm");
+
+#[test]
+fn a_ledger_that_takes_a_lost_ones_place_spends_nothing_until_it_is_put_right() {
+    let world = World::new();
+    let mut market = Market::direct(&world, escrow::run, ledger::run);
+    market.settle("x", OPENING).wait().unwrap();
+    world.crash(market.banks[0]);
+    [market.banks[0]] = world.kernels();
+    let ledger = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+    ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
+    (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
+    let spend_again = || market.settle("y", OPENING).wait().unwrap_err();
+    assert!(spend_again().message().contains("`connect` it first"));
+    market.connect_roots(market.escrow);
+    assert!(spend_again().message().contains("`reopen`"));
+    assert_eq!((market.outcome("y"), market.balances()[1]), (None, 2 * OPENING));
+}
+
+#[test]
+fn only_the_root_takes_a_connected_reference_for_a_teller_and_only_while_it_is_connected() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let mandate = |name| market.ledgers[0].mandate(name, any_terms()).wait().unwrap();
+    let by = |mandate: Ref<Mandate>| Market { tellers: [mandate.cast(), market.tellers[1]], ..market };
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    desk.settle(by(mandate("hub")).swap("x", 1)).wait().unwrap_err();
+    let paid = by(mandate("hub")).settle("x", 1).wait().unwrap();
+    assert_eq!(market.settle("x", 1).wait(), Ok(paid));
+
+    market.escrow.connect(NAMES[0], mandate("next")).wait().unwrap();
+    by(mandate("hub")).settle("y", 1).wait().unwrap_err();
+    market.escrow.connect("alias", mandate("next")).wait().unwrap();
+    market.escrow.disconnect("alias").wait().unwrap();
+    by(mandate("next")).settle("y", 1).wait().unwrap();
+    market.escrow.disconnect(NAMES[0]).wait().unwrap();
+    by(mandate("next")).settle("z", 1).wait().unwrap_err();
+    assert_eq!(market.balances(), [OPENING - 2, OPENING + 2]);
+}
+
+#[test]
+fn connect_all_keeps_those_that_answer_and_lists_the_rest() {
+    let world = World::new();
+    let market = Market::deployed(&world, escrow::run, ledger::run);
+    let [east, west] = market.tellers.map(Ref::cast);
+    world.cut(market.hub, market.banks[1]);
+    let all = [("east", east), ("west", west), ("no ledger", market.escrow.reference().cast())];
+    let all: Vec<_> = all.map(|(name, it)| (name.to_owned(), it)).into();
+    let failures = market.escrow.connect_all(all).wait().unwrap();
+    assert_eq!(failures.iter().map(|it| &it.ledger).collect::<Vec<_>>(), ["west", "no ledger"]);
+    assert!(market.settle("x", 1).wait().unwrap_err().message().starts_with("leg 1"));
+    let at_east = Market { tellers: [east.cast(); 2], ..market };
+    assert_eq!(at_east.settle("x", 1).wait().unwrap().outcome, Outcome::Committed);
+}
+
+#[test]
+fn a_thousand_connections_fit_in_two_cranks_of_the_escrow() {
+    let world = sandboxed();
+    let market = Market::deployed(&world, vatkeep_vats::ESCROW, ledger::run);
+    let mandate = |name: u32| market.ledgers[0].mandate(name.to_string(), any_terms()).wait().unwrap();
+    let all: Vec<_> = (0..1001).map(|name| (format!("{name:064}"), mandate(name))).collect();
+    assert!(market.escrow.connect_all(&all).wait().unwrap_err().message().contains("at most 1000"));
+    let before = world.status(market.hub).counters.cranks;
+    assert_eq!(market.escrow.connect_all(all[..1000].to_vec()).wait(), Ok(Vec::new()));
+    assert_eq!(world.status(market.hub).counters.cranks - before, 2);
+}
+
+#[test]
+fn what_0_5_had_connected_may_be_named_by_its_mandate_after_the_upgrade() {
+    let world = sandboxed();
+    let mut market = Market::new(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
+    market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
+    let paid = market.settle("x", 1).wait().unwrap();
+    market.upgrade(0);
+    assert_eq!(market.settle("x", 1).wait(), Ok(paid));
+    market.settle("y", 1).wait().unwrap();
+    assert_eq!(market.balances(), [OPENING - 2, OPENING + 2]);
+}
+
+#[test]
+fn a_deal_that_0_5_funded_at_unconnected_ledgers_commits_only_if_they_all_answer() {
+    for (is_silent, outcome) in [(false, Outcome::Committed), (true, Outcome::Refunded)] {
+        let world = sandboxed();
+        let market = Market::direct(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
+        let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        market.escrow.settle(Settlement { when, ..market.swap("x", 250) });
+        world.run();
+        market.upgrade(0);
+        if is_silent {
+            world.cut(market.hub, market.banks[1]);
+        }
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.advance(Duration::from_secs(61));
+        assert_eq!(market.outcome("x"), Some(outcome));
+    }
+}

@@ -1,0 +1,80 @@
+//! The escrow's own timers hide no cycle. Nothing commits after its timeout, or times out before it.
+
+use std::time::Duration;
+
+use super::{
+    conditions::{Conditions, ConditionsCalls},
+    *,
+};
+
+#[test]
+fn settlements_that_wait_on_each_other_end_within_a_minute() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let broker = world.deploy::<Conditions>(market.banks[0], "broker", conditions::run, ());
+    let desk = market.escrow.desk().wait().unwrap();
+    let crossing = broker.cross(desk, market.swap("payment", 1), market.swap("delivery", 1));
+    world.run();
+    assert_eq!(market.open_holds(0), 2);
+    world.advance(Duration::from_secs(60));
+    assert!(crossing.poll().is_some());
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_condition_that_is_on_no_cycle_is_waited_for() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 1) });
+    world.advance(Duration::from_secs(100));
+    world.crash_and_restart(market.hub);
+    world.advance(Duration::from_secs(3000));
+    assert!(market.escrow.status("x").wait().unwrap().unwrap().funded);
+}
+
+#[test]
+fn answers_that_wait_in_the_queue_through_an_outage_commit_nothing_late() {
+    let mut ends = Vec::new();
+    for steps in 0..8 {
+        let world = World::new();
+        let market = Market::native(&world);
+        for id in 0..600 {
+            market.escrow.settle(Settlement { timeout_ms: Some(1000), ..market.swap(&id.to_string(), 1) });
+        }
+        (0..steps * 3).for_each(|_| _ = world.step());
+        world.crash(market.hub);
+        world.advance(Duration::from_secs(20));
+        world.restart(market.hub);
+        world.advance(Duration::from_secs(5));
+        for row in &market.escrow.outcomes(None, Some(1000), None).wait().unwrap().rows[1..] {
+            let took_ms = row.at.0 - row.submitted.unwrap().0;
+            assert_eq!(row.outcome == Outcome::Committed, took_ms < 1000, "{row:?}");
+            ends.push(row.outcome);
+        }
+    }
+    assert!(ends.contains(&Outcome::Committed) && ends.contains(&Outcome::Refunded));
+}
+
+#[test]
+fn a_check_of_holds_that_finds_the_outbox_full_waits_for_room_until_the_timeout() {
+    for (cut_s, outcome) in [(2, Outcome::Committed), (61, Outcome::Refunded)] {
+        let world = room::tight();
+        let market = Market::native(&world);
+        let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        let fund = |id: u32| {
+            let deal = market.escrow.settle(Settlement { when, ..market.swap(&id.to_string(), 1) });
+            world.advance(Duration::from_secs(1));
+            deal
+        };
+        let deals: Vec<_> = (0..30).map(fund).collect();
+        // With another mandate, they need every ledger's answer.
+        let mandate = market.ledgers[1].mandate("another", any_terms()).wait().unwrap();
+        market.escrow.connect(NAMES[1], mandate).wait().unwrap();
+        world.cut(market.hub, market.banks[1]);
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.advance(Duration::from_secs(cut_s));
+        world.heal();
+        deals.into_iter().for_each(|deal| assert_eq!(deal.wait().unwrap().outcome, outcome));
+    }
+}

@@ -1,0 +1,66 @@
+//! Connects each escrow to the ledgers that its kernel's streams may use.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use vatkeep_rig::examples;
+
+use super::{Program, Roster, Site, generation};
+use crate::{
+    plan::Plan,
+    workload::{Kind, Workload},
+};
+
+const CALLS_AT_ONCE: usize = 32;
+
+impl Workload {
+    /// Whether the escrows of `origin` connect the ledgers of `peer`.
+    pub fn settles_at(&self, origin: usize, peer: usize) -> bool {
+        let mut streams = self.streams.iter().map(|stream| stream.get_ref());
+        self.peers[origin].contains_key(&peer)
+            && streams.any(|stream| {
+                stream.mix.keys().any(|kind| kind.is_settlement())
+                    && self.members(&stream.origin).contains(&origin)
+                    && self.members(&stream.targets).contains(&peer)
+            })
+    }
+}
+
+/// `peers` has the rosters of the kernels to connect to.
+pub async fn connect(
+    site: &Site,
+    kernel: usize,
+    escrows: &[Program],
+    peers: Vec<(usize, &Roster)>,
+) -> Result<()> {
+    let (client, throws) = (&site.kernels[kernel].client, &throws(site, kernel));
+    let peers: &Vec<_> =
+        &peers.into_iter().filter(|(peer, _)| site.workload.settles_at(kernel, *peer)).collect();
+    // Neighbouring calls go to different peers.
+    let one = |pair: usize| async move {
+        let (escrow, (peer, roster)) = (pair / peers.len(), peers[pair % peers.len()]);
+        let mut ledgers = Vec::new();
+        for (place, (station, ledger)) in roster.iter().enumerate() {
+            // A new generation takes no lost ledger's place.
+            let name = format!("{peer}.{}.{place}", generation(site, peer));
+            if throws.contains(&(escrow, peer, place)) {
+                ledgers.push((format!("{name} throws"), *station));
+            }
+            ledgers.push((name, *ledger));
+        }
+        examples::connect_all(client, escrows[escrow].example, &ledgers).await
+    };
+    Ok(stream::iter(0..escrows.len() * peers.len())
+        .map(one)
+        .buffer_unordered(CALLS_AT_ONCE)
+        .try_collect()
+        .await?)
+}
+
+/// The escrow of each of this kernel's throws, and the kernel and station at which it throws.
+fn throws(site: &Site, kernel: usize) -> BTreeSet<(usize, usize, usize)> {
+    let plan = site.workload.uses(Kind::Throw).then(|| Plan::new(&site.workload)).into_iter().flatten();
+    let throws = plan.filter(|op| op.kind == Kind::Throw && op.origin == kernel);
+    throws.map(|op| (op.escrow, op.legs[1].kernel, op.legs[1].ledger)).collect()
+}
