@@ -13,7 +13,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use smol_str::SmolStr;
 use vatkeep_abi::{Code, Rejection};
-use vatkeep_wire::{Question, Receipt, Target};
+use vatkeep_wire::{
+    Entry, Question, Receipt, Target,
+    trace::{Party, Trace},
+};
 
 use crate::{
     graph::Way,
@@ -73,6 +76,15 @@ pub(crate) enum ToPairs {
     DropRelay(PromiseId, Box<Relay>),
     /// All that was put off behind the stored sequels is done.
     EndSequels,
+    /// The promise is garbage, so no mention may bring it back.
+    Disown(PromiseId),
+    /// Part of a trace.
+    Collector(PairId, Box<Entry<'static>>),
+    /// A trace would ask this incarnation, which the peer of `source` has named, if there were a pair with it.
+    Meet {
+        party: Party,
+        source: Option<PairId>,
+    },
 }
 
 /// A call for a peer. The pair gives `result` the number of its entry.
@@ -86,9 +98,12 @@ pub(crate) struct Outgoing {
     pub expires_in_ms: Option<u64>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all of it is calls")]
 pub(crate) enum ToVats {
     /// A client's call has been admitted. Its result has a number, and no row yet.
     Call { way: Way, call: Call, result: PromiseId, key: Option<OutcomeKey> },
+    /// The promise waits on itself.
+    Stuck(PromiseId),
 }
 
 /// A promise that a client waits for, or that has a key, has settled. `owner` stores the outcome.
@@ -105,6 +120,13 @@ pub(crate) enum ToKernel {
     Job(Work),
     /// The promise has begun to wait for something older than itself.
     Waits(PromiseId),
+    /// Part of a trace has come by this pair. `behind` are the kernels that it passed before, its author first.
+    Trace {
+        pair: PairId,
+        ahead: Vec<Party>,
+        behind: Vec<Party>,
+        trace: Trace,
+    },
 }
 
 #[derive(Default)]

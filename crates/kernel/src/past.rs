@@ -3,13 +3,13 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::Hasher128;
-use vatkeep_wire::Tag;
+use vatkeep_wire::{Export, Tag, trace::Party};
 
 use crate::{
     ClientValue, Refusal,
     admin::Mode,
-    secrets::Purpose,
-    state::{Identity, Import, Tables, VatId},
+    secrets::{Purpose, Secrets},
+    state::{Identity, Import, ObjectId, Tables, VatId},
 };
 
 #[derive(Clone, Copy)]
@@ -22,6 +22,19 @@ impl<'a> Past<'a> {
     #[inline]
     pub fn new(identity: &'a Identity, db: &'a Tables) -> Self {
         Self { identity, db }
+    }
+
+    pub fn party(self) -> Party {
+        Party { id: self.identity.id, incarnation: self.identity.incarnation }
+    }
+
+    /// The name of our object that branch `born` made.
+    pub fn export_name(self, secrets: &Secrets, id: ObjectId, born: u32) -> Export {
+        let branch = secrets.branches[born as usize].id;
+        Export {
+            number: id.0,
+            tag: self.identity.sign_as(self.identity.incarnation, Purpose::Tag, branch, id.0),
+        }
     }
 
     fn row(self, key: u8) -> Option<u64> {

@@ -6,8 +6,9 @@ use crate::{
     Errand, ErrandId, Kernel, Now, Request, RequestId,
     admin::HostFailure,
     clients::ClientStep,
+    cycles::{Advance, CollectorStep},
     graph::By,
-    mail::ToKernel,
+    mail::{ToKernel, ToPairs},
     schedule::Source,
     state::{Borrower, SequelStage, Timer},
     timers::Dial,
@@ -52,7 +53,10 @@ impl Kernel {
             } else if let Some(mail) = self.mail.kernel.pop_front() {
                 match mail {
                     ToKernel::Job(work) => self.add_job(work),
-                    ToKernel::Waits(promise) => self.note_new_wait(promise),
+                    ToKernel::Waits(promise) => CollectorStep::of(self).note_new_wait(promise),
+                    ToKernel::Trace { pair, ahead, behind, trace } => {
+                        CollectorStep::of(self).take_trace(pair, &ahead, behind, trace)
+                    }
                 }
             } else if self.vats.has_acts() {
                 VatStep::of(self).resume_acts();
@@ -207,6 +211,60 @@ impl Kernel {
             }
             Timer::Outcome(_) | Timer::Outcomes(_) => {}
         }
+    }
+
+    pub(crate) fn advance_trace(&mut self) -> bool {
+        let has_answered = CollectorStep::of(self).answer_next();
+        self.deliver_mail();
+        let (advance, rows, mut count) =
+            (CollectorStep::of(self).advance_own_traces(), self.limits.step_rows(), 0);
+        match advance {
+            None => return has_answered,
+            Some(Advance::Done) => {}
+            Some(Advance::Finish(trace, at_risk)) => {
+                if self.is_at_hand(Source::Cycles, |kernel| {
+                    CollectorStep::of(kernel).need_to_finish(trace);
+                    at_risk.iter().for_each(|id| VatStep::of(kernel).need_to_settle(*id, &[]));
+                }) {
+                    CollectorStep::of(self).finish_trace(trace);
+                }
+            }
+            Some(Advance::Disown) => self.disown_condemned(),
+            Some(Advance::Empty) => {
+                let slots = self.cycles.next_condemned(rows);
+                if self.is_at_hand(Source::Cycles, |kernel| {
+                    kernel.cycles.need_acquitted(rows, &mut kernel.graph);
+                    count = VatStep::of(kernel).need_to_empty_some(&slots);
+                }) {
+                    let emptied = self.with_vats(|vats| vats.empty_some(&slots[..count]));
+                    self.cycles.advance_verdict(emptied, rows, &mut self.graph);
+                }
+            }
+        }
+        true
+    }
+
+    /// Each is logged again with its value, so a step takes only what it has room for.
+    fn disown_condemned(&mut self) {
+        let mut ids = self.cycles.next_to_disown(self.limits.step_rows());
+        if self
+            .is_at_hand(Source::Cycles, |kernel| ids.truncate(VatStep::of(kernel).need_to_disown_some(&ids)))
+        {
+            for id in ids {
+                self.cycles.note_disowned(id);
+                self.mail.post(ToPairs::Disown(id));
+                self.deliver_mail();
+                if self.log.is_step_full() {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub(crate) fn next_trace_us(&self) -> Option<u64> {
+        self.cycles
+            .due_us(&self.graph, &self.limits, &self.clock)
+            .filter(|_| !self.waits.is_waiting(Source::Cycles))
     }
 
     pub(crate) fn next_timer_us(&self) -> Option<u64> {

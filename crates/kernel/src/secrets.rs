@@ -101,20 +101,11 @@ impl Kernel {
     }
 
     fn sign(&self, purpose: Purpose, branch: u64, number: u64) -> Tag {
-        self.sign_as(self.identity.incarnation, purpose, branch, number)
+        self.identity.sign_as(self.identity.incarnation, purpose, branch, number)
     }
 
-    fn sign_as(&self, incarnation: Incarnation, purpose: Purpose, branch: u64, number: u64) -> Tag {
-        let mut hasher = self.identity.signer(purpose);
-        for part in [incarnation.0, branch, number] {
-            hasher.write_u64(part.to_le());
-        }
-        Tag(hasher.finish128().as_bytes())
-    }
-
-    /// The name of our object that branch `born` made.
     pub(crate) fn export_name(&self, id: ObjectId, born: u32) -> Export {
-        Export { number: id.0, tag: self.sign(Purpose::Tag, self.secrets.branches[born as usize].id, id.0) }
+        self.past().export_name(&self.secrets, id, born)
     }
 
     /// The name by which we know our promise if it is passed back to us during this boot.
@@ -156,7 +147,7 @@ impl Kernel {
 
     /// Whether that incarnation made the mark, on this store or on one that began from a backup of it.
     pub(crate) fn is_mark_of(&self, incarnation: Incarnation, mark: Mark) -> bool {
-        mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
+        mark.proof == self.identity.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
     }
 
     /// `given` is what this history gave the peer on their last connection.
@@ -188,5 +179,13 @@ impl Identity {
         let mut hasher = SipHasher24::new_with_key(&self.secret);
         hasher.write_u8(purpose as u8);
         hasher
+    }
+
+    pub fn sign_as(&self, incarnation: Incarnation, purpose: Purpose, branch: u64, number: u64) -> Tag {
+        let mut hasher = self.signer(purpose);
+        for part in [incarnation.0, branch, number] {
+            hasher.write_u64(part.to_le());
+        }
+        Tag(hasher.finish128().as_bytes())
     }
 }

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use vatkeep_wire::trace::{Fact, MAX_SEEDS, Seed, Trace};
 
 use super::{
+    CollectorStep,
     explore::{SESSION_US, Session},
     relay::Asker,
     tracer::ANSWER_US,
 };
-use crate::{Kernel, schedule::Source, state::PairId, waits::Probing};
+use crate::{schedule::Source, state::PairId, waits::Probing};
 
 /// How many batches' nodes all peers' traces together may explore in one kernel, whole ones apart.
 const BATCHES_IN_ALL: usize = 8;
@@ -33,7 +34,7 @@ pub(super) struct Slice {
     pub rows: usize,
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
     /// Once the room is used up, only those that have had their share of it go without.
     fn has_room_to_explore(&self, pair: PairId) -> bool {
         let mut loads = BTreeMap::from([(pair, 0)]);
@@ -81,7 +82,7 @@ impl Kernel {
             session.question = Some(Question::Explore(slice));
             is_full || is_due || !session.has_more()
         } else {
-            self.is_at_hand(Source::Cycles, |kernel| _ = kernel.changes(&session))
+            self.is_at_hand(Source::Cycles, |step| _ = step.changes(&session))
         };
         let session = if is_ready { self.answer_now(session) } else { Some(session) };
         self.cycles.sessions.extend(session);

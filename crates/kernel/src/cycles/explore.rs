@@ -14,18 +14,18 @@ use siphasher::sip::SipHasher24;
 use vatkeep_abi::Until;
 use vatkeep_wire::{
     Export,
-    trace::{Fact, MAX_CHANGED, Party, Seed, Trace},
+    trace::{Fact, MAX_CHANGED, Seed, Trace},
 };
 
 use super::{
-    Quarry, Reach,
+    CollectorStep, Quarry, Reach,
     answer::{Question, Slice},
     lanes::Lane,
     relay::Asker,
     rooted::Rooted,
 };
 use crate::{
-    Kernel, Lookup,
+    Lookup,
     graph::Watch,
     schedule::Source,
     state::{
@@ -164,11 +164,7 @@ fn proof(name: Export, trace: u64) -> u64 {
     hasher.finish()
 }
 
-impl Kernel {
-    pub(super) fn own_party(&self) -> Party {
-        Party { id: self.identity.id, incarnation: self.identity.incarnation }
-    }
-
+impl CollectorStep<'_> {
     /// Begins our part of a trace, in place of the same tracer's last one for that quarry and lane.
     pub(super) fn begin_session(
         &mut self,
@@ -219,8 +215,7 @@ impl Kernel {
         let (rows, before) = (self.limits.step_rows(), slice.facts.len());
         if !session.seeds.is_empty() {
             let from = session.seeds.len().saturating_sub(rows);
-            let needs =
-                |kernel: &mut Self| session.seeds[from..].iter().for_each(|seed| kernel.need_seed(*seed));
+            let needs = |step: &mut Self| session.seeds[from..].iter().for_each(|seed| step.need_seed(*seed));
             if !self.is_at_hand(Source::Cycles, needs) {
                 return;
             }
@@ -282,18 +277,18 @@ impl Kernel {
     /// If it is not, those after it are fetched too.
     fn is_next_node_at_hand(&mut self, session: &Session) -> bool {
         let (frontier, likeliest) = (&session.frontier, session.tracer.as_ref().map(|asker| asker.pair));
-        let need = |kernel: &mut Self, nth: usize| {
+        let need = |step: &mut Self, nth: usize| {
             let place = if session.reach == Reach::Alone { nth } else { frontier.len() - 1 - nth };
-            kernel.need_node(frontier[place], session.quarry, likeliest);
+            step.need_node(frontier[place], session.quarry, likeliest);
         };
-        self.is_at_hand(Source::Cycles, |kernel| {
+        self.is_at_hand(Source::Cycles, |step| {
             match (frontier.len(), session.maps.last()) {
-                (1.., _) => need(kernel, 0),
-                (0, Some(from)) => kernel.need_maps(from),
+                (1.., _) => need(step, 0),
+                (0, Some(from)) => step.need_maps(from),
                 (0, None) => {}
             }
-            if kernel.waits.misses().any() {
-                (1..frontier.len().min(kernel.limits.step_rows())).for_each(|nth| need(kernel, nth));
+            if step.waits.misses().any() {
+                (1..frontier.len().min(step.limits.step_rows())).for_each(|nth| need(step, nth));
             }
         })
     }
@@ -325,10 +320,11 @@ impl Kernel {
                     .filter(|counts| counts.exports > 0)
                     .and(self.graph.objects().peek(&id))?
                     .born;
-                (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
+                (proof(self.past.export_name(self.secrets, id, born), session.id) == shown)
+                    .then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
-                Some(self.db.answers.get(&(self.peers.find(asker)?, question))?.promise()?.into())
+                Some(self.pair_rows.answer(self.peers.find(asker)?, question)?.promise()?.into())
             }
             _ => None,
         }
@@ -339,9 +335,7 @@ impl Kernel {
         let Some(counts) = self.graph.peek_counts(slot) else { return false };
         counts.holds.rooted > 0
             || match slot {
-                Slot::Object(id) => {
-                    self.graph.objects().peek(&id).is_some_and(|it| !it.has_edges(&self.vats))
-                }
+                Slot::Object(id) => self.graph.objects().peek(&id).is_some_and(|it| !it.has_edges(self.vats)),
                 Slot::Promise(id) => self.graph.promises().peek(&id).is_some_and(|it| it.slots().is_empty()),
             }
     }
@@ -400,7 +394,7 @@ impl Kernel {
 
     fn describe_maps(&mut self, session: &mut Session, from: MapKey, facts: &mut Vec<Fact>) {
         let (owner, mut left, first_fact) = (from.0, self.limits.slice_rows, facts.len());
-        self.vats.rows().maps.scan_within(Scope::Owner, &from, |key, value| {
+        self.vat_reader.rows().maps.scan_within(Scope::Owner, &from, |key, value| {
             if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
                 // Past the limit, the rest of the map is one edge.
                 match session.limit {
@@ -427,7 +421,7 @@ impl Kernel {
 
     fn describe_wait(&mut self, session: &mut Session, id: PromiseId, facts: &mut Vec<Fact>) {
         let (slot, node) = (Slot::Promise(id), id.0);
-        let (vats, rows) = self.vats.with_rows();
+
         let (awaited, any) = match self.graph.decider(id).cloned() {
             Some(Decider::Behind(other) | Decider::Follows(other)) => (vec![other], false),
             Some(Decider::Peer { pair, question, .. }) if !self.peers[pair].has_ended() => {
@@ -435,15 +429,15 @@ impl Kernel {
                 return facts.push(self.remote(
                     node,
                     pair,
-                    Seed::Promise { asker: self.own_party(), question },
+                    Seed::Promise { asker: self.past.party(), question },
                 ));
             }
-            Some(Decider::Suspended(call)) => match rows.suspended.get(&call) {
+            Some(Decider::Suspended(call)) => match self.vat_reader.rows().suspended.get(&call) {
                 // A join that a rejection would end can wake as long as any of its promises can settle.
                 Some(call)
                     if call.stage == Stage::Waiting
                         && call.deadline.is_none()
-                        && !vats[call.vat].row.terminated =>
+                        && !self.vats[call.vat].row.terminated =>
                 {
                     let (promises, until) = (call.promises.clone(), call.until);
                     // A promise that has settled but not yet told this call may be about to wake it.

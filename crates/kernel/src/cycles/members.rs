@@ -14,8 +14,8 @@ use vatkeep_wire::{
     trace::{Party, Seed},
 };
 
-use super::{Quarry, relay::MAX_RELAYS};
-use crate::{Kernel, state::PairId};
+use super::{CollectorStep, Quarry, relay::MAX_RELAYS};
+use crate::{mail::ToPairs, state::PairId};
 
 /// A member's place in its trace.
 pub(super) type Place = usize;
@@ -113,6 +113,8 @@ pub(super) struct Members {
     all_mentions: usize,
     copies: usize,
     routed: usize,
+    /// Those that the pairs have been asked to meet, and on whose word.
+    introduced: BTreeSet<(Party, Option<PairId>)>,
 }
 
 impl Members {
@@ -127,6 +129,7 @@ impl Members {
             all_mentions: 0,
             copies: 0,
             routed: 0,
+            introduced: BTreeSet::new(),
         }
     }
 
@@ -177,7 +180,20 @@ impl Members {
     }
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
+    /// Has the pairs meet a kernel that [`Self::enlist`] would want a pair with. Returns whether to let them, and come back.
+    pub(super) fn introduce(&mut self, members: &mut Members, named_by: Place, party: Party) -> bool {
+        let source = members.all[named_by].pair;
+        let is_new = members.spokesman(named_by, party).is_none()
+            && self.peers.is_member(party.id)
+            && self.peers.find(party).is_none()
+            && members.introduced.insert((party, source));
+        if is_new {
+            self.mail.post(ToPairs::Meet { party, source });
+        }
+        is_new
+    }
+
     /// The member that speaks for `party` to the one that named it, which is added if there is none.
     pub(super) fn enlist(
         &mut self,
@@ -204,14 +220,14 @@ impl Kernel {
 
     /// A new member, silent from the start if its answer could not come in time.
     fn find_route(&mut self, party: Party, named_by: &Member, quarry: Quarry) -> Member {
-        let direct = self.pair_with(party, named_by.pair).ok().filter(|pair| self.can_ask(*pair));
+        let direct = self.peers.find(party).filter(|pair| self.can_ask(*pair));
         let is_connected = direct.is_some_and(|pair| self.peers[pair].link.is_some());
         let is_quicker =
             quarry == Quarry::Deadlock && !is_connected && (1..SHORT_ROUTE).contains(&named_by.route.len());
         let (route, pair) = if (direct.is_none() || is_quicker) && named_by.route.len() <= MAX_RELAYS {
             // This has it dialled, for the next trace.
             if let Some(pair) = direct {
-                self.send(pair, &Entry::Ping);
+                self.send(pair, Entry::Ping);
             }
             ([&named_by.route[..], &[party]].concat(), named_by.pair)
         } else {

@@ -18,13 +18,23 @@ mod tracer;
 
 use std::collections::BTreeSet;
 
+use smallvec::SmallVec;
+use vatkeep_wire::Entry;
+
 use crate::{
-    Kernel,
-    graph::{Quarry, Watch, broken},
+    Kernel, Limits,
+    admin::Counters,
+    clock::Clock,
+    commit::Log,
+    graph::{Graph, Quarry, Watch},
+    mail::{Mail, ToPairs},
+    past::Past,
+    peers::{PairRows, Peers},
     schedule::Source,
-    state::{PromiseId, Slot},
-    vats::VatStep,
-    waits::Probing,
+    secrets::Secrets,
+    state::{ExportRow, ObjectId, PairId, PromiseId, Slot},
+    vats::{VatReader, Vats},
+    waits::{Probing, Waits},
 };
 
 pub(crate) const BATCH_NODES: usize = 1 << 16;
@@ -77,6 +87,8 @@ pub(crate) struct Cycles {
     /// The most that we have described in one whole trace. No peer can raise it past what our own store holds, so it
     /// bounds what we take from each of them.
     largest_part: usize,
+    /// The pair that the last search for an object's exports found one in.
+    last_exporter: PairId,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.
     condemned: Vec<Slot>,
     /// The promises among them whose rows do not say so yet. Nothing is emptied while there are any, so a restart that
@@ -95,108 +107,149 @@ impl Cycles {
     fn has_verdict(&self) -> bool {
         !self.condemned.is_empty() || self.acquitted.is_some()
     }
+
+    pub fn due_us(&self, graph: &Graph, limits: &Limits, clock: &Clock) -> Option<u64> {
+        let own =
+            [self.has_verdict().then_some(0), self.next_pile(graph, limits, clock).map(|(due_us, _)| due_us)];
+        let running = self.traces.all().map(tracer::Tracer::due_us);
+        let sessions = self.sessions.iter().map(explore::Session::due_us);
+        own.into_iter().flatten().chain(running).chain(sessions).min()
+    }
+
+    /// The next of the promises that must be disowned before anything is emptied.
+    pub fn next_to_disown(&self, most: usize) -> Vec<PromiseId> {
+        self.to_disown.iter().copied().take(most).collect()
+    }
+
+    pub fn note_disowned(&mut self, id: PromiseId) {
+        self.to_disown.remove(&id);
+    }
+
+    pub fn next_condemned(&self, most: usize) -> Vec<Slot> {
+        self.condemned.iter().rev().take(most).copied().collect()
+    }
+
+    /// A probe for [`Self::advance_verdict`].
+    pub fn need_acquitted(&self, most: usize, graph: &mut Graph) {
+        self.acquitted
+            .iter()
+            .flat_map(|(slots, _)| slots.iter().rev().take(most))
+            .for_each(|slot| graph.need(*slot));
+    }
+
+    /// The vats have emptied so many of the condemned. Also clears some of the suspects that were found alive.
+    pub fn advance_verdict(&mut self, emptied: usize, most: usize, graph: &mut Graph) {
+        self.condemned.truncate(self.condemned.len() - emptied);
+        let Some((slots, watch)) = &mut self.acquitted else { return };
+        for slot in slots.drain(slots.len().saturating_sub(most)..).filter(|slot| !watch.has_changed(*slot)) {
+            graph.acquit(slot);
+        }
+        self.acquitted.take_if(|(slots, _)| slots.is_empty());
+    }
 }
 
-impl Kernel {
-    pub(crate) fn next_trace_us(&self) -> Option<u64> {
-        let cycles = &self.cycles;
-        let own = [cycles.has_verdict().then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
-        let running = cycles.traces.all().map(tracer::Tracer::due_us);
-        let sessions = cycles.sessions.iter().map(explore::Session::due_us);
-        own.into_iter()
-            .flatten()
-            .chain(running)
-            .chain(sessions)
-            .min()
-            .filter(|_| !self.waits.is_waiting(Source::Cycles))
+/// What a step of our own traces has come to. The rest need other owners' rows, so the router takes them.
+pub(crate) enum Advance {
+    Done,
+    /// A trace has heard all that it will, and may reject these promises.
+    Finish(Finished, Vec<PromiseId>),
+    Disown,
+    Empty,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Finished(Quarry, lanes::Lane);
+
+/// All that a step of the collector can touch. It runs alone, and changes only the graph's lists of suspects.
+pub(crate) struct CollectorStep<'a> {
+    cycles: &'a mut Cycles,
+
+    limits: &'a Limits,
+    clock: &'a Clock,
+    log: &'a Log,
+    past: Past<'a>,
+    vats: &'a Vats,
+    vat_reader: VatReader<'a>,
+    peers: &'a Peers,
+    pair_rows: PairRows<'a>,
+
+    graph: &'a mut Graph,
+
+    secrets: &'a mut Secrets,
+    waits: &'a mut Waits,
+    counters: &'a mut Counters,
+    mail: &'a mut Mail,
+}
+
+impl Probing for CollectorStep<'_> {
+    fn waits(&mut self) -> &mut Waits {
+        self.waits
+    }
+}
+
+impl<'a> CollectorStep<'a> {
+    pub fn of(kernel: &'a mut Kernel) -> Self {
+        let Kernel { cycles, limits, clock, log, peers, graph, secrets, waits, counters, mail, .. } = kernel;
+        let (past, pair_rows) = (Past::new(&kernel.identity, &kernel.db), PairRows::new(&kernel.db));
+        let vat_reader = kernel.vats.reader();
+        Self {
+            cycles,
+            limits,
+            clock,
+            log,
+            past,
+            vats: vat_reader.vats,
+            vat_reader,
+            peers,
+            pair_rows,
+            graph,
+            secrets,
+            waits,
+            counters,
+            mail,
+        }
     }
 
-    pub(crate) fn advance_trace(&mut self) -> bool {
+    /// Works on a question that any trace has asked of us. Returns false if there is none.
+    pub fn answer_next(&mut self) -> bool {
         let now = self.clock.now.steady_us;
         self.cycles.sessions.retain(|session| session.question.is_some() || session.expires_us > now);
-        let has_answered = !self.waits.is_waiting(Source::Cycles) && self.advance_answer();
-        !self.waits.is_waiting(Source::Cycles) && self.advance_own_traces() | has_answered
+        !self.waits.is_waiting(Source::Cycles) && self.advance_answer()
     }
 
-    fn advance_own_traces(&mut self) -> bool {
-        let now = self.clock.now.steady_us;
-        if self.advance_tracers(Quarry::Deadlock) {
-            return true;
+    /// Returns `None` if there is nothing to do.
+    pub fn advance_own_traces(&mut self) -> Option<Advance> {
+        if self.waits.is_waiting(Source::Cycles) {
+            return None;
         }
-        if let Some((_, pile)) = self.next_pile().filter(|(due_us, _)| *due_us <= now) {
-            if !self.is_at_hand(Source::Cycles, |kernel| kernel.need_suspects(pile)) {
-                return false;
+        if let advance @ Some(_) = self.advance_tracers(Quarry::Deadlock) {
+            return advance;
+        }
+        match self.cycles.next_pile(self.graph, self.limits, self.clock) {
+            Some((due_us, pile)) if due_us <= self.clock.now.steady_us => {
+                self.is_at_hand(Source::Cycles, |step| step.need_suspects(pile))
+                    .then(|| self.begin_trace(pile))?;
+                Some(Advance::Done)
             }
-            self.begin_trace(pile);
-        } else if !self.cycles.to_disown.is_empty() {
-            return self.disown_condemned();
-        } else if self.cycles.has_verdict() {
-            let mut count = 0;
-            if !self.is_at_hand(Source::Cycles, |kernel| count = kernel.need_verdicts()) {
-                return false;
-            }
-            self.empty_condemned(count);
-            self.clear_acquitted();
-        } else {
-            return self.advance_tracers(Quarry::Garbage);
-        }
-        true
-    }
-
-    fn clear_acquitted(&mut self) {
-        let rows = self.limits.step_rows();
-        let Some((slots, watch)) = &mut self.cycles.acquitted else { return };
-        for slot in slots.drain(slots.len().saturating_sub(rows)..).filter(|slot| !watch.has_changed(*slot)) {
-            self.graph.acquit(slot);
-        }
-        self.cycles.acquitted.take_if(|(slots, _)| slots.is_empty());
-    }
-
-    /// Each is logged again with its value, so a step takes only what it has room for. Returns false if they are cold.
-    fn disown_condemned(&mut self) -> bool {
-        let mut ids = Vec::from_iter(self.cycles.to_disown.iter().copied().take(self.limits.step_rows()));
-        let needs = |kernel: &mut Self| {
-            ids.truncate(kernel.need_some(&ids, |kernel, node| VatStep::of(kernel).need_to_disown(node)))
-        };
-        if !self.is_at_hand(Source::Cycles, needs) {
-            return false;
-        }
-        for id in ids {
-            self.cycles.to_disown.remove(&id);
-            self.disown_promise(id);
-            if self.log.is_step_full() {
-                break;
-            }
-        }
-        true
-    }
-
-    /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.
-    fn empty_condemned(&mut self, count: usize) {
-        for _ in 0..count {
-            let slot = self.cycles.condemned.pop().expect("they were just counted");
-            self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
-            // A promise may have left its body to its keys.
-            if self.log.is_step_full() {
-                break;
-            }
+            _ if !self.cycles.to_disown.is_empty() => Some(Advance::Disown),
+            _ if self.cycles.has_verdict() => Some(Advance::Empty),
+            _ => self.advance_tracers(Quarry::Garbage),
         }
     }
 
-    fn empty(&mut self, slot: Slot) -> Option<()> {
-        use crate::state::{Kind, PromiseState};
-        let code = vatkeep_abi::Code::NoSuchObject;
-        match slot {
-            Slot::Object(id) => matches!(self.graph.objects().get(&id)?.kind, Kind::Local(_))
-                .then(|| self.with_vats(|vats| vats.empty_object(id, code))),
-            Slot::Promise(id) => {
-                self.graph.leave_body_to_keys(id, &mut self.log);
-                let promise = self.graph.promise_mut(id)?;
-                let slots = promise.slots().to_vec();
-                promise.state = PromiseState::Settled(Err(broken(code)).into());
-                self.graph.release_all(&slots, crate::graph::By::Node(slot));
-                Some(())
-            }
-        }
+    fn send(&mut self, pair: PairId, entry: Entry<'static>) {
+        self.mail.post(ToPairs::Collector(pair, entry.into()));
+    }
+
+    fn find_exports(
+        &mut self,
+        id: ObjectId,
+        count: u32,
+        likeliest: Option<PairId>,
+    ) -> SmallVec<[(PairId, ExportRow); 2]> {
+        let found =
+            self.pair_rows.exports(self.peers, id, count, likeliest.unwrap_or(self.cycles.last_exporter));
+        found.last().inspect(|(pair, _)| self.cycles.last_exporter = *pair);
+        found
     }
 }

@@ -2,19 +2,15 @@
 
 use vatkeep_wire::trace::Seed;
 
-use super::Quarry;
-use crate::{
-    Kernel,
-    state::{Decider, Kind, MapKey, ObjectId, PairId, Scope, Slot, first_map_key},
-    vats::VatStep,
-};
+use super::{CollectorStep, Quarry};
+use crate::state::{Decider, Kind, MapKey, ObjectId, PairId, Scope, Slot, first_map_key};
 
-impl Kernel {
+impl CollectorStep<'_> {
     pub(super) fn need_seed(&mut self, seed: Seed) {
         match seed {
             Seed::Object { number, .. } => _ = self.graph.peek_counts(ObjectId(number).into()),
             Seed::Promise { asker, question } => {
-                _ = self.peers.find(asker).map(|pair| self.db.answers.get(&(pair, question)))
+                _ = self.peers.find(asker).map(|pair| self.pair_rows.need_answer(pair, question))
             }
         }
     }
@@ -35,7 +31,8 @@ impl Kernel {
             }
             (Slot::Promise(id), Quarry::Deadlock) => {
                 if let Some(&Decider::Suspended(call)) = self.graph.decider(id) {
-                    let awaited = self.vats.rows().suspended.get(&call).map(|call| call.promises.clone());
+                    let awaited =
+                        self.vat_reader.rows().suspended.get(&call).map(|call| call.promises.clone());
                     awaited.iter().flatten().for_each(|id| _ = self.graph.promises().get(id));
                 }
             }
@@ -45,30 +42,9 @@ impl Kernel {
 
     pub(super) fn need_maps(&mut self, from: &MapKey) {
         let mut left = self.limits.slice_rows + 1;
-        self.vats.rows().maps.scan_within(Scope::Owner, from, |_, _| {
+        self.vat_reader.rows().maps.scan_within(Scope::Owner, from, |_, _| {
             left -= 1;
             left > 0
         });
-    }
-
-    /// Goes through `nodes` until it has read a step's worth of bytes, and returns how many that took. It takes at least one.
-    pub(super) fn need_some<T: Copy>(&mut self, nodes: &[T], need: fn(&mut Self, T)) -> usize {
-        let full_bytes = self.log.backing().loaded_bytes.get() + self.log.step_bytes() as usize;
-        let last = nodes.iter().position(|node| {
-            need(self, *node);
-            self.log.backing().loaded_bytes.get() >= full_bytes
-        });
-        last.map_or(nodes.len(), |last| last + 1)
-    }
-
-    /// For the next slice of each verdict. Returns how many of the condemned are in it.
-    pub(super) fn need_verdicts(&mut self) -> usize {
-        let rows = self.limits.step_rows();
-        let last = |slots: &[Slot]| Vec::from_iter(slots.iter().rev().take(rows).copied());
-        let acquitted = self.cycles.acquitted.as_ref().map(|(slots, _)| last(slots));
-        self.graph.need_all(&acquitted.unwrap_or_default());
-        self.need_some(&last(&self.cycles.condemned), |kernel, node| {
-            VatStep::of(kernel).need_to_dismantle(node)
-        })
     }
 }

@@ -10,10 +10,10 @@ use vatkeep_wire::{
     trace::{Party, Seed, Trace},
 };
 
-use super::{Quarry, members::Member};
+use super::{CollectorStep, Quarry, members::Member};
 use crate::{
-    Kernel,
     peers::MAX_ENTRY_BYTES,
+    policy::Policy,
     state::{Load, PairId},
 };
 
@@ -63,7 +63,7 @@ impl Relayed {
     }
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
     /// Whether an answer could come in time. A peer that is away is sent one entry, which has it dialled.
     pub(super) fn can_ask(&self, pair: PairId) -> bool {
         let pair = &self.peers[pair];
@@ -78,8 +78,8 @@ impl Kernel {
     pub(super) fn send_trace(&mut self, pair: PairId, ahead: Vec<Party>, behind: Vec<Party>, trace: Trace) {
         let trace = carried(trace);
         match ahead.is_empty() && behind.is_empty() {
-            true => self.send(pair, &Entry::Trace(trace)),
-            false => self.send(pair, &Entry::Relay { ahead, behind, trace }),
+            true => self.send(pair, Entry::Trace(trace)),
+            false => self.send(pair, Entry::Relay { ahead, behind, trace }),
         };
     }
 
@@ -115,24 +115,26 @@ impl Kernel {
 
     fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {
         let load = Load { entries: 1, bytes: 0 };
-        let is_open =
-            |onward: &PairId| self.can_ask(*onward) && self.policy().outbox_has_room(*onward, load, load);
+        let Self { limits, clock, log, vats, peers, .. } = *self;
+        let policy = Policy { limits, clock, log, vats, peers };
+        let is_open = |onward: &PairId| self.can_ask(*onward) && policy.outbox_has_room(*onward, load, load);
         let source = self.peers[pair].row.peer;
         if let Some(onward) = self.peers.find(ahead[0]).filter(is_open)
             && let row = &self.peers[onward].row
             && self.cycles.relayed.entry((source, onward)).or_default().has_room(row.acknowledged)
         {
-            let before_bytes = row.outbox_bytes;
             behind.push(self.peers[pair].party());
-            let number = self
-                .send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace: carried(trace) });
-            let bytes = self.peers[onward].row.outbox_bytes - before_bytes + RELAY_OVERHEAD_BYTES;
+            let (number, entry) =
+                (row.sent + 1, Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace: carried(trace) });
+            let bytes = postcard::experimental::serialized_size(&entry).expect("an entry encodes") as u64
+                + RELAY_OVERHEAD_BYTES;
+            self.send(onward, entry);
             self.cycles.relayed.entry((source, onward)).or_default().0.push_back((number, bytes));
         } else if let Trace::Explore { id, .. } | Trace::Confirm { id } = trace {
             // Answered for the kernel that cannot be reached, so that the tracer does not wait for it.
             behind.reverse();
             let unreached = ahead.iter().rev().copied().collect();
-            self.send(pair, &Entry::Relay { ahead: behind, behind: unreached, trace: Trace::Lost { id } });
+            self.send(pair, Entry::Relay { ahead: behind, behind: unreached, trace: Trace::Lost { id } });
         }
     }
 }

@@ -3,8 +3,9 @@
 //! Nothing is watched meanwhile. A node that is missed is described like any other. One that is marked and then dies
 //! was let go after the trace began, and that made a suspect which this trace will not acquit.
 
+use super::CollectorStep;
 use crate::{
-    Kernel, Lookup,
+    Lookup,
     schedule::Source,
     state::{Kind, MapKey, Node, PromiseId, Scope, Slot, first_map_key, key_slot},
     waits::Probing,
@@ -49,17 +50,17 @@ impl Rooted {
     }
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
     /// Looks at about `rows` more rows, or as many as are at hand. Marking again does no harm.
     pub(super) fn mark_rooted(&mut self, rooted: &mut Rooted, rows: usize) {
         let mut done = 0;
         while done < rows && !rooted.is_done() {
             let (visit, cursor) = (rooted.stack.pop(), rooted.cursor);
-            let is_read = self.is_at_hand(Source::Cycles, |kernel| {
+            let is_read = self.is_at_hand(Source::Cycles, |step| {
                 done += match &visit {
-                    Some(Visit::Node(slot)) => kernel.mark_held(rooted, *slot),
-                    Some(Visit::Maps(from)) => kernel.mark_maps(rooted, from, rows - done),
-                    None => kernel.find_rooted(rooted, rows - done),
+                    Some(Visit::Node(slot)) => step.mark_held(rooted, *slot),
+                    Some(Visit::Maps(from)) => step.mark_maps(rooted, from, rows - done),
+                    None => step.find_rooted(rooted, rows - done),
                 }
             });
             if !is_read {
@@ -71,7 +72,7 @@ impl Kernel {
 
     fn find_rooted(&mut self, rooted: &mut Rooted, rows: usize) -> usize {
         let (vats, mut large, cursor) =
-            (&self.vats, Vec::new(), rooted.cursor.expect("the search is not over"));
+            (self.vats, Vec::new(), rooted.cursor.expect("the search is not over"));
         let mut see = |slot: Slot, node: &dyn Node| match node.is_large() {
             true => large.push(slot),
             false if node.written_counts().holds.rooted > 0 => rooted.mark(slot),
@@ -125,7 +126,7 @@ impl Kernel {
 
     fn mark_maps(&mut self, rooted: &mut Rooted, from: &MapKey, rows: usize) -> usize {
         let (below, mut done) = (rooted.stack.len(), 0);
-        self.vats.rows().maps.scan_within(Scope::Owner, from, |key, value| {
+        self.vat_reader.rows().maps.scan_within(Scope::Owner, from, |key, value| {
             if done >= rows {
                 // Under what this slice found, so that the stack stays short.
                 rooted.stack.insert(below, Visit::Maps(key.clone().into()));

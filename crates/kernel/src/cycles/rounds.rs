@@ -10,9 +10,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::Quarry;
+use super::{CollectorStep, Cycles, Quarry};
 use crate::{
-    Kernel,
+    Limits,
+    clock::Clock,
+    graph::Graph,
     state::{PromiseId, Slot},
 };
 
@@ -76,7 +78,7 @@ impl Default for Rounds {
     }
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
     pub(crate) fn note_new_wait(&mut self, id: PromiseId) {
         let rounds = &mut self.cycles.rounds;
         if rounds.new_waits.len() < MAX_NEW_WAITS {
@@ -99,38 +101,6 @@ impl Kernel {
     /// Whether the pile only repeats what the list of new waits has covered.
     pub(super) fn is_slow_round(&self, pile: Pile) -> bool {
         pile == Pile::Waiters && self.cycles.rounds.fast_rounds == 0
-    }
-
-    /// A peer has connected.
-    pub(crate) fn retrace_waiters(&mut self) {
-        if std::mem::take(&mut self.cycles.rounds.has_missed_a_peer) {
-            self.cycles.rounds.fast_rounds = FAST_ROUNDS;
-        }
-    }
-
-    /// The pile that is due first, and when, of those that have a lane.
-    pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
-        let Rounds { due_us, new_waits, cut_waits, .. } = &self.cycles.rounds;
-        let (now_us, uptime_ms) = (self.clock.now.steady_us, self.clock.uptime_ms());
-        let ripe_us = |since_ms: u64| {
-            let left_ms = since_ms.saturating_add(self.limits.suspect_ms).saturating_sub(uptime_ms);
-            if left_ms == 0 { 0 } else { now_us.saturating_add(left_ms.saturating_mul(1000)) }
-        };
-        let piles = [
-            (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
-            (cut_waits.first().map(|_| 0), Pile::CutWaits),
-            ((self.graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
-            (self.graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
-            ((self.graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
-        ];
-        let free = piles
-            .into_iter()
-            .filter(|(_, pile)| pile.quarry() != Quarry::Garbage || !self.cycles.has_verdict());
-        let due = free.filter_map(|(ripe_us, pile)| {
-            let at_us = ripe_us.map(|ripe_us| ripe_us.max(due_us[pile as usize]));
-            Some((self.cycles.traces.opening_us(pile, at_us)?, pile))
-        });
-        due.min_by_key(|(at_us, _)| *at_us)
     }
 
     /// A batch leaves its trace room to go on from them.
@@ -211,5 +181,38 @@ impl Kernel {
         };
         let due_us = &mut rounds.due_us[pile as usize];
         *due_us = (*due_us).max(self.clock.now.steady_us + backoff_us(facts).min(most_us));
+    }
+}
+
+impl Cycles {
+    /// A peer has connected.
+    pub fn retrace_waiters(&mut self) {
+        if std::mem::take(&mut self.rounds.has_missed_a_peer) {
+            self.rounds.fast_rounds = FAST_ROUNDS;
+        }
+    }
+
+    /// The pile that is due first, and when, of those that have a lane.
+    pub(super) fn next_pile(&self, graph: &Graph, limits: &Limits, clock: &Clock) -> Option<(u64, Pile)> {
+        let Rounds { due_us, new_waits, cut_waits, .. } = &self.rounds;
+        let (now_us, uptime_ms) = (clock.now.steady_us, clock.uptime_ms());
+        let ripe_us = |since_ms: u64| {
+            let left_ms = since_ms.saturating_add(limits.suspect_ms).saturating_sub(uptime_ms);
+            if left_ms == 0 { 0 } else { now_us.saturating_add(left_ms.saturating_mul(1000)) }
+        };
+        let piles = [
+            (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
+            (cut_waits.first().map(|_| 0), Pile::CutWaits),
+            ((graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
+            (graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
+            ((graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
+        ];
+        let free =
+            piles.into_iter().filter(|(_, pile)| pile.quarry() != Quarry::Garbage || !self.has_verdict());
+        let due = free.filter_map(|(ripe_us, pile)| {
+            let at_us = ripe_us.map(|ripe_us| ripe_us.max(due_us[pile as usize]));
+            Some((self.traces.opening_us(pile, at_us)?, pile))
+        });
+        due.min_by_key(|(at_us, _)| *at_us)
     }
 }

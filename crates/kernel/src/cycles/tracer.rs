@@ -5,11 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::trace::{Fact, MAX_SEEDS, Party, Seed, Trace};
 
 use super::{
-    Quarry, Reach,
+    Advance, CollectorStep, Finished, Quarry, Reach,
     explore::{SESSION_US, Session, weight},
     judge::{Fate, Graph, Wait},
     lanes::{HASTE_US, Lane, WHOLE_HASTE_US},
@@ -17,10 +16,9 @@ use super::{
     rounds::{Pile, backoff_us},
 };
 use crate::{
-    Kernel,
+    mail::ToVats,
     schedule::Source,
     state::{Decider, ObjectId, PairId, PromiseId, Slot},
-    waits::Probing,
 };
 
 /// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
@@ -110,9 +108,22 @@ impl Tracer {
             _ => Part::Silent,
         };
     }
+
+    /// The promises that its verdict may reject.
+    fn at_risk(&self) -> Vec<PromiseId> {
+        if self.pile.quarry() != Quarry::Deadlock {
+            return Vec::new();
+        }
+        let awaited = self.graph.own_with_edges_in();
+        self.suspects
+            .iter()
+            .map(|slot| PromiseId(slot.number()))
+            .filter(|id| awaited.contains(&id.0))
+            .collect()
+    }
 }
 
-impl Kernel {
+impl CollectorStep<'_> {
     pub(super) fn begin_trace(&mut self, pile: Pile) {
         let quarry = pile.quarry();
         let patient = self.cycles.traces.at(quarry, Lane::Patient).as_mut();
@@ -141,7 +152,7 @@ impl Kernel {
             is_unshared: reach == Reach::Batch || quarry == Quarry::Deadlock,
             laggards,
             reach,
-            members: Members::new(self.own_party()),
+            members: Members::new(self.past.party()),
             holders: BTreeSet::new(),
             graph: Graph::default(),
             unread: VecDeque::new(),
@@ -152,18 +163,21 @@ impl Kernel {
         });
     }
 
-    pub(super) fn advance_tracers(&mut self, quarry: Quarry) -> bool {
-        self.advance_tracer(quarry, Lane::Hasty)
-            || !self.waits.is_waiting(Source::Cycles) && self.advance_tracer(quarry, Lane::Patient)
+    pub(super) fn advance_tracers(&mut self, quarry: Quarry) -> Option<Advance> {
+        let hasty = self.advance_tracer(quarry, Lane::Hasty);
+        if hasty.is_some() || self.waits.is_waiting(Source::Cycles) {
+            return hasty;
+        }
+        self.advance_tracer(quarry, Lane::Patient)
     }
 
-    /// Returns false if there is no such trace, or it is waiting for answers.
-    fn advance_tracer(&mut self, quarry: Quarry, lane: Lane) -> bool {
+    /// Returns `None` if there is no such trace, or it is waiting for answers.
+    fn advance_tracer(&mut self, quarry: Quarry, lane: Lane) -> Option<Advance> {
         let now = self.clock.now.steady_us;
-        let Some(mut trace) = self.cycles.traces.at(quarry, lane).take() else { return false };
+        let mut trace = self.cycles.traces.at(quarry, lane).take()?;
         if self.read_answer(&mut trace) {
             self.cycles.traces.put(trace);
-            return true;
+            return Some(Advance::Done);
         }
         let asked_us = if lane == Lane::Hasty && !trace.confirming { now - trace.began_us } else { 0 };
         for member in &mut trace.members.all {
@@ -200,22 +214,20 @@ impl Kernel {
         let is_waiting = members.iter().any(|member| matches!(member.part, Part::Asked { .. }));
         // Peers first, so that they work while we do.
         let next = members.iter().rposition(Member::needs_asking).filter(|_| !trace.confirming);
-        match next {
+        let advance = match next {
             Some(place) => {
                 self.ask(trace, place);
-                return true;
+                return Some(Advance::Done);
             }
-            None if is_waiting => {}
-            None if trace.confirming => {
-                if self.is_at_hand(Source::Cycles, |kernel| kernel.need_to_finish(&trace)) {
-                    self.finish_trace(trace);
-                    return true;
-                }
+            None if is_waiting => None,
+            None if trace.confirming => Some(Advance::Finish(Finished(quarry, lane), trace.at_risk())),
+            None => {
+                self.end_first_pass(&mut trace);
+                Some(Advance::Done)
             }
-            None => self.end_first_pass(&mut trace),
-        }
+        };
         self.cycles.traces.put(trace);
-        !is_waiting
+        advance
     }
 
     fn ask(&mut self, mut trace: Tracer, place: Place) {
@@ -235,6 +247,14 @@ impl Kernel {
 
     /// Begins the second pass, unless a holder on the path has yet to be asked by a route that can be believed.
     fn end_first_pass(&mut self, trace: &mut Tracer) {
+        let mut must_meet = false;
+        for &(member, holder) in &trace.holders {
+            must_meet |=
+                !trace.members.of(holder).is_empty() && self.introduce(&mut trace.members, member, holder);
+        }
+        if must_meet {
+            return;
+        }
         for &(member, holder) in &trace.holders {
             if !trace.members.of(holder).is_empty() {
                 self.enlist(&mut trace.members, member, holder, Quarry::Garbage);
@@ -267,7 +287,13 @@ impl Kernel {
     /// Adds some of the facts that have come to the graph. Returns false if there are none.
     fn read_answer(&mut self, trace: &mut Tracer) -> bool {
         let Some((from, mut facts, more)) = trace.unread.pop_front() else { return false };
-        for fact in facts.by_ref().take(self.limits.slice_rows) {
+        for _ in 0..self.limits.slice_rows {
+            if let Some(&Fact::Remote { home, .. }) = facts.as_slice().first()
+                && self.introduce(&mut trace.members, from, home)
+            {
+                break;
+            }
+            let Some(fact) = facts.next() else { break };
             if trace.members.is_full() {
                 (trace.truncated, trace.members.all[from].part) = (true, Part::Silent);
                 return true;
@@ -304,22 +330,18 @@ impl Kernel {
         trace.graph.add(from, fact);
     }
 
-    /// A probe for any verdict that the trace may come to.
-    fn need_to_finish(&mut self, trace: &Tracer) {
+    /// A probe for our own second pass.
+    pub(crate) fn need_to_finish(&mut self, Finished(quarry, lane): Finished) {
+        let id = self.cycles.traces.at(quarry, lane).as_ref().expect("it has just finished").id;
         let sessions = std::mem::take(&mut self.cycles.sessions);
-        if let Some(ours) = sessions.iter().find(|it| it.tracer.is_none() && it.id == trace.id) {
+        if let Some(ours) = sessions.iter().find(|it| it.tracer.is_none() && it.id == id) {
             self.changes(ours);
         }
         self.cycles.sessions = sessions;
-        if trace.pile.quarry() == Quarry::Deadlock {
-            let awaited = trace.graph.own_with_edges_in();
-            for slot in trace.suspects.iter().filter(|slot| awaited.contains(&slot.number())) {
-                self.need_to_settle(PromiseId(slot.number()), &[]);
-            }
-        }
     }
 
-    fn finish_trace(&mut self, mut trace: Tracer) {
+    pub(crate) fn finish_trace(&mut self, Finished(quarry, lane): Finished) {
+        let mut trace = self.cycles.traces.at(quarry, lane).take().expect("it has just finished");
         // Our own second pass comes last, in the step that acts on it.
         let session = self.take_session(None, trace.id);
         if let Some(session) = session.as_ref().filter(|_| trace.members.all[US].part != Part::Silent) {
@@ -394,7 +416,7 @@ impl Kernel {
 
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, waits: &BTreeMap<u64, Wait>) -> bool {
-        let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
+        let (mut has_broken, mut is_incomplete) = (false, false);
         let members = trace.members.all.iter().enumerate();
         for (place, member) in members.filter(|(_, it)| it.part == Part::Silent || it.is_cut_short) {
             // One that was asked may answer next time, and no link of ours need come up to say so.
@@ -416,14 +438,14 @@ impl Kernel {
                 }
                 continue;
             }
-            let effect = match self.graph.decider(id) {
-                Some(Decider::Behind(_)) => Effect::DidNotRun,
-                Some(Decider::Suspended(_) | Decider::Follows(_)) => Effect::Ran,
-                _ => continue,
-            };
-            self.counters.promise_cycles += 1;
-            self.reject(id, Rejection::new(Code::Cycle, effect, "the promise was waiting on itself"));
+            if matches!(
+                self.graph.decider(id),
+                Some(Decider::Behind(_) | Decider::Suspended(_) | Decider::Follows(_))
+            ) {
+                self.mail.vats.push_back(ToVats::Stuck(id));
+                has_broken = true;
+            }
         }
-        self.counters.promise_cycles > before
+        has_broken
     }
 }

@@ -116,7 +116,8 @@ impl Kernel {
         is_wanted: impl Fn(&Suspended, bool) -> bool,
     ) -> Page<CallInfo> {
         let mut filling = Filling::new(paging);
-        let (vats, rows) = self.vats.with_rows();
+        let mut reader = self.vats.reader();
+        let (vats, rows) = (reader.vats, reader.rows());
         rows.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
                 let row = &vats[call.vat].row;
@@ -242,7 +243,8 @@ impl Kernel {
                 format!("promise {}, which it was resolved to", leader.0)
             }
             Decider::Suspended(call_id) => {
-                let (vats, rows) = self.vats.with_rows();
+                let mut reader = self.vats.reader();
+                let (vats, rows) = (reader.vats, reader.rows());
                 let call = rows.suspended.get(&call_id)?;
                 info.vat = Some(vats[call.vat].row.name.clone());
                 info.deadline = call.deadline.map(|deadline| self.clock.wall_at(deadline));

@@ -110,7 +110,7 @@ impl Kernel {
         self.reconcile_on_connect(id);
         self.put_question(peer);
         self.call_if_absent(id);
-        self.retrace_waiters();
+        self.cycles.retrace_waiters();
         Ok(())
     }
 

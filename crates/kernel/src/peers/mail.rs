@@ -44,6 +44,9 @@ impl Kernel {
             ToPairs::DropImport(id, import) => self.drop_import(id, import),
             ToPairs::DropStray(id) => self.forget_stray(id),
             ToPairs::DropRelay(id, relay) => self.forget_relay(id, Some(relay)),
+            ToPairs::Collector(pair, entry) => _ = self.send(pair, &entry),
+            ToPairs::Meet { party, source } => _ = self.pair_with(party, source),
+            ToPairs::Disown(id) => self.disown_promise(id),
             ToPairs::EndSequels => {
                 self.send_stored_sequels(SequelStage::Sent);
                 if !self.db.sequels.is_empty() {

@@ -268,7 +268,7 @@ impl Peers {
         self[self.live(peer)?].link.as_ref()
     }
 
-    fn is_member(&self, peer: KernelId) -> bool {
+    pub fn is_member(&self, peer: KernelId) -> bool {
         self.roster.contains(&peer) && !self.by_id.get(&peer).is_some_and(|peer| peer.row.retired)
     }
 }

@@ -6,11 +6,15 @@
 use std::sync::Arc;
 
 use vatkeep_abi::{Code, Rejection};
-use vatkeep_wire::{Entry, Target};
+use vatkeep_wire::{
+    Entry, Target,
+    trace::{Party, Trace},
+};
 
 use crate::{
     Kernel,
     graph::Way,
+    mail::ToKernel,
     state::{
         Call, Consequence, Decider, Kind, Listener, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Report,
         Slot, VatId,
@@ -81,6 +85,10 @@ impl Kernel {
         if before != self.peers[pair].loose_at {
             self.fix_calls(pair, before);
         }
+    }
+
+    pub(super) fn take_trace(&mut self, pair: PairId, ahead: &[Party], behind: Vec<Party>, trace: Trace) {
+        self.mail.kernel.push_back(ToKernel::Trace { pair, ahead: ahead.to_vec(), behind, trace });
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! Mail cannot wait, so a step probes the rows that its mail will need before it changes anything. None of this fills a cache.
 
+use smallvec::SmallVec;
 use vatkeep_wire::{Question, Tag};
 
 use super::Peers;
-use crate::state::{Import, ObjectId, PairId, PromiseId, SequelStage, Tables};
+use crate::state::{Answer, ExportRow, Import, ObjectId, PairId, PromiseId, SequelStage, Tables};
 
 #[derive(Clone, Copy)]
 pub(crate) struct PairRows<'a>(&'a Tables);
@@ -23,10 +24,24 @@ impl<'a> PairRows<'a> {
 
     /// For finding all `count` of them.
     pub fn need_exports(self, peers: &Peers, id: ObjectId, count: u32) {
-        let (first, end) = (peers.last_exporter.0, peers.pairs.len() as u32);
-        let pairs = (first..end).chain(0..first).map(PairId).filter(|pair| peers[*pair].row.exports.rows > 0);
-        let found = pairs.filter(|pair| matches!(self.0.exports.peek(&(*pair, id)), Ok(Some(_))));
-        found.take(count as usize).for_each(drop);
+        self.exports(peers, id, count, peers.last_exporter);
+    }
+
+    /// Each of the `count` pairs that the object is exported to. The search begins at `first`.
+    pub fn exports(
+        self,
+        peers: &Peers,
+        id: ObjectId,
+        count: u32,
+        first: PairId,
+    ) -> SmallVec<[(PairId, ExportRow); 2]> {
+        let pairs = (first.0..peers.pairs.len() as u32).chain(0..first.0).map(PairId);
+        let row = |pair| Some((pair, *self.0.exports.peek(&(pair, id)).ok()??));
+        pairs.filter(|pair| peers[*pair].row.exports.rows > 0).filter_map(row).take(count as usize).collect()
+    }
+
+    pub fn answer(self, pair: PairId, question: Question) -> Option<Answer> {
+        self.0.answers.peek(&(pair, question)).expect("it has been probed").map(|answer| *answer)
     }
 
     #[inline]

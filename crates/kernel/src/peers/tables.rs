@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Export, Name, trace::Party, v2::NOTHING};
 
+use super::PairRows;
 use crate::{
     Kernel,
     graph::By,
@@ -87,28 +88,8 @@ impl Kernel {
     /// Each pair that the object is exported to.
     pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
         let count = self.export_count(id);
-        self.find_exports(id, count, None)
-    }
-
-    /// The same, for a caller that knows how many there are.
-    pub(crate) fn find_exports(
-        &mut self,
-        id: ObjectId,
-        count: u32,
-        likeliest: Option<PairId>,
-    ) -> SmallVec<[(PairId, ExportRow); 2]> {
-        let (expected, pairs) = (count as usize, self.peers.pairs.len() as u32);
-        let mut found = SmallVec::new();
-        let first = likeliest.unwrap_or(self.peers.last_exporter).0;
-        for pair in (first..pairs).chain(0..first).map(PairId) {
-            if found.len() == expected {
-                break;
-            }
-            if self.peers[pair].row.exports.rows > 0 {
-                found.extend(self.db.exports.reader().peek(&(pair, id)).map(|row| (pair, *row)));
-                self.peers.last_exporter = pair;
-            }
-        }
+        let found = PairRows::new(&self.db).exports(&self.peers, id, count, self.peers.last_exporter);
+        found.last().inspect(|(pair, _)| self.peers.last_exporter = *pair);
         found
     }
 

@@ -6,6 +6,7 @@
 mod alarms;
 mod consequences;
 mod crank;
+mod garbage;
 mod holds;
 mod needs;
 mod objects;
@@ -99,10 +100,8 @@ impl VatPart {
         self.db.rows()
     }
 
-    /// For a reader that needs both at once.
-    #[inline]
-    pub fn with_rows(&mut self) -> (&Vats, VatRows<'_>) {
-        (&self.vats, self.db.rows())
+    pub fn reader(&mut self) -> VatReader<'_> {
+        VatReader { vats: &self.vats, db: &mut self.db }
     }
 
     pub fn code_of(&self, vat: VatId) -> CodeId {
@@ -134,6 +133,18 @@ impl VatPart {
     #[inline]
     pub fn forget_queued(&mut self) -> Option<VatId> {
         self.vats.last_queued.take()
+    }
+}
+
+/// The vats and their rows, for work that runs alone and only reads them.
+pub(crate) struct VatReader<'a> {
+    pub vats: &'a Vats,
+    db: &'a mut VatTables,
+}
+
+impl VatReader<'_> {
+    pub fn rows(&mut self) -> VatRows<'_> {
+        self.db.rows()
     }
 }
 
@@ -212,6 +223,7 @@ impl<'a> VatStep<'a> {
 
     pub fn take_mail(&mut self, mail: ToVats) {
         match mail {
+            ToVats::Stuck(id) => self.reject_stuck(id),
             ToVats::Call { way, call, result, key: None } => self.admit_keyless(result, way, call),
             ToVats::Call { way, call, result, key: Some(key) } => {
                 self.create_promise(result, Decider::Queued, Some(Report::Client(key)));
