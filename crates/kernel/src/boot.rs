@@ -163,6 +163,7 @@ impl Recovery {
             clients,
             cycles: Default::default(),
             audits: Default::default(),
+            commands: Default::default(),
             mail: Default::default(),
             is_delivering: false,
             outputs: Default::default(),

@@ -68,6 +68,7 @@ pub struct Kernel {
     clients: clients::ClientPart,
     cycles: cycles::Cycles,
     audits: operate::Audits,
+    commands: operate::Commands,
     mail: mail::Mail,
     is_delivering: bool,
     outputs: Vec<Output>,
@@ -89,8 +90,8 @@ impl Kernel {
 
     #[inline]
     fn policy(&self) -> Policy<'_> {
-        let Self { limits, clock, log, vats, peers, .. } = self;
-        Policy { limits, clock, log, vats, peers }
+        let Self { limits, clock, log, waits, vats, peers, .. } = self;
+        Policy { limits, clock, log, waits, vats, peers }
     }
 
     fn past(&self) -> Past<'_> {

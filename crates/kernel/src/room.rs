@@ -7,12 +7,9 @@
 //! [once](crate::graph::loans), and is judged before it is stored at all. If it does not fit, a call is declined, a suspended call is
 //! [withheld](crate::vats::withheld), a notice parks its vat, and a peer's answer waits in its stream. None of those has changed anything yet, so no order is lost.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use crate::{
     Kernel,
-    schedule::Source,
-    state::{Chunk, Growth, PairId, VatId},
+    state::{Chunk, Growth},
 };
 
 /// A kernel may log twelve epochs' bytes before it stalls.
@@ -32,22 +29,11 @@ pub(crate) struct Room {
     pub is_on_reserve: bool,
     looked_at_us: u64,
     pub growth: Growth,
-    /// The pairs whose next entry is an answer that does not fit, with its bytes and the peer that it goes on to.
-    pub answers: BTreeMap<PairId, (u64, Option<PairId>)>,
-    /// The vats that were parked for a notice that does not fit.
-    pub vats: BTreeSet<VatId>,
 }
 
 impl Room {
     pub fn new(bytes: u64) -> Self {
-        Self {
-            bytes,
-            is_on_reserve: false,
-            looked_at_us: 0,
-            growth: Growth::default(),
-            answers: BTreeMap::new(),
-            vats: BTreeSet::new(),
-        }
+        Self { bytes, is_on_reserve: false, looked_at_us: 0, growth: Growth::default() }
     }
 
     #[inline]
@@ -99,7 +85,7 @@ impl Room {
     }
 }
 
-fn long_part(bytes: u64, entries: u64) -> u64 {
+pub(crate) fn long_part(bytes: u64, entries: u64) -> u64 {
     bytes.saturating_sub(entries * SHORT_BYTES)
 }
 
@@ -110,12 +96,10 @@ impl Kernel {
         if !self.log.room.is_last() {
             self.log.room.growth = Growth::default();
         }
-        self.with_vats(|vats| vats.use_room());
-        for (pair, (bytes, onward)) in std::mem::take(&mut self.log.room.answers) {
-            if !self.peers[pair].has_ended() && self.has_room_for_answer(pair, bytes, onward) {
-                self.waits.wake(Source::Peer(pair));
-            }
-        }
+        self.with_vats(|vats| vats.wake_withheld());
+        let have_room =
+            self.waits.for_room().filter(|(source, reason)| self.policy().has_room_for(*source, *reason));
+        Vec::from_iter(have_room).into_iter().for_each(|(source, _)| self.waits.unblock(source));
     }
 
     /// When to set the time even with nothing to do, and even while stalled.
@@ -140,24 +124,6 @@ impl Kernel {
         }
         self.with_vats(|vats| vats.recall_withheld());
         self.look_at_room();
-    }
-
-    pub(crate) fn waits_for_room(&self, pair: PairId) -> bool {
-        self.log.room.answers.contains_key(&pair)
-    }
-
-    #[inline]
-    pub(crate) fn note_entry(&mut self, pair: PairId, entry_bytes: u64) {
-        self.peers[pair].long_bytes += long_part(entry_bytes, 1);
-    }
-
-    /// Whether the pair's next entry, an answer of this size, can be taken now. If not, its stream is woken once it can.
-    pub(crate) fn has_room_for_answer(&mut self, pair: PairId, bytes: u64, onward: Option<PairId>) -> bool {
-        let fits = self.policy().has_room_for_answer(bytes, onward);
-        if !fits {
-            self.log.room.answers.insert(pair, (bytes, onward));
-        }
-        fits
     }
 
     /// The store is living on its reserve, which is for finishing what has begun.

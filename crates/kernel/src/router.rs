@@ -13,7 +13,7 @@ use crate::{
     state::{Borrower, SequelStage, Timer},
     timers::Dial,
     vats::{VatStep, overdue},
-    waits::{Probing, Waiter},
+    waits::{Probing, Step, Waiter},
 };
 
 /// Mail.
@@ -87,7 +87,7 @@ impl Kernel {
     }
 }
 
-/// Steps that concern more than one owner. Each returns false if there was nothing to do.
+/// Steps that concern more than one owner.
 impl Kernel {
     /// Ends the step of a peer, client or timer. If that gave a vat a task, the same source pays for running two.
     pub(crate) fn pay_for_queued(&mut self) {
@@ -97,24 +97,26 @@ impl Kernel {
         {
             // Running only one would leave a queue as long as it ever was, and every task in it stored and reread.
             for _ in 0..2 {
-                if !self.log.is_batch_full()
-                    && !self.vats.has_put_off()
-                    && self.with_vats(|vats| vats.run_next_task(id))
+                if self.log.is_batch_full()
+                    || self.vats.has_put_off()
+                    || self.vats[id].queue().entries == 0
+                    || self.with_vats(|vats| vats.run_next_task(id)) != Step::Done
                 {
-                    self.finish_step();
+                    break;
                 }
+                self.finish_step();
             }
         }
     }
 
-    pub(crate) fn take_request(&mut self) -> bool {
+    pub(crate) fn take_request(&mut self) -> Step {
         self.vats.forget_queued();
-        let has_taken = self.with_clients(|clients| clients.take_request());
-        if has_taken {
+        let step = self.with_clients(|clients| clients.take_request());
+        if step == Step::Done {
             self.pay_for_queued();
             ClientStep::of(self).end_request();
         }
-        has_taken
+        step
     }
 
     /// Carries out a step's worth of what was put off, if that is at hand. The values that pairs owe go first.
@@ -155,7 +157,6 @@ impl Kernel {
     }
 
     pub(crate) fn fire_timers(&mut self) -> bool {
-        self.with_vats(|vats| vats.retry_failed_vats());
         let (wall, moment, uptime) = (self.wall().0, self.clock.moment().0, self.clock.uptime_ms());
         if self.timers.must_save_time(&self.clock) {
             self.timers.note_saved(uptime);
@@ -268,7 +269,7 @@ impl Kernel {
     }
 
     pub(crate) fn next_timer_us(&self) -> Option<u64> {
-        self.timers.next_due_us(&self.clock, &self.waits).into_iter().chain(self.vats.retry_at_us()).min()
+        self.timers.next_due_us(&self.clock, &self.waits)
     }
 }
 
@@ -347,8 +348,7 @@ impl Kernel {
 
     fn go_on(&mut self, waiter: Waiter) {
         match waiter {
-            Waiter::Source(Source::Vat(vat)) => VatStep::of(self).unpark(vat),
-            Waiter::Source(source) => self.waits.wake(source),
+            Waiter::Source(source) => self.waits.unblock(source),
             // These have times of their own.
             Waiter::Timers(_) | Waiter::Trim(_) | Waiter::Url(_) => {}
             Waiter::Outbox(pair) => self.announce(pair),

@@ -164,6 +164,15 @@ pub struct Status {
     /// A backlog has most of the thread, so that its promises settle in time.
     #[serde(default)]
     pub late: bool,
+    /// The first few things that have work and cannot go on.
+    #[serde(default)]
+    pub blocked: Vec<Blocked>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Blocked {
+    pub what: String,
+    pub waits_for: String,
 }
 
 /// Identifies a call by its target, method and arguments. A reference counts by its object, whatever URL named it.

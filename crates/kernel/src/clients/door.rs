@@ -22,7 +22,7 @@ use crate::{
     policy::SHORT_ENTRIES,
     schedule::Source,
     state::{Load, OutcomeKey, Slot, VatId},
-    waits::Probing,
+    waits::{Probing, Step},
 };
 
 /// The most bytes of arguments that may wait for their turn.
@@ -203,31 +203,30 @@ impl ClientStep<'_> {
         }
     }
 
-    pub(crate) fn take_request(&mut self) -> bool {
+    pub(crate) fn take_request(&mut self) -> Step {
         let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
         // Its rows were at hand when it came, but it may have waited long since.
         let needs =
             |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(&head.request));
         let since_us = queue.values().next().filter(needs).map(|head| head.since_us);
         self.clients.door.queue = queue;
-        let Some(since_us) = since_us else { return false };
+        let Some(since_us) = since_us else { return self.waits.step(Source::Clients, false) };
         let is_slow = since_us + SLOW_US <= self.clock.now.steady_us;
         let is_late = self.is_door_overloaded(since_us) && is_slow;
         // A call that will be refused need not wait for its vat.
         if let Some(vat) = vat
-            && self.vats[vat].parked.is_some()
+            && let Some(reason) = self.policy().holds_back(vat, Source::Clients)
             && !is_late
             && !self.is_in_the_way(vat)
             && !self.policy().is_space_low()
-            && self.waits.hold_back(Source::Clients, vat, self.policy().holds_back(vat, Source::Clients))
         {
-            return false;
+            return Step::Blocked(reason);
         }
-        let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return false };
+        let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return Step::Idle };
         self.clients.door.is_serving_slowly = is_slow;
         self.serve(&ids, request, since_us, is_late);
         self.clients.pins.unpin(pin);
-        true
+        Step::Done
     }
 
     /// The request has been taken, and the vats have had any call that it made.

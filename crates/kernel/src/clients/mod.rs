@@ -141,7 +141,14 @@ impl<'a> ClientStep<'a> {
 
     #[inline]
     fn policy(&self) -> Policy<'_> {
-        Policy { limits: self.limits, clock: self.clock, log: self.log, vats: self.vats, peers: self.peers }
+        Policy {
+            limits: self.limits,
+            clock: self.clock,
+            log: self.log,
+            waits: self.waits,
+            vats: self.vats,
+            peers: self.peers,
+        }
     }
 
     #[inline]

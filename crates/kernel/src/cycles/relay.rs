@@ -115,8 +115,8 @@ impl CollectorStep<'_> {
 
     fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {
         let load = Load { entries: 1, bytes: 0 };
-        let Self { limits, clock, log, vats, peers, .. } = *self;
-        let policy = Policy { limits, clock, log, vats, peers };
+        let Self { limits, clock, log, waits, vats, peers, .. } = &*self;
+        let policy = Policy { limits, clock, log, waits, vats, peers };
         let is_open = |onward: &PairId| self.can_ask(*onward) && policy.outbox_has_room(*onward, load, load);
         let source = self.peers[pair].row.peer;
         if let Some(onward) = self.peers.find(ahead[0]).filter(is_open)

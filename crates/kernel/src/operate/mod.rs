@@ -16,13 +16,22 @@ pub(crate) use audit::Audits;
 use vatkeep_abi::Effect;
 
 use crate::{
-    Kernel, Output, Reply, RequestId,
+    Kernel, Lookup, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
     clients::ClientStep,
     state::{CallId, Stage, VatId},
     vats::{Cause, Obstacle, VatStep, sent_method},
     waits::{Probing, Waiter},
 };
+
+/// Commands that have been put off.
+#[derive(Default)]
+pub(crate) struct Commands {
+    /// For rows or a module.
+    cold: Lookup<RequestId, Command>,
+    /// For what a full step has left to later ones.
+    behind_consequences: Vec<(RequestId, Command)>,
+}
 
 type Answered = Result<Answer, AdminError>;
 
@@ -49,7 +58,7 @@ impl Kernel {
                 return self
                     .answer(id, refuse("the disk is too full to finish earlier work; make room first"));
             }
-            return self.waits.behind_consequences.push((id, command));
+            return self.commands.behind_consequences.push((id, command));
         }
         if matches!(command, Command::Outbox { .. }) {
             self.close_chunks();
@@ -72,18 +81,18 @@ impl Kernel {
             self.finish_step();
             answered.into_iter().for_each(|answered| self.answer(id, answered));
         } else {
-            self.waits.commands.insert(id, command);
+            self.commands.cold.insert(id, command);
         }
     }
 
     pub(crate) fn resume_command(&mut self, id: RequestId) {
-        let command = self.waits.commands.remove(&id).expect("it was put off");
+        let command = self.commands.cold.remove(&id).expect("it was put off");
         self.command(id, command);
     }
 
     /// Those that still cannot go on wait again, in the same order.
     pub(crate) fn resume_commands_behind_consequences(&mut self) {
-        for (id, command) in std::mem::take(&mut self.waits.behind_consequences) {
+        for (id, command) in std::mem::take(&mut self.commands.behind_consequences) {
             self.command(id, command);
         }
     }

@@ -4,7 +4,7 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Kernel,
-    admin::{Counters, PeerInfo, RowCounts, Status, VatInfo},
+    admin::{Blocked, Counters, PeerInfo, RowCounts, Status, VatInfo},
     graph::Quarry,
     peers::{Pair, Peer},
     vats::VatStep,
@@ -70,6 +70,7 @@ impl Kernel {
             alarms: [VatStep::of(self).describe_alarms(), self.alarms_for_old_code()].concat(),
             time: self.scheduler.time,
             late: self.scheduler.is_late(),
+            blocked: self.explain_waits(),
         }
     }
 
@@ -140,5 +141,18 @@ impl Kernel {
             }
         };
         self.vats.by_name.iter().map(describe).collect()
+    }
+
+    fn explain_waits(&mut self) -> Vec<Blocked> {
+        let line = |what: &str, waits_for: &str| Blocked { what: what.into(), waits_for: waits_for.into() };
+        let cure = if self.policy().must_drain() {
+            "an outbox to drain, or room on the disk"
+        } else {
+            "a checkpoint"
+        };
+        let stalled = self.is_stalled().then(|| line("the whole kernel", cure));
+        let withheld = (self.vats.rows().withheld.len() > 0)
+            .then(|| line("a call with a long value", "room on the disk, or in an outbox"));
+        stalled.into_iter().chain(withheld).chain(self.waits.explain(&self.vats, &self.peers)).collect()
     }
 }

@@ -14,7 +14,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_wire::{Entry, KernelId, Payload, Reference, Target};
+use vatkeep_wire::{Entry, KernelId, Payload, Reference};
 
 use super::Peer;
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     graph::Way,
     schedule::Source,
     state::{Load, PairId},
+    waits::Reason,
 };
 
 /// The shares of an outbox's limits that a member's answers, and what it has caused for kernels that are away, may take.
@@ -94,10 +95,16 @@ impl Kernel {
         }
     }
 
-    /// Whether the pair's next entry must wait. Its rows are at hand.
-    pub(super) fn is_past_its_bounds(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
-        self.owes_acknowledgements(pair)
-            || matches!(*entry, Entry::Call { method: "", target, .. } if self.has_flushed_too_much(pair, target))
+    /// Why the pair's next entry must wait. Its rows are at hand.
+    pub(super) fn past_its_bounds(&mut self, pair: PairId, entry: &Entry<'_>) -> Option<Reason> {
+        if self.owes_acknowledgements(pair) {
+            return Some(Reason::Debt);
+        }
+        let Entry::Call { method: "", target, .. } = *entry else { return None };
+        let Ok(Way::Vat(vat, _)) = self.target_of(pair, target).map(|slot| self.way(slot)) else {
+            return None;
+        };
+        self.policy().holds_back_flush(vat)
     }
 
     fn owes_acknowledgements(&mut self, id: PairId) -> bool {
@@ -115,11 +122,6 @@ impl Kernel {
         let (received_then, acknowledged_then) = *overdrawn_at.get_or_insert((received, acknowledged));
         let repaid = acknowledged - acknowledged_then;
         received - received_then >= SLACK + repaid + repaid.min(most.0)
-    }
-
-    fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {
-        let way = self.target_of(pair, target).map(|slot| self.way(slot));
-        matches!(way, Ok(Way::Vat(vat, _)) if self.waits.hold_back(Source::Peer(pair), vat, self.policy().holds_back_flush(vat)))
     }
 
     /// A home for which it has caused nothing may only have yet to be dialled.

@@ -9,7 +9,7 @@ use crate::{
     room::SHORT_BYTES,
     schedule::Source,
     state::{Borrower, Load, PairId, REF_BYTES, ReplyTo},
-    waits::{Probing, Waiter},
+    waits::{Probing, Reason, Waiter},
 };
 
 /// How much of a peer's inbox is probed while its first entry waits, so that their reads run at once.
@@ -17,35 +17,35 @@ const ENTRIES_AHEAD: u64 = 128;
 const BYTES_AHEAD: usize = 128 << 10;
 
 impl Kernel {
-    /// Whether the pair's next entry can be taken now. `rest` is what follows it in its batch.
+    /// Why the pair's next entry cannot be taken now. `rest` is what follows it in its batch.
     #[inline]
-    pub(super) fn may_take(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> bool {
+    pub(super) fn reason_to_wait(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> Option<Reason> {
         let (source, mut vat) = (Source::Peer(pair), None);
         if self.waits.is_waiting(source) {
-            return false;
+            return Some(Reason::Rows);
         }
         if !self.is_at_hand(source, |kernel| vat = kernel.need_entry(pair, entry)) {
             self.read_ahead(pair, rest);
-            return false;
+            return Some(Reason::Rows);
         }
-        vat.is_none_or(|vat| !self.waits.hold_back(source, vat, self.policy().holds_back(vat, source)))
-            && !self.is_past_its_bounds(pair, entry)
-            && self.has_room_for_entry(pair, entry)
+        vat.and_then(|vat| self.policy().holds_back(vat, source))
+            .or_else(|| self.past_its_bounds(pair, entry))
+            .or_else(|| self.lack_of_room(pair, entry))
     }
 
     /// A call that does not fit is declined. An answer cannot be.
     #[inline]
-    fn has_room_for_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
-        let Entry::Resolve { question, outcome, .. } = entry else { return true };
+    fn lack_of_room(&mut self, pair: PairId, entry: &Entry<'_>) -> Option<Reason> {
+        let Entry::Resolve { question, outcome, .. } = entry else { return None };
         let bytes = match outcome {
             Ok(value) => value.body.len() + REF_BYTES * value.refs.len(),
             Err(error) => error.message.len() + error.data.len(),
         } as u64;
         if bytes <= SHORT_BYTES || !self.log.room.is_last() {
-            return true;
+            return None;
         }
         let onward = self.asked(pair, *question).and_then(|id| self.destination(ReplyTo::Promise(id)));
-        self.has_room_for_answer(pair, bytes, onward)
+        (!self.policy().has_room_for_answer(bytes, onward)).then_some(Reason::RoomForAnswer { bytes, onward })
     }
 
     #[cold]

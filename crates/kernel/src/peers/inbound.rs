@@ -20,6 +20,7 @@ use crate::{
     state::{
         Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
     },
+    waits::Step,
 };
 
 /// A call that has been passed from promise to promise this often waits for its target to settle.
@@ -94,9 +95,9 @@ impl Kernel {
         self.peers.link(peer).map_or(0, |link| link.inbox_bytes)
     }
 
-    pub(crate) fn take_entry(&mut self, id: PairId) -> bool {
-        let Some(link) = &mut self.peers[id].link else { return false };
-        let Some(mut batch) = link.inbox.pop_front() else { return false };
+    pub(crate) fn take_entry(&mut self, id: PairId) -> Step {
+        let Some(link) = &mut self.peers[id].link else { return Step::Idle };
+        let Some(mut batch) = link.inbox.pop_front() else { return Step::Idle };
         let mut rest = &batch.entries[..];
         let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
         let length = batch.entries.len() - rest.len();
@@ -107,12 +108,12 @@ impl Kernel {
         }
 
         let entry = self.read_entry(id, bytes);
-        let may_take = entry.as_ref().is_none_or(|entry| self.may_take(id, entry, rest));
+        let wait = entry.as_ref().and_then(|entry| self.reason_to_wait(id, entry, rest));
         let link = self.peers[id].link.as_mut().expect("a probe closes no link");
-        if !may_take {
+        if let Some(reason) = wait {
             drop(entry);
             link.inbox.push_front(batch);
-            return false;
+            return Step::Blocked(reason);
         }
         link.inbox_bytes -= length;
         match entry.as_ref().map_or(Err("an entry is malformed"), |entry| self.check_entry(id, entry)) {
@@ -136,7 +137,7 @@ impl Kernel {
         if let Some(link) = self.peers[id].link.as_mut().filter(|_| !batch.entries.is_empty()) {
             link.inbox.push_front(batch);
         }
-        true
+        Step::Done
     }
 
     #[inline]

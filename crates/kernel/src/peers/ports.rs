@@ -15,6 +15,8 @@ use crate::{
     Kernel,
     graph::Way,
     mail::ToKernel,
+    room::long_part,
+    schedule::Source,
     state::{
         Call, Consequence, Decider, Kind, Listener, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Report,
         Slot, VatId,
@@ -89,6 +91,15 @@ impl Kernel {
 
     pub(super) fn take_trace(&mut self, pair: PairId, ahead: &[Party], behind: Vec<Party>, trace: Trace) {
         self.mail.kernel.push_back(ToKernel::Trace { pair, ahead: ahead.to_vec(), behind, trace });
+    }
+
+    pub(super) fn waits_for_room(&self, pair: PairId) -> bool {
+        self.waits.for_room().any(|(source, _)| source == Source::Peer(pair))
+    }
+
+    #[inline]
+    pub(crate) fn note_entry(&mut self, pair: PairId, entry_bytes: u64) {
+        self.peers[pair].long_bytes += long_part(entry_bytes, 1);
     }
 }
 

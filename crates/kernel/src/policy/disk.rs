@@ -3,7 +3,9 @@
 use super::Policy;
 use crate::{
     room::{LITTLE_BYTES, Room, SHORT_BYTES},
+    schedule::Source,
     state::{Loan, Outcome, PairId, PromiseId},
+    waits::Reason,
 };
 
 /// What long messages may hold of the outboxes in that last room.
@@ -73,10 +75,7 @@ impl Policy<'_> {
     fn is_out_of_room(&self) -> bool {
         let room = &self.log.room;
         room.is_last()
-            && (!room.answers.is_empty()
-                || !room.vats.is_empty()
-                || self.vats.withholds_for_store
-                || self.is_crammed())
+            && (self.waits.for_room().next().is_some() || self.vats.withholds_for_store || self.is_crammed())
     }
 
     /// Whether long messages have had their share of the last room.
@@ -111,5 +110,15 @@ impl Policy<'_> {
     /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.
     pub fn is_held_up_by_checkpoints(&self) -> bool {
         self.log.checkpoints_are_behind() || self.log.has_stalled_lately(self.clock.now.steady_us)
+    }
+
+    /// Whether a source that waits for room may go on.
+    pub fn has_room_for(&self, source: Source, reason: Reason) -> bool {
+        match (source, reason) {
+            (Source::Peer(pair), _) if self.peers[pair].has_ended() => true,
+            (_, Reason::RoomForAnswer { bytes, onward }) => self.has_room_for_answer(bytes, onward),
+            (_, Reason::Room { bytes }) => !self.log.room.is_last() || self.has_room_to_store(bytes),
+            _ => true,
+        }
     }
 }

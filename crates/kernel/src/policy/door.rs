@@ -5,7 +5,7 @@
 //! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
 
 use super::{OutboxPressure, Policy, SHORT_ENTRIES};
-use crate::{Busy, Shortage, graph::Way, state::PairId, vats::Parked};
+use crate::{Busy, Shortage, graph::Way, state::PairId, waits::Reason};
 
 /// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.
 const PEER_GROWTH_ENTRIES: u64 = 65_536;
@@ -39,9 +39,9 @@ impl Policy<'_> {
     /// The door does not wait for a vat that is slow or failing, so its calls would be stored far faster than they run.
     fn would_pile_up(&self, way: Way) -> bool {
         let Way::Vat(vat, _) = way else { return false };
-        let vat = &self.vats[vat];
+        let (parked, vat) = (self.waits.parked(vat), &self.vats[vat]);
         vat.queue().entries > SHORT_ENTRIES
-            && (vat.is_slow() || matches!(vat.parked, Some(Parked::Aside | Parked::Failed)))
+            && (vat.is_slow() || matches!(parked, Some(Reason::Aside | Reason::Host { .. })))
             && self.is_held_up_by_checkpoints()
     }
 

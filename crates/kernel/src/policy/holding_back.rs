@@ -1,7 +1,7 @@
 //! When a source must wait rather than add to the queue of a vat that is parked.
 
 use super::Policy;
-use crate::{schedule::Source, state::VatId, vats::Parked};
+use crate::{schedule::Source, state::VatId, waits::Reason};
 
 /// How many tasks clients, and peers with a long backlog, may queue behind a cold row. It is enough to read ahead in.
 const COLD_QUEUE_ENTRIES: u64 = 256;
@@ -10,36 +10,35 @@ const SCARCE_QUEUE_ENTRIES: u64 = 16;
 
 impl Policy<'_> {
     /// Whether a peer or the clients must keep their next call to this vat, since enough are waiting behind its errand.
-    /// Their own buffers then take the strain, as they do for a vat that is running. Returns how many tasks it must run first.
+    /// Their own buffers then take the strain, as they do for a vat that is running.
     #[inline]
-    pub fn holds_back(&self, vat: VatId, source: Source) -> Option<u64> {
+    pub fn holds_back(&self, vat: VatId, source: Source) -> Option<Reason> {
         let half = self.limits.vat_queue_entries / 2;
-        let most_entries = match self.vats[vat].parked {
-            Some(Parked::Cold | Parked::Loading)
+        let most_entries = match self.waits.parked(vat)? {
+            Reason::Rows | Reason::Module
                 if source == Source::Clients && self.is_held_up_by_checkpoints() =>
             {
                 half.min(SCARCE_QUEUE_ENTRIES)
             }
             // Its calls to other vats are reached only if the queue can take all that is ahead of them.
-            Some(Parked::Cold) if matches!(source, Source::Peer(pair) if self.peers[pair].inbound_entries() <= half) => {
+            Reason::Rows if matches!(source, Source::Peer(pair) if self.peers[pair].inbound_entries() <= half) => {
                 half
             }
-            Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
-            Some(Parked::Loading) => half,
-            Some(Parked::Failed | Parked::Aside | Parked::NoRoom(_) | Parked::Stopped) | None => {
-                return None;
-            }
+            Reason::Rows => half.min(COLD_QUEUE_ENTRIES),
+            Reason::Module => half,
+            _ => return None,
         };
         self.holds_back_past(vat, most_entries, self.limits.vat_queue_bytes / 2)
     }
 
     /// No limit refuses a flush, so one that finds a queue far past its limit waits in its peer's buffers.
-    pub fn holds_back_flush(&self, vat: VatId) -> Option<u64> {
+    pub fn holds_back_flush(&self, vat: VatId) -> Option<Reason> {
         self.holds_back_past(vat, self.limits.vat_queue_entries.saturating_mul(2), u64::MAX)
     }
 
-    fn holds_back_past(&self, vat: VatId, most_entries: u64, most_bytes: u64) -> Option<u64> {
+    fn holds_back_past(&self, vat: VatId, most_entries: u64, most_bytes: u64) -> Option<Reason> {
         let queue = self.vats[vat].queue();
-        (!queue.fits(most_entries, most_bytes)).then(|| queue.entries.min(COLD_QUEUE_ENTRIES).div_ceil(2))
+        (!queue.fits(most_entries, most_bytes))
+            .then(|| Reason::Vat { vat, tasks: queue.entries.min(COLD_QUEUE_ENTRIES).div_ceil(2) })
     }
 }

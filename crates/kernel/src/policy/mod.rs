@@ -19,6 +19,7 @@ use crate::{
     peers::Peers,
     state::{Call, Load, PairId, VatId},
     vats::Vats,
+    waits::Waits,
 };
 
 pub(crate) use pressure::{OutboxPressure, Pressure, SHORT_ENTRIES};
@@ -39,6 +40,7 @@ pub(crate) struct Policy<'a> {
     pub limits: &'a Limits,
     pub clock: &'a Clock,
     pub log: &'a Log,
+    pub waits: &'a Waits,
     pub vats: &'a Vats,
     pub peers: &'a Peers,
 }
@@ -159,7 +161,7 @@ impl Policy<'_> {
 
     /// Whether a peer or client should run this vat in its own turn.
     pub fn is_brisk(&self, id: VatId) -> bool {
-        self.vats[id].parked.is_none()
+        self.waits.parked(id).is_none()
             && !self.vats[id].is_slow()
             && !self.vats[id].is_throttled(self.clock.now.steady_us)
     }

@@ -13,14 +13,16 @@ mod tests;
 
 pub(crate) use lanes::Backlog;
 use lanes::{Demand, Lane, Lanes, TURN_NS, Turn};
-pub use meter::Meter;
-pub(crate) use meter::Stopwatch;
 
 use crate::{
     Kernel,
     admin::TimeSpent,
     state::{PairId, VatId},
+    waits::{Reason, Step},
 };
+
+pub use meter::Meter;
+pub(crate) use meter::Stopwatch;
 
 /// Eviction from the row cache gets one part of the thread for this many that turns get, or fewer once it is behind.
 const TURNS_PER_EVICTION: u64 = 24;
@@ -89,7 +91,7 @@ impl Kernel {
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
             self.resume_commands_behind_consequences();
-            while self.is_running() && self.refuses_while_stalled() && self.take_request() {
+            while self.is_running() && self.refuses_while_stalled() && self.take_request() == Step::Done {
                 self.finish_step();
                 self.log.footprints().end_step();
             }
@@ -189,12 +191,13 @@ impl Kernel {
 
     /// Wakes the sources whose work is found by looking rather than announced.
     fn wake_sources(&mut self) {
-        self.with_vats(|vats| vats.end_due_throttles());
+        self.waits.unblock_due(self.clock.now.steady_us);
         let now = self.clock.now.steady_us;
         let (timers_us, sweeping_us) = (self.timers_at(), self.sweeping_at());
         let may_sweep = sweeping_us.is_some_and(|due| due <= now);
         if self.next_timer_us().is_none_or(|due| due > now) {
             self.scheduler.pacers.timers.reset();
+            self.waits.note(Source::Timers, Step::Idle);
         }
         if self.graph.deferred_count() == 0 && self.db.jobs.is_empty() {
             self.scheduler.pacers.sweeping.reset();
@@ -254,16 +257,21 @@ impl Kernel {
         let began_ns = self.stopwatch.clock_ns;
         let until_ns = until_ns.min(began_ns + TURN_NS);
         self.log.footprints().begin_turn(demand.entries);
-        let (mut has_more, mut steps) = (true, 0);
+        let (mut last, mut steps) = (Step::Done, 0);
         self.scheduler.pacers.running = Some(source);
-        while has_more
+        while last == Step::Done
             && self.stopwatch.clock_ns < until_ns
             && !self.log.is_batch_full()
             && !self.vats.has_put_off()
         {
             let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
-            has_more = held_until_us <= self.clock.now.steady_us && self.step(source);
-            steps += u64::from(has_more);
+            last = if held_until_us <= self.clock.now.steady_us {
+                self.step(source)
+            } else {
+                Step::Blocked(Reason::Pace)
+            };
+            steps += u64::from(last == Step::Done);
+            self.waits.note(source, last);
             self.finish_step();
             self.log.footprints().end_step();
             self.stopwatch.lap_ns();
@@ -272,16 +280,15 @@ impl Kernel {
         let spent_ns = self.stopwatch.clock_ns - began_ns;
         *meter::account_of(&mut self.scheduler.time, source) += spent_ns;
         self.scheduler.since_eviction_ns += spent_ns;
-        let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more };
+        let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more: last == Step::Done };
         self.scheduler.lanes.end_turn(source, turn);
     }
 
-    /// Returns false if the source had nothing to do.
-    fn step(&mut self, source: Source) -> bool {
-        match source {
-            Source::Peer(pair) => self.take_entry(pair),
-            Source::Vat(vat) => self.with_vats(|vats| vats.run_next_task(vat)),
-            Source::Clients => self.take_request(),
+    fn step(&mut self, source: Source) -> Step {
+        let has_worked = match source {
+            Source::Peer(pair) => return self.take_entry(pair),
+            Source::Vat(vat) => return self.with_vats(|vats| vats.run_next_task(vat)),
+            Source::Clients => return self.take_request(),
             Source::Timers => self.fire_timers(),
             Source::Withheld => self.with_vats(|vats| vats.release_withheld()),
             Source::Released if self.may_collect() => {
@@ -292,10 +299,14 @@ impl Kernel {
                 self.log.spare_job_steps = self.log.spare_job_steps.saturating_sub(1);
                 self.advance_job()
             }
+            Source::Released | Source::Jobs if self.waits.is_waiting(source) => false,
+            Source::Released if self.graph.deferred_count() > 0 => return Step::Blocked(Reason::Checkpoint),
+            Source::Jobs if !self.db.jobs.is_empty() => return Step::Blocked(Reason::Checkpoint),
             Source::Consequences | Source::Released | Source::Jobs => false,
             Source::Cycles => self.advance_trace(),
             Source::Recount => self.advance_recount(),
-        }
+        };
+        self.waits.step(source, has_worked)
     }
 
     /// The `steady_us` at which to call `work` and `seal` even with no input.
@@ -312,7 +323,7 @@ impl Kernel {
             ready,
             self.timers_at(),
             self.next_trace_us(),
-            self.vats.next_throttle_end_us(),
+            self.waits.next_due_us(),
             self.door_overdue_at_us(),
         ];
         let can_work =

@@ -46,7 +46,7 @@ use crate::{
 };
 
 pub(crate) use self::{
-    crank::{Cause, Obstacle, Parked},
+    crank::{Cause, Obstacle},
     promises::overdue,
     queue::Vats,
     suspend::sent_method,
@@ -234,7 +234,14 @@ impl<'a> VatStep<'a> {
 
     #[inline]
     fn policy(&self) -> Policy<'_> {
-        Policy { limits: self.limits, clock: self.clock, log: self.log, vats: self.vats, peers: self.peers }
+        Policy {
+            limits: self.limits,
+            clock: self.clock,
+            log: self.log,
+            waits: self.waits,
+            vats: self.vats,
+            peers: self.peers,
+        }
     }
 
     #[inline]

@@ -7,7 +7,7 @@
 //! other traffic on a link.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::{Index, IndexMut},
 };
 
@@ -15,7 +15,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::Token;
 
 use super::{
-    Parked, VatPart, VatStep, crank::Rehearsals, overtaking::Overtaking, sent_method, shedding::Shedding,
+    VatPart, VatStep, crank::Rehearsals, overtaking::Overtaking, sent_method, shedding::Shedding,
     withheld::Withheld,
 };
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
     policy::Class,
     schedule::Source,
     state::{Call, CallId, CodeNo, Kind, Load, Local, Meta, ObjectId, Task, VatId, VatRow, Work},
+    waits::{Reason, Step},
 };
 
 /// A vat whose cranks cost more than this on average is slow.
@@ -35,8 +36,8 @@ pub(crate) struct Vat {
     /// The tasks after the stored ones.
     unstored: VecDeque<Task>,
     changed: bool,
-    /// Why its first task cannot run yet.
-    pub parked: Option<Parked>,
+    /// Until its operator upgrades it. See `operate::old_code`.
+    pub(super) is_stopped: bool,
     pub rehearsals: Rehearsals,
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
@@ -56,7 +57,7 @@ impl Vat {
             row,
             unstored: VecDeque::new(),
             changed: false,
-            parked: None,
+            is_stopped: false,
             rehearsals: Rehearsals::default(),
             average_ns: 0,
             excess_ns: 0,
@@ -80,12 +81,7 @@ impl Vat {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.parked == Some(Parked::Stopped)
-    }
-
-    /// Whether it is parked for something that may never end.
-    pub fn is_halted(&self) -> bool {
-        matches!(self.parked, Some(Parked::Failed | Parked::NoRoom(_) | Parked::Stopped))
+        self.is_stopped
     }
 
     pub fn note_crank(&mut self, cost_ns: u64) {
@@ -140,7 +136,7 @@ pub(crate) struct Vats {
     /// Those that have not been terminated.
     pub by_name: BTreeMap<String, VatId>,
     changed: Vec<VatId>,
-    throttled: BTreeSet<(u64, VatId)>,
+
     /// The vat that was last given a task.
     pub last_queued: Option<VatId>,
     /// How many calls clients have made to open promises. Each may reach any vat as a task like any other, and must not
@@ -151,12 +147,6 @@ pub(crate) struct Vats {
     pub(super) withheld: Withheld,
     /// A call that has woken waits for room in the store.
     pub withholds_for_store: bool,
-}
-
-impl Vats {
-    pub fn next_throttle_end_us(&self) -> Option<u64> {
-        self.throttled.first().map(|(at, _)| *at)
-    }
 }
 
 impl Index<VatId> for Vats {
@@ -244,18 +234,23 @@ impl VatStep<'_> {
         }
     }
 
-    /// Returns false if the vat has nothing that it can do now.
-    pub(crate) fn run_next_task(&mut self, id: VatId) -> bool {
+    pub(crate) fn run_next_task(&mut self, id: VatId) -> Step {
         let vat = &self.vats[id];
         if vat.queue().entries == 0 {
-            return false;
+            return Step::Idle;
         }
+        let parked = self.waits.parked(id);
         if vat.is_throttled(self.clock.now.steady_us) {
-            self.vats.throttled.insert((vat.throttled_until_us - DELAY_GRACE_US, id));
-            return false;
+            return Step::Blocked(
+                parked.unwrap_or(Reason::Throttle { until_us: vat.throttled_until_us - DELAY_GRACE_US }),
+            );
         }
-        if vat.parked.is_some() || !self.may_start_task(id) {
-            return self.step_while_parked(id);
+        if let Some(reason) = parked.or_else(|| (!self.may_start_task(id)).then_some(Reason::Rows)) {
+            return if reason == Reason::Rows && self.rehearse_next(id) {
+                Step::Done
+            } else {
+                Step::Blocked(reason)
+            };
         }
         let ran = match self.vats[id].next_place() {
             0 => self.run_first_task(id),
@@ -267,7 +262,7 @@ impl VatStep<'_> {
             task.each_slot(|slot| self.graph.release(slot, By::Root));
             self.note_progress(id);
         }
-        true
+        Step::Done
     }
 
     /// Returns the task, unless it was put off.
@@ -339,15 +334,6 @@ impl VatStep<'_> {
     pub(crate) fn throttle(&mut self, id: VatId, delay_us: u64) {
         let vat = &mut self.vats[id];
         vat.throttled_until_us = vat.throttled_until_us.max(self.clock.now.steady_us) + delay_us;
-    }
-
-    pub(crate) fn end_due_throttles(&mut self) {
-        while let Some(&(at, id)) = self.vats.throttled.first()
-            && at <= self.clock.now.steady_us
-        {
-            self.vats.throttled.pop_first();
-            self.waits.wake(Source::Vat(id));
-        }
     }
 
     /// From now on the vat's objects are broken and its tasks are rejected. A job clears the rest away.

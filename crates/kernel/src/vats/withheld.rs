@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{Parked, VatStep};
+use super::VatStep;
 use crate::{
     mail::ToPairs,
     schedule::Source,
     state::{CallId, Listener, PairId, ReplyTo, Task, VatId},
-    waits::Probing,
+    waits::{Probing, Reason},
 };
 
 /// How many promises and calls a value is followed through, to find the peer that it is for.
@@ -41,22 +41,6 @@ impl VatStep<'_> {
     fn note_withheld(&mut self) {
         self.vats.withholds_for_store =
             !self.db.withheld.is_empty() && self.vats.withheld.pairs.contains_key(&STORE);
-    }
-
-    /// The room on the disk has been measured again.
-    pub(crate) fn use_room(&mut self) {
-        self.wake_withheld();
-        for vat in std::mem::take(&mut self.log.room.vats) {
-            match self.vats[vat].parked {
-                Some(Parked::NoRoom(bytes))
-                    if self.log.room.is_last() && !self.policy().has_room_to_store(bytes) =>
-                {
-                    self.log.room.vats.insert(vat);
-                }
-                Some(Parked::NoRoom(_)) => self.unpark(vat),
-                _ => {}
-            }
-        }
     }
 
     /// The peer that the answer is for, if no one else is waiting for it.
@@ -115,7 +99,10 @@ impl VatStep<'_> {
         let mut pairs = self.vats.withheld.pairs.iter();
         // One whose vat is halted may never resume, so the next does not wait for it.
         pairs
-            .find(|(pair, call)| call.is_none_or(|(_, vat)| self.vats[vat].is_halted()) && has_room(**pair))
+            .find(|(pair, call)| {
+                call.is_none_or(|(_, vat)| self.waits.parked(vat).is_some_and(Reason::may_never_end))
+                    && has_room(**pair)
+            })
             .map(|(pair, _)| *pair)
     }
 

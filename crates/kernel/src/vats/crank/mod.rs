@@ -38,7 +38,7 @@ use crate::{
 };
 
 pub(crate) use self::draft::Act;
-pub(crate) use self::parking::{Obstacle, Parked};
+pub(crate) use self::parking::Obstacle;
 pub(crate) use self::rehearsal::Rehearsals;
 
 /// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.

@@ -14,7 +14,7 @@ use crate::{
     schedule::Source,
     state::{ReplyTo, Task, VatId},
     vats::{VatPart, VatStep, withheld::Want},
-    waits::Probing,
+    waits::{Probing, Reason},
 };
 
 /// A failed crank is tried again after as long as its vat has been failing, within these bounds.
@@ -22,6 +22,7 @@ const RETRY_US: (u64, u64) = (50_000, 2_000_000);
 /// A failure that has lasted this long is a reason to hand over to another copy.
 const LASTING_US: u64 = 300_000;
 
+/// Why a crank was dropped.
 pub(crate) enum Obstacle {
     /// The machine has failed: it has no memory or addresses, say, or cannot load the module.
     Host(String),
@@ -33,18 +34,6 @@ pub(crate) enum Obstacle {
     Aside,
     /// The crank has a long value that there is no room for. A suspended call waits alone, and a notice parks its vat.
     NoRoom(Want),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Parked {
-    Failed,
-    Aside,
-    Cold,
-    Loading,
-    /// Until the store can take so many bytes more.
-    NoRoom(u64),
-    /// Until its operator upgrades it. See `operate::old_code`.
-    Stopped,
 }
 
 impl fmt::Display for Obstacle {
@@ -69,7 +58,6 @@ struct Failure {
 pub(crate) struct Parking {
     /// Until the vat next gets past a task.
     failures: BTreeMap<VatId, Failure>,
-    pub retry_at_us: Option<u64>,
 }
 
 impl VatStep<'_> {
@@ -94,44 +82,36 @@ impl VatStep<'_> {
     }
 
     fn park(&mut self, vat: VatId, obstacle: Obstacle) {
-        self.vats[vat].parked = Some(match obstacle {
+        let source = Source::Vat(vat);
+        let reason = match obstacle {
             Obstacle::Host(why) => {
-                self.note_failure(vat, clipped(&why).to_owned());
-                self.waits.let_sources_go(vat);
-                Parked::Failed
+                Reason::Host { until_us: self.note_failure(vat, clipped(&why).to_owned()) }
             }
-            Obstacle::Aside if !self.waits.misses().any() => return self.unpark(vat),
-            Obstacle::Aside => {
-                self.waits.let_sources_go(vat);
-                Parked::Aside
-            }
-            Obstacle::Cold => Parked::Cold,
-            Obstacle::Loading => Parked::Loading,
-            Obstacle::NoRoom(Want::Store(bytes)) => {
-                self.waits.let_sources_go(vat);
-                self.log.room.vats.insert(vat);
-                Parked::NoRoom(bytes)
-            }
+            Obstacle::Aside if !self.waits.misses().any() => return self.waits.unblock(source),
+            Obstacle::Aside => Reason::Aside,
+            Obstacle::Cold => Reason::Rows,
+            Obstacle::Loading => Reason::Module,
+            Obstacle::NoRoom(Want::Store(bytes)) => Reason::Room { bytes },
             Obstacle::NoRoom(Want::Outbox(_)) => unreachable!("the call is withheld, and its task is done"),
-        });
-        if self.vats[vat].is_halted() {
+        };
+        self.waits.block(source, reason);
+        if !matches!(reason, Reason::Rows | Reason::Module) {
+            self.waits.let_sources_go(vat);
+        }
+        if reason.may_never_end() {
             self.wake_withheld();
         }
         if self.waits.misses().any() {
-            self.waits.wait_for_misses(Source::Vat(vat).into());
-            self.waits.wake(Source::Vat(vat));
+            self.waits.wait_for_misses(source.into());
+            self.waits.wake(source);
         }
-    }
-
-    pub(crate) fn unpark(&mut self, vat: VatId) {
-        self.vats[vat].parked = None;
-        self.waits.wake(Source::Vat(vat));
     }
 
     /// The vat has been upgraded or terminated, so what it was parked for may no longer matter.
     pub(crate) fn unpark_changed(&mut self, vat: VatId) {
-        if matches!(self.vats[vat].parked, Some(Parked::NoRoom(_) | Parked::Stopped)) {
-            self.unpark(vat);
+        self.vats[vat].is_stopped = false;
+        if matches!(self.waits.parked(vat), Some(Reason::Room { .. } | Reason::Operator)) {
+            self.waits.unblock(Source::Vat(vat));
         }
     }
 
@@ -156,17 +136,12 @@ impl VatStep<'_> {
         true
     }
 
-    /// What a parked vat does with its turn. Returns false if nothing.
-    pub(crate) fn step_while_parked(&mut self, vat: VatId) -> bool {
-        self.vats[vat].parked == Some(Parked::Cold) && self.rehearse_next(vat)
-    }
-
-    fn note_failure(&mut self, vat: VatId, why: String) {
+    /// Returns when to try again.
+    fn note_failure(&mut self, vat: VatId, why: String) -> u64 {
         let (parking, now_us) = (&mut self.runner.parking, self.clock.now.steady_us);
         let earlier = parking.failures.get(&vat).map(|failure| failure.first_us);
         let first_us = earlier.unwrap_or(now_us);
-        let retry_at_us = now_us + (now_us - first_us).clamp(RETRY_US.0, RETRY_US.1);
-        parking.retry_at_us = Some(retry_at_us.min(parking.retry_at_us.unwrap_or(u64::MAX)));
+
         self.counters.host_failures += 1;
         if earlier.is_none() {
             self.log_line(
@@ -176,6 +151,7 @@ impl VatStep<'_> {
             );
         }
         self.runner.parking.failures.insert(vat, Failure { why, first_us, last_us: now_us });
+        now_us + (now_us - first_us).clamp(RETRY_US.0, RETRY_US.1)
     }
 
     /// The vat has got past the task at its head.
@@ -188,18 +164,10 @@ impl VatStep<'_> {
         self.waits.note_task(vat);
     }
 
-    pub(crate) fn retry_failed_vats(&mut self) {
-        let (parking, now_us) = (&mut self.runner.parking, self.clock.now.steady_us);
-        if parking.retry_at_us.take_if(|at_us| *at_us <= now_us).is_some() {
-            let failed =
-                parking.failures.keys().filter(|vat| self.vats[**vat].parked == Some(Parked::Failed));
-            failed.copied().collect::<Vec<_>>().into_iter().for_each(|vat| self.unpark(vat));
-        }
-    }
-
     /// Parks it until its operator upgrades it.
     pub(crate) fn stop(&mut self, vat: VatId, advice: &str) {
-        self.vats[vat].parked = Some(Parked::Stopped);
+        self.vats[vat].is_stopped = true;
+        self.waits.block(Source::Vat(vat), Reason::Operator);
         self.log_line(vat, Level::Error, advice);
     }
 }
@@ -217,9 +185,5 @@ impl VatPart {
             queued: self.vats[*id].queue().entries,
         };
         self.runner.parking.failures.iter().map(describe).collect()
-    }
-
-    pub fn retry_at_us(&self) -> Option<u64> {
-        self.runner.parking.retry_at_us
     }
 }

@@ -73,7 +73,7 @@ impl Rehearsals {
 
 impl VatStep<'_> {
     /// Returns false if there is no task left to look at.
-    pub(super) fn rehearse_next(&mut self, vat: VatId) -> bool {
+    pub(crate) fn rehearse_next(&mut self, vat: VatId) -> bool {
         let place = self.vats[vat].rehearsals.ahead.len() as u64;
         if place >= self.vats[vat].queue().entries.min(MOST_AHEAD) {
             return false;

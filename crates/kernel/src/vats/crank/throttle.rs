@@ -83,8 +83,8 @@ impl VatStep<'_> {
     }
 
     pub(super) fn is_peer_swamped(&mut self, pair: PairId) -> bool {
-        let Self { limits, clock, log, vats, peers, runner, .. } = self;
-        Policy { limits, clock, log, vats, peers }
+        let Self { limits, clock, log, waits, vats, peers, runner, .. } = self;
+        Policy { limits, clock, log, waits, vats, peers }
             .is_peer_swamped(pair, runner.pressures.entry(pair).or_default())
     }
 }

@@ -6,17 +6,15 @@
 //!
 //! A probe is only a forecast. A step that reads a cold row which it did not probe waits for the disk, and is still right.
 
-use std::{collections::BTreeMap, rc::Rc};
-
 use smallvec::SmallVec;
 use vatkeep_wire::Token;
 
+use super::Waits;
 use crate::{
     ErrandId, Lookup, RequestId,
-    admin::Command,
     clients::Line,
     schedule::Source,
-    state::{Backing, Misses, PairId, VatId},
+    state::{Misses, PairId},
     timers::Dial,
 };
 
@@ -63,29 +61,11 @@ struct Wait {
     tries: u32,
 }
 
-/// Sources that wait until a vat has run this many more tasks.
-struct HeldBack {
-    tasks: u64,
-    sources: Vec<Source>,
-}
-
-pub(crate) struct Waits {
-    held_back: BTreeMap<VatId, HeldBack>,
-    backing: Rc<Backing>,
-    /// Sources that may have work, and have yet to be asked how much.
-    woken: Vec<Source>,
-    pub steps_put_off: u64,
+#[derive(Default)]
+pub(super) struct Errands {
     /// Until it next gets past its step.
     by_waiter: Lookup<Waiter, Wait>,
     by_errand: Lookup<ErrandId, SmallVec<[Waiter; 1]>>,
-    /// The rest of this step does not probe.
-    pub may_block: bool,
-    /// For each peer, the last entry whose rows were probed ahead of its turn.
-    pub probed: Lookup<PairId, u64>,
-    /// Those that wait for rows or a module.
-    pub commands: Lookup<RequestId, Command>,
-    /// Those that wait for what a full step has put off.
-    pub behind_consequences: Vec<(RequestId, Command)>,
 }
 
 /// Whatever takes steps.
@@ -122,47 +102,15 @@ pub(crate) trait Probing: Sized {
 }
 
 impl Waits {
-    pub fn new(backing: &Rc<Backing>) -> Self {
-        let (woken, by_waiter, by_errand, probed, commands, behind_consequences) = Default::default();
-        Self {
-            backing: backing.clone(),
-            held_back: BTreeMap::new(),
-            woken,
-            steps_put_off: 0,
-            by_waiter,
-            by_errand,
-            may_block: false,
-            probed,
-            commands,
-            behind_consequences,
-        }
-    }
-
-    /// The source takes turns until one of its steps finds nothing to do.
-    #[inline]
-    pub fn wake(&mut self, source: Source) {
-        if self.woken.last() != Some(&source) {
-            self.woken.push(source);
-        }
-    }
-
-    pub fn next_woken(&mut self) -> Option<Source> {
-        self.woken.pop()
-    }
-
-    pub fn has_woken(&self) -> bool {
-        !self.woken.is_empty()
-    }
-
     /// Those that waited for it. Each must be told by [`Self::end_one`].
     pub fn end_errand(&mut self, id: ErrandId) -> SmallVec<[Waiter; 1]> {
         self.misses().running.borrow_mut().remove(&id);
-        self.by_errand.remove(&id).unwrap_or_default()
+        self.errands.by_errand.remove(&id).unwrap_or_default()
     }
 
     /// One of its errands is done. Returns whether that was the last.
     pub fn end_one(&mut self, waiter: Waiter) -> bool {
-        let wait = self.by_waiter.get_mut(&waiter).expect("a waiter stays until it goes on");
+        let wait = self.errands.by_waiter.get_mut(&waiter).expect("a waiter stays until it goes on");
         wait.errands -= 1;
         wait.errands == 0
     }
@@ -174,13 +122,18 @@ impl Waits {
 
     #[inline]
     pub fn is_waiting(&self, waiter: impl Into<Waiter>) -> bool {
-        !self.by_waiter.is_empty() && self.by_waiter.get(&waiter.into()).is_some_and(|wait| wait.errands > 0)
+        !self.errands.by_waiter.is_empty()
+            && self.errands.by_waiter.get(&waiter.into()).is_some_and(|wait| wait.errands > 0)
     }
 
     /// How often its step has been put off.
     #[inline]
     pub fn tries(&self, waiter: Waiter) -> u32 {
-        if self.by_waiter.is_empty() { 0 } else { self.by_waiter.get(&waiter).map_or(0, |wait| wait.tries) }
+        if self.errands.by_waiter.is_empty() {
+            0
+        } else {
+            self.errands.by_waiter.get(&waiter).map_or(0, |wait| wait.tries)
+        }
     }
 
     /// A step that missed has got some of its work done all the same.
@@ -190,7 +143,7 @@ impl Waits {
 
     /// Forgets all but its first `tries`.
     pub fn rewind_tries(&mut self, waiter: Waiter, tries: u32) {
-        self.by_waiter.entry(waiter).and_modify(|wait| wait.tries = tries);
+        self.errands.by_waiter.entry(waiter).and_modify(|wait| wait.tries = tries);
     }
 
     /// Begins a step that may miss. Returns false if it is still waiting.
@@ -208,8 +161,8 @@ impl Waits {
         let has_missed = self.misses().any();
         if has_missed {
             self.wait_for_misses(waiter);
-        } else if !self.by_waiter.is_empty() && !self.is_waiting(waiter) {
-            self.by_waiter.remove(&waiter);
+        } else if !self.errands.by_waiter.is_empty() && !self.is_waiting(waiter) {
+            self.errands.by_waiter.remove(&waiter);
         }
         !has_missed
     }
@@ -218,34 +171,8 @@ impl Waits {
     pub fn wait_for_misses(&mut self, waiter: Waiter) {
         let missed = self.misses().noted.take();
         self.steps_put_off += 1;
-        let wait = self.by_waiter.entry(waiter).or_default();
+        let wait = self.errands.by_waiter.entry(waiter).or_default();
         (wait.errands, wait.tries) = (wait.errands + missed.len(), wait.tries + 1);
-        missed.into_iter().for_each(|id| self.by_errand.entry(id).or_default().push(waiter));
-    }
-
-    /// Has the source wait until the vat has run so many tasks, if any. Returns whether it waits.
-    #[inline]
-    pub fn hold_back(&mut self, source: Source, vat: VatId, tasks: Option<u64>) -> bool {
-        let Some(tasks) = tasks else { return false };
-        let held = self.held_back.entry(vat).or_insert(HeldBack { tasks, sources: Vec::new() });
-        if !held.sources.contains(&source) {
-            held.sources.push(source);
-        }
-        true
-    }
-
-    #[inline]
-    pub fn note_task(&mut self, vat: VatId) {
-        if let Some(held) = self.held_back.get_mut(&vat) {
-            held.tasks -= 1;
-            if held.tasks == 0 {
-                self.let_sources_go(vat);
-            }
-        }
-    }
-
-    pub fn let_sources_go(&mut self, vat: VatId) {
-        let held = self.held_back.remove(&vat);
-        held.into_iter().flat_map(|held| held.sources).for_each(|source| self.wake(source));
+        missed.into_iter().for_each(|id| self.errands.by_errand.entry(id).or_default().push(waiter));
     }
 }
