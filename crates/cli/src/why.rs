@@ -55,7 +55,14 @@ impl Why {
                 "No open call has that key, and no suspended call was given that text. {advice}"
             ));
         }
-        operator.output.either(&json!({ "calls": calls, "unawaited": unawaited }), lines.join("\n"))?;
+        let blocked = if calls.is_empty() { Vec::new() } else { operator.admin.status().await?.blocked };
+        lines.extend(
+            blocked.iter().map(|it| format!("At this kernel, {} waits for {}.", it.what, it.waits_for)),
+        );
+        operator.output.either(
+            &json!({ "calls": calls, "unawaited": unawaited, "blocked": blocked }),
+            lines.join("\n"),
+        )?;
         Ok(if calls.is_empty() { Exit::Failure } else { Exit::Success })
     }
 }

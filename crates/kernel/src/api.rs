@@ -1,6 +1,5 @@
 //! What goes into a kernel and what comes out.
 
-use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Level, SlowWork, Time};
 use vatkeep_requests::Reply;
 use vatkeep_wire::{Ack, Incarnation, KernelId};
@@ -102,85 +101,6 @@ pub enum BootError {
     Malformed,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    pub peer_outbox_entries: u64,
-    pub peer_outbox_bytes: u64,
-    pub kernel_outbox_entries: u64,
-    pub kernel_outbox_bytes: u64,
-    /// An outbox below this many entries, and 512 bytes for each, is never refused because of other peers'.
-    pub short_outbox_entries: u64,
-    /// How many sends past an outbox limit each vat may make to one peer to finish calls that it has begun.
-    pub vat_overdraft_entries: u64,
-    pub vat_overdraft_bytes: u64,
-    /// New calls waiting for one vat.
-    pub vat_queue_entries: u64,
-    pub vat_queue_bytes: u64,
-    /// Calls waiting for one promise.
-    pub promise_queue_entries: u32,
-    /// Clients' calls that are waiting for their turn. Under lasting overload far fewer are kept.
-    pub client_queue_entries: u64,
-    /// Clients' requests that wait for an outcome. Past it, the one that has waited longest is evicted.
-    pub open_requests: usize,
-    /// Fuel for one crank, before `fuel_per_byte` for each byte that it is delivered, reads, writes or sends.
-    pub crank_fuel: u64,
-    pub fuel_per_byte: u64,
-    /// What one crank may read, write and send.
-    pub crank_bytes: usize,
-    /// How long a promise with no stated deadline stays open.
-    pub open_promise_ms: u64,
-    /// How long an outcome is kept under its idempotency key.
-    pub outcome_retention_ms: u64,
-    /// How long a URL lasts unless it is pinned.
-    pub lease_ms: u64,
-    /// A record is a cut once this many bytes have been logged since the last one.
-    pub checkpoint_bytes: usize,
-    /// The most rows that a background job handles in one slice.
-    pub slice_rows: usize,
-    /// How long an object must have been suspected before the cycle collector traces from it.
-    pub suspect_ms: u64,
-    /// How many nodes a batch of suspects may lead a trace to. It is no setting: only simulators lower it.
-    #[serde(skip)]
-    pub trace_nodes: usize,
-    /// How many plain calls the outboxes may cost to settle, unless `kernel_outbox_entries` is more. It is no setting either.
-    #[serde(skip)]
-    pub backlog_entries: u64,
-}
-
-/// As many plain calls as settle in a minute: those of 20 minutes at 5,000 a second, and room for what goes with them.
-const BACKLOG_ENTRIES: u64 = 6_100_000;
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            peer_outbox_entries: BACKLOG_ENTRIES,
-            peer_outbox_bytes: 4 << 30,
-            kernel_outbox_entries: BACKLOG_ENTRIES,
-            kernel_outbox_bytes: 4 << 30,
-            short_outbox_entries: 4096,
-            vat_overdraft_entries: 1_000_000,
-            vat_overdraft_bytes: 512 << 20,
-            vat_queue_entries: 100_000,
-            vat_queue_bytes: 256 << 20,
-            promise_queue_entries: 1024,
-            client_queue_entries: 32_768,
-            open_requests: 200_000,
-            crank_fuel: 50_000_000,
-            fuel_per_byte: 500,
-            crank_bytes: 32 << 20,
-            open_promise_ms: 30_000,
-            outcome_retention_ms: 24 * 3_600_000,
-            lease_ms: 24 * 3_600_000,
-            checkpoint_bytes: 16 << 20,
-            slice_rows: 256,
-            suspect_ms: 5000,
-            trace_nodes: crate::cycles::BATCH_NODES,
-            backlog_entries: BACKLOG_ENTRIES,
-        }
-    }
-}
-
 /// Chosen by the caller of [`crate::Kernel::request`], unique among its open requests, and higher for later ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub struct RequestId(pub u64);
@@ -238,11 +158,4 @@ pub struct Sealed {
     /// Peers that have new entries for [`crate::Kernel::outgoing`], or whose [`Want`] may have changed. This may be
     /// acted on at once. The first batch after boot lists every known peer.
     pub peers: Vec<KernelId>,
-}
-
-impl Limits {
-    /// How many rows a step may change. Nothing interrupts a step, and every hop of every call may wait behind one.
-    pub(crate) fn step_rows(&self) -> usize {
-        self.slice_rows.div_ceil(8)
-    }
 }

@@ -12,14 +12,15 @@ use vatkeep_wire::record;
 use crate::{
     Kernel, Sealed,
     boot::decode_meta,
-    room::Room,
+    limits::{
+        BEHIND_EPOCHS, FULL_STEPS_PER_BATCH, LOW_SPACE_EPOCH_BYTES, LOW_SPACE_STALL_BYTES, STALL_EPOCHS,
+        STEP_BYTES, STEPS_PER_EPOCH,
+    },
+    room::{Room, long_part},
     state::{AnyTable, Backing, Footprints, META_KEY, Meta, all_tables},
     waits::{Probing, Waiter},
 };
 
-/// How many epochs' volume may wait for a checkpoint.
-const STALL_EPOCHS: usize = 5;
-const BEHIND_EPOCHS: usize = 2;
 /// A kernel that stalls again and again is not behind just after each checkpoint, so a stall is remembered this long.
 const STALL_MEMORY_US: u64 = 5_000_000;
 /// What jobs and collection may each do after every checkpoint, however far behind other work keeps the next.
@@ -30,19 +31,11 @@ const IDLE_EPOCH_US: u64 = 3_000_000;
 const IDLE_EPOCH_SHARE: usize = 32;
 /// Unless this much is cached.
 const IDLE_CACHE_BYTES: usize = 4 << 20;
-/// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
-const LOW_SPACE_EPOCH_BYTES: usize = 16 << 10;
-/// So the kernel stalls once it has logged this much with no checkpoint, rather than run the log out of room.
-const LOW_SPACE_STALL_BYTES: usize = 2 << 20;
 /// What the store sets aside for each thing that is unfinished. A call that waits may yet send, and store a result. A
 /// promise may get an error that is kept for a client. An entry of an outbox may become a dead letter.
 const OWED_PER_CALL_BYTES: u64 = 384;
 const OWED_PER_PROMISE_BYTES: u64 = 192;
 const OWED_PER_ENTRY_BYTES: u64 = 32;
-/// A step is full once it has written this share of an epoch, within these bounds.
-const STEPS_PER_EPOCH: u64 = 4;
-const STEP_BYTES: (u64, u64) = (2 << 10, 4 << 20);
-const FULL_STEPS_PER_BATCH: u64 = 8;
 
 /// Anyone may ask for a probe, so the store is written for one no more often than this.
 const PROBE_GAP_US: u64 = 1_000_000;
@@ -379,5 +372,47 @@ impl Kernel {
             self.log.note_change();
         }
         is_due
+    }
+
+    pub(crate) fn look_at_room(&mut self) {
+        let bytes = self.log.backing().storage.borrow().room_bytes();
+        self.log.room.look(bytes, self.clock.now.steady_us);
+        self.with_vats(|vats| vats.wake_withheld());
+        let have_room =
+            self.waits.for_room().filter(|(source, reason)| self.policy().has_room_for(*source, *reason));
+        Vec::from_iter(have_room).into_iter().for_each(|(source, _)| self.waits.unblock(source));
+    }
+
+    /// When to set the time even with nothing to do, and even while stalled.
+    #[inline]
+    pub fn look_at_room_at_us(&self) -> Option<u64> {
+        self.log.room.next_look_us()
+    }
+
+    /// The growth is stored, or each restart would give it a new share of the room.
+    pub(crate) fn save_room(&mut self) {
+        if self.db.growth.get(&0).copied().unwrap_or_default() != self.log.room.growth {
+            self.db.growth.put(0, self.log.room.growth);
+        }
+    }
+
+    pub(crate) fn recall_room(&mut self) {
+        self.db.growth.keep_resident(&0);
+        self.log.room.growth = self.db.growth.get(&0).copied().unwrap_or_default();
+        for pair in &mut self.peers.pairs {
+            let outbox = pair.outbox();
+            pair.long_bytes = long_part(outbox.bytes, outbox.entries);
+        }
+        self.with_vats(|vats| vats.recall_withheld());
+        self.look_at_room();
+    }
+
+    /// The store is living on its reserve, which is for finishing what has begun.
+    pub fn set_space_low(&mut self, is_low: bool) {
+        self.log.room.is_on_reserve = is_low;
+    }
+
+    pub fn is_space_low(&self) -> bool {
+        self.policy().is_space_low()
     }
 }

@@ -19,6 +19,7 @@ mod commit;
 mod cycles;
 mod graph;
 mod jobs;
+mod limits;
 mod mail;
 mod operate;
 mod past;
@@ -45,6 +46,7 @@ use crate::{
 pub use api::*;
 pub use boot::Recovery;
 pub use clock::MachineTime;
+pub use limits::Limits;
 pub use schedule::{Meter, Pace};
 pub use vatkeep_requests::*;
 

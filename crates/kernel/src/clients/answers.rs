@@ -13,12 +13,11 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use super::{ClientStep, waiters::Waiting, waits::Timing};
 use crate::{
     ClientOutcome, ClientValue, Lookup, Output, Refusal, Reply, RequestId,
+    limits::LEAVING_BYTES,
     mail::ToClients,
     state::{Outcome, Recorded},
 };
 
-/// The most bytes of results that may wait for the gate.
-const LEAVING_BYTES: usize = 64 << 20;
 /// A result this small is bounded by its request's place among the open ones.
 const SMALL_BYTES: usize = 512;
 /// What a reference in a result is counted as, since its URL is rows to write too.

@@ -18,15 +18,13 @@ use super::{
 };
 use crate::{
     Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage,
+    limits::{DOOR_BYTES, SHORT_ENTRIES},
     mail::ToVats,
-    policy::SHORT_ENTRIES,
     schedule::Source,
     state::{Load, OutcomeKey, Slot, VatId},
     waits::{Probing, Step},
 };
 
-/// The most bytes of arguments that may wait for their turn.
-pub(super) const QUEUE_BYTES: usize = 64 << 20;
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has
 /// waited less is never refused for the queue's delay.
 const SLOW_US: u64 = 20_000;
@@ -140,7 +138,7 @@ impl ClientStep<'_> {
         let most_requests = self.limits.open_requests.max(2 * self.limits.client_queue_entries as usize);
         let is_crowded = self.clients.waiters.queued().max(door.queue.len()) > most_requests;
         let is_full =
-            is_crowded || door.len() >= self.limits.client_queue_entries || door.queued_bytes > QUEUE_BYTES;
+            is_crowded || door.len() >= self.limits.client_queue_entries || door.queued_bytes > DOOR_BYTES;
         let is_slow = is_full || door.head().is_some_and(|head| head.since_us + SLOW_US <= now_us);
         let (key, is_call) = (key_of(&request), matches!(request, Request::Call { .. }));
         let place = key.as_ref().and_then(|key| door.places.get(key).copied());
@@ -174,7 +172,7 @@ impl ClientStep<'_> {
         }
         let line = self.line_for(&request);
         let door = &mut self.clients.door;
-        if is_crowded || door.queued_bytes > 2 * QUEUE_BYTES {
+        if is_crowded || door.queued_bytes > 2 * DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
         let own_place = door.next_place(line, now_us);
@@ -193,7 +191,7 @@ impl ClientStep<'_> {
         let Line::Of(vat) = self.line_for(request) else { return false };
         let (door, limit) = (&self.clients.door, self.limits.client_queue_entries);
         let ahead = door.last_rounds.get(&vat).map_or(0, |last| last.saturating_sub(door.floor_round));
-        ahead < limit / SHORT_LINE_SHARE && door.len() / 2 < limit && door.queued_bytes < QUEUE_BYTES * 3 / 2
+        ahead < limit / SHORT_LINE_SHARE && door.len() / 2 < limit && door.queued_bytes < DOOR_BYTES * 3 / 2
     }
 
     pub(super) fn line_for(&mut self, request: &Request) -> Line {

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     ClientStep,
-    door::{Line, QUEUE_BYTES, size_bytes},
+    door::{Line, size_bytes},
     keys::{Pin, places_of},
 };
 use crate::{
     Refusal, Reply, Request, RequestId,
+    limits::DOOR_BYTES,
     state::{Slot, VatId},
     waits::{Probing, Waiter},
 };
@@ -49,7 +50,7 @@ impl ClientStep<'_> {
             return self.queue_request(id, request);
         }
         // Its key has not been read, so it cannot be told that nothing ran.
-        if lanes.requests >= self.limits.open_requests as u64 || lanes.bytes > QUEUE_BYTES {
+        if lanes.requests >= self.limits.open_requests as u64 || lanes.bytes > DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
         self.join_lane(None, id, request);

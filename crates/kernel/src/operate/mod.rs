@@ -5,7 +5,7 @@
 mod audit;
 mod deploy;
 mod listings;
-mod needs;
+
 mod old_code;
 mod references;
 
@@ -15,11 +15,12 @@ mod walk;
 pub(crate) use audit::Audits;
 use vatkeep_abi::Effect;
 
+use self::deploy::{ADOPTED, DEPLOYED, OLD_CODE, UPGRADED};
 use crate::{
     Kernel, Lookup, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
     clients::ClientStep,
-    state::{CallId, Stage, VatId},
+    state::{CallId, ObjectId, Slot, Stage, VatId},
     vats::{Cause, Obstacle, VatStep, sent_method},
     waits::{Probing, Waiter},
 };
@@ -231,5 +232,45 @@ impl Kernel {
         self.with_vats(|vats| vats.take_suspended(id));
         self.record_action(format!("cancel call {}", id.0));
         Ok(Answer::Done)
+    }
+
+    /// A probe for a command that changes something. The crank that it may run probes for itself.
+    fn need_command(&mut self, command: &Command) {
+        match *command {
+            Command::Deploy { ref vat, ref args, .. }
+            | Command::Upgrade { ref vat, ref args, .. }
+            | Command::AdoptArguments { ref vat, ref args } => {
+                self.need_vat(vat);
+                args.refs.iter().for_each(|token| _ = ClientStep::of(self).need_url(*token));
+            }
+            Command::Terminate { ref vat } | Command::Root { ref vat, .. } => self.need_vat(vat),
+            Command::RetryCall { id } | Command::CancelCall { id } => {
+                VatStep::of(self).need_to_wake(CallId(id));
+                VatStep::of(self).need_suspended(CallId(id));
+            }
+            Command::DeleteDeadLetters { through } => _ = self.db.dead_letters.get(&through),
+            Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
+            Command::Import { name } => {
+                if let Some(Slot::Object(id)) = self.need_name(name) {
+                    self.clients.rows().introductions.get(&id);
+                }
+            }
+            Command::Why { object } => self.graph.need(ObjectId(object)),
+            _ => {}
+        }
+    }
+
+    fn need_vat(&mut self, name: &str) {
+        let Some(&vat) = self.vats.by_name.get(name) else { return };
+        let (root, url) = (self.vats[vat].row.root, self.vats[vat].row.url);
+        for which in [DEPLOYED, UPGRADED, ADOPTED, OLD_CODE] {
+            self.db.installs.get(&(vat, which));
+        }
+        let schema = VatStep::of(self).hidden_key(vat, vatkeep_abi::SCHEMA_KEY);
+        self.vats.rows().maps.get(&schema);
+        VatStep::of(self).takes_over(vat);
+        self.graph.need(root);
+        ClientStep::of(self).need_url(url);
+        self.revoked_root_url(vat);
     }
 }

@@ -6,7 +6,7 @@ use vatkeep_wire::{Entry, record};
 use super::Pair;
 use crate::{
     Kernel,
-    room::SHORT_BYTES,
+    limits::SHORT_BYTES,
     schedule::Source,
     state::{Borrower, Load, PairId, REF_BYTES, ReplyTo},
     waits::{Probing, Reason, Waiter},

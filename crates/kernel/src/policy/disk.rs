@@ -2,24 +2,15 @@
 
 use super::Policy;
 use crate::{
-    room::{LITTLE_BYTES, Room, SHORT_BYTES},
+    limits::{
+        DRAINING_BYTES, DRAINING_PEERS, FINISHING_BYTES, FLOOR_BYTES, GRACE_BYTES, LAST_LONG_BYTES,
+        LITTLE_BYTES, SHORT_BYTES, STALL_BYTES,
+    },
+    room::Room,
     schedule::Source,
     state::{Loan, Outcome, PairId, PromiseId},
     waits::Reason,
 };
-
-/// What long messages may hold of the outboxes in that last room.
-const LAST_LONG_BYTES: u64 = 1 << 20;
-/// Past their share, so many connected peers at a time may each be sent this much, so that one that is away holds up no other.
-const DRAINING_PEERS: usize = 2;
-const DRAINING_BYTES: u64 = 64 << 10;
-/// How much the store may grow in the last room before no other peer is sent even a little, and the outboxes before the kernel stalls.
-const FINISHING_BYTES: u64 = 2 << 20;
-const STALL_BYTES: u64 = 3 << 20;
-/// The room that no long value may take, so that short work goes on.
-const FLOOR_BYTES: u64 = 1 << 20;
-/// Spare segments count for no room, so a store that seems to have none may still grow by this much.
-const GRACE_BYTES: u64 = 256 << 10;
 
 impl Policy<'_> {
     /// The store is living on its reserve, which is for finishing what has begun.

@@ -4,11 +4,14 @@
 //! of a known call is never refused. The rule is that a call may not join a queue that is full, or that has a
 //! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
 
-use super::{OutboxPressure, Policy, SHORT_ENTRIES};
-use crate::{Busy, Shortage, graph::Way, state::PairId, waits::Reason};
-
-/// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.
-const PEER_GROWTH_ENTRIES: u64 = 65_536;
+use super::{OutboxPressure, Policy};
+use crate::{
+    Busy, Shortage,
+    graph::Way,
+    limits::{PEER_GROWTH_ENTRIES, SHORT_ENTRIES},
+    state::PairId,
+    waits::Reason,
+};
 
 impl Policy<'_> {
     pub fn admit_new_rows(&self) -> Result<(), Busy> {

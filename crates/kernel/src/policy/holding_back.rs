@@ -1,12 +1,12 @@
 //! When a source must wait rather than add to the queue of a vat that is parked.
 
 use super::Policy;
-use crate::{schedule::Source, state::VatId, waits::Reason};
-
-/// How many tasks clients, and peers with a long backlog, may queue behind a cold row. It is enough to read ahead in.
-const COLD_QUEUE_ENTRIES: u64 = 256;
-/// How many clients may, while checkpoints hold the kernel up. A call that waits at the door can still be refused.
-const SCARCE_QUEUE_ENTRIES: u64 = 16;
+use crate::{
+    limits::{COLD_QUEUE_ENTRIES, SCARCE_QUEUE_ENTRIES},
+    schedule::Source,
+    state::VatId,
+    waits::Reason,
+};
 
 impl Policy<'_> {
     /// Whether a peer or the clients must keep their next call to this vat, since enough are waiting behind its errand.

@@ -3,6 +3,7 @@
 //! A [`Policy`] is the levels of everything that is bounded, and its verdicts are functions of those. Whoever brings work
 //! asks first, and gives its [`Class`] and [`Cost`]. What has been admitted is never refused later, by mail or by an outbox.
 
+mod cranks;
 mod disk;
 mod door;
 mod holding_back;
@@ -16,22 +17,16 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::Way,
+    limits::{PROMISE_QUEUE_BYTES, ROWS_PER_CALL_BYTES, VAT_QUEUE_SHARE, WAITING_BYTES},
     peers::Peers,
     state::{Call, Load, PairId, VatId},
     vats::Vats,
     waits::Waits,
 };
 
-pub(crate) use pressure::{OutboxPressure, Pressure, SHORT_ENTRIES};
+pub(crate) use cranks::{Bulk, Want};
+pub(crate) use pressure::{OutboxPressure, Pressure};
 
-/// Vats may fill only this share of another vat's queue, which keeps the rest for peers and clients.
-const VAT_QUEUE_SHARE: u64 = 2;
-/// The most bytes of calls that may wait for one promise. No other step runs while they move on.
-const PROMISE_QUEUE_BYTES: u64 = 16 << 20;
-/// How much may wait for a vat, where nothing has yet seen what it would do.
-const WAITING_BYTES: u64 = 1 << 20;
-/// What a waiting call takes besides its arguments.
-const ROWS_PER_CALL_BYTES: u64 = 128;
 /// The account for calls that were sent to a promise here, and that move on to another kernel.
 pub(crate) const FORWARDED: VatId = VatId(u32::MAX);
 

@@ -4,12 +4,11 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use super::Policy;
 use crate::{
+    limits::SHORT_ENTRY_BYTES,
     peers::{ANSWERS_SHARE, LEAST_PATIENCE_MS},
     state::{Load, PairId, VatId},
 };
 
-/// Bytes allowed for each entry of a short outbox.
-const SHORT_ENTRY_BYTES: u64 = 512;
 /// Answers from several peers reach their calls out of order, and cost this many times as much.
 const SCATTER_FACTOR: u64 = 3;
 /// Once an entry has waited longer than a call's span, the call needs the wait to be within this share of it. The

@@ -6,7 +6,7 @@
 //! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
 //! counts for no longer than the longest before it.
 
-use crate::peers::Pair;
+use crate::{limits::SHORT_ENTRIES, peers::Pair};
 
 const TARGET_US: u64 = 500_000;
 const CHECK_US: u64 = 250_000;
@@ -19,8 +19,6 @@ const USUAL_GAP_US: u64 = 25_000;
 const KEPT_US: u64 = 100_000;
 /// An entry that took longer than this met a cut or a queue.
 const LONGEST_ROUND_TRIP_US: u64 = 1_000_000;
-/// A queue this short never becomes overloaded.
-pub(crate) const SHORT_ENTRIES: u64 = 256;
 
 #[derive(Default)]
 pub(crate) struct Pressure {

@@ -11,8 +11,8 @@ use vatkeep_wire::Question;
 use super::VatStep;
 use crate::{
     graph::By,
+    limits::SHORT_BYTES,
     mail::{ToClients, ToKernel, ToPairs},
-    room::SHORT_BYTES,
     state::{
         Consequence, Decider, Expiry, Listener, Message, Outcome, PairId, Pending, PromiseId, Report, Task,
         Timer, VatId, Work, outcome_bytes, promise_in,

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use super::VatStep;
 use crate::{
     mail::ToPairs,
+    policy::Want,
     schedule::Source,
     state::{CallId, Listener, PairId, ReplyTo, Task, VatId},
     waits::{Probing, Reason},
@@ -18,15 +19,6 @@ const MAX_LINKS: usize = 8;
 
 /// In place of a pair, for calls that wait for the store itself.
 const STORE: PairId = PairId(u32::MAX);
-
-/// What there is no room for.
-#[derive(Clone, Copy)]
-pub(crate) enum Want {
-    /// Another long message for this pair.
-    Outbox(PairId),
-    /// So many bytes more.
-    Store(u64),
-}
 
 #[derive(Default)]
 pub(crate) struct Withheld {

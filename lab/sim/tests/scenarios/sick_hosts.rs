@@ -29,6 +29,24 @@ fn calls_wait_in_order_for_a_machine_that_cannot_run_them_or_load_their_module()
 }
 
 #[test]
+fn a_status_says_what_a_vat_waits_for_until_it_goes_on() {
+    let (mut world, [a, b]) = with_limits(|_| {});
+    let root = world.introduce(b, a);
+    world.set_sick(b.kernel, true);
+    let call = world.send(a, root, "pay", &[], Task::Nothing);
+    world.run_for_ms(1000);
+
+    let [blocked] = &world.status(b.kernel).unwrap().blocked[..] else { panic!("one vat waits") };
+    assert!(blocked.what.starts_with("vat "), "{blocked:?}");
+    assert_eq!(blocked.waits_for, "this machine to be able to run it");
+
+    world.set_sick(b.kernel, false);
+    world.run_for_ms(2500);
+    assert_eq!(world.outcome(call), FULFILLED);
+    assert_eq!(world.status(b.kernel).unwrap().blocked, []);
+}
+
+#[test]
 fn a_suspended_call_that_wakes_on_a_sick_machine_is_neither_rejected_nor_kept_as_trapped() {
     let (mut world, [a, b]) = with_limits(|_| {});
     let root = world.introduce(b, a);

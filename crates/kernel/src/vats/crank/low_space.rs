@@ -1,42 +1,17 @@
-//! Which of its peers' calls a kernel still takes once its disk is full.
-//!
-//! What room is left must last until all that has begun is finished, or money stays frozen at other kernels. The kernel
-//! cannot know what a call means, but it sees what the call's first crank would do. One that only adds to the store
-//! begins something, as a reserve does. One that also takes something out finishes something, as a commit does.
-//! Either may also make rows longer, but only by a little.
-//! Only peers' calls are judged so. Clients' are refused at the door, and a call between vats here is part of something
-//! that has begun. But any call is declined for a long value that the disk has no [room](crate::room) for.
+//! Measuring what a crank would add to a disk that is short of room, for the [policy](crate::policy) to judge.
 
-use vatkeep_abi::{Code, Effect, Raise, Rejection};
+use vatkeep_abi::Raise;
 
 use super::{
     Cause,
     draft::{Act, Change, Draft, Ending},
 };
 use crate::{
-    room::{LITTLE_BYTES, SHORT_BYTES},
+    limits::WEIGHED_BYTES,
+    policy::Bulk,
     state::{Kind, Listener, Message, PairId, PromiseState, ReplyTo, Slot, outcome_bytes},
-    vats::{VatStep, withheld::Want},
+    vats::VatStep,
 };
-
-/// How much a crank that finishes nothing may add to what it replaces: enough for a count or a flag.
-const GROWTH_BYTES: u64 = 64;
-/// The promises in a value are weighed only so far.
-const WEIGHED_BYTES: u64 = 64 << 10;
-
-fn sent_bytes(draft: &Draft) -> u64 {
-    draft
-        .acts
-        .iter()
-        .map(|act| if let Act::Send { call, .. } = act { call.args.size_bytes() } else { 0 })
-        .sum()
-}
-
-/// What it sends, and settles promises with.
-fn message_bytes(draft: &Draft) -> u64 {
-    let settled = |act: &Act| if let Act::Resolve(_, outcome) = act { outcome_bytes(outcome) } else { 0 };
-    sent_bytes(draft) + draft.acts.iter().map(settled).sum::<u64>()
-}
 
 impl VatStep<'_> {
     /// A pair that the crank has a long message for, while there is no room for one, and that message's bytes.
@@ -75,62 +50,15 @@ impl VatStep<'_> {
             .max_by_key(|(_, bytes)| *bytes)
     }
 
-    /// What a call that has begun must wait for, if there is no room for this crank of it.
-    pub(super) fn want_of_room(
-        &mut self,
-        draft: &Draft,
-        cause: Cause<'_>,
-        ending: &Ending,
-        unsendable: Option<(PairId, u64)>,
-    ) -> Option<Want> {
-        if let Some((pair, bytes)) = unsendable
-            && (bytes > LITTLE_BYTES || !self.policy().has_room_to_finish())
-        {
-            return Some(Want::Outbox(pair));
-        }
-        if !self.log.room.is_last() {
-            return None;
-        }
-        let (added, freed) = self.row_bytes(draft, cause, ending);
-        let result_bytes = if let Ending::Return(value) = ending { value.size_bytes() } else { 0 };
-        let bytes = (added + message_bytes(draft) + result_bytes).saturating_sub(freed);
-        // The reserve pays only for short rows, so others cannot all go unjudged.
-        let is_long =
-            bytes > LITTLE_BYTES || added > freed + SHORT_BYTES && !self.policy().has_room_to_finish();
-        (is_long && !self.policy().has_room_to_store(bytes)).then_some(Want::Store(bytes))
-    }
-
-    /// The rejection for a call's first crank, if there is no room for it.
-    pub(super) fn refusal_for_room(
+    /// Its rows must be at hand.
+    #[cold]
+    pub(super) fn measure(
         &mut self,
         draft: &Draft,
         cause: Cause<'_>,
         (reply, ending): (ReplyTo, &Ending),
         unsendable: Option<(PairId, u64)>,
-    ) -> Option<Rejection> {
-        if !matches!(cause, Cause::Call { .. }) {
-            return None;
-        }
-        let is_low = self.policy().is_space_low();
-        let text = if !is_low && unsendable.is_some() {
-            "the caller's kernel has yet to take too many answers"
-        } else if self.want_of_room(draft, cause, ending, unsendable).is_some()
-            || is_low && self.is_new_work(draft, cause, (reply, ending), unsendable.is_some())
-        {
-            "the disk of the target's kernel is full, so it takes no new work"
-        } else {
-            return None;
-        };
-        Some(Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
-    }
-
-    fn is_new_work(
-        &mut self,
-        draft: &Draft,
-        cause: Cause<'_>,
-        (reply, ending): (ReplyTo, &Ending),
-        is_unsendable: bool,
-    ) -> bool {
+    ) -> Bulk {
         let changes = || draft.handles.iter().map(|(_, change)| change);
         let mut adds = matches!(ending, Ending::Wait { .. })
             || self.returns_open_promise(ending)
@@ -142,11 +70,20 @@ impl VatStep<'_> {
             adds |= write.value.is_some() && !write.is_stored;
             removes |= write.value.is_none() && write.is_stored;
         }
-        let (added, freed) = self.row_bytes(draft, cause, ending);
-        let growth_bytes = (added + sent_bytes(draft)).saturating_sub(freed);
-        let is_too_much =
-            if removes { growth_bytes > LITTLE_BYTES } else { adds || growth_bytes > GROWTH_BYTES };
-        is_too_much && self.is_from_peer(reply) || is_unsendable && !removes
+        let (added_bytes, freed_bytes) = self.row_bytes(draft, cause, ending);
+        let sent = |act: &Act| if let Act::Send { call, .. } = act { call.args.size_bytes() } else { 0 };
+        let settled = |act: &Act| if let Act::Resolve(_, outcome) = act { outcome_bytes(outcome) } else { 0 };
+        let result_bytes = if let Ending::Return(value) = ending { value.size_bytes() } else { 0 };
+        Bulk {
+            added_bytes,
+            freed_bytes,
+            sent_bytes: draft.acts.iter().map(sent).sum(),
+            answered_bytes: result_bytes + draft.acts.iter().map(settled).sum::<u64>(),
+            adds_rows: adds,
+            removes_rows: removes,
+            is_for_peer: self.is_from_peer(reply),
+            unsendable,
+        }
     }
 
     fn adds_a_row(&mut self, act: &Act) -> bool {
@@ -157,15 +94,6 @@ impl VatStep<'_> {
             Act::Alarm(key, _) => {
                 self.db.pending_alarms.get(key).is_none() && self.db.raised_alarms.get(key).is_none()
             }
-        }
-    }
-
-    /// The crank is about to commit.
-    #[inline]
-    pub(super) fn note_growth(&mut self, draft: &Draft, cause: Cause<'_>, ending: &Ending) {
-        if self.log.room.is_last() {
-            let (added, freed) = self.row_bytes(draft, cause, ending);
-            self.log.room.note_rows(added, freed);
         }
     }
 

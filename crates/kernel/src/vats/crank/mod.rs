@@ -41,11 +41,6 @@ pub(crate) use self::draft::Act;
 pub(crate) use self::parking::Obstacle;
 pub(crate) use self::rehearsal::Rehearsals;
 
-/// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
-const DELAY_FACTOR: u64 = 20;
-/// But for at most this, shared among the tasks in its queue, whose promises must still settle in time. All the delays ahead of the
-/// thousandth add up to 30 s.
-const LONGEST_DELAY_US: u64 = 4_000_000;
 /// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
 const COMPARING_FACTOR: u64 = 4;
 const KEPT_LENT_BYTES: u64 = 16 << 10;
@@ -293,16 +288,23 @@ impl VatStep<'_> {
             && end == End::OutOfFuel
             && trial_fuel < self.fuel_for(draft.delivered_bytes);
         self.note_fuel(&draft, cause, if needs_more { trial_fuel } else { fuel }, concluded.is_ok());
-        let obstacle = match &end {
-            _ if self.waits.misses().any() => Some(Obstacle::Cold),
+        let is_cold = self.waits.misses().any();
+        let is_judged = !is_cold && (unsendable.is_some() || self.policy().is_short_of_room());
+        let bulk = concluded
+            .as_ref()
+            .ok()
+            .filter(|_| is_judged)
+            .map(|ending| self.measure(&draft, cause, (reply, ending), unsendable));
+        let obstacle = match (&end, &bulk, cause) {
+            _ if is_cold => Some(Obstacle::Cold),
             _ if needs_more => Some(Obstacle::Aside),
-            End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
-            _ if let (Ok(ending), Cause::Resume { .. } | Cause::TakeOver { .. }) = (&concluded, cause) => {
-                self.want_of_room(&draft, cause, ending, unsendable).map(Obstacle::NoRoom)
+            (End::HostFailed(why), ..) => Some(Obstacle::Host(why.clone())),
+            (_, Some(bulk), Cause::Resume { .. } | Cause::TakeOver { .. }) => {
+                self.policy().want_of_room(bulk).map(Obstacle::NoRoom)
             }
             // Its whole vat waits with a notice, so that never waits for a peer.
-            _ if let (Ok(ending), Cause::SendFailed { .. } | Cause::Broken { .. }) = (&concluded, cause) => {
-                self.want_of_room(&draft, cause, ending, None).map(Obstacle::NoRoom)
+            (_, Some(bulk), Cause::SendFailed { .. } | Cause::Broken { .. }) => {
+                self.policy().want_of_store(bulk).map(Obstacle::NoRoom)
             }
             _ => None,
         };
@@ -314,18 +316,12 @@ impl VatStep<'_> {
         self.counters.cranks += 1;
         let ran_away =
             matches!(end, End::OutOfFuel | End::OutOfMemory) || draft.bytes > self.limits.crank_bytes;
-        let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
-        if ran_away {
-            self.throttle(
-                vat,
-                (delay_ns / 1000).min(LONGEST_DELAY_US / self.vats[vat].queue().entries.max(1)),
-            );
-        }
-        self.vats[vat].note_crank(cost_ns + delay_ns);
+        self.charge_crank(vat, cost_ns, ran_away);
 
         let result = match concluded {
-            Ok(ref ending)
-                if let Some(error) = self.refusal_for_room(&draft, cause, (reply, ending), unsendable) =>
+            Ok(_)
+                if let (Some(bulk), Cause::Call { .. }) = (&bulk, cause)
+                    && let Some(error) = self.policy().refuse_first_crank(bulk) =>
             {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.counters.cranks_rolled_back += 1;
@@ -335,7 +331,7 @@ impl VatStep<'_> {
                 let waits = matches!(end, End::Wait { .. });
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
-                self.note_growth(&draft, cause, &ending);
+                bulk.inspect(|bulk| self.log.room.note_rows(bulk.added_bytes, bulk.freed_bytes));
                 self.apply(&mut draft, code, ending, reply, cause.sent_method());
                 if waits {
                     self.add_surcharges(&draft, fuel);

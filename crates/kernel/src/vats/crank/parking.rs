@@ -11,9 +11,10 @@ use vatkeep_abi::Level;
 use crate::{
     admin::HostFailure,
     clipped,
+    policy::Want,
     schedule::Source,
     state::{ReplyTo, Task, VatId},
-    vats::{VatPart, VatStep, withheld::Want},
+    vats::{VatPart, VatStep},
     waits::{Probing, Reason},
 };
 

@@ -2,16 +2,18 @@
 
 use super::draft::Draft;
 use crate::{
+    limits::{CROWDED_OUTBOX_BYTES, CROWDED_OUTBOX_ENTRIES, CROWDED_VAT_ENTRIES},
     mail::ToPairs,
     policy::{Policy, Queue},
-    state::{Load, PairId},
+    state::{Load, PairId, VatId},
     vats::VatStep,
 };
 
-/// A queue longer than this is crowded, and vats that add to it may be throttled.
-const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
-const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
-const CROWDED_VAT_ENTRIES: u64 = 1024;
+/// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
+const DELAY_FACTOR: u64 = 20;
+/// But for at most this, shared among the tasks in its queue, whose promises must still settle in time. All the delays ahead of the
+/// thousandth add up to 30 s.
+const LONGEST_DELAY_US: u64 = 4_000_000;
 const SEQUEL_ENTRIES: u64 = 16;
 /// The delay for each entry added to a crowded outbox: several times what it takes to drain one.
 const DELAY_PER_ENTRY_US: u64 = 20;
@@ -86,5 +88,18 @@ impl VatStep<'_> {
         let Self { limits, clock, log, waits, vats, peers, runner, .. } = self;
         Policy { limits, clock, log, waits, vats, peers }
             .is_peer_swamped(pair, runner.pressures.entry(pair).or_default())
+    }
+
+    /// A crank that `ran_away` has passed a limit on fuel, memory or bytes.
+    #[inline]
+    pub(super) fn charge_crank(&mut self, vat: VatId, cost_ns: u64, ran_away: bool) {
+        let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
+        if ran_away {
+            self.throttle(
+                vat,
+                (delay_ns / 1000).min(LONGEST_DELAY_US / self.vats[vat].queue().entries.max(1)),
+            );
+        }
+        self.vats[vat].note_crank(cost_ns + delay_ns);
     }
 }
