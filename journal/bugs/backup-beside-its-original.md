@@ -8,5 +8,4 @@
   process that has probed it from any other process. The last of these had been tried alone, and changed nothing.
 - **Test:** `a_backup_that_is_started_beside_its_idle_original_takes_its_place` in lab/sim/tests/scenarios/incarnations.rs.
 - **Cost:** A copied store that dies in that moment delays its next start's link by up to 1 s.
-- **Left:** An original that has work for a member between that member's last probe and its binding, or a member of release 0.4. To close that, a binding must be
-  one that can be taken back, which is a new protocol. The `known_issue_` test after that one shows it. Stop the original first to avoid it.
+- **Since:** That left an original with work for a member, and a backup with slow syncs. [Reservations](../which-store-serves.md) replaced the second, and the test is in twins.rs.

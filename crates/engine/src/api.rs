@@ -88,6 +88,8 @@ pub enum Closing {
     Replaced,
     #[error("the handshake only checked this kernel's store")]
     Mustered,
+    #[error("a backup or a copy of the store is being confirmed in its place")]
+    Reserved,
     #[error("{0}")]
     Expired(Expired),
     #[error("the peer broke the protocol: {0}")]

@@ -3,8 +3,7 @@
 //! The dialler greets first. A greeting on an accepted connection replaces whatever we had, since the peer dials
 //! only when it has nothing, with three exceptions. When dials cross, the one made by the lower ID wins. A
 //! greeting older than the live connection's, from the same start of the peer, was overtaken and is refused. And one
-//! from another start waits until a copied store's new connection has brought its mark: if that store and its original
-//! each won some of their members, both would be fenced.
+//! from another start is refused while a copied store has a [reservation](crate::reservation).
 
 use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Greeting, Link, Message};
@@ -17,8 +16,6 @@ use crate::{
 
 /// Connections from one peer that are not live. The oldest makes way.
 const MAX_SPARE_CONNECTIONS: usize = 8;
-/// How long a copied store's connection is given to bring its first mark.
-const MARK_US: u64 = 1_000_000;
 
 impl Engine {
     /// A connection has been made and the peer has proved who it is and agreed on `protocol`. With `None`, close
@@ -99,12 +96,18 @@ impl Engine {
         hello.probe |= only_asks;
         self.serial.number += 1;
         let greeting = Greeting { hello, serial: self.serial, window_bytes };
+        if self.kernel.unbound().is_some_and(|unbound| unbound.contains(&peer)) {
+            self.unsealed.push((conn, Message::Reserve));
+        }
         self.unsealed.push((conn, Message::Greeting(greeting)));
         hello
     }
 
     pub(crate) fn take_greeting(&mut self, conn: ConnId, theirs: Greeting) -> Result<(), Closing> {
-        let Session { peer, stage, .. } = self.sessions[&conn];
+        let Session { peer, stage, is_from_copy, .. } = self.sessions[&conn];
+        if self.peers[&peer].is_reserved_against(self.now_us, &theirs, is_from_copy) {
+            return Err(Closing::Reserved);
+        }
         let ours = match stage {
             Stage::Dialled(ours) => ours,
             Stage::Asked => {
@@ -119,9 +122,6 @@ impl Engine {
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes(), false),
         };
-        if theirs.hello.probe {
-            self.peers.get_mut(&peer).expect("made by `opened`").probed_by = Some(theirs.serial.boot);
-        }
         let protocol = self.sessions[&conn].link.protocol();
         let verdict = self.kernel_mut().connect(peer, ours, theirs.hello, protocol);
         self.note_answer(peer, theirs.hello, verdict)?;
@@ -135,6 +135,7 @@ impl Engine {
         for other in replaced.into_iter().flatten() {
             self.close(other, Closing::Replaced);
         }
+        self.grant_reservation(conn, ours, &theirs);
         self.counters.handshakes += 1;
         self.actions.push_back(Action::Connected(conn, peer));
         Ok(())
@@ -162,9 +163,6 @@ impl Engine {
         let keeps_live = state.live.is_some_and(|live| match self.sessions[&live].stage {
             Stage::Live { serial, .. } if serial.boot == theirs.serial.boot => {
                 serial.number > theirs.serial.number
-            }
-            Stage::Live { serial, since_us } if state.probed_by == Some(serial.boot) => {
-                self.now_us - since_us < MARK_US && self.kernel.awaits_mark(peer)
             }
             _ => false,
         });

@@ -12,6 +12,7 @@ mod commit;
 mod dial;
 mod handshake;
 mod muster;
+mod reservation;
 mod seal;
 mod sessions;
 
@@ -23,6 +24,7 @@ use dial::Dialler;
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 use muster::Muster;
+use reservation::Reserving;
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output};
 pub use vatkeep_link::{ConnId, Settings};
@@ -41,6 +43,7 @@ pub struct Engine {
     serial: Serial,
     dialler: Dialler,
     muster: Option<Muster>,
+    reserving: Reserving,
     pool: Pool,
     gate: Gate<Output>,
     /// Greetings and goodbyes, which depend on state that the next seal will record.
@@ -68,6 +71,7 @@ impl Engine {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut engine = Self {
             muster: None,
+            reserving: Reserving::NotYet,
             kernel,
             id,
             options,
@@ -128,6 +132,7 @@ impl Engine {
             self.tick();
         }
         self.advance_muster();
+        self.advance_reserving();
         self.dial_due();
         self.is_ready = self.can_crank() && self.kernel.work(budget_us);
         self.is_ready
@@ -159,7 +164,7 @@ impl Engine {
         // A kernel that is stalled can crank again once it has a call to refuse.
         let overdue = || self.kernel.door_overdue_at_us().filter(|at_us| *at_us > self.now_us);
         let kernel = if self.can_crank() { self.kernel.wake_at() } else { overdue() };
-        let muster = self.muster.as_ref().map(Muster::wake_at);
+        let muster = self.muster.as_ref().map(Muster::wake_at).or(self.reserving.ends_at_us());
         [kernel, muster, self.kernel.look_at_room_at_us(), self.tick_at_us, self.dialler.wake_at()]
             .into_iter()
             .flatten()

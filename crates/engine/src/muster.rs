@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use vatkeep_kernel::{Output, Refusal, Reply, Request, RequestId};
-use vatkeep_link::Message;
 use vatkeep_wire::KernelId;
 
 use crate::Engine;
@@ -148,13 +147,7 @@ impl Engine {
         let is_over =
             |muster: &mut Muster| muster.advance(self.now_us, has_connection) || !self.kernel.is_running();
         let Some(muster) = self.muster.take_if(is_over) else { return };
-        for peer in Vec::from_iter(self.peers.keys().copied()) {
-            let Some(conn) = self.read_want(peer) else { continue };
-            if let Some(ack) = self.sessions[&conn].held_ack.take().filter(|_| self.kernel.is_running()) {
-                self.unsealed.push((conn, Message::Ack(ack)));
-            }
-            self.visit(conn);
-        }
+        self.give_marks();
         for held in muster.held {
             match held {
                 Held::Request(id, request) => self.request(id, request),

@@ -55,6 +55,22 @@ impl Engine {
         self.release();
     }
 
+    /// A store that may yet be fenced sends no batch or acknowledgement, since their marks would fence the right one.
+    pub(crate) fn withholds_marks(&self) -> bool {
+        self.is_mustering() || self.is_reserving()
+    }
+
+    /// Lets out what was withheld.
+    pub(crate) fn give_marks(&mut self) {
+        for peer in Vec::from_iter(self.peers.keys().copied()) {
+            if let Some(conn) = self.read_want(peer).filter(|_| self.kernel.would_connect(peer)) {
+                self.unsealed
+                    .extend(self.sessions[&conn].held_ack.take().map(|ack| (conn, Message::Ack(ack))));
+                self.visit(conn);
+            }
+        }
+    }
+
     fn hold_unsealed(&mut self) {
         for (conn, message) in self.unsealed.drain(..) {
             self.gate.hold_message(conn, message);
@@ -64,7 +80,7 @@ impl Engine {
     fn hold(&mut self, output: Output) {
         let live = |peer| self.peers.get(&peer).and_then(|state| state.live);
         match output {
-            Output::Ack(peer, ack) if self.is_mustering() => {
+            Output::Ack(peer, ack) if self.withholds_marks() => {
                 live(peer).into_iter().for_each(|conn| self.sessions[&conn].held_ack = Some(ack));
             }
             Output::Ack(peer, ack) => {
@@ -104,6 +120,7 @@ impl Engine {
 
     /// Grants credit and reads one batch from the outbox, of about `most_bytes` at most. Returns that batch's size.
     fn serve(&mut self, conn: ConnId, most_bytes: u64) -> u64 {
+        let withholds_marks = self.withholds_marks();
         let Some(session) = self.sessions.get_mut(&conn) else { return 0 };
         session.is_listed = false;
         if !matches!(session.stage, Stage::Live { .. }) {
@@ -118,7 +135,7 @@ impl Engine {
         let share_bytes = settings.pool_bytes / self.backlogged.max(1);
         let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
         let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes).min(most_bytes);
-        let may_send = room_bytes > 0 && self.muster.is_none();
+        let may_send = room_bytes > 0 && !withholds_marks;
         let batch = if may_send { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
         let backlog = self.kernel.backlog(peer);
         let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
@@ -131,7 +148,7 @@ impl Engine {
         session.has_backlog = backlog > 0;
         let can_read_more = read_bytes > 0 && backlog > 0 && link.room_bytes(buffer_bytes) > 0;
         self.is_ready |= can_read_more;
-        if session.is_hanging_up {
+        if session.is_hanging_up && !withholds_marks {
             self.refuse(conn, Closing::Kernel(LinkError::Probe));
         } else if can_read_more {
             self.visit(conn);

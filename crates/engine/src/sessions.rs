@@ -6,7 +6,7 @@ use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Event, Expired, Interest, Link, Serial};
 use vatkeep_wire::{Ack, Hello, KernelId, Retirement};
 
-use crate::{Action, Closing, Engine};
+use crate::{Action, Closing, Engine, reservation::Reservation};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
@@ -31,7 +31,11 @@ pub(crate) struct Session {
     pub refusal: Option<Closing>,
     /// The kernel wants a new handshake. That waits until the next seal has offered a batch, whose mark the peer may lack.
     pub is_hanging_up: bool,
-    /// It has a mark, so it waits for the end of the muster.
+    /// The peer has asked for a reservation.
+    pub is_from_copy: bool,
+    /// The peer has granted ours.
+    pub is_reserved: bool,
+    /// It waits while [marks are withheld](Engine::withholds_marks).
     pub held_ack: Option<Ack>,
     /// It is in [`Engine::visits`].
     pub is_listed: bool,
@@ -49,6 +53,8 @@ impl Session {
             stage,
             refusal: None,
             is_hanging_up: false,
+            is_from_copy: false,
+            is_reserved: false,
             held_ack: None,
             is_listed: false,
             has_backlog: false,
@@ -67,8 +73,7 @@ pub(crate) struct Peer {
     pub last_error: Option<String>,
     /// The kernel knows of it only from the roster.
     pub is_only_mustered: bool,
-    /// The start of the peer that last sent a probe.
-    pub probed_by: Option<u64>,
+    pub reservation: Option<Reservation>,
 }
 
 impl Default for Peer {
@@ -81,7 +86,7 @@ impl Default for Peer {
             conns: Vec::new(),
             last_error: None,
             is_only_mustered: false,
-            probed_by: None,
+            reservation: None,
         }
     }
 }
@@ -97,12 +102,22 @@ impl Engine {
                 Ok(Some(Event::Goodbye(reason))) => return self.take_goodbye(conn, reason),
                 Ok(Some(Event::Retired(retirement))) => return self.take_retirement(conn, retirement),
                 Ok(Some(Event::Greeting(greeting))) => self.take_greeting(conn, greeting),
+                Ok(Some(Event::Reserve)) => {
+                    session.is_from_copy = true;
+                    Ok(())
+                }
+                Ok(Some(Event::Reserved)) => {
+                    session.is_reserved = true;
+                    Ok(())
+                }
                 Ok(Some(Event::Ack(ack))) => {
+                    self.peers[&peer].note_acknowledgement(ack.mark);
                     session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
                     self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel)
                 }
                 Ok(Some(Event::Batch { .. })) if session.is_hanging_up => Ok(()),
                 Ok(Some(Event::Batch { batch, backlog })) => {
+                    self.peers[&peer].reservation = None;
                     self.kernel.hear_backlog(peer, backlog);
                     let taken = self.kernel.receive(peer, batch);
                     session.is_hanging_up = taken == Err(LinkError::Probe);
@@ -135,6 +150,8 @@ impl Engine {
     }
 
     fn take_goodbye(&mut self, conn: ConnId, reason: String) {
+        let state = &mut self.peers[&self.sessions[&conn].peer];
+        state.reservation.take_if(|_| state.live == Some(conn));
         let is_routine = reason == Closing::Replaced.to_string();
         self.close(conn, if is_routine { Closing::Replaced } else { Closing::Goodbye(reason) });
     }
@@ -191,6 +208,7 @@ impl Engine {
             state.last_error = Some(why.to_string());
         }
         if was_live {
+            state.note_link_lost(self.now_us);
             self.kernel.disconnect(peer);
             self.is_ready = true;
         }

@@ -69,6 +69,10 @@ pub enum Frame {
     },
     /// The last frame, in place of a greeting or a goodbye.
     Retired(Retirement),
+    /// Just before a copied store's greeting: if a link follows, make none with another store until a batch has come.
+    Reserve,
+    /// Just after the greeting: a link has followed.
+    Reserved,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -78,7 +82,7 @@ impl Frame {
     /// The first version that has this frame.
     pub fn since(&self) -> Protocol {
         match self {
-            Self::Retired(_) => Protocol::V3,
+            Self::Retired(_) | Self::Reserve | Self::Reserved => Protocol::V3,
             _ => Protocol::V2,
         }
     }

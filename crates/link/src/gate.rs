@@ -27,6 +27,8 @@ pub enum Message {
     Credit { limit: u64 },
     Goodbye(String),
     Retired(Retirement),
+    Reserve,
+    Reserved,
 }
 
 /// A look at something that has not passed.

@@ -29,6 +29,8 @@ pub enum Event {
     Ack(Ack),
     Goodbye(String),
     Retired(Retirement),
+    Reserve,
+    Reserved,
 }
 
 #[derive(Debug)]
@@ -152,7 +154,8 @@ impl Link {
                 self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Greeting(_) => return Err(Violation::OutOfTurn),
+            Frame::Reserve if !self.is_greeted => return Ok(Some(Event::Reserve)),
+            Frame::Greeting(_) | Frame::Reserve => return Err(Violation::OutOfTurn),
             Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
             Frame::Timed { .. } => {}
             Frame::Echo { at_us } => self.round_trip.hear_echo(now_us, at_us),
@@ -172,6 +175,7 @@ impl Link {
                 self.outflow.allow(limit);
                 self.send_waiting();
             }
+            Frame::Reserved => return Ok(Some(Event::Reserved)),
             Frame::Need { limit } => self.inflow.need(limit)?,
             Frame::Forfeit { bytes } => self.inflow.forfeit(bytes)?,
         }
@@ -216,6 +220,8 @@ impl Link {
                 }
             }
             Message::Credit { limit } => self.write(&Frame::Credit { limit }),
+            Message::Reserve => self.write(&Frame::Reserve),
+            Message::Reserved => self.write(&Frame::Reserved),
             Message::Goodbye(reason) => {
                 self.has_said_goodbye = true;
                 self.write(&Frame::Goodbye(shorten(reason)));

@@ -56,7 +56,7 @@ impl Kernel {
         Status {
             id: self.identity.id,
             incarnation: self.identity.incarnation,
-            mode: self.identity.mode.clone(),
+            mode: self.mode(),
             vats: self.vats.by_name.len() as u64,
             rows,
             queued: self.vats.all.iter().map(|vat| vat.queue().entries).sum(),

@@ -22,6 +22,7 @@ pub(super) struct Round {
     first_answer_ms: Option<u64>,
     number: u32,
     is_binding: bool,
+    holdouts: Option<Vec<KernelId>>,
 }
 
 impl Kernel {
@@ -86,7 +87,8 @@ impl Kernel {
             return self.strike_off(peer);
         }
         let is_fresh = took_ms <= round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings);
-        *round = Round { first_answer_ms: None, number: round.number + 1, is_binding: is_fresh };
+        *round =
+            Round { first_answer_ms: None, number: round.number + 1, is_binding: is_fresh, holdouts: None };
         self.await_confirmation();
         if !is_fresh {
             // This answer begins the next round, since a member that we cannot dial may be long in coming again.
@@ -96,6 +98,7 @@ impl Kernel {
 
     /// The peer has answered a probe or, once we are binding, has saved a mark of this boot.
     pub(super) fn strike_off(&mut self, peer: KernelId) {
+        self.peers.round.holdouts.iter_mut().for_each(|holdouts| holdouts.retain(|other| *other != peer));
         if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
             self.set_awaited(waiting_for.iter().copied().filter(|other| *other != peer).collect());
         }
@@ -111,9 +114,27 @@ impl Kernel {
         Err(LinkError::Probe)
     }
 
-    /// Whether the peer's link has yet to bring a mark.
-    pub fn awaits_mark(&self, peer: KernelId) -> bool {
-        self.peers.link(peer).is_some_and(|link| !link.is_marked)
+    /// The members that have yet to be bound, once the probing is over.
+    pub fn unbound(&self) -> Option<&[KernelId]> {
+        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return None };
+        self.peers.round.is_binding.then(|| &self.peers.round.holdouts.as_ref().unwrap_or(waiting_for)[..])
+    }
+
+    /// With `Some`, only these of them are wanted for now. Returns what was last set.
+    pub fn set_holdouts(&mut self, holdouts: Option<Vec<KernelId>>) -> Option<Vec<KernelId>> {
+        self.announce_every_member();
+        std::mem::replace(&mut self.peers.round.holdouts, holdouts)
+    }
+
+    pub(crate) fn mode(&self) -> Mode {
+        self.unbound()
+            .map_or(self.identity.mode.clone(), |unbound| Mode::Unconfirmed { waiting_for: unbound.into() })
+    }
+
+    /// Names the last record before this boot: its branch, then its position.
+    pub fn booted_from(&self) -> u128 {
+        let [.., last, this] = self.secrets.branches[..] else { return 0 };
+        u128::from(last.id) << 64 | u128::from(this.start)
     }
 
     fn set_awaited(&mut self, mut waiting_for: Vec<KernelId>) {

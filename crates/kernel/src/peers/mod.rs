@@ -430,7 +430,9 @@ impl Kernel {
 
     pub(crate) fn want_if_member(&self, peer: KernelId) -> Want {
         match &self.identity.mode {
-            Mode::Unconfirmed { waiting_for } if waiting_for.contains(&peer) => return Want::Owed,
+            Mode::Unconfirmed { waiting_for } if self.unbound().unwrap_or(waiting_for).contains(&peer) => {
+                return Want::Owed;
+            }
             Mode::Unconfirmed { .. } | Mode::Fenced { .. } => return Want::Nothing,
             Mode::Running => {}
         }

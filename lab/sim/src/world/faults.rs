@@ -315,6 +315,17 @@ impl World {
         mode.expect("the twin was running")
     }
 
+    /// During [`World::with_twin`], leaves the original only this member, and the twin only the others.
+    pub fn part_twin(&mut self, member: usize) {
+        let twin = self.machines.len() - 1;
+        let original = self.machine_of(self.machines[twin].kernel);
+        for other in (0..twin).filter(|&other| other != original) {
+            let parted = if self.machines[other].kernel == member { twin } else { original };
+            self.cut_machines(parted, other);
+            self.cut_machines(other, parted);
+        }
+    }
+
     /// Call it during [`World::with_twin`].
     pub fn restart_twin(&mut self) {
         let twin = self.machines.len() - 1;

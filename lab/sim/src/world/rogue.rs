@@ -129,6 +129,7 @@ impl World {
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
         Frame::Greeting(Greeting { hello, serial, window_bytes: 1 << 20 }).encode(&mut bytes);
+        Frame::Reserved.encode(&mut bytes);
         Frame::Ack(Ack { received: hello.received, mark: ROGUE_MARK }).encode(&mut bytes);
         frames.iter().for_each(|frame| frame.encode(&mut bytes));
         bytes.extend(trailer);

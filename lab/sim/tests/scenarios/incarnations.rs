@@ -388,48 +388,6 @@ fn once_a_backup_has_run_every_member_fences_the_store_that_it_was_taken_from() 
     assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
 }
 
-/// Starts an up-to-date backup beside its original, which has met two of its four members. Returns whether both are fenced.
-fn fences_both(seed: u64, meanwhile: impl Fn(&mut World, Vat, Id)) -> bool {
-    let (mut world, [home, first, second, _, _]) = World::of(seed);
-    world.order_retirement(home.kernel, world.rogue());
-    let [_, object] = [first, second].map(|member| world.share_object(member, home));
-    world.run_for_ms(10_000);
-    let backup = world.back_up(home.kernel).expect("it is running");
-
-    let mode = world.with_twin(home.kernel, &backup, |world| {
-        meanwhile(world, home, object);
-        world.run_for_ms(10_000);
-    });
-
-    assert!(mode != Mode::Running || world.is_fenced(home.kernel));
-    mode != Mode::Running && world.is_fenced(home.kernel)
-}
-
-#[test]
-fn a_backup_that_is_started_beside_its_idle_original_takes_its_place() {
-    for seed in 0..20 {
-        assert!(!fences_both(seed, |_, _, _| {}), "seed {seed}");
-    }
-}
-
-#[test]
-#[should_panic = "both are fenced"]
-fn known_issue_a_backup_and_an_original_that_calls_a_member_during_the_binding_are_both_fenced() {
-    for delay_ms in 0..100 {
-        let call = |world: &mut World, home: Vat, object| {
-            world.run_for_ms(delay_ms);
-            let task = world.script(move |vat| {
-                let object = vat.get(object);
-                vat.notify(object, "work", &[], Task::Nothing);
-                Finish::DONE
-            });
-            let (_, request) = world.prepare_call(world.root(home), &[], task, false);
-            world.submit(home.kernel, request, |_, _, _| {});
-        };
-        assert!(!fences_both(1, call), "both are fenced");
-    }
-}
-
 #[test]
 fn a_peer_that_is_fenced_or_unconfirmed_itself_does_not_confirm_a_backup() {
     for is_fenced in [true, false] {

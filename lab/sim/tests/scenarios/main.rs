@@ -29,6 +29,7 @@ mod prior_art;
 mod sick_hosts;
 mod small_disks;
 mod tables;
+mod twins;
 
 use vatkeep_abi::{Code, Effect};
 use vatkeep_kernel::{
