@@ -10,6 +10,7 @@ mod example;
 mod files;
 mod kernel;
 mod members;
+mod moving;
 mod network;
 mod operator;
 mod output;
@@ -129,6 +130,9 @@ enum Command {
     },
     /// Put a backup in place of a stopped kernel's store
     Restore(kernel::Restore),
+    /// Move a stopped kernel's store to another disk or machine, without waiting for its members
+    #[command(subcommand)]
+    Move(moving::MoveVerb),
     /// Start again after a disk was lost or went back in time
     #[command(subcommand)]
     Incarnation(kernel::IncarnationVerb),
@@ -206,6 +210,7 @@ impl Command {
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
             Self::Backup { to, consent } => kernel::backup(&owner()?, &to, consent).await?.into(),
             Self::Restore(restore) => restore.run(&owner()?)?.into(),
+            Self::Move(verb) => verb.run(&owner()?)?.into(),
             Self::Incarnation(verb) => verb.run(&owner()?)?.into(),
         })
     }

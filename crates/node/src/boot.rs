@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Progress, SlowWork, Vm};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, MachineTime, Now, Recovery, Start, Storage};
+use vatkeep_kernel::{Boot, BootError, Kernel, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::Incarnation;
@@ -159,6 +159,7 @@ pub(crate) fn boot(
     let key = shared.members().lasting_secret;
     let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);
     let behind = store.last().index.saturating_sub(replayed);
+    let last_move = crate::moving::last_move(dir)?;
     let mut start_as = |start| {
         let (recovery, reader) = match standby.take().and_then(|standby| standby.finish(store)) {
             Some(replayed) => replayed,
@@ -167,7 +168,7 @@ pub(crate) fn boot(
         Ok((
             recovery
                 .at(shared.now(), start)
-                .on_machine(machine_time(config.copies.as_ref().map(|it| it.this)))
+                .on_machine(machine_time(config.copies.as_ref().map(|it| it.this), &last_move))
                 .boot(&roster)?,
             reader,
         ))
@@ -219,23 +220,28 @@ pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
 
 /// `None` if no kernel has run on the store. Call it under [`unless_unreadable`]. Nothing is written.
 pub(crate) fn stored_incarnation(config: &Config, store: &Store) -> Result<Option<Incarnation>> {
+    Ok(stored_kernel(config, store)?.map(|mut kernel| kernel.status().incarnation))
+}
+
+pub(crate) fn stored_kernel(config: &Config, store: &Store) -> Result<Option<Kernel>> {
     let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
     let runner = Runner { sandbox: Sandbox::new(compiler), copies: None };
     match replay(config, runner, store, random())?.0.at(Now::default(), Start::Copied).boot(&[]) {
         Err(BootError::Empty) => Ok(None),
-        booted => Ok(Some(booted?.status().incarnation)),
+        booted => Ok(Some(booted?)),
     }
 }
 
 /// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time
 /// namespace shifts it. Machines that were cloned with their memory have one boot ID and different clocks, so a clock is
-/// also named for the copy that reads it.
-fn machine_time(copy: Option<u64>) -> Option<MachineTime> {
+/// also named for the copy that reads it, and for the move that brought its store.
+fn machine_time(copy: Option<u64>, last_move: &str) -> Option<MachineTime> {
     let read = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     let us = Duration::try_from(read).ok()?.as_micros() as u64;
     let mut name = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
     name.extend(fs::read("/proc/self/timens_offsets").unwrap_or_default());
     name.extend(copy.iter().flat_map(|copy| copy.to_le_bytes()));
+    name.extend(last_move.bytes());
     Some(MachineTime { clock: *blake3::hash(&name).as_bytes().first_chunk()?, us })
 }
 
@@ -263,7 +269,7 @@ fn replay(
 mod tests {
     #[test]
     fn a_steady_clock_belongs_to_one_copy() {
-        let clock = |copy| super::machine_time(Some(copy)).unwrap().clock;
+        let clock = |copy| super::machine_time(Some(copy), "").unwrap().clock;
         assert_eq!(clock(1), clock(1));
         assert_ne!(clock(1), clock(2));
     }

@@ -53,6 +53,7 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
         .block_on(async { signal(SignalKind::child()).and_then(|_| signal(SignalKind::hangup())) })?;
     let disk = open()?;
     let _only_process = dir.lock()?;
+    crate::moving::check_none_is_open(dir)?;
     raise_file_limit();
     crate::avoid_interrupted_core();
     give_back_memory_in_background();

@@ -4,6 +4,7 @@ mod addresses;
 mod certificate;
 mod copies;
 mod keys;
+mod moving;
 mod muster;
 mod odd_machines;
 mod starting;
