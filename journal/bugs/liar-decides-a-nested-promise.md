@@ -1,4 +1,4 @@
-# A lying holder decides a promise that is nested over three links (open)
+# A lying holder decided a promise that was nested over three links
 
 - **Found by:** the independent check (case peers/91).
 - **How it shows:** a member that holds a promise passes its own under the same name. An honest kernel relays both inside other
@@ -9,7 +9,7 @@
 
   | Rule | Entries for 15 promises that hold each other | For a ladder of 12 rungs |
   |---|---|---|
-  | Merge by origin, as now | 155,652 | 2,246 |
+  | Merge by origin, as 0.5 does | 155,652 | 2,246 |
   | Never merge | 48,829 in the first 5 s | 97,994 |
   | Never merge, but use a copy that came straight from the origin | 5,470 | 97,994 |
   | That, and merge chains that have the same set of kernels | 5,468 | 97,994 |
@@ -28,5 +28,17 @@
   | Reject a promise past so many nested relays or copies | Honest holders then see two outcomes, and a liar can use up the copies. |
   | Send a nested value only when a program asks, or hand it off like an object | Each is sound, and a new protocol. A value that has settled would then need its relays' links and disks for as long as it is held. |
 
-- **Test:** `known_issue_a_holder_decides_a_promise_that_is_nested_over_three_links` in lab/sim/tests/scenarios/nonsense.rs. A fix must
-  also pass `a_ladder_of_promises_over_many_kernels_is_not_copied_along_every_path` in prior_art.rs.
+- **Fix:** the first half of the last idea, and only from the depth at which copies were merged. Such a promise is sent *dormant*, and its outcome is
+  relayed along its own chain when something asks. So nothing is merged, and only programs cause copies.
+  - Its sender must hold it meanwhile. A row among the answers would be a root, and a cycle through it would never be collected. So the hold is a
+    *parcel*, an ordinary export, which drops, audits and traces already cover.
+  - The parcel is not handed off to later takers. They may have no link to its home, and a relay is trusted already.
+  - Waking it by an ordinary call to the parcel was the first plan. A lost relay would then have made the promise *did not run*, though it may be the result
+    of a call that ran. Hence the entry `Open`.
+  - A returning promise used to be taken for the one that its kernel has. That was safe because the peer's copy kept the same objects alive. It does not keep
+    the same parcels alive, so one that holds promises now stands in only while a root holds it. This was found by reasoning, and has no test.
+  - Version 2 cannot say it, and no stateless translation exists. So a pair stores the version that it last spoke, and may not go back.
+- **Test:** `a_holder_cannot_decide_a_promise_that_is_nested_over_three_links` in lab/sim/tests/scenarios/nonsense.rs, the ladder and the
+  fifteen promises in prior_art.rs, and dormant.rs.
+- **Cost:** such a promise takes a round trip for each relay when it is first used, and needs those relays' disks until then.
+- **Left:** a link with a kernel of 0.5 at either end merges as before.

@@ -59,6 +59,8 @@ pub(crate) enum ToPairs {
         method: Box<str>,
         error: Box<Rejection>,
     },
+    /// The dormant promise that held this parcel waits for the peer now.
+    Open(Import, PromiseId),
     /// One of the promises that the peer was to decide waits for it no more.
     Decided(PairId),
     /// A history that is lost may have sent the next call.
@@ -104,6 +106,8 @@ pub(crate) enum ToVats {
     Call { way: Way, call: Call, result: PromiseId, key: Option<OutcomeKey> },
     /// The promise waits on itself.
     Stuck(PromiseId),
+    /// A client has asked for the outcome of this promise, which is dormant.
+    Rouse(PromiseId),
 }
 
 /// A promise that a client waits for, or that has a key, has settled. `owner` stores the outcome.

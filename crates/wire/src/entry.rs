@@ -63,6 +63,12 @@ pub enum Reference {
         has_met: bool,
     },
     Promise(Passed),
+    /// A promise whose outcome the sender relays only once it is sent [`Entry::Open`]. Until then `parcel`, a new object
+    /// of the sender's, holds it. That is mentioned and dropped like any other. It is never stored for a peer of version 2.
+    Dormant {
+        parcel: Export,
+        origin: Name,
+    },
 }
 
 /// The encoding of a [`Reference`]. Stored outboxes hold it, so it can only gain variants.
@@ -73,6 +79,7 @@ enum WrittenReference {
     Rumoured(Name, u64),
     Promise(Passed),
     Met(Name, u64),
+    Dormant(Export, Name),
 }
 
 impl From<Reference> for WrittenReference {
@@ -84,6 +91,7 @@ impl From<Reference> for WrittenReference {
             Reference::Third { name, pin, has_met: false } => Self::Rumoured(name, pin),
             Reference::Third { name, pin, has_met: true } => Self::Met(name, pin),
             Reference::Promise(passed) => Self::Promise(passed),
+            Reference::Dormant { parcel, origin } => Self::Dormant(parcel, origin),
         }
     }
 }
@@ -97,6 +105,7 @@ impl From<WrittenReference> for Reference {
             WrittenReference::Rumoured(name, pin) => Self::Third { name, pin, has_met: false },
             WrittenReference::Met(name, pin) => Self::Third { name, pin, has_met: true },
             WrittenReference::Promise(passed) => Self::Promise(passed),
+            WrittenReference::Dormant(parcel, origin) => Self::Dormant { parcel, origin },
         }
     }
 }
@@ -230,6 +239,11 @@ pub enum Entry<'a> {
         question: u64,
         heard: Vec<Party>,
     },
+    /// From the holder of a [`Reference::Dormant`]. The promise is owed to it from now on, as this [`Question::Result`].
+    Open {
+        parcel: Export,
+        result: u64,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -260,6 +274,7 @@ impl<'a> Entry<'a> {
             Self::Call { reply: ReplyTo::OneWay(_), .. } => "one-way",
             Self::Expired { .. } => "expired",
             Self::Resolve { .. } => "resolution",
+            Self::Open { .. } => "open",
             Self::Finish(_) => "finish",
             Self::Forget(_) => "forget",
             Self::Failed { .. } => "failure",

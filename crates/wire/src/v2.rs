@@ -7,6 +7,7 @@
 //! | [`Entry::Canvassed`] | The refusal of that claim |
 //! | `has_met` of [`Reference::Third`] | An odd pin |
 //! | [`Lane::Hasty`] | The top bit of the trace's ID |
+//! | [`Reference::Dormant`] and [`Entry::Open`] | Nothing. The promise is relayed at once, under a [`shared_alias`]. |
 //!
 //! Every entry of version 2 also decodes as one of version 3, so an outbox that release 0.5 stored is sent as it is.
 //! That loses only canvasses and traces, which each boot begins again, and `has_met`, which only widens an allowance.
@@ -34,6 +35,16 @@ pub fn trace_id(lane: Lane, random: u64) -> u64 {
     random >> 2 | if lane == Lane::Hasty { HASTY } else { 0 }
 }
 
+/// The alias that all relays of one origin share, which bounds their number. It lets the first of them decide the rest.
+/// Other aliases are even, since a liar chooses the origin of what it passes.
+pub fn shared_alias(origin: Tag) -> Tag {
+    Tag((u128::from_le_bytes(origin.0) | 1).to_le_bytes())
+}
+
+pub fn own_alias(name: Tag) -> Tag {
+    Tag((u128::from_le_bytes(name.0) & !1).to_le_bytes())
+}
+
 pub fn goodbye(retirement: Retirement) -> String {
     format!("{RETIRED}{}", retirement.by)
 }
@@ -47,23 +58,29 @@ pub fn answers(protocol: Protocol, answered: u64, question: u64) -> bool {
     question == answered || protocol == Protocol::V2 && question < answered
 }
 
-/// What an entry of version 2 means. `is_canvass` says whether our own entry of some number is an open canvass.
-pub fn read(mut entry: Entry<'_>, is_canvass: impl FnOnce(u64) -> bool) -> Entry<'_> {
+/// What an entry of version 2 means, or `None` if it is not one. `is_canvass` says whether our own entry of some number
+/// is an open canvass.
+pub fn read(mut entry: Entry<'_>, is_canvass: impl FnOnce(u64) -> bool) -> Option<Entry<'_>> {
     for reference in refs_of(&mut entry) {
-        if let Reference::Third { pin, has_met, .. } = reference {
-            *has_met = *pin % 2 == 1;
+        match reference {
+            Reference::Third { has_met: true, .. } | Reference::Dormant { .. } => return None,
+            Reference::Third { pin, has_met, .. } => *has_met = *pin % 2 == 1,
+            _ => {}
         }
     }
-    if let Some((id, lane)) = lane_of(&mut entry) {
-        *lane = if id & HASTY == 0 { Lane::Patient } else { Lane::Hasty };
+    match lane_of(&mut entry) {
+        Some((_, Lane::Hasty)) => return None,
+        Some((id, lane)) if id & HASTY != 0 => *lane = Lane::Hasty,
+        _ => {}
     }
-    match entry {
+    Some(match entry {
+        Entry::Canvass(_) | Entry::Canvassed { .. } | Entry::Open { .. } => return None,
         Entry::Claim(NOTHING) => Entry::Canvass(Canvass::Own { retired: Vec::new() }),
         Entry::Claimed { claim, .. } if is_canvass(claim) => {
             Entry::Canvassed { question: claim, heard: Vec::new() }
         }
         other => other,
-    }
+    })
 }
 
 /// A batch's entries in version 2. They must be whole, and the caller's own.

@@ -303,6 +303,9 @@ impl ClientStep<'_> {
                 let Slot::Promise(promise) = self.url(promise)? else {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
+                if self.graph.is_dormant(promise) {
+                    self.mail.vats.push_back(crate::mail::ToVats::Rouse(promise));
+                }
                 let outcome = self.graph.value(promise).map(|(_, outcome)| outcome.clone());
                 if matches!(outcome.as_deref(), Some(Ok(value)) if !value.slots.is_empty()) {
                     self.policy().admit_new_rows().map_err(Refusal::Busy)?;

@@ -382,6 +382,7 @@ impl CollectorStep<'_> {
                     self.describe_maps(session, first_map_key(id), facts);
                 }
             }
+            Kind::Parcel(promise) => session.edge(slot, *promise, facts),
             Kind::Import(import) if !self.peers[import.pair].has_ended() => {
                 let seed =
                     Seed::Object { number: import.export.number, proof: proof(import.export, session.id) };

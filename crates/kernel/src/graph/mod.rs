@@ -101,6 +101,11 @@ impl Graph {
         }
     }
 
+    #[inline]
+    pub fn is_dormant(&mut self, id: PromiseId) -> bool {
+        matches!(self.decider(id), Some(Decider::Dormant(_)))
+    }
+
     pub fn decider(&mut self, id: PromiseId) -> Option<&Decider> {
         self.pending(id).map(|pending| &pending.decider)
     }
@@ -126,7 +131,7 @@ impl Graph {
     /// Whether a root holds it, or it is a promise that stays until it settles.
     fn is_anchored(&mut self, slot: Slot) -> bool {
         self.holds(slot).is_some_and(|holds| holds.rooted > 0)
-            || matches!(slot, Slot::Promise(id) if self.pending(id).is_some())
+            || matches!(slot, Slot::Promise(id) if self.db.promises.get(&id).is_some_and(Promise::stays))
     }
 
     /// Begins to watch for changes. It ends when the watch is dropped.

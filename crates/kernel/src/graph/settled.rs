@@ -26,7 +26,7 @@ impl SettledRuns {
     }
 
     /// A crank that runs aside draws its promises' IDs long before it makes them.
-    pub(super) fn open(&mut self, id: PromiseId) {
+    pub fn open(&mut self, id: PromiseId) {
         if let Some((_, end)) = self.0.range_mut(..=id.0).next_back() {
             *end = id.0.min(*end);
         }

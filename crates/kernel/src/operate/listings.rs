@@ -9,8 +9,7 @@ use crate::{
     Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
     state::{
-        Borrower, BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage,
-        Suspended, VatId,
+        Borrower, BreakKind, CallId, Decider, Expiry, PromiseId, ReplyTo, Report, Stage, Suspended, VatId,
     },
 };
 
@@ -68,6 +67,7 @@ fn describe_reference(reference: &Reference, own: KernelId, peer: KernelId) -> S
         Reference::Yours(export) => ("object", export.number, peer),
         Reference::Third { name, .. } => ("object", name.number, name.home),
         Reference::Promise(passed) => ("promise", passed.origin.number, passed.origin.home),
+        Reference::Dormant { origin, .. } => ("promise", origin.number, origin.home),
     };
     format!("{kind} {number} of kernel {home}")
 }
@@ -179,9 +179,9 @@ impl Kernel {
             return filling.page;
         }
         let from = self.graph.settled.skip(from);
-        self.graph.promises().scan(&PromiseId(from), |id, promise| {
-            filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
-        });
+        self.graph
+            .promises()
+            .scan(&PromiseId(from), |id, promise| filling.offer(id.0, || promise.stays().then_some(*id)));
         if let Some(next) =
             filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.waits.misses().any())
         {
@@ -283,6 +283,7 @@ impl Kernel {
                     _ => format!("the peer ({link}), which has taken its call"),
                 }
             }
+            Decider::Dormant(_) => "someone to ask for its outcome".to_owned(),
             Decider::Embargo(_) => "earlier calls to it to drain from their old path".to_owned(),
         };
         Some((info, awaited))

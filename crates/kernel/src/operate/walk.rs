@@ -155,7 +155,11 @@ impl Kernel {
             row(
                 (*id).into(),
                 object.written_counts().holds.all,
-                if let Kind::Local(local) = &object.kind { &local.state.slots } else { &[] },
+                match &object.kind {
+                    Kind::Local(local) => &local.state.slots,
+                    Kind::Parcel(promise) => std::slice::from_ref(promise),
+                    _ => &[],
+                },
             );
         })
     }

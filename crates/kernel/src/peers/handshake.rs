@@ -74,6 +74,9 @@ impl Kernel {
         if !self.weigh_hello(peer, ours, theirs) {
             return Err(LinkError::Probe);
         }
+        if self.speaks_an_earlier_version(Party { id: peer, incarnation: theirs.incarnation }, protocol) {
+            return Err(LinkError::PeerRolledBack);
+        }
         if theirs.incarnation != self.latest_incarnation(peer) && !self.charge_incarnation(peer) {
             return Err(LinkError::Violation("it has begun too many incarnations, and must wait".to_owned()));
         }
@@ -107,6 +110,7 @@ impl Kernel {
             given: Given::since(heard_at + 1),
             heard_at,
         });
+        self.note_version(id, protocol);
         self.reconcile_on_connect(id);
         self.put_question(peer);
         self.call_if_absent(id);

@@ -144,7 +144,7 @@ impl Kernel {
     fn read_entry<'a>(&self, pair: PairId, bytes: &'a [u8]) -> Option<Entry<'a>> {
         match self.peers[pair].link.as_ref()?.protocol {
             Protocol::V3 => Entry::decode(bytes),
-            Protocol::V2 => Some(wire::v2::read(Entry::decode(bytes)?, |it| self.is_open_canvass(pair, it))),
+            Protocol::V2 => wire::v2::read(Entry::decode(bytes)?, |it| self.is_open_canvass(pair, it)),
         }
     }
 
@@ -186,6 +186,10 @@ impl Kernel {
                     "a result's number is in use",
                 )
             }
+            Entry::Open { result, .. } => require(
+                self.db.answers.get(&(pair, Question::Result(*result))).is_none(),
+                "a result's number is in use",
+            ),
             Entry::Resolve { question, outcome, keep } => {
                 require(
                     self.asked(pair, *question).is_some(),
@@ -200,7 +204,8 @@ impl Kernel {
                     Err(error) => return check_rejection(error),
                 };
                 check_payload(value)?;
-                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise(_));
+                let to_promise = value.is_reference()
+                    && matches!(value.refs[0], Reference::Promise(_) | Reference::Dormant { .. });
                 require(!to_promise, "it resolved a promise to a promise")
             }
             Entry::Finish(question) => {
@@ -258,6 +263,7 @@ impl Kernel {
             Entry::Resolve { question, ref outcome, keep } => {
                 self.take_resolution(pair, question, outcome, keep)
             }
+            Entry::Open { parcel, result } => self.open_parcel(pair, parcel, result),
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
             Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, ref error } => {
@@ -412,6 +418,7 @@ impl Kernel {
                     self.take_handoff(name, Some((pair, pin)), has_met).into()
                 }
                 Reference::Promise(passed) => self.take_passed(pair, passed).into(),
+                Reference::Dormant { parcel, origin } => self.take_dormant(pair, parcel, origin).into(),
             });
         }
         message

@@ -26,6 +26,7 @@ impl Kernel {
             ToPairs::Failed { pair, receipt, method, error } => {
                 _ = self.send(pair, &Entry::Failed { receipt, method: &method, error: *error })
             }
+            ToPairs::Open(import, id) => self.ask_to_open(import.pair, import.export, id),
             ToPairs::Decided(pair) => self.pair_mut(pair).row.awaited -= 1,
             ToPairs::MayHaveLeft(pair) => {
                 let row = &mut self.pair_mut(pair).row;

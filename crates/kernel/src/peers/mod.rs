@@ -89,6 +89,8 @@ pub(crate) struct Link {
 pub(crate) struct Pair {
     pub row: PairRow,
     pub link: Option<Link>,
+    /// That of its last connection. It never falls, since the outbox may hold what an earlier one cannot say.
+    version: Option<Protocol>,
     changed: bool,
     /// The newest entries, not yet made into a chunk.
     tail: Vec<u8>,
@@ -130,6 +132,7 @@ impl Pair {
             last_claim_answered: 0,
             row,
             link: None,
+            version: None,
             changed: false,
             tail: Vec::new(),
             tail_count: 0,
@@ -313,6 +316,10 @@ impl Kernel {
         self.load_drainable();
         self.peers.surcharges = surcharges::Surcharges::load(&mut self.db);
         self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        self.db.versions.keep_resident(&PairId(0));
+        self.db.versions.slice(&PairId(0), usize::MAX, |id, number| {
+            self.peers[*id].version = Protocol::ALL.into_iter().find(|it| *it as u8 == *number)
+        });
         self.db.watched.keep_resident(&PairId(0));
         self.db.watched.slice(&PairId(0), usize::MAX, |id, ()| self.peers[*id].is_watched = true);
         self.peers.announced.extend(self.peers.by_id.keys());
@@ -376,6 +383,17 @@ impl Kernel {
         }));
         self.pair_mut(id);
         id
+    }
+
+    /// An earlier release cannot open a store that a later one has written, so such a peer has an old store.
+    fn speaks_an_earlier_version(&self, party: Party, version: Protocol) -> bool {
+        self.peers.find(party).is_some_and(|id| self.peers[id].version > Some(version))
+    }
+
+    fn note_version(&mut self, id: PairId, version: Protocol) {
+        if self.peers[id].version.replace(version) != Some(version) {
+            self.db.versions.put(id, version as u8);
+        }
     }
 
     fn change_peer(&mut self, id: KernelId, change: impl FnOnce(&mut PeerRow)) {

@@ -38,6 +38,12 @@ impl Kernel {
                 };
                 self.need_to_settle(id, &value);
             }
+            Entry::Open { parcel, result } => {
+                self.db.answers.get(&(pair, Question::Result(result)));
+                let id = self.in_parcel(parcel)?;
+                let value = self.graph.need_value_of(id);
+                self.need_to_pass(pair, &value);
+            }
             Entry::Finish(question) => self.need_answer(pair, question),
             Entry::Forget(number) => {
                 self.db.passed.get(&(pair, number)).copied().map(|id| self.graph.need(id))?
@@ -94,8 +100,15 @@ impl Kernel {
     /// Returns those that the kernel has already.
     fn need_references(&mut self, pair: PairId, refs: &[Reference]) -> Slots {
         let mut highest = 0;
+        for reference in refs {
+            if let Reference::Dormant { origin, .. } = reference
+                && origin.home == self.identity.id
+            {
+                self.graph.need(PromiseId(origin.number));
+            }
+        }
         let known = |reference: &Reference| match *reference {
-            Reference::Mine(export) => {
+            Reference::Mine(export) | Reference::Dormant { parcel: export, .. } => {
                 // An earlier one may become the pair's highest import, so that this one has to be looked for.
                 if export.number <= highest {
                     self.db.imports.get(&(pair, export));

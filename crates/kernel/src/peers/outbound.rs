@@ -169,7 +169,7 @@ impl Kernel {
         for slot in &message.slots {
             refs.push(match *slot {
                 Slot::Object(id) => self.pass_object(pair, id, sequel),
-                Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
+                Slot::Promise(id) => self.pass_promise(pair, id, sequel),
             });
         }
         Payload { body: &message.body, refs }
@@ -180,7 +180,7 @@ impl Kernel {
             Kind::Import(import) if import.pair == pair => return Reference::Yours(import.export),
             Kind::Import(import) => Some(self.import_name(import.pair, import.export)),
             Kind::Broken(_) => self.db.stray_names.get(&id).map(|stray| stray.name),
-            Kind::Local(_) | Kind::Resolver { .. } => None,
+            Kind::Local(_) | Kind::Resolver { .. } | Kind::Parcel(_) => None,
         };
         let Some(name) = name else {
             let name = self.mention(pair, id);

@@ -8,36 +8,91 @@
 //! - one that the same peer has passed before, which we know by the alias that the peer gave it.
 //!
 //! That leaves one relay for each chain of kernels. A program pays for each mention that it sends, but a promise in the
-//! value of another passed promise travels by itself, along exponentially many chains. Only such a nested mention, past
-//! [`EXACT_HOPS`], takes the origin's name as its alias, so that those chains merge.
+//! value of another passed promise travels by itself, along exponentially many chains. No two of those may be merged, since
+//! a kernel that is on only one may lie. So past [`EAGER_HOPS`] such a nested mention is *dormant*: its outcome is not
+//! relayed until someone waits for it, calls it, looks at it or sends it on.
 
-use vatkeep_wire::{Name, Passed, Question, Tag};
+use std::sync::Arc;
+
+use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_wire::{Entry, Export, Name, Passed, Protocol, Question, Reference, v2};
 
 use super::outbound::Sequel;
 use crate::{
     Kernel,
     graph::By,
-    state::{Decider, Listener, PairId, Promise, PromiseId, Relay, Timer},
+    state::{Decider, Kind, Listener, PairId, Promise, PromiseId, Relay, Slot, Timer},
 };
 
-/// A promise that more kernels than this have relayed in nested mentions may be taken for another such relay of the
-/// same origin.
-const EXACT_HOPS: u8 = 1;
+/// How many kernels in a row relay a nested promise without being asked.
+const EAGER_HOPS: u8 = 1;
 /// How long a promise may take to go round a ring of kernels and still be known again.
 const RETURN_MS: u64 = 10_000;
 
 impl Kernel {
-    pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Passed {
+    pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Reference {
         let own_name = self.promise_name(id);
         let relay = self.graph.promises().get(&id).and_then(|promise| promise.relay.as_deref().copied());
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
         });
-        let merges = sequel.is_nested && hops > EXACT_HOPS;
-        let alias = if merges { origin.tag } else { own_name.tag };
-        // One bit keeps the two kinds apart, since a liar chooses the origin of what it passes.
-        let alias = Tag((u128::from_le_bytes(alias.0) & !1 | u128::from(merges)).to_le_bytes());
-        Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias }
+        let is_far = sequel.is_nested && hops > EAGER_HOPS;
+        let alias = match self.peers[pair].version.filter(|_| is_far) {
+            Some(Protocol::V2) => v2::shared_alias(origin.tag),
+            Some(Protocol::V3) => {
+                let parcel = self.new_object(Kind::Parcel(id.into()));
+                self.graph.hold(id, By::Node(parcel.into()));
+                return Reference::Dormant { parcel: self.mention(pair, parcel), origin };
+            }
+            // A peer that has yet to connect can read this in either version, and causes no more of them meanwhile.
+            None => v2::own_alias(own_name.tag),
+        };
+        Reference::Promise(Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias })
+    }
+
+    pub(super) fn take_dormant(&mut self, pair: PairId, parcel: Export, origin: Name) -> PromiseId {
+        let parcel = self.find_import(pair, parcel).unwrap_or_else(|| self.add_import(pair, parcel));
+        if let Some(own) = self.own_promise(origin).filter(|id| self.may_stand_in(pair, *id)) {
+            return own;
+        }
+        let id = self.new_promise(Decider::Dormant(parcel.into()), None);
+        self.graph.hold(parcel, By::Node(id.into()));
+        self.graph.examine_soon(id.into());
+        self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops: EAGER_HOPS + 1, key: None }));
+        id
+    }
+
+    pub(super) fn ask_to_open(&mut self, pair: PairId, parcel: Export, id: PromiseId) {
+        self.pair_mut(pair).row.awaited += 1;
+        self.send(pair, &Entry::Open { parcel, result: id.0 });
+    }
+
+    /// The promise in our parcel with that name.
+    pub(super) fn in_parcel(&mut self, parcel: Export) -> Option<PromiseId> {
+        let (id, _) = self.own_object(parcel)?;
+        if let Kind::Parcel(Slot::Promise(id)) = self.graph.object(id).kind { Some(id) } else { None }
+    }
+
+    pub(super) fn open_parcel(&mut self, pair: PairId, parcel: Export, number: u64) {
+        let question = Question::Result(number);
+        let Some(id) = self.in_parcel(parcel) else {
+            let error = Rejection::new(Code::NoSuchObject, Effect::InDoubt, "the reference names no promise");
+            return self.send_resolution(pair, question, &Err(error));
+        };
+        self.add_answer(pair, question, id);
+        match self.graph.value(id).map(|(owner, outcome)| (owner, Arc::clone(outcome))) {
+            Some((owner, outcome)) => self.send_value_of(pair, question, Some(owner), &outcome),
+            None => self.listen(id, Listener::Result(pair, number)),
+        }
+    }
+
+    /// An unrooted promise may be on a garbage cycle that another kernel is emptying. The peer's copy keeps the objects in
+    /// its value alive, but not the parcels that ours leads to.
+    fn may_stand_in(&mut self, pair: PairId, id: PromiseId) -> bool {
+        let holds_promises = |it: &Promise| it.slots().iter().any(|slot| matches!(slot, Slot::Promise(_)));
+        self.peers[pair].version == Some(Protocol::V2)
+            || !self.graph.promises().get(&id).is_some_and(holds_promises)
+            || self.graph.holds(id.into()).is_some_and(|holds| holds.rooted > 0)
     }
 
     /// The number under which we will resolve it. A pending promise needs only one, however often it is passed.
@@ -76,6 +131,7 @@ impl Kernel {
         let known = self.own_promise(origin).or_else(|| {
             self.db.relays.get(&(pair, alias.0)).copied().filter(|id| !self.cycles.is_disowning(*id))
         });
+        let known = known.filter(|id| self.may_stand_in(pair, *id));
         if let Some(id) = self.db.passed.get(&(pair, number)) {
             return known.unwrap_or(*id);
         }
@@ -88,10 +144,10 @@ impl Kernel {
         if let Some(known) = known {
             return known;
         }
-        // It may take the place of one that is being disowned.
+        // It may take the place of one that may not stand in.
         self.db.relays.put((pair, alias.0), id);
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
-        if hops > EXACT_HOPS || origin.home == self.identity.id {
+        if hops > EAGER_HOPS || origin.home == self.identity.id {
             // It may be going round a ring in which no one keeps it.
             self.graph.hold(id, By::Root);
             self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));

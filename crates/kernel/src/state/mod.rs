@@ -255,4 +255,6 @@ tables! {
     67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
     /// One row, at 0.
     69 growth: u8 => Growth, ordered false;
+    /// The version of the protocol that each pair last spoke, if it has connected since format 5.
+    72 versions: PairId => u8, ordered false;
 }

@@ -21,7 +21,7 @@ impl Consequence {
             Self::Settle(_, outcome) => {
                 outcome.iter().flat_map(|value| &value.slots).copied().for_each(visit)
             }
-            Self::Tell(id) | Self::Move(id, _) => visit((*id).into()),
+            Self::Tell(id) | Self::Move(id, _) | Self::Rouse(id) => visit((*id).into()),
             Self::Send { target, call, .. } => {
                 call.args.slots.iter().chain([target]).copied().for_each(visit)
             }
@@ -133,6 +133,7 @@ impl VatStep<'_> {
                     self.break_object(id, Code::Revoked);
                 }
             }
+            Consequence::Rouse(id) => self.rouse(id),
             Consequence::Follow(id) => {
                 if let Some(outcome) = self.outcome_of_leader(id) {
                     self.settle_now(id, outcome);

@@ -45,7 +45,8 @@ impl VatStep<'_> {
                 .then(|| self.empty_object(id, code)),
             Slot::Promise(id) => {
                 self.graph.leave_body_to_keys(id, self.log);
-                let promise = self.graph.promise_mut(id)?;
+                // A faulty peer may have had a dormant one roused since the verdict.
+                let promise = self.graph.promise_mut(id).filter(|promise| !promise.stays())?;
                 let slots = promise.slots().to_vec();
                 promise.state = PromiseState::Settled(Err(broken(code)).into());
                 self.graph.release_all(&slots, By::Node(slot));

@@ -9,8 +9,8 @@ use crate::{
     mail::ToPairs,
     schedule::Source,
     state::{
-        Counts, Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId,
-        outcome_bytes,
+        Counts, Decider, Kind, Local, Message, Object, ObjectId, Pending, Promise, PromiseId, PromiseState,
+        Slot, VatId, outcome_bytes,
     },
     vats::Vats,
     waits::Probing,
@@ -25,16 +25,25 @@ impl Object {
                     || local.state.slots.iter().any(|slot| *slot != vats[local.vat].row.root.into())
             }
             Kind::Import(import) => import.gone.is_none(),
+            Kind::Parcel(_) => true,
             Kind::Resolver { .. } | Kind::Broken(_) => false,
         }
     }
 }
 
 impl Promise {
-    /// What a settled promise holds.
+    /// Whether it stays until it settles, held or not.
+    pub(crate) fn stays(&self) -> bool {
+        matches!(&self.state, PromiseState::Pending(it) if !matches!(it.decider, Decider::Dormant(_)))
+    }
+
+    /// What a settled or dormant promise holds.
     pub(crate) fn slots(&self) -> &[Slot] {
         match &self.state {
             PromiseState::Settled(outcome) => outcome.as_ref().as_ref().map_or(&[], |value| &value.slots),
+            PromiseState::Pending(Pending { decider: Decider::Dormant(parcel), .. }) => {
+                std::slice::from_ref(parcel)
+            }
             PromiseState::Pending(_) => &[],
         }
     }
@@ -98,7 +107,7 @@ impl VatStep<'_> {
         let has_edges = match slot {
             Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.has_edges(self.vats)),
             Slot::Promise(id) => (self.graph.promises().get(&id))
-                .filter(|promise| matches!(promise.state, PromiseState::Settled(_)))
+                .filter(|promise| !promise.stays())
                 .map(|promise| !promise.slots().is_empty()),
         };
         let Some(has_edges) = has_edges else { return };

@@ -224,6 +224,7 @@ impl<'a> VatStep<'a> {
     pub fn take_mail(&mut self, mail: ToVats) {
         match mail {
             ToVats::Stuck(id) => self.reject_stuck(id),
+            ToVats::Rouse(id) => self.want_outcome(id),
             ToVats::Call { way, call, result, key: None } => self.admit_keyless(result, way, call),
             ToVats::Call { way, call, result, key: Some(key) } => {
                 self.create_promise(result, Decider::Queued, Some(Report::Client(key)));

@@ -101,6 +101,7 @@ impl VatStep<'_> {
                 self.db.volatile.get(&id);
             }
             Decider::Follows(leader) => self.need_to_unlisten(leader, Listener::Follower(id)),
+            Decider::Dormant(parcel) => self.graph.need(parcel),
             Decider::Embargo(object) => self.graph.need(object),
             Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) | Decider::Peer { .. } => {}
         }
@@ -256,6 +257,7 @@ impl VatStep<'_> {
                 }
             }
             Kind::Import(import) => self.pair_rows.need_import(import),
+            Kind::Parcel(promise) => self.graph.need(promise),
             Kind::Resolver { promise, .. } => self.need_to_settle(promise, &[]),
             Kind::Broken(_) => self.pair_rows.need_stray(id),
         }
@@ -318,6 +320,10 @@ impl VatStep<'_> {
                 value.push(leader.into());
                 let end = places.end.min(places.start.saturating_add(self.limits.step_rows() as u32));
                 self.need_to_move(id, places.start..end, &value, MAX_DEPTH);
+            }
+            Consequence::Rouse(id) => {
+                self.graph.need_value_of(id);
+                self.need_to_settle(id, &[]);
             }
             Consequence::Tell(id) => {
                 let value = self.graph.need_value_of(id);

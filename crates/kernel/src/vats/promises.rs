@@ -14,8 +14,8 @@ use crate::{
     limits::SHORT_BYTES,
     mail::{ToClients, ToKernel, ToPairs},
     state::{
-        Consequence, Decider, Expiry, Listener, Message, Outcome, PairId, Pending, PromiseId, Report, Task,
-        Timer, VatId, Work, outcome_bytes, promise_in,
+        Consequence, Decider, Expiry, Kind, Listener, Message, Outcome, PairId, Pending, PromiseId, Report,
+        Slot, Task, Timer, VatId, Work, outcome_bytes, promise_in,
     },
     timers::Dial,
 };
@@ -41,6 +41,7 @@ fn restarted() -> Rejection {
 
 impl VatStep<'_> {
     pub(crate) fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>) {
+        self.vats.open_promises += u64::from(!matches!(decider, Decider::Dormant(_)));
         let pending = Pending {
             decider,
             since_s: self.clock.uptime_s(),
@@ -52,7 +53,6 @@ impl VatStep<'_> {
             report: report.map(Box::new),
         };
         self.graph.create_promise(id, pending);
-        self.vats.open_promises += 1;
     }
 
     pub(crate) fn new_promise(&mut self, decider: Decider, report: Option<Report>) -> PromiseId {
@@ -126,12 +126,38 @@ impl VatStep<'_> {
                 self.graph.release(leader, By::Root);
             }
             Decider::Embargo(object) => self.graph.release(object, By::Root),
+            Decider::Dormant(parcel) => {
+                self.vats.open_promises += 1;
+                self.graph.settled.open(id);
+                self.graph.release(parcel, By::Node(id.into()));
+            }
             Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) => {}
         }
     }
 
+    /// Has the promise roused if it is dormant. That waits its turn, since a pair may be in the middle of an entry.
+    #[inline]
+    pub(crate) fn want_outcome(&mut self, id: PromiseId) {
+        if self.graph.is_dormant(id) {
+            self.agenda.consequences.push_back(Consequence::Rouse(id));
+        }
+    }
+
+    pub(crate) fn rouse(&mut self, id: PromiseId) {
+        let Some(&Decider::Dormant(Slot::Object(parcel))) = self.graph.decider(id) else { return };
+        if let Some(code) = self.breakage(parcel) {
+            self.set_decider(id, Decider::Queued);
+            return self.reject(id, Rejection { effect: Effect::InDoubt, ..crate::graph::broken(code) });
+        }
+        let Kind::Import(import) = self.graph.send(parcel).kind else { unreachable!("it is not broken") };
+        let (pair, question) = (import.pair, Question::Result(id.0));
+        self.set_decider(id, Decider::Peer { pair, question, entry: 0, pipelined: false });
+        self.mail.post(ToPairs::Open(import, id));
+    }
+
     /// The promise must be pending.
     pub(crate) fn listen(&mut self, id: PromiseId, listener: Listener) {
+        self.want_outcome(id);
         let pending = self.graph.pending_mut(id).expect("only pending promises have listeners");
         if pending.listener.is_none() {
             pending.listener = Some(listener);

@@ -97,6 +97,7 @@ impl VatStep<'_> {
     }
 
     fn queue_behind(&mut self, id: PromiseId, call: Call) {
+        self.want_outcome(id);
         let pending = self.graph.pending(id).expect("calls only wait for pending promises");
         let (place, bytes) = (pending.queued_calls, u64::from(pending.queued_bytes) + call.args.size_bytes());
         let cost = Cost { load: Load { entries: u64::from(place) + 1, bytes }, ..Cost::default() };

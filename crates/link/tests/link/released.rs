@@ -174,7 +174,8 @@ fn what_version_3_names_crosses_a_link_of_version_2_in_that_ones_fields() {
         });
         assert_eq!(v2::write(&new_bytes), old_bytes);
         assert!(old_bytes.len() <= v2::MOST_GROWTH * new_bytes.len());
-        assert_eq!(v2::read(old, |number| number == 7), new);
+        assert_eq!(v2::read(old, |number| number == 7).as_ref(), Some(&new));
+        assert_eq!(v2::read(new, |_| true), None);
     }
 }
 

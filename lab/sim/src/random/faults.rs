@@ -3,7 +3,6 @@
 use vatkeep_kernel::admin::{Answer, Command, Paging};
 
 use super::Run;
-use vatkeep_wire::Protocol;
 
 use crate::{
     vat::Task,
@@ -129,8 +128,7 @@ impl Run {
             6..8 => world.reset(a, b),
             choice @ 8..12 => {
                 if choice == 8 {
-                    let protocol = Protocol::ALL[world.rng.usize(..Protocol::ALL.len())];
-                    world.install(machine, protocol)
+                    world.upgrade_program(machine)
                 } else if choice == 9 {
                     world.kill_machine(machine)
                 } else {

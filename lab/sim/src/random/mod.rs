@@ -31,9 +31,12 @@ struct Run {
 
 pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let world = World::new(rng.u64(..), Setup { copies, trace, ..Setup::draw(&mut rng) });
+    let mut world = World::new(rng.u64(..), Setup { copies, trace, ..Setup::draw(&mut rng) });
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
+    if rng.u32(..4) == 0 {
+        world.all_kernels().filter(|_| rng.bool()).for_each(|kernel| world.begin_with_version_2(kernel));
+    }
     world
 }
 

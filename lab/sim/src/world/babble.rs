@@ -73,7 +73,8 @@ impl Babble {
     }
 
     fn reference(&mut self) -> Reference {
-        match self.rng.u32(..4) {
+        match self.rng.u32(..5) {
+            4 => Reference::Dormant { parcel: self.export(), origin: self.name },
             0 => Reference::Mine(self.export()),
             1 => Reference::Yours(self.export()),
             2 => {
@@ -165,7 +166,7 @@ impl Babble {
 
     fn entry(&mut self) -> Entry<'static> {
         let number = self.number();
-        match self.rng.u32(..26) {
+        match self.rng.u32(..27) {
             0..6 => Entry::Call {
                 target: if self.rng.u32(..3) > 0 {
                     Target::Object(self.export())
@@ -202,6 +203,7 @@ impl Babble {
             22 => Entry::Canvass(Canvass::Own { retired: self.some(|it| it.party().id) }),
             23 => Entry::Canvass(Canvass::For(self.party())),
             24 => Entry::Canvassed { question: number, heard: self.some(Self::party) },
+            25 => Entry::Open { parcel: self.export(), result: number },
             17..20 => Entry::Reconcile(self.reconcile()),
             _ => Entry::Trace(self.trace()),
         }

@@ -147,12 +147,21 @@ impl World {
         self.machines[machine].clock_skew_ms = skew_ms;
     }
 
-    /// Kills the machine's process. The next one speaks no later version than `protocol`.
-    pub fn install(&mut self, machine: usize, protocol: Protocol) {
-        self.say(format_args!("m{machine} gets a program that speaks {protocol:?}"));
-        self.count(if protocol == Protocol::NEWEST { "upgrades" } else { "programs taken back" });
+    /// Has a kernel that has yet to connect speak as release 0.5 does.
+    pub fn begin_with_version_2(&mut self, kernel: usize) {
+        self.copies_of(kernel).for_each(|machine| self.machines[machine].protocol = Protocol::V2);
+    }
+
+    /// Kills the machine's process. Its kernel speaks the newest version from then on, since no earlier release can
+    /// follow a later one.
+    pub fn upgrade_program(&mut self, machine: usize) {
+        self.say(format_args!("m{machine} gets the newest program"));
+        if self.machines[machine].protocol < Protocol::NEWEST {
+            self.count("programs upgraded");
+        }
         self.kill_machine(machine);
-        self.machines[machine].protocol = protocol;
+        let copies = self.copies_of(self.machines[machine].kernel);
+        copies.for_each(|machine| self.machines[machine].protocol = Protocol::NEWEST);
     }
 
     /// Ends every fault.

@@ -11,6 +11,7 @@ mod copies;
 mod cycles;
 mod deadlocks;
 mod disks;
+mod dormant;
 mod expiry;
 mod false_traces;
 mod floods;

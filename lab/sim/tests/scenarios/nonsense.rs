@@ -193,8 +193,7 @@ fn forge_promise(world: &mut World, owner: Vat, victim: Vat) -> (Id, Id, u64) {
 
 /// The real promise goes from `a` to `d` by way of `b` and `c`. The rogue is on none of those links.
 #[test]
-#[should_panic = "the rogue has decided it"]
-fn known_issue_a_holder_decides_a_promise_that_is_nested_over_three_links() {
+fn a_holder_cannot_decide_a_promise_that_is_nested_over_three_links() {
     let (mut world, vats @ [a, _, c, d]) = World::of::<4>(1);
     let (real, fake, number) = forge_promise(&mut world, a, c);
     let [_, outer] = [(fake, &vats[2..]), (real, &vats[..])].map(|(inner, chain)| {
@@ -217,12 +216,19 @@ fn known_issue_a_holder_decides_a_promise_that_is_nested_over_three_links() {
     world.speak_as_rogue(c.kernel, &[batch(2, &[lie])], &[]);
     world.run_for_ms(100);
 
-    let is_settled = world.crank(d, move |vat| {
+    let wait = world.script(move |vat| {
         let outer = vat.get(outer);
         let inner = vat.outcome(outer).expect("it has settled").expect("it was fulfilled")[0];
-        vat.has_settled(inner)
+        Finish::with(inner)
     });
-    assert!(!is_settled, "the rogue has decided it");
+    let root = world.introduce(d, c);
+    let call = world.send(c, root, "wait", &[], wait);
+    world.run_for_ms(10_000);
+    assert_eq!(world.outcome(call), None, "the rogue has decided it");
+
+    fulfil(&mut world, a, real, None);
+    world.run_for_ms(100);
+    assert_eq!(world.outcome(call), FULFILLED);
 }
 
 #[test]

@@ -80,8 +80,13 @@ impl Node for Object {
 pub(crate) enum Kind {
     Local(Local),
     Import(Import),
-    Resolver { vat: VatId, promise: PromiseId },
+    Resolver {
+        vat: VatId,
+        promise: PromiseId,
+    },
     Broken(Code),
+    /// It holds a promise that was passed to a peer as dormant.
+    Parcel(Slot),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

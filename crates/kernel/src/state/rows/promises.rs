@@ -61,6 +61,8 @@ pub(crate) enum Consequence {
     Revoke(ObjectId),
     /// The calls at these places of the promise's queue have yet to move on.
     Move(PromiseId, std::ops::Range<u32>),
+    /// The outcome of a dormant promise is wanted.
+    Rouse(PromiseId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
@@ -128,6 +130,9 @@ pub(crate) enum Decider {
     Follows(PromiseId),
     /// It has resolved to this object, which it holds, and waits for earlier calls to drain from the old path.
     Embargo(ObjectId),
+    /// It holds this import of a [parcel](super::Kind::Parcel), and no one has asked for its outcome. Unlike other pending
+    /// promises it is not counted as open, and is collected like a settled one.
+    Dormant(Slot),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

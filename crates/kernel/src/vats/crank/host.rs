@@ -537,7 +537,8 @@ impl Host for Crank<'_, '_> {
         }
         self.step.graph.promises().read(&id)?;
         if self.step.graph.pending(id).is_some() {
-            self.draft.seen_pending.extend(self.draft.is_aside.then_some(id));
+            let is_noted = self.draft.is_aside || self.step.graph.is_dormant(id);
+            self.draft.seen_pending.extend(is_noted.then_some(id));
             return Ok(None);
         }
         let (_, outcome) = self.step.graph.value(id).ok_or(Fault::COLD)?;

@@ -1,0 +1,137 @@
+//! Promises that have travelled far inside others, and are relayed only once they are wanted.
+
+use vatkeep_kernel::Request;
+use vatkeep_sim::Ref;
+
+use crate::*;
+
+fn hand_along(world: &mut World, chain: &[Vat], promise: Id) {
+    for pair in chain.windows(2) {
+        let root = world.introduce(pair[1], pair[0]);
+        give(world, pair[0], root, promise);
+        world.run_until_quiet();
+    }
+}
+
+fn wrap(world: &mut World, vat: Vat, outer: Id, inner: Id) {
+    world.crank(vat, move |vat| {
+        let (resolver, inner) = (vat.resolver(outer), vat.get(inner));
+        vat.resolve(resolver, Some(Answer::Value(vec![inner])));
+    });
+    world.run_until_quiet();
+}
+
+/// A promise of the first vat, which only the last keeps, and has not looked at.
+fn far_promise(world: &mut World, chain: &[Vat]) -> Id {
+    let [outer, inner] = [(); 2].map(|()| open(world, chain[0], Some(DAY_S)));
+    hand_along(world, chain, outer);
+    wrap(world, chain[0], outer, inner);
+    world.crank(chain[chain.len() - 1], move |vat| {
+        let outer = vat.get(outer);
+        let inner: Ref = vat.outcome(outer).unwrap().unwrap()[0];
+        vat.keep(inner);
+    });
+    chain.iter().for_each(|vat| world.forget(*vat, outer));
+    world.run_until_quiet();
+    inner
+}
+
+fn await_it(world: &mut World, vat: Vat, promise: Id) -> Id {
+    let wait = world.script(move |vat| Finish::with(vat.get(promise)));
+    world.crank(vat, move |vat| {
+        let call = vat.call(vat.root, "wait", &[], wait);
+        vat.follow(call)
+    })
+}
+
+#[test]
+fn calls_to_a_dormant_promise_arrive_in_order_and_leave_nothing() {
+    for (is_settled, restarted) in [true, false].into_iter().flat_map(|it| (0..7).map(move |nth| (it, nth))) {
+        let (mut world, vats @ [first, .., last]) = World::of::<6>(1);
+        let (promise, object) = (far_promise(&mut world, &vats), create(&mut world, first));
+        assert_eq!(world.rows(last.kernel).open_promises, 0);
+        if is_settled {
+            fulfil(&mut world, first, promise, Some(object));
+            world.forget(first, promise);
+            world.run_for_ms(60_000);
+        }
+        world.assert_tables_agree();
+
+        world.notify(last, promise, "1");
+        vats.get(restarted).inspect(|vat| world.lose_power_and_recover(vat.kernel));
+        world.notify(last, promise, "2");
+        if !is_settled {
+            fulfil(&mut world, first, promise, Some(object));
+        }
+        world.notify(last, promise, "3");
+        world.run_until_settled();
+
+        assert_eq!(world.deliveries(object), ["1", "2", "3"]);
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn a_dormant_promise_settles_for_a_vat_or_a_client_that_only_polls_it() {
+    for is_client in [false, true] {
+        let (mut world, vats @ [first, .., last]) = World::of::<4>(1);
+        let promise = far_promise(&mut world, &vats);
+        fulfil(&mut world, first, promise, None);
+        let show = world.script(move |vat| Finish::Return(Answer::Value(vec![vat.get(promise)])));
+        let (call, reply) = world.call(world.root(last), &[], show);
+        let url = world.read_reply(last.kernel, call, reply, false).unwrap()[0];
+
+        let polls = [(); 2].map(|()| {
+            world.run_for_ms(1000);
+            if is_client {
+                let reply = world.ask(last.kernel, Request::Promise { promise: url.token, wait: false });
+                return !matches!(reply, vatkeep_kernel::Reply::Pending);
+            }
+            world.crank(last, move |vat| {
+                let promise = vat.get(promise);
+                vat.has_settled(promise)
+            })
+        });
+
+        assert_eq!(polls, [false, true]);
+    }
+}
+
+#[test]
+fn a_dormant_promise_whose_relay_has_lost_its_disk_is_in_doubt() {
+    for is_known in [false, true] {
+        let (mut world, vats @ [.., relay, last]) = World::of::<4>(1);
+        let promise = far_promise(&mut world, &vats);
+        world.cut(relay.kernel, last.kernel);
+        world.wipe(relay.kernel);
+        world.start(relay.kernel);
+        if is_known {
+            world.heal();
+            world.run_for_ms(120_000);
+        }
+
+        let call = await_it(&mut world, last, promise);
+        world.heal();
+        world.run_for_ms(10_000);
+
+        assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
+    }
+}
+
+/// An object holds a dormant promise that has been fulfilled with that object.
+#[test]
+fn a_garbage_cycle_through_a_parcel_is_collected() {
+    let (mut world, vats @ [first, .., last]) = World::of::<5>(1);
+    let promise = far_promise(&mut world, &vats);
+    let object = world.crank(last, move |vat| {
+        let promise = vat.get(promise);
+        let object = vat.create(&[promise]);
+        vat.keep(object)
+    });
+    hand_along(&mut world, &[last, first], object);
+    fulfil(&mut world, first, promise, Some(object));
+    world.run_until_settled();
+
+    world.assert_all_is_collected();
+    assert!(world.counters().get("cycle objects collected") > 0);
+}
