@@ -483,6 +483,19 @@ impl Core {
         self.context.config.wanted = wanted;
     }
 
+    /// See [`Config::is_preferred`].
+    pub fn set_preferred(&mut self, is_preferred: bool) {
+        self.context.config.is_preferred = is_preferred;
+    }
+
+    /// Each copy that follows this one gets an [`Output::Errand`], unless the message is lost.
+    pub fn send_errand(&mut self, bytes: &Bytes) {
+        self.step(|running, context| {
+            running.send_errand(context, bytes);
+            Ok(())
+        });
+    }
+
     /// Every other copy gets the latest notice as an [`Output::Notice`], once it is in touch with this one.
     pub fn set_notice(&mut self, bytes: Bytes) {
         self.context.notice = (self.context.notice.0 + 1, bytes);
@@ -500,7 +513,7 @@ impl Core {
         });
     }
 
-    /// Asks the given copy, or the one that is least behind, to lead. Returns which was asked.
+    /// Asks the given copy, or the best, to lead. Returns which was asked.
     pub fn hand_over(&mut self, to: Option<u64>) -> Result<u64, String> {
         let asked = self.step(|running, context| Ok(running.hand_over(context, to)));
         asked.unwrap_or_else(|| Err("this copy's store is not open".into()))
@@ -514,6 +527,7 @@ impl Core {
         }
         self.step(|running, context| {
             running.check_health(context);
+            running.choose_leader(context, false);
             Ok(())
         });
     }

@@ -19,6 +19,7 @@ mod refusal;
 mod rejoin;
 mod running;
 mod runtime;
+mod service;
 mod status;
 mod tickets;
 mod transfer;
@@ -38,6 +39,8 @@ pub struct Config {
     /// The copies that there should be. The leader adds and removes copies until that is so, but removes none
     /// unless at least three are wanted.
     pub wanted: Vec<u64>,
+    /// The operator wants this copy to lead whenever it can do so well, however far it is from the others.
+    pub is_preferred: bool,
     /// This copy may begin from an empty store, if all the others are empty too. Of several, the lowest number does.
     pub may_found: bool,
     /// If this copy founds a log, that is the kernel's first: it has never run, and no new incarnation was asked for.
@@ -58,6 +61,7 @@ impl Config {
         Self {
             this,
             wanted,
+            is_preferred: false,
             may_found: false,
             is_first_run: false,
             incarnation_to_end: None,
@@ -105,6 +109,8 @@ pub enum Output {
     Note(String),
     /// See [`Core::set_notice`].
     Notice(bytes::Bytes),
+    /// See [`Core::send_errand`].
+    Errand(bytes::Bytes),
     /// What the leader gave to [`Core::set_incarnation`].
     Incarnation(u64),
 }

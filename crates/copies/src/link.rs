@@ -10,8 +10,9 @@ use vatkeep_store::Position;
 use crate::{
     Trouble,
     core::BEATS_PER_TICK,
-    measures::Times,
+    measures::{Delays, Times},
     message::{Body, Envelope, Lineage, Outlook, Pledge, Report, Stamp, Standing, VERSION, Vitals},
+    service::Service,
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
@@ -27,7 +28,7 @@ pub(crate) struct Link {
     pub appended_at_beat: u64,
     /// From its present session.
     pub report: Option<Report>,
-    /// As it last reported, in any session.
+    /// As it last reported, or said as the leader, in any session.
     pub committed_index: u64,
     /// The lineage of its entries if it has any, and [`Report::original`]. These three are as it last reported, in any
     /// session.
@@ -42,6 +43,7 @@ pub(crate) struct Link {
     /// Its clock in its last report, and ours when that came.
     pub clocks_us: Option<(u64, u64)>,
     pub round_trips: Times,
+    pub delays: Delays,
     /// What its present session said as it stopped, and where our log had last changed the members by then.
     pub parting: Option<(Pledge, Position)>,
     /// The same from the session before. One that has met us may promise more, so no later one is given this.
@@ -104,6 +106,16 @@ impl Link {
 
     pub fn outlook(&self) -> Option<Outlook> {
         self.report.as_ref()?.outlook
+    }
+
+    /// The service that it would give as the leader.
+    pub fn offer(&self) -> Option<Service> {
+        let Outlook { distance_us, delay_us, .. } = self.outlook()?;
+        Some(Service { distance_us, commit_us: self.vitals()?.commit_us?, delay_us })
+    }
+
+    pub fn is_preferred(&self) -> bool {
+        self.outlook().is_some_and(|outlook| outlook.is_preferred)
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

@@ -14,6 +14,10 @@ const MOST_EXCESS_US: u64 = 40_000;
 const JITTER_STEP_US: u64 = 4000;
 /// The jitter loses this share in each beat, which halves it in about four seconds.
 const JITTER_FADE: u64 = 512;
+/// A link's round trips are taken in spans of this many. The last few spans say what is usual, and none is kept longer.
+const SPAN_SAMPLES: u32 = 8;
+const USUAL_SPANS: usize = 5;
+const SPAN_LIFE_TICKS: u64 = 160;
 
 /// How many beats to wait before taking a delay for a failure. It outgrows each delay that ended by itself, so a false
 /// alarm is not repeated, and shrinks again over minutes.
@@ -94,5 +98,50 @@ impl Times {
         times.truncate(times.len().saturating_sub(OUTLIERS));
         let most_us = times.get(times.len() / 2).filter(|_| times.len() > OUTLIERS)? + MOST_EXCESS_US;
         Some(times.iter().map(|&us| us.min(most_us)).sum::<u64>() / times.len() as u64)
+    }
+}
+
+/// For how long a link holds up messages, as when it loses packets: the slowest round trip of each short span, less the
+/// quickest. It is measured only under steady traffic, and is otherwise zero.
+#[derive(Default)]
+pub(crate) struct Delays {
+    /// The latest first.
+    spans: VecDeque<Span>,
+}
+
+struct Span {
+    began_tick: u64,
+    samples: u32,
+    least_us: u64,
+    most_us: u64,
+}
+
+impl Delays {
+    pub fn add(&mut self, us: u64, tick: u64) {
+        self.spans.retain(|span| tick < span.began_tick + SPAN_LIFE_TICKS);
+        match self.spans.front_mut().filter(|span| span.samples < SPAN_SAMPLES) {
+            Some(span) => {
+                (span.samples, span.least_us, span.most_us) =
+                    (span.samples + 1, span.least_us.min(us), span.most_us.max(us))
+            }
+            None => self.spans.push_front(Span { began_tick: tick, samples: 1, least_us: us, most_us: us }),
+        }
+    }
+
+    /// In most of the last two seconds' spans.
+    pub fn usual_us(&self, tick: u64) -> u64 {
+        self.nth_worst_us(USUAL_SPANS / 2, USUAL_SPANS, tick)
+    }
+
+    /// In the second worst span of the last eight seconds.
+    pub fn bad_us(&self, tick: u64) -> u64 {
+        self.nth_worst_us(1, usize::MAX, tick)
+    }
+
+    fn nth_worst_us(&self, nth: usize, of_latest: usize, tick: u64) -> u64 {
+        let spans = self.spans.iter().filter(|span| tick < span.began_tick + SPAN_LIFE_TICKS);
+        let mut worst = Vec::from_iter(spans.take(of_latest).map(|span| span.most_us - span.least_us));
+        worst.sort_unstable();
+        worst.into_iter().nth_back(nth).unwrap_or(0)
     }
 }

@@ -98,6 +98,8 @@ pub(crate) enum Body {
         question: Question,
         is_open: bool,
     },
+    /// See [`crate::Core::send_errand`].
+    Errand(Bytes),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -161,6 +163,10 @@ mod present {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Outlook {
+    /// See [`crate::service::Service`].
+    pub distance_us: u64,
+    pub delay_us: u64,
+    pub is_preferred: bool,
     /// Nothing has come from the receiver for a while. See [`crate::Output::Redial`].
     pub hears_nothing: bool,
 }
@@ -193,7 +199,7 @@ pub(crate) struct Vitals {
     pub clock_us: u64,
     pub echo_us: Option<u64>,
     /// About how long a commit would take if the sender led.
-    pub delay_us: Option<u64>,
+    pub commit_us: Option<u64>,
     /// The longest silence that it has lately had from a leader.
     pub silence_beats: u64,
     /// See [`crate::measures::Jitter`].

@@ -4,7 +4,7 @@
 //! other message waits for the entries before it to be synced, except a heartbeat's answer, which vouches for none,
 //! so that a slow disk causes no election.
 
-mod comparing;
+mod choosing;
 mod electing;
 mod fetching;
 mod flow;
@@ -42,6 +42,7 @@ use crate::{
     message::{Body, Envelope, Lineage, Pledge, RaftMessage},
     raft_log::{RaftLog, from_raft},
     rejoin::{Phase, Rejoin},
+    service::Restraint,
     tickets::Tickets,
     transfer::{Receiving, Sending},
 };
@@ -49,9 +50,8 @@ use crate::{
 const HEARTBEAT_TICKS: usize = 2;
 /// For up to this long after a heartbeat a follower ignores candidates, and a leader that hears no one steps down.
 const LEASE_TICKS: usize = 11;
+/// Under steady traffic a report goes at each tick, since reports time the links.
 const REPORT_TICKS: u64 = 10;
-/// Reports time the round trips, which matter more under traffic.
-const BUSY_REPORT_TICKS: u64 = 4;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
 
@@ -99,7 +99,9 @@ pub(crate) struct Running {
     has_near_follower: bool,
     health: health::Health,
     traffic: pulsing::Traffic,
-    comparison: comparing::Comparison,
+    restraint: Restraint,
+    /// The operator took the lead from this copy then, so it is not preferred until it has led again.
+    yielded_in_term: Option<u64>,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
     standing_by: standing_by::StandingBy,
@@ -181,7 +183,8 @@ impl Running {
             has_near_follower: false,
             health: Default::default(),
             traffic: Default::default(),
-            comparison: Default::default(),
+            restraint: Restraint::default(),
+            yielded_in_term: None,
             request: None,
             sparing: Default::default(),
             standing_by: Default::default(),
@@ -243,6 +246,7 @@ impl Running {
         if is_tick {
             self.tick(context)?;
         }
+        self.choose_leader(context, is_tick);
         self.follow_request(context);
         self.allow_for_ballot(context);
         self.watch_leader(context);
@@ -252,8 +256,8 @@ impl Running {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<()> {
-        let report_ticks = if self.has_steady_traffic() { BUSY_REPORT_TICKS } else { REPORT_TICKS };
-        if context.tick.is_multiple_of(report_ticks) || !self.has_joined() || self.links.is_empty() {
+        let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(REPORT_TICKS);
+        if is_due || !self.has_joined() || self.links.is_empty() {
             self.report_to_all(context);
         }
         if context.tick.is_multiple_of(REPORT_TICKS) {
@@ -267,7 +271,6 @@ impl Running {
         self.measure_traffic();
         self.fade_suspicion(context);
         self.health.fade(context.tick);
-        self.compare_delays(context);
         let (store, term) = (self.store().clone(), self.node.raft.term);
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());

@@ -44,6 +44,8 @@ pub trait Post: Send + Sync {
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
     fn notice(&self, bytes: Bytes);
+    /// See [`Core::send_errand`]. It is called under the core's lock.
+    fn errand(&self, bytes: Bytes);
     /// See [`Output::StandBy`]. It is called under the core's lock, in order with the events.
     fn stand_by(&self, log: Option<(Store, u64)>);
     /// See [`Core::watch_kernel`].
@@ -169,6 +171,16 @@ impl Copies {
         self.shared.soon(|core| core.set_wanted(wanted));
     }
 
+    /// See [`Config::is_preferred`].
+    pub fn set_preferred(&self, is_preferred: bool) {
+        self.shared.soon(move |core| core.set_preferred(is_preferred));
+    }
+
+    /// See [`Core::send_errand`].
+    pub fn send_errand(&self, bytes: Bytes) {
+        self.shared.soon(move |core| core.send_errand(&bytes));
+    }
+
     /// See [`Core::set_notice`].
     pub fn set_notice(&self, bytes: Bytes) {
         self.shared.soon(|core| core.set_notice(bytes));
@@ -286,6 +298,7 @@ impl Shared {
                 Output::Note(text) => self.post.note(text),
                 Output::StandBy(log) => self.post.stand_by(log),
                 Output::Notice(bytes) => self.post.notice(bytes),
+                Output::Errand(bytes) => self.post.errand(bytes),
                 Output::Incarnation(number) => (self.events)(Event::Incarnation(number)),
                 Output::Lead { tenure, store, copied } => {
                     *self.last_status.lock() = (Instant::now(), core.status());

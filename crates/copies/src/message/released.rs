@@ -15,7 +15,7 @@ fn report(trouble: Trouble) -> Body {
         leads: true,
         clock_us: 7,
         echo_us: Some(8),
-        delay_us: Some(9),
+        commit_us: Some(9),
         silence_beats: 10,
         jitter_us: 11,
         durable: Position { index: 299, term: 4 },

@@ -63,6 +63,10 @@ impl Running {
         !self.leads() && is_fresh && (self.watch.pulse.is_promised || self.node.raft.leader_id == INVALID_ID)
     }
 
+    pub(super) fn has_busy_leader(&self) -> bool {
+        self.watch.pulse.is_promised
+    }
+
     /// Whether a watchful copy can have no reason to act before the next tick. One that is woken late stays alert, so
     /// that it measures its jitter often.
     pub(super) fn may_doze(&self, context: &Context) -> bool {
@@ -116,7 +120,7 @@ impl Running {
     pub(super) fn allow_for_ballot(&mut self, context: &Context) {
         if let Some(began_us) = self.watch.saved_at_us.take() {
             let own_us = (context.now_us - began_us).saturating_sub(context.config.tick_us);
-            let theirs = self.followers_vitals(context).filter_map(|vitals| vitals.delay_us);
+            let theirs = self.followers_vitals(context).filter_map(|vitals| vitals.commit_us);
             let theirs_us = theirs.min().unwrap_or(0);
             if self.node.raft.state == StateRole::Candidate {
                 self.watch.stand_at_beat += (2 * own_us).max(3 * theirs_us) / context.beat_us();

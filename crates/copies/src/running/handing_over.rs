@@ -1,7 +1,7 @@
 //! Passing the lead on purpose.
 //!
 //! The kernel stops while the lead passes, so it is passed only to a copy that keeps up. Under load a sound copy is
-//! often behind for a moment, so an operator's request stands until one does, and the kernel serves meanwhile.
+//! often behind for a moment, so a request stands until one does, and the kernel serves meanwhile.
 
 use super::Running;
 use crate::{core::Context, link::Link};
@@ -36,8 +36,14 @@ impl Running {
             let who = to.map_or("no other copy is".into(), |to| format!("copy {to} is not"));
             return Err(format!("{who} a voter that answers and is sound, and runs this release"));
         };
-        self.request = Some(Request { to: chosen, term, until_tick: context.tick + REQUEST_TICKS });
+        self.yielded_in_term = Some(term);
+        self.request_hand_over(context, chosen);
         Ok(chosen)
+    }
+
+    pub(super) fn request_hand_over(&mut self, context: &Context, to: u64) {
+        self.request =
+            Some(Request { to, term: self.node.raft.term, until_tick: context.tick + REQUEST_TICKS });
     }
 
     /// At each beat.
@@ -66,12 +72,16 @@ impl Running {
         2 * round_trip_us.unwrap_or(0) / context.config.tick_us
     }
 
-    /// The able voter that is least behind, which must be `to` if that is given.
-    fn successor(&self, context: &Context, to: Option<u64>, is_able: impl Fn(u64) -> bool) -> Option<u64> {
+    /// The other voters that are wanted, and run this release.
+    pub(super) fn heirs(&self, context: &Context) -> impl Iterator<Item = u64> {
         let (config, voters) = (&context.config, self.history.current.voters.iter().copied());
         let others = voters.filter(|copy| *copy != config.this && config.wanted.contains(copy));
-        let others = others.filter(|copy| self.links.get(copy).and_then(Link::outlook).is_some());
-        let able = others.filter(|&copy| to.is_none_or(|to| to == copy) && is_able(copy));
-        able.max_by_key(|&copy| self.node.raft.prs().get(copy).map(|it| it.matched))
+        others.filter(|copy| self.links.get(copy).and_then(Link::outlook).is_some())
+    }
+
+    /// The best heir that is able, which must be `to` if that is given.
+    fn successor(&self, context: &Context, to: Option<u64>, is_able: impl Fn(u64) -> bool) -> Option<u64> {
+        let able = self.heirs(context).filter(|&copy| to.is_none_or(|to| to == copy) && is_able(copy));
+        able.max_by_key(|&copy| self.merit(copy))
     }
 }

@@ -1,4 +1,4 @@
-//! Whether this copy can do its job. One that cannot is not sound, says why, and gives the lead to one that can.
+//! Whether this copy can do its job. One that cannot is not sound, and says why.
 //!
 //! A leader is judged beside the others, never alone: what holds up all three is no reason to hand over.
 
@@ -110,10 +110,6 @@ impl Running {
         }
         if context.set_trouble(trouble) && matches!(trouble, Some(Trouble::Hung | Trouble::Full)) {
             context.disk_errors += 1;
-        }
-        if trouble.is_some() && self.leads() {
-            // If no copy can take over yet, the next beat tries again.
-            self.hand_over_now(context, None);
         }
     }
 }

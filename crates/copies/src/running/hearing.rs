@@ -50,6 +50,12 @@ impl Running {
                 self.hear_pulse(context, from, pulse);
                 Ok(())
             }
+            Body::Errand(bytes) => {
+                if from == self.node.raft.leader_id {
+                    context.outputs.push_back(Output::Errand(bytes));
+                }
+                Ok(())
+            }
             Body::Leaving => {
                 self.suspect(context, from);
                 Ok(())
@@ -94,6 +100,9 @@ impl Running {
         // Without its entries it still says what is committed, and so may be checkpointed.
         if let Some(bytes) = context.awaited_bytes.as_mut().filter(|_| !message.entries.is_empty()) {
             *bytes = message.take_entries().iter().map(|entry| entry.data.len() as u64).sum();
+        }
+        if message.msg_type == MessageType::MsgAppend {
+            self.links.entry(from).and_modify(|link| link.committed_index = message.commit);
         }
         let allowed = match message.msg_type {
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
@@ -172,12 +181,16 @@ impl Running {
 
     fn hear_vitals(&mut self, context: &mut Context, from: u64, term: u64, vitals: &Vitals) {
         let link = self.links.get_mut(&from).expect("it was just admitted");
-        link.clocks_us = Some((vitals.clock_us, context.now_us));
-        // A report that sat out a pause or a cut says nothing of the link's speed.
-        let round_trip_us = vitals.echo_us.map(|echo_us| context.now_us.saturating_sub(echo_us));
-        round_trip_us
-            .filter(|&us| us < LEASE_TICKS as u64 * context.config.tick_us)
-            .inspect(|&us| link.round_trips.add(us));
+        let before = link.clocks_us.replace((vitals.clock_us, context.now_us));
+        if let Some(round_trip_us) = vitals.echo_us.map(|echo_us| context.now_us.saturating_sub(echo_us)) {
+            // A report that sat out a pause or a cut says nothing of the link's speed.
+            if round_trip_us < LEASE_TICKS as u64 * context.config.tick_us {
+                link.round_trips.add(round_trip_us);
+            }
+            if before.is_some_and(|(sent_us, _)| vitals.clock_us < sent_us + 2 * context.config.tick_us) {
+                link.delays.add(round_trip_us, context.tick);
+            }
+        }
         if vitals.notice_taken < context.notice.0 {
             self.send_notice(context, from);
         }

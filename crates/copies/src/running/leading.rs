@@ -130,6 +130,7 @@ impl Running {
 
     pub fn maintained(&mut self, context: &mut Context, moved: bool) {
         self.check_health(context);
+        self.choose_leader(context, false);
         self.stand_down(context, false);
         if moved && self.tickets.is_some() {
             context.outputs.push_back(Output::Checkpointed);
@@ -177,12 +178,6 @@ impl Running {
         self.keep_log(context);
         self.pace_laggards(context);
         self.change_members(context);
-        let config = &context.config;
-        let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
-        if is_unwanted {
-            // If no copy can take over yet, the next tick tries again.
-            self.hand_over_now(context, None);
-        }
         self.committed_at_last_tick = self.node.raft.raft_log.committed;
     }
 

@@ -30,6 +30,7 @@ impl Running {
     pub(super) fn report_to(&mut self, context: &mut Context, copy: u64) {
         let (store, raft, trouble) = (self.store(), &self.node.raft, self.trouble(context));
         let (link, members) = (self.links.get(&copy), self.history.possible());
+        let offer = self.offer(context, copy);
         let clocks_us = link.and_then(|link| link.clocks_us);
         let vitals = Vitals {
             trouble,
@@ -37,7 +38,7 @@ impl Running {
             leads: self.leads(),
             clock_us: context.now_us,
             echo_us: clocks_us.map(|(theirs, ours)| theirs + (context.now_us - ours)),
-            delay_us: self.delay_us(context),
+            commit_us: offer.map(|offer| offer.commit_us),
             silence_beats: self.watch.silences.longest_beats,
             jitter_us: self.jitter.us,
             durable: self.position(raft.raft_log.persisted),
@@ -71,6 +72,9 @@ impl Running {
                 owed_index: self.commits.ago(LAG_TICKS),
             },
             outlook: Some(Outlook {
+                delay_us: offer.map_or(0, |offer| offer.delay_us),
+                distance_us: offer.map_or(0, |offer| offer.distance_us),
+                is_preferred: self.is_preferred(context),
                 hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
             }),
         };

@@ -5,6 +5,7 @@ mod operating;
 mod random;
 mod rejoining;
 mod repairing;
+mod sites;
 mod slow_disks;
 mod threads;
 mod thrift;

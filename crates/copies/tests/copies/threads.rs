@@ -23,6 +23,8 @@ impl Post for Postbox {
 
     fn redial(&self, _: u64) {}
 
+    fn errand(&self, _: Bytes) {}
+
     fn note(&self, _: String) {}
 
     fn notice(&self, _: Bytes) {}

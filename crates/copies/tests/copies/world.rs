@@ -40,6 +40,8 @@ pub struct World {
     /// The most bytes that a copy has sent in one step.
     pub largest_burst: usize,
     pub delay_us: u64,
+    /// Added each way between two copies, the lower first.
+    pub distances_us: BTreeMap<(u64, u64), u64>,
     pub kept_log_bytes: u64,
     /// Added to each message of a copy that runs a kernel, as by a link that leading fills.
     pub leading_delay_us: u64,
@@ -162,6 +164,7 @@ impl World {
             largest_message: 0,
             largest_burst: 0,
             delay_us: STEP_US,
+            distances_us: BTreeMap::new(),
             kept_log_bytes: 4096,
             leading_delay_us: 0,
             upkeep_us: u64::MAX / 4,
@@ -492,6 +495,7 @@ impl World {
         let receiver =
             self.machines.get(&to).map_or((0, 0), |machine| (machine.delay_us, machine.loss_per_mille));
         let (mut extra_us, loss_per_mille) = (sender.0 + receiver.0, sender.1 + receiver.1);
+        extra_us += self.distances_us.get(&(from.min(to), from.max(to))).unwrap_or(&0);
         if loss_per_mille > 0 {
             let (is_lost, clear_at_us) =
                 (self.rng.u32(..1000) < loss_per_mille, self.clear_at_us.entry((from, to)).or_default());

@@ -190,6 +190,7 @@ impl World {
             Output::SpaceLow(is_low) => self.hear_of_space(machine, is_low),
             Output::Follow { .. }
             | Output::Redial { .. }
+            | Output::Errand(_)
             | Output::Notice(_)
             | Output::StandBy(_)
             | Output::Incarnation(_) => {}

@@ -1,0 +1,105 @@
+//! Which copy should lead. Each reports the service that it would give, and the leader sets its own beside theirs.
+//!
+//! Only the copies' own measurements count, so nothing that a peer or a client does or says can move the lead.
+
+use std::cmp::Reverse;
+
+use super::Running;
+use crate::{
+    core::Context,
+    link::Link,
+    measures::{Delays, Times},
+    service::{MARGIN_US, Reason, Service},
+};
+
+impl Running {
+    fn reachable_voters(&self, context: &Context) -> impl Iterator<Item = (u64, &Link)> {
+        let (links, tick) = (self.links.iter().map(|(&copy, link)| (copy, link)), context.tick);
+        links
+            .filter(move |(copy, link)| self.history.current.voters.contains(copy) && link.is_reachable(tick))
+    }
+
+    /// To the nearer of the other voters.
+    pub(super) fn round_trip_us(&self, context: &Context, measure: fn(&Times) -> Option<u64>) -> Option<u64> {
+        self.reachable_voters(context).filter_map(|(_, link)| measure(&link.round_trips)).min()
+    }
+
+    /// This copy's, to be set beside `rival`'s. The link to a copy that is being filled says nothing.
+    fn service(&self, context: &Context, rival: u64, measure: fn(&Delays, u64) -> u64) -> Option<Service> {
+        let thirds = self
+            .reachable_voters(context)
+            .filter(|(copy, link)| *copy != rival && link.is_sound(context.tick));
+        Some(Service {
+            distance_us: self.round_trip_us(context, Times::least_us)?,
+            commit_us: self.round_trip_us(context, Times::usual_us)? + context.syncs.usual_us().unwrap_or(0),
+            delay_us: thirds.map(|(_, link)| measure(&link.delays, context.tick)).max().unwrap_or(0),
+        })
+    }
+
+    /// What this copy tells that one.
+    pub(super) fn offer(&self, context: &Context, to: u64) -> Option<Service> {
+        Some(self.restraint.temper(self.service(context, to, Delays::bad_us)?))
+    }
+
+    pub(super) fn is_preferred(&self, context: &Context) -> bool {
+        context.config.is_preferred && self.yielded_in_term != Some(self.last_term_led)
+    }
+
+    /// Of an heir. The greater is the better.
+    pub(super) fn merit(&self, copy: u64) -> impl Ord + use<> {
+        let link = &self.links[&copy];
+        let grade = |offer: Service| offer.excused_if(link.is_preferred()).total_us() / MARGIN_US;
+        let matched = self.node.raft.prs().get(copy).map(|it| it.matched);
+        (Reverse(link.offer().map_or(u64::MAX, grade)), link.is_preferred(), matched)
+    }
+
+    /// At each beat.
+    pub fn choose_leader(&mut self, context: &mut Context, is_tick: bool) {
+        if let Some(reason) = self.inability(context).filter(|_| self.leads()) {
+            // If no copy can take over yet, the next beat tries again.
+            if self.node.raft.lead_transferee.is_none()
+                && let Some(copy) = self.hand_over_now(context, None)
+            {
+                context.note(format!("handing over to copy {copy}: {reason}"));
+            }
+        } else if is_tick {
+            let rival = self.rival(context);
+            let mut restraint = std::mem::take(&mut self.restraint);
+            restraint.review(context.tick, || self.service(context, context.config.this, Delays::bad_us));
+            if restraint.weigh(rival.map(|(_, reason)| reason), context.tick)
+                && let Some((copy, reason)) = rival
+            {
+                context.note(format!("handing over to copy {copy}: {reason}"));
+                self.request_hand_over(context, copy);
+            }
+            self.restraint = restraint;
+        }
+    }
+
+    /// Why any sound copy would be a better leader than this one.
+    fn inability(&self, context: &Context) -> Option<Reason> {
+        let config = &context.config;
+        let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
+        self.trouble(context).map(Reason::Sick).or(is_unwanted.then_some(Reason::Unwanted))
+    }
+
+    /// The best of the copies that should lead rather than this one, if this one is serving.
+    fn rival(&self, context: &Context) -> Option<(u64, Reason)> {
+        self.tickets.as_ref().filter(|_| self.request.is_none())?;
+        let sound = self.heirs(context).filter(|&copy| self.answers_and_is_sound(context, copy));
+        let rivals = sound.filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
+        rivals.max_by_key(|&(copy, reason)| (matches!(reason, Reason::Slower { .. }), self.merit(copy)))
+    }
+
+    fn reason_for(&self, context: &Context, copy: u64) -> Option<Reason> {
+        let (link, is_preferred) = (&self.links[&copy], self.is_preferred(context));
+        let margin_us = MARGIN_US + 2 * self.successors_jitter_us(context);
+        let (ours, theirs) = (self.service(context, copy, Delays::usual_us)?, link.offer()?);
+        if let Some(shortfall) = ours.excused_if(is_preferred).shortfall(theirs, margin_us) {
+            return Some(Reason::Slower { shortfall, theirs });
+        }
+        let ours = self.service(context, copy, Delays::bad_us)?;
+        let would_keep_it = theirs.excused_if(true).shortfall(ours, margin_us).is_none();
+        (link.is_preferred() && !is_preferred && would_keep_it).then_some(Reason::Preferred)
+    }
+}
