@@ -38,7 +38,7 @@ pub enum CopiesVerb {
     Prepare { number: u64, directory: PathBuf },
     /// Pass the lead to another copy
     HandOver {
-        /// Default: the one that is least behind
+        /// Default: the one that would serve best
         number: Option<u64>,
     },
     /// Let this restarted copy vote although another cannot be heard from
@@ -240,7 +240,7 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         (None, before) => before.expect("a copy that stays as it is was there before").listen,
     };
     let old_addresses = std::mem::replace(&mut member.addresses, addresses);
-    config.copies = Some(Copies { this, listen, members });
+    config.copies = Some(Copies::new(this, listen, members, operator.config.copies.as_ref()));
     Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
     if let Err(refusal) = operator.save(Some(&seen), Some(&roster), Some(&config)).await {
         if operator.dir.config()? != operator.config {
@@ -282,7 +282,7 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
         dial_from: None,
         roster: "roster.toml".into(),
         code_cache: "cache".into(),
-        copies: Some(Copies { this: number, listen, members }),
+        copies: Some(Copies::new(number, listen, members, operator.config.copies.as_ref())),
         ..operator.config.clone()
     };
     let dir = Dir::init(directory, &config, &operator.dir.key()?)?;

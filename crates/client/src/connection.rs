@@ -21,13 +21,17 @@ use vatkeep_api::{
     stream::{AnswerLine, Op, RequestLine},
 };
 
-use crate::{Address, Reply, Request, Trust, dial::dial};
+use crate::{
+    Address, Reply, Request, Trust,
+    dial::{Ask, dial},
+};
 
 /// Requests past this much unwritten text are refused as [`Code::Busy`].
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// While requests are open and nothing arrives, the gateway is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(100);
-/// A stream that answers no ping for this long is given up.
+/// A stream that answers no ping for this long is doubted, and then given up.
+pub(crate) const DOUBTED_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(15);
 /// Pings queue behind a request, so one that is long has this much more, which is what the gateway allows it.
 const LONG_REQUEST_TIME: Duration = Duration::from_secs(30);
@@ -54,6 +58,9 @@ struct Shared {
     has_unsent: Notify,
     has_open: Notify,
     term: Option<u64>,
+    is_relayed: bool,
+    /// See [`Connection::doubts`].
+    is_doubted: watch::Sender<bool>,
     is_closed: watch::Sender<bool>,
 }
 
@@ -72,15 +79,11 @@ struct State {
 impl Connection {
     /// Fails as [`Code::NotLeader`] or [`Code::Unavailable`] unless that copy is serving.
     pub async fn open(address: &Address, trust: Option<&Trust>) -> Result<Self, Error> {
-        Self::open_after(address, trust, None).await
+        Self::open_as(address, trust, Ask::Now).await
     }
 
-    pub(crate) async fn open_after(
-        address: &Address,
-        trust: Option<&Trust>,
-        after: Option<u64>,
-    ) -> Result<Self, Error> {
-        let (socket, term) = dial(address, trust, after).await?;
+    pub(crate) async fn open_as(address: &Address, trust: Option<&Trust>, ask: Ask) -> Result<Self, Error> {
+        let (socket, term) = dial(address, trust, ask).await?;
         let (reader, writer) = tokio::io::split(socket);
         let shared = Arc::new(Shared {
             address: address.clone(),
@@ -88,6 +91,8 @@ impl Connection {
             has_unsent: Notify::new(),
             has_open: Notify::new(),
             term,
+            is_relayed: ask == Ask::Relayed,
+            is_doubted: watch::Sender::new(false),
             is_closed: watch::Sender::new(false),
         });
         let connection = Self(Arc::new(Owner(shared.clone())));
@@ -122,6 +127,15 @@ impl Connection {
     /// A ping has gone unanswered.
     pub(crate) fn is_silent(&self) -> bool {
         self.shared().state().is_silent
+    }
+
+    /// Whether it has been silent for long enough to look for another way to its copy.
+    pub(crate) fn doubts(&self) -> watch::Receiver<bool> {
+        self.shared().is_doubted.subscribe()
+    }
+
+    pub(crate) fn is_relayed(&self) -> bool {
+        self.shared().is_relayed
     }
 
     pub(crate) fn term(&self) -> Option<u64> {
@@ -209,6 +223,10 @@ impl Shared {
         }
     }
 
+    fn set_doubted(&self, is_doubted: bool) {
+        self.is_doubted.send_if_modified(|was| mem::replace(was, is_doubted) != is_doubted);
+    }
+
     /// This and the next two run until the stream must end, and return the reason.
     async fn read(&self, mut socket: impl AsyncRead + Unpin) -> String {
         let mut buffer = Vec::new();
@@ -264,7 +282,7 @@ impl Shared {
     }
 
     async fn ping(&self) -> String {
-        let mut pinged_at = None;
+        let mut pinged_at: Option<Instant> = None;
         loop {
             if pinged_at.is_none() && self.state().open.is_empty() {
                 self.has_open.notified().await;
@@ -273,11 +291,14 @@ impl Shared {
             sleep(PING_EVERY).await;
             let mut state = self.state();
             if mem::take(&mut state.heard) {
+                self.set_doubted(false);
                 pinged_at = None;
                 continue;
             }
             let is_sending = state.open.contains_key(&state.long_id);
-            let patience = DEAD_AFTER + if is_sending { LONG_REQUEST_TIME } else { Duration::ZERO };
+            let allowance = if is_sending { LONG_REQUEST_TIME } else { Duration::ZERO };
+            let patience = DEAD_AFTER + allowance;
+            self.set_doubted(pinged_at.is_some_and(|at| at.elapsed() >= DOUBTED_AFTER + allowance));
             match pinged_at {
                 None => pinged_at = Some(Instant::now()),
                 Some(at) if at.elapsed() < patience => state.is_silent = true,

@@ -1,4 +1,4 @@
-//! Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees.
+//! Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees, unless a relay is asked for.
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
@@ -52,12 +52,16 @@ impl Trust {
 /// A stream, and the term in which its copy serves, if it says.
 type Upgraded = (Box<dyn Socket>, Option<u64>);
 
-/// With `after`, the copy holds its answer back for a while, until it serves in a later term.
-pub(crate) async fn dial(
-    address: &Address,
-    trust: Option<&Trust>,
-    after: Option<u64>,
-) -> Result<Upgraded, Error> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ask {
+    Now,
+    /// The copy holds its answer back for a while, until it serves in a later term than this.
+    After(u64),
+    /// A follower carries the stream to the leader.
+    Relayed,
+}
+
+pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> Result<Upgraded, Error> {
     if address.tls && trust.is_none() {
         return Err(Error::refused(
             Code::BadRequest,
@@ -66,7 +70,7 @@ pub(crate) async fn dial(
             ),
         ));
     }
-    upgrade(address, trust.filter(|_| address.tls), after).await.unwrap_or_else(|error| {
+    upgrade(address, trust.filter(|_| address.tls), ask).await.unwrap_or_else(|error| {
         let untrusted = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
         Err(Error {
             retry: !untrusted,
@@ -88,12 +92,8 @@ async fn connect(address: &Address, is_standby: bool) -> io::Result<TcpStream> {
     Ok(tcp)
 }
 
-async fn upgrade(
-    address: &Address,
-    trust: Option<&Trust>,
-    after: Option<u64>,
-) -> io::Result<Result<Upgraded, Error>> {
-    let tcp = connect(address, after.is_some()).await?;
+async fn upgrade(address: &Address, trust: Option<&Trust>, ask: Ask) -> io::Result<Result<Upgraded, Error>> {
+    let tcp = connect(address, matches!(ask, Ask::After(_))).await?;
     let mut socket: Box<dyn Socket> = match trust {
         Some(Trust(config)) => {
             let name = ServerName::try_from(address.bare_host().to_owned()).map_err(io::Error::other)?;
@@ -102,9 +102,13 @@ async fn upgrade(
         None => Box::new(tcp),
     };
     let (path, protocol, Address { host, port, .. }) = (stream::PATH, stream::PROTOCOL, address);
-    let query = after.map(|term| format!("?after={term}")).unwrap_or_default();
+    let (query, relay) = match ask {
+        Ask::Now => Default::default(),
+        Ask::After(term) => (format!("?after={term}"), String::new()),
+        Ask::Relayed => (String::new(), format!("{}: 1\r\n", stream::RELAY_HEADER)),
+    };
     let request = format!(
-        "GET {path}{query} HTTP/1.1\r\nHost: {host}:{port}\r\nConnection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
+        "GET {path}{query} HTTP/1.1\r\nHost: {host}:{port}\r\n{relay}Connection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;

@@ -5,6 +5,8 @@
 //! A leader that is paused, deaf or without power closes nothing, and silence alone is no reason to leave one, since it
 //! may only be slow. So a request for a stream stands by at each other copy, which grants it the moment that it serves
 //! in a later term. No timeout is involved.
+//!
+//! A leader that is silent to this client but answers through a follower is used that way, until it answers directly.
 
 use std::{
     sync::{Arc, Mutex, Weak},
@@ -18,7 +20,11 @@ use tokio::{
 };
 use vatkeep_api::{Code, Error, stream::STANDBY};
 
-use crate::{Address, Connection, Trust, dial::CONNECT_TIMEOUT};
+use crate::{
+    Address, Connection, Trust,
+    connection::DOUBTED_AFTER,
+    dial::{Ask, CONNECT_TIMEOUT},
+};
 
 /// How long a failed search stands for later requests.
 const SEARCH_GAP: Duration = Duration::from_millis(20);
@@ -90,26 +96,35 @@ impl Leader {
         found.map(|connection| self.adopt(connection))
     }
 
-    /// Moves to this connection, unless an open one is to as late a leader. Returns the one in use.
+    /// Moves to this connection, unless an open one is to a later leader, or as good a way to the same. Returns the one in use.
     fn adopt(self: &Arc<Self>, connection: Connection) -> Connection {
         let mut standbys = self.standbys.lock().expect("not poisoned");
-        let is_as_late = |current: &Connection| match connection.term() {
-            Some(term) => current.term() >= Some(term),
+        let is_as_good = |current: &Connection| match connection.term() {
+            term @ Some(_) if term == current.term() && connection.is_relayed() => {
+                !(*current.doubts().borrow() && current.is_silent())
+            }
+            term @ Some(_) if term == current.term() => {
+                !current.is_relayed() || current.address() == connection.address()
+            }
+            Some(term) => current.term() > Some(term),
             // Until every copy has been upgraded, some give no term.
             None => !current.is_silent(),
         };
-        if let Some(current) = self.current().filter(is_as_late) {
+        if let Some(current) = self.current().filter(is_as_good) {
             return current;
         }
         if let Some(old) = self.current.send_replace(Some(connection.clone())) {
             old.close("another copy has taken over");
         }
         *standbys = JoinSet::new();
+        // A relay makes way for a direct stream in the same term.
+        let after = connection.term().unwrap_or(0).saturating_sub(connection.is_relayed().into());
         for address in
             self.addresses.lock().expect("not poisoned").iter().filter(|it| *it != connection.address())
         {
-            let after = connection.term().unwrap_or(0);
-            standbys.spawn(Self::stand_by(Arc::downgrade(self), address.clone(), self.trust.clone(), after));
+            let (leader, trust) = (Arc::downgrade(self), self.trust.clone());
+            standbys.spawn(Self::stand_by(leader.clone(), address.clone(), trust.clone(), after));
+            standbys.spawn(Self::go_round(leader, address.clone(), trust, connection.doubts()));
         }
         connection
     }
@@ -118,7 +133,7 @@ impl Leader {
     async fn stand_by(leader: Weak<Self>, address: Address, trust: Option<Trust>, after: u64) {
         loop {
             let began = Instant::now();
-            let opening = Connection::open_after(&address, trust.as_ref(), Some(after));
+            let opening = Connection::open_as(&address, trust.as_ref(), Ask::After(after));
             if let Ok(Ok(connection)) = timeout(STANDBY + CONNECT_TIMEOUT, opening).await
                 && let Some(leader) = leader.upgrade()
             {
@@ -128,27 +143,51 @@ impl Leader {
         }
     }
 
+    /// Asks this copy for a relay whenever the connection in use is doubted. It runs as long as `stand_by`.
+    async fn go_round(
+        leader: Weak<Self>,
+        address: Address,
+        trust: Option<Trust>,
+        mut doubts: watch::Receiver<bool>,
+    ) {
+        while doubts.wait_for(|&is_doubted| is_doubted).await.is_ok() {
+            let opening = Connection::open_as(&address, trust.as_ref(), Ask::Relayed);
+            let opened = timeout(CONNECT_TIMEOUT, opening).await;
+            // A leader that had only stalled answers the old connection too.
+            sleep(STANDBY_GAP).await;
+            if let Ok(Ok(connection)) = opened
+                && let Some(leader) = leader.upgrade()
+            {
+                leader.adopt(connection);
+            }
+        }
+    }
+
     /// Asks every copy at once, since a dead machine may not answer at all.
     async fn search(&self) -> Result<Connection, Error> {
         let mut dials = JoinSet::new();
-        let start = |dials: &mut JoinSet<_>, address: Address, delay: Duration| {
+        let start = |dials: &mut JoinSet<_>, address: Address, delay: Duration, ask: Ask| {
             let trust = self.trust.clone();
             dials.spawn(async move {
                 if !delay.is_zero() {
                     sleep(delay).await;
                 }
-                let opened = Connection::open(&address, trust.as_ref()).await;
+                let opened = Connection::open_as(&address, trust.as_ref(), ask).await;
                 (address, opened)
             });
         };
         let mut unheard = self.addresses.lock().expect("not poisoned").clone();
-        unheard.iter().for_each(|address| start(&mut dials, address.clone(), Duration::ZERO));
+        unheard.iter().for_each(|address| start(&mut dials, address.clone(), Duration::ZERO, Ask::Now));
 
         let began = Instant::now();
         let (deadline, has_copies) = (began + CONNECT_TIMEOUT, unheard.len() > 1);
         let mut failure = Error::refused(Code::Unavailable, "no copy of the kernel answered in time");
         let mut has_hope = false;
-        while !unheard.is_empty() || (has_copies && failure.retry && began.elapsed() < ELECTION_PATIENCE) {
+        let (mut redirected_at, mut asked_to_relay) = (None::<Instant>, Vec::new());
+        while !unheard.is_empty()
+            || (has_copies && failure.retry && began.elapsed() < ELECTION_PATIENCE)
+            || redirected_at.is_some_and(|at| asked_to_relay.is_empty() && at.elapsed() < 2 * DOUBTED_AFTER)
+        {
             let Ok(Some(Ok((address, opened)))) = timeout_at(deadline, dials.join_next()).await else {
                 break;
             };
@@ -158,6 +197,12 @@ impl Leader {
             };
             unheard.retain(|other| *other != address);
             let leader = self.learn(&error);
+            let is_cut_off = error.code == Code::NotLeader
+                && redirected_at.get_or_insert_with(Instant::now).elapsed() >= DOUBTED_AFTER;
+            if is_cut_off && !asked_to_relay.contains(&address) {
+                asked_to_relay.push(address.clone());
+                unheard.push(address.clone());
+            }
             // A bad certificate is final only if every copy has one.
             has_hope |= error.retry;
             if error.retry || (!has_hope && unheard.is_empty()) {
@@ -165,9 +210,9 @@ impl Leader {
             }
             if let Some(leader) = leader {
                 unheard.push(leader.clone());
-                start(&mut dials, leader, Duration::ZERO);
+                start(&mut dials, leader, Duration::ZERO, Ask::Now);
             }
-            start(&mut dials, address, PROBE_GAP);
+            start(&mut dials, address, PROBE_GAP, if is_cut_off { Ask::Relayed } else { Ask::Now });
         }
         Err(failure)
     }

@@ -1,7 +1,8 @@
 //! What the gateway needs from the node that owns it.
 
-use std::{pin::Pin, vec};
+use std::{net::IpAddr, pin::Pin, vec};
 
+use tokio::io::DuplexStream;
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_kernel::{Request, RequestId, admin::AdminError};
 use vatkeep_wire::Token;
@@ -23,6 +24,11 @@ pub trait Backend: Send + Sync + 'static {
     /// What keeps a running kernel from running new calls, besides its mode. With `probe`, it also writes to its store,
     /// so that the next reply waits for a disk that has failed while it was idle.
     fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>>;
+
+    /// A connection to the client port of the copy that leads, for the client at this address.
+    fn reach_leader(&self, _client: IpAddr) -> BoxFuture<Option<DuplexStream>> {
+        Box::pin(async { None })
+    }
 
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>>;
 

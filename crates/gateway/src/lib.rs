@@ -16,6 +16,7 @@ mod metrics;
 mod patience;
 mod places;
 mod port;
+mod relay;
 mod requests;
 mod server;
 mod session;

@@ -2,7 +2,13 @@
 //!
 //! URLs are secrets, so without TLS the client port is on loopback or is not opened.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -10,8 +16,9 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, DuplexStream},
     net::{TcpListener, TcpStream},
+    sync::mpsc::UnboundedReceiver,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -23,6 +30,7 @@ use crate::{
     http::Http,
     patience::{PATIENCE, Patient},
     places::Place,
+    relay::Route,
     session::Context,
 };
 
@@ -84,6 +92,7 @@ pub struct Gateway {
     admin: AdminSocket,
     tls: Option<TlsAcceptor>,
     public_address: Option<Arc<str>>,
+    relayed: Option<UnboundedReceiver<(DuplexStream, IpAddr)>>,
     port: Port,
 }
 
@@ -109,6 +118,7 @@ impl Gateway {
             admin,
             tls: tls.map(TlsAcceptor::from),
             public_address: None,
+            relayed: None,
             port: Port::new(limits),
         })
     }
@@ -118,6 +128,11 @@ impl Gateway {
         // It is written into JSON strings as it stands.
         let escaped = |address: &str| serde_json::Value::from(address.trim_end_matches('/')).to_string();
         Self { public_address: address.map(escaped).map(|quoted| quoted[1..quoted.len() - 1].into()), ..self }
+    }
+
+    /// It also serves the other ends of followers' [`Backend::reach_leader`].
+    pub fn with_relayed(self, relayed: UnboundedReceiver<(DuplexStream, IpAddr)>) -> Self {
+        Self { relayed: Some(relayed), ..self }
     }
 
     /// The client port, as bound.
@@ -130,24 +145,33 @@ impl Gateway {
     }
 
     /// Runs until it is dropped, which closes every connection.
-    pub async fn serve(self, backend: Arc<dyn Backend>) {
+    pub async fn serve(mut self, backend: Arc<dyn Backend>) {
         let _stop = Stop(self.port.clone());
         let context = Context { shared: self.port.0, backend };
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
         let mut turns = 0;
+        let route = |client: IpAddr, own: SocketAddr| {
+            let http = Http {
+                place: Place::take(context.clone(), client),
+                scheme: if self.tls.is_some() { "https" } else { "http" },
+                public_address: self.public_address.clone(),
+                own_host: own.to_string(),
+            };
+            Route::new(http, client)
+        };
         loop {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, from)| {
-                    let http = Http {
-                        place: Place::take(context.clone(), from.ip()),
-                        scheme: if self.tls.is_some() { "https" } else { "http" },
-                        public_address: self.public_address.clone(),
-                        own_host: socket.local_addr().unwrap_or(self.address).to_string(),
-                    };
-                    connections.spawn(serve_client(http.into(), socket, self.tls.clone()));
+                    let route = route(from.ip(), socket.local_addr().unwrap_or(self.address));
+                    connections.spawn(serve_client(route, socket, self.tls.clone()));
                 }),
+                Some((socket, client)) = async { self.relayed.as_mut()?.recv().await } => {
+                    let route = route(client, self.address);
+                    connections.spawn(async move { route.http.place.hold(serve_http(route.clone(), socket)).await });
+                    Ok(())
+                }
                 accepted = admin.accept(&context) => accepted.map(|task| drop(connections.spawn(task))),
                 Some(_) = connections.join_next() => continue,
             };
@@ -188,23 +212,23 @@ fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAd
     Ok((listener, address))
 }
 
-async fn serve_client(http: Arc<Http>, socket: TcpStream, tls: Option<TlsAcceptor>) {
+async fn serve_client(route: Arc<Route>, socket: TcpStream, tls: Option<TlsAcceptor>) {
     let socket = Patient::new(socket);
     let serve = async {
         match tls {
-            None => serve_http(http.clone(), socket).await,
+            None => serve_http(route.clone(), socket).await,
             Some(tls) => {
                 if let Ok(Ok(socket)) = timeout(PATIENCE, tls.accept(socket)).await {
-                    serve_http(http.clone(), socket).await;
+                    serve_http(route.clone(), socket).await;
                 }
             }
         }
     };
-    http.place.hold(serve).await;
+    route.http.place.hold(serve).await;
 }
 
-async fn serve_http(http: Arc<Http>, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-    let service = service_fn(move |request| http.clone().start(request));
+async fn serve_http(route: Arc<Route>, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    let service = service_fn(move |request| route.clone().start(request));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HTTP_BUFFER_BYTES);
     // A failure here is the client's: it has gone, or hyper has already told it what was wrong.

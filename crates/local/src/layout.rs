@@ -156,7 +156,8 @@ impl Layout {
             client_url: format!("http://{}", self.addresses(copy).client),
         };
         let members = self.copies_of(slot.kernel).map(member).collect();
-        config.copies = (self.copies > 1).then_some(Copies { this: number(slot), listen, members });
+        config.copies =
+            (self.copies > 1).then_some(Copies::new(number(slot), listen, members, config.copies.as_ref()));
         (config.peer_listen, config.client_listen) = (peer, client);
         config.roster = "../roster.toml".into();
     }

@@ -1,9 +1,9 @@
 //! The node as the gateway sees it. Commands that read files or write them run off the kernel thread.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use anyhow::{Context, Result};
-use tokio::sync::oneshot;
+use tokio::{io::DuplexStream, sync::oneshot};
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_gateway::{Batch, BoxFuture, Metrics};
 use vatkeep_kernel::admin::AdminError;
@@ -35,6 +35,11 @@ impl vatkeep_gateway::Backend for Backend {
         let (answerer, answer) = oneshot::channel();
         self.0.mailbox.tell(KernelInput::Hindrance { probe, answerer });
         Box::pin(async { answer.await.unwrap_or_else(|_| Some("the kernel is not running".into())) })
+    }
+
+    fn reach_leader(&self, client: IpAddr) -> BoxFuture<Option<DuplexStream>> {
+        let opening = self.0.side.spawn(self.0.clone().relay_client(client));
+        Box::pin(async { opening.await.ok()? })
     }
 
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {
@@ -70,6 +75,8 @@ impl vatkeep_gateway::Backend for Backend {
 
     fn metrics(&self, metrics: &mut Metrics) {
         lock(&self.0.figures).write(metrics);
+        let help = "Connections with peers and clients that reach this copy only through another.";
+        metrics.gauge("relayed_connections", help, self.0.relays.count());
         let certificate = self.0.certificate.as_ref();
         let is_expiring = certificate.is_some_and(|certificate| certificate.is_expiring(self.0.now().wall));
         let help = "1 if the client port's certificate is due to be renewed.";

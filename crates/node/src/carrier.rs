@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    future::poll_fn,
+    future::{poll_fn, ready},
     io::{self, ErrorKind},
     sync::{Arc, Mutex},
     task::Waker,
@@ -24,10 +24,11 @@ use tokio::{
 use vatkeep_copies::Copies;
 
 use crate::{
-    CopyMember, PublicKey,
+    CopyMember,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
     outlets::{MODULE, RAFT},
     pipe::Pipe,
+    relay,
     shared::{Shared, lock},
 };
 
@@ -85,10 +86,11 @@ impl Carrier {
         let (its_ends, readers) = (ends.clone(), Arc::new(Mutex::new(HashMap::new())));
         let (sender, mut accepted) = mpsc::unbounded_channel();
         let (shared_for_accept, home) = (shared.clone(), ends.home.clone());
-        let connector = move || Some(Connector { home: home.clone(), ..shared_for_accept.connector() });
-        let accepting = tokio::spawn(accept_forever(listener, connector, move |connection| {
-            drop(sender.send(connection))
-        }));
+        let admit = move |socket| {
+            ready(Some((Connector { home: home.clone(), ..shared_for_accept.connector() }, socket)))
+        };
+        let accepting =
+            tokio::spawn(accept_forever(listener, admit, move |connection| drop(sender.send(connection))));
         runtime.spawn(async move {
             while let Some(connection) = accepted.recv().await {
                 tokio::spawn(its_ends.clone().listen_to(connection, readers.clone()));
@@ -161,28 +163,31 @@ impl Ends {
             () = poll_fn(|context| outlet.poll_ended(context)) => {}
             () = outlet.send_modules() => {}
             () = doubted => {}
-            () = self.withdrawn(key) => {}
+            () = self.shared.own_key_withdrawn(key) => {}
         }
         self.shared.outlets.close(to);
     }
 
-    /// Ends once the roster does not list `key` for this kernel.
-    async fn withdrawn(&self, key: PublicKey) {
-        let mut members = self.shared.members.subscribe();
-        drop(members.wait_for(|members| members.owner(key) != Some(self.shared.config.id)).await);
-    }
-
     /// A copy's new connection ends the reading of its last one.
-    async fn listen_to(self, connection: Connection, readers: Arc<Mutex<HashMap<u64, AbortHandle>>>) {
-        let Connection { member, key, mut stream, .. } = connection;
-        if member != self.shared.config.id {
+    async fn listen_to(self, mut connection: Connection, readers: Arc<Mutex<HashMap<u64, AbortHandle>>>) {
+        if connection.member != self.shared.config.id {
             return;
         }
-        let Ok(Ok(from)) = timeout(HANDSHAKE_TIMEOUT, self.read_preface(&mut stream)).await else { return };
+        let Ok(Ok(preface)) = timeout(HANDSHAKE_TIMEOUT, connection.stream.read_u64_le()).await else {
+            return;
+        };
+        let Connection { key, mut stream, .. } = match preface.to_le_bytes() {
+            PREFACE => connection,
+            relay::PREFACE => {
+                return drop(self.shared.side.spawn(self.shared.clone().take_relay(connection)));
+            }
+            _ => return,
+        };
+        let Ok(Ok(from)) = timeout(HANDSHAKE_TIMEOUT, self.read_numbers(&mut stream)).await else { return };
         let reader = tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = self.withdrawn(key) => {}
+                () = self.shared.own_key_withdrawn(key) => {}
                 _ = self.read_messages(from, &mut stream) => {}
             }
             self.copies.lost(from);
@@ -192,10 +197,9 @@ impl Ends {
         }
     }
 
-    async fn read_preface(&self, stream: &mut Stream) -> io::Result<u64> {
-        let preface = stream.read_u64_le().await?.to_le_bytes();
+    async fn read_numbers(&self, stream: &mut Stream) -> io::Result<u64> {
         let (from, to) = (stream.read_u64_le().await?, stream.read_u64_le().await?);
-        if preface != PREFACE || to != self.this || from == self.this {
+        if to != self.this || from == self.this {
             return Err(ErrorKind::InvalidData.into());
         }
         Ok(from)

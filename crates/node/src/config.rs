@@ -66,6 +66,9 @@ pub struct Copies {
     pub this: u64,
     /// Where the other copies reach this one.
     pub listen: SocketAddr,
+    /// The copies that should lead whenever they can. Each heeds only whether its own file names it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prefer: Vec<u64>,
     /// Every copy, this one included.
     #[serde(rename = "member")]
     pub members: Vec<CopyMember>,
@@ -180,6 +183,17 @@ impl Config {
 }
 
 impl Copies {
+    /// The copies that were preferred `before` still are, if they stay.
+    pub fn new(this: u64, listen: SocketAddr, members: Vec<CopyMember>, before: Option<&Self>) -> Self {
+        let was_preferred = |number: &u64| before.is_some_and(|before| before.prefer.contains(number));
+        Self {
+            this,
+            listen,
+            prefer: members.iter().map(|member| member.number).filter(was_preferred).collect(),
+            members,
+        }
+    }
+
     pub fn numbers(&self) -> Vec<u64> {
         self.members.iter().map(|member| member.number).collect()
     }
@@ -206,6 +220,9 @@ impl Copies {
             }
             check_address(&member.address).map_err(|problem| mistake("address", problem))?;
             check_url(&member.client_url).map_err(|problem| mistake("client_url", problem))?;
+        }
+        if let Some(number) = self.prefer.iter().find(|number| !self.numbers().contains(number)) {
+            return Err(Mistake::new("copies.prefer", format!("no `[[copies.member]]` has number {number}")));
         }
         if self.members.iter().all(|member| member.number != self.this) {
             return Err(Mistake::new(

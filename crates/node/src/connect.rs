@@ -45,6 +45,8 @@ pub struct Connection {
     pub is_offer: bool,
     /// The other end's.
     pub address: SocketAddr,
+    /// The key of the follower that carries it, and has checked `key`. `stream` then leads to that follower.
+    pub relay: Option<PublicKey>,
     pub stream: Box<Stream>,
 }
 
@@ -165,7 +167,7 @@ impl Connector {
         let agreed = stream.get_ref().1.alpn_protocol().and_then(Protocol::agreed);
         let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other("it runs a release before 0.5"))?;
         let address = stream.get_ref().0.get_ref().peer_addr()?;
-        Ok(Connection { member, key, protocol, is_offer, address, stream: Box::new(stream) })
+        Ok(Connection { member, key, protocol, is_offer, address, relay: None, stream: Box::new(stream) })
     }
 
     /// The first attempt to succeed, or each different failure.
@@ -210,11 +212,13 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Passes on each connection that proves a member's key. While `connector` gives none, connections are closed at once.
+/// Passes on each connection that proves a member's key. Those that `admit` does not give back are closed.
 /// When too many handshakes are open the oldest is evicted, so strangers who say nothing keep no member waiting.
-pub(crate) async fn accept_forever(
+pub(crate) async fn accept_forever<
+    Admitted: Future<Output = Option<(Connector, TcpStream)>> + Send + 'static,
+>(
     listener: TcpListener,
-    connector: impl Fn() -> Option<Connector>,
+    admit: impl Fn(TcpStream) -> Admitted,
     take: impl Fn(Connection),
 ) {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -224,13 +228,16 @@ pub(crate) async fn accept_forever(
     loop {
         tokio::select! {
             (socket, from) = next_socket(&listener), if handshakes.len() <= places => {
-                if let Some(connector) = connector() {
-                    oldest_first.retain(|handshake| !handshake.is_finished());
-                    if oldest_first.len() >= places {
-                        oldest_first.pop_front().inspect(AbortHandle::abort);
-                    }
-                    oldest_first.push_back(handshakes.spawn(async move { (connector.accept(socket).await, from) }));
+                oldest_first.retain(|handshake| !handshake.is_finished());
+                if oldest_first.len() >= places {
+                    oldest_first.pop_front().inspect(AbortHandle::abort);
                 }
+                let admitted = admit(socket);
+                let handshake = async {
+                    let (connector, socket) = admitted.await.ok_or(ErrorKind::ConnectionAborted)?;
+                    connector.accept(socket).await
+                };
+                oldest_first.push_back(handshakes.spawn(async move { (handshake.await, from) }));
             }
             Some(ended) = handshakes.join_next() => match ended {
                 Ok((Ok(connection), _)) => take(connection),

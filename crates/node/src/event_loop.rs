@@ -4,7 +4,7 @@
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     task::Poll,
     time::Duration,
 };
@@ -26,6 +26,7 @@ use crate::{
     logs::VatLogs,
     mailbox::Input,
     queries::View,
+    relay::Lead,
     running::Running,
     shared::{Condition, Shared, lock},
 };
@@ -246,9 +247,9 @@ impl EventLoop {
         self.running.iter_mut().for_each(Running::reload);
         self.shared.alarm(Condition::Store, None);
         self.set_space_low(is_space_low);
-        self.shared.is_serving.store(true, Relaxed);
         self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));
         self.port.set_role(Role::Serving);
+        self.shared.relays.set_lead(Lead::Here);
         Ok(())
     }
 
@@ -305,7 +306,7 @@ impl EventLoop {
     }
 
     fn drop_kernel(&mut self, role: Role) {
-        self.shared.is_serving.store(false, Relaxed);
+        self.shared.relays.set_lead(self.leader.map_or(Lead::Unknown, Lead::At));
         self.port.set_role(role);
         self.running = None;
         self.shared.alarm(Condition::Space, None);

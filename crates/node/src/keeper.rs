@@ -8,6 +8,7 @@ use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
 use vatkeep_copies::{Copies, InHand, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
+use vatkeep_wire::KernelId;
 
 use crate::{
     carrier::Carrier,
@@ -49,6 +50,12 @@ impl vatkeep_copies::Post for Post {
         self.shared.side.spawn(async move { shared.hear_roster_notice(&bytes) });
     }
 
+    fn errand(&self, bytes: Bytes) {
+        if let Ok(peer) = bytes[..].try_into() {
+            self.shared.side.spawn(self.shared.clone().fetch(KernelId(peer)));
+        }
+    }
+
     fn stand_by(&self, log: Option<(Store, u64)>) {
         self.shared.mailbox.send(Input::StandBy(log));
     }
@@ -86,6 +93,7 @@ impl Keeper {
         let may_found = asked.is_some()
             || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
         let settings = vatkeep_copies::Config {
+            is_preferred: config.prefer.contains(&config.this),
             may_found,
             is_first_run: asked.is_none() && shared.dir.last_incarnation()?.0 == 0,
             // A request that names no incarnation would also end the one that it had begun.
@@ -118,6 +126,7 @@ impl Keeper {
         if let Self::WithCopies { carrier, copies } = self {
             carrier.set_members(&config.members);
             copies.set_wanted(config.numbers());
+            copies.set_preferred(config.prefer.contains(&config.this));
         }
     }
 }

@@ -27,6 +27,7 @@ mod outlets;
 mod pipe;
 mod process;
 mod queries;
+mod relay;
 mod roster;
 mod running;
 mod shared;

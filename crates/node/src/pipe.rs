@@ -28,6 +28,13 @@ pub(crate) struct Pipe {
     pub waker: Waker,
 }
 
+/// Has this runtime watch the socket from now on.
+pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<()> {
+    let (socket, _runtime) = (stream.get_mut().0.get_mut(), runtime.enter());
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
 impl Pipe {
     pub fn new(stream: Box<Stream>, waker: Waker) -> Self {
         Self { stream, queued: Vec::new(), written_bytes: 0, is_pending: false, waker }
@@ -35,8 +42,7 @@ impl Pipe {
 
     /// Has this runtime watch the socket from now on, and tell `waker`.
     pub fn move_to(&mut self, runtime: &Handle, waker: Waker) -> io::Result<()> {
-        let (socket, _runtime) = (self.stream.get_mut().0.get_mut(), runtime.enter());
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        move_stream(&mut self.stream, runtime)?;
         self.waker = waker;
         Ok(())
     }

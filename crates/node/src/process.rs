@@ -13,7 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{Builder, Handle, LocalOptions},
     signal::unix::{Signal, SignalKind, signal},
-    sync::watch,
+    sync::{mpsc, watch},
 };
 use vatkeep_gateway::Gateway;
 use vatkeep_sandbox::Compiler;
@@ -23,7 +23,8 @@ use crate::{
     Dir, backend,
     connect::{accept_forever, listen},
     event_loop::EventLoop,
-    mailbox::{Input, KernelInput},
+    mailbox::Input,
+    relay::Relays,
     roster,
     shared::Shared,
     tls::Certificate,
@@ -102,6 +103,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     let config = dir.config()?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let roster = roster::Live::read(dir, &config)?;
+    let (relays, relayed) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
         members: watch::Sender::new(Arc::new(roster.members())),
         roster,
@@ -118,7 +120,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         home: runtime.handle().clone(),
         side,
         started: Instant::now(),
-        is_serving: false.into(),
+        relays: Relays::new(relays),
         outlets: Default::default(),
         figures: Default::default(),
         alarms: Default::default(),
@@ -132,7 +134,8 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         tls: shared.certificate.as_ref().map(Certificate::server_config).transpose()?,
         limits: config.clients,
     })?
-    .with_public_address(config.client_url.as_deref());
+    .with_public_address(config.client_url.as_deref())
+    .with_relayed(relayed);
     // A command that found no admin socket has asked for no reload.
     shared.reload()?;
     shared.reload_after_edits();
@@ -173,11 +176,11 @@ fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
     tokio::spawn(crate::offers::offer_forever(shared.clone()));
-    // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
-    let (shared, mailbox) = (shared.clone(), shared.mailbox.clone());
-    let connector = move || shared.is_serving().then(|| shared.connector());
-    tokio::spawn(accept_forever(listener, connector, move |connection| {
-        mailbox.tell(KernelInput::Accepted(connection))
-    }));
+    let (admitting, taking) = (shared.clone(), shared.clone());
+    let admit = move |socket| {
+        let shared = admitting.clone();
+        async move { Some((shared.admit_peer(&socket).await?, socket)) }
+    };
+    tokio::spawn(accept_forever(listener, admit, move |connection| taking.take_peer(connection)));
     Ok(())
 }

@@ -70,6 +70,11 @@ impl View<'_> {
                 self.shared.members().describe(peer)
             )
         }));
+        if let count @ 1.. = self.shared.relays.count() {
+            alarms.push(format!(
+                "other copies are carrying {count} of this one's connections with peers and clients; check this machine's network"
+            ));
+        }
         let failures = self.running.map(|running| running.engine.kernel().host_failures());
         alarms.extend(failures.iter().flatten().map(ToString::to_string));
         NodeInfo {

@@ -3,10 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     net::TcpListener,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -17,11 +14,12 @@ use vatkeep_kernel::Now;
 use vatkeep_sandbox::Compiler;
 
 use crate::{
-    Config, Copies, Dir, Members, Names,
+    Config, Copies, Dir, Members, Names, PublicKey,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, KernelInput, Mailbox},
     outlets::Outlets,
+    relay::{Lead, Relays},
     roster,
     tls::Certificate,
 };
@@ -40,8 +38,7 @@ pub(crate) struct Shared {
     /// The side thread's runtime: handshakes, signals, and blocking jobs.
     pub side: Handle,
     pub started: Instant,
-    /// A kernel is running, so peers are welcome.
-    pub is_serving: AtomicBool,
+    pub relays: Relays,
     pub roster: roster::Live,
     /// The roster in force, and this copy's key.
     pub members: watch::Sender<Arc<Members>>,
@@ -129,7 +126,7 @@ impl Shared {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving.load(Relaxed)
+        self.relays.lead() == Lead::Here
     }
 
     pub fn certificate_fault(&self) -> Option<&'static str> {
@@ -138,6 +135,15 @@ impl Shared {
 
     pub fn members(&self) -> Arc<Members> {
         self.members.borrow().clone()
+    }
+
+    pub fn is_own_key(&self, key: PublicKey) -> bool {
+        self.members().owner(key) == Some(self.config.id)
+    }
+
+    /// Ends once the roster does not list `key` for this kernel.
+    pub async fn own_key_withdrawn(&self, key: PublicKey) {
+        drop(self.members.subscribe().wait_for(|members| members.owner(key) != Some(self.config.id)).await);
     }
 
     pub fn connector(&self) -> Connector {

@@ -4,6 +4,7 @@
 //! thread between. While it has cranks waiting it leaves their writes to one of the [`Pumps`]. A hub's further sockets
 //! are wholly theirs, since each has only a few entries in a batch, and its system calls would cost more than those.
 
+mod detours;
 mod line;
 mod pumps;
 
@@ -15,7 +16,11 @@ use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_kernel::LinkError;
 use vatkeep_wire::KernelId;
 
-use self::{line::Line, pumps::Pumps};
+use self::{
+    detours::{Detour, Summons},
+    line::Line,
+    pumps::Pumps,
+};
 use crate::{
     PublicKey,
     connect::{Connection, Manner},
@@ -64,6 +69,9 @@ pub(crate) struct Sockets {
     refused_at: HashMap<KernelId, Vec<SocketAddr>>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
     troubles: BTreeMap<KernelId, String>,
+    summons: Summons,
+    /// The connections that a follower carries.
+    detours: BTreeMap<(KernelId, u64), Detour>,
 }
 
 impl Sockets {
@@ -78,10 +86,13 @@ impl Sockets {
             offers: HashMap::default(),
             refused_at: HashMap::default(),
             troubles: BTreeMap::new(),
+            summons: Summons::default(),
+            detours: BTreeMap::new(),
         }
     }
 
     pub fn dial(&mut self, peer: KernelId) {
+        self.summons.note_dial(&self.shared, peer);
         let Attempts(attempts) = self.attempts.entry(peer).or_default();
         attempts.retain(|attempt| !attempt.is_finished());
         if attempts.len() > 1 {
@@ -122,8 +133,19 @@ impl Sockets {
         if !is_refused && self.shared.members().owner(connection.key) != Some(connection.member) {
             return;
         }
+        let peer = connection.member;
+        if connection.relay.is_some_and(|key| !self.shared.is_own_key(key)) {
+            return;
+        }
+        self.summons.note_reached(peer);
+        if side == Side::Dialled && connection.relay.is_none() {
+            for (&(_, conn), _) in self.detours.range((peer, 0)..=(peer, u64::MAX)) {
+                engine.closed(ConnId(conn), "it went through another copy, and will now be direct".into());
+            }
+        }
         if let Some(conn) = engine.opened(connection.member, side, connection.protocol) {
-            let Connection { member, key, stream, is_offer, address, .. } = connection;
+            let Connection { member, key, stream, is_offer, address, relay, .. } = connection;
+            self.detours.extend(relay.map(|key| ((peer, conn.0), Detour::new(&self.shared, peer, key))));
             let dialled = (side == Side::Dialled && !is_offer).then_some(address);
             let line = Arc::new(Line::new(conn, stream, self.shared.mailbox.waker_for(conn)));
             let own = self.open.values().filter(|socket| socket.pump.is_none()).count();
@@ -145,7 +167,10 @@ impl Sockets {
     pub fn close_withdrawn(&mut self, engine: &mut Engine) {
         let members = self.shared.members();
         for (&conn, socket) in &self.open {
-            if members.owner(socket.key) != Some(socket.member) {
+            let relay = self.detours.get(&(socket.member, conn.0));
+            if members.owner(socket.key) != Some(socket.member)
+                || relay.is_some_and(|it| !self.shared.is_own_key(it.key))
+            {
                 engine.closed(conn, "its key was withdrawn from the roster".into());
             }
         }
@@ -201,6 +226,7 @@ impl Sockets {
             let task = self.shared.side.spawn(offers::offer_to_prober(self.shared.clone(), peer));
             self.offers.insert(peer, Attempts(vec![task.abort_handle()]));
         }
+        self.detours.remove(&(peer, conn.0));
         let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
         if let Some(address) =
             dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced)

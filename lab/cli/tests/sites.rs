@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vatkeep_client::{Address, Client, Ref, node::NodeInfo};
+use vatkeep_client::{
+    Address, Client, Ref,
+    node::{NodeCommand, NodeInfo},
+};
 use vatkeep_local::{Network, Options, Program, Slot};
 use vatkeep_proxy::{End, Ends, Proxy, source_ip};
 
@@ -87,6 +90,21 @@ impl Sites {
         }
     }
 
+    /// The copy of kernel 0 that leads, and its term.
+    async fn leader(&self) -> (Slot, u64) {
+        let leader = self.network.ready(0).await.unwrap();
+        (leader, self.info(leader).await.copies.unwrap().term)
+    }
+
+    /// A busy machine may hold an election at any time, and then no relay is needed.
+    async fn until_relayed(&self, (leader, term): (Slot, u64)) {
+        eventually("the leader told of a relay", async || {
+            let info = self.info(leader).await;
+            info.alarms.iter().any(|alarm| alarm.contains("are carrying")) || info.copies.unwrap().term > term
+        })
+        .await;
+    }
+
     async fn open_account(&self, ledger: Ref, number: u64) {
         self.client.call::<u64>(ledger, "open_accounts", &(number, 1, 7)).await.unwrap();
     }
@@ -99,4 +117,64 @@ async fn copies_replace_connections_that_have_died_behind_a_relay() {
     sites.proxy.strand(copies.clone(), copies);
     sites.open_account(sites.ledgers[0], 1).await;
     sites.until_calm().await;
+}
+
+#[tokio::test]
+async fn followers_carry_the_links_of_a_leader_that_is_cut_from_its_peers_until_the_cut_heals() {
+    let sites = Sites::open(2).await;
+    let (network, peer) = (&sites.network, Ends::from_iter((3..6).map(End)));
+    let theirs = Ref(network.introduce(1, sites.ledgers[1].0, 0).await.unwrap());
+    let ours = Ref(network.introduce(0, sites.ledgers[0].0, 1).await.unwrap());
+    sites.open_account(theirs, 1).await;
+
+    // Only the peer needs a link.
+    sleep(Duration::from_secs(2)).await;
+    let leader = sites.leader().await;
+    let cut = sites.proxy.cut(end(leader.0), peer.clone());
+    network.client(1).call::<u64>(ours, "open_accounts", &(1, 1, 7)).await.unwrap();
+    sites.until_relayed(leader).await;
+    drop(cut);
+    sites.until_calm().await;
+    sites.open_account(theirs, 2).await;
+}
+
+#[tokio::test]
+async fn followers_dial_a_peer_for_a_leader_that_cannot() {
+    let sites = Sites::open(2).await;
+    let network = &sites.network;
+    let theirs = Ref(network.introduce(1, sites.ledgers[1].0, 0).await.unwrap());
+    // The peer has no way to dial us.
+    let nowhere = network.spare_address().unwrap();
+    for from in (0..3).map(|copy| Slot { kernel: 1, copy }) {
+        network.kill(from);
+        (0..3).for_each(|copy| network.route(from, Slot { kernel: 0, copy }, nowhere));
+    }
+    let _cut = sites.proxy.refuse(end(sites.leader().await.0), Ends::from_iter((3..6).map(End)));
+    network.start_all().await.unwrap();
+    sites.open_account(theirs, 1).await;
+}
+
+#[tokio::test]
+async fn followers_carry_the_calls_of_a_client_that_is_cut_from_the_leader_until_the_cut_heals() {
+    let sites = Sites::open(1).await;
+    sites.open_account(sites.ledgers[0], 0).await;
+    for (number, is_silent) in [(1, true), (2, false)] {
+        let (leader, proxy) = (sites.leader().await, &sites.proxy);
+        let cut =
+            if is_silent { proxy.cut(CLIENTS, end(leader.0)) } else { proxy.refuse(CLIENTS, end(leader.0)) };
+        sites.open_account(sites.ledgers[0], number).await;
+        sites.until_relayed(leader).await;
+        drop(cut);
+        sites.until_calm().await;
+    }
+}
+
+#[tokio::test]
+async fn the_lead_goes_to_the_copy_that_is_preferred() {
+    let sites = Sites::open(1).await;
+    let preferred = Slot { kernel: 0, copy: (sites.leader().await.0.copy + 1) % 3 };
+    let prefer = vec![preferred.copy as u64 + 1];
+    sites.network.configure(preferred, |config| config.copies.as_mut().unwrap().prefer = prefer).unwrap();
+    sites.network.admin(preferred).node(NodeCommand::Reload).await.unwrap();
+    eventually("it led", async || sites.network.leader(0).await == Some(preferred)).await;
 }

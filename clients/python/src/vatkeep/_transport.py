@@ -3,6 +3,9 @@
 A leader that is paused, deaf or without power closes nothing. So a thread stands by at each copy, which
 answers it the moment that it serves in a later term. The exchanges that are under way are then broken off.
 Terms begin again after a restore, so they are compared only among the answers since a leader was last lost.
+
+A leader that does not answer this client, but does through a follower, is used that way until it answers
+directly.
 """
 
 import os
@@ -30,6 +33,8 @@ _MAX_ADDRESSES = 16
 # A copy holds a standby's request for 20 s.
 _STANDBY_TIMEOUT_S = 25.0
 _STANDBY_GAP_S = 0.2
+# After this long with no answer the leader is asked whether it serves, and has as long again to say so.
+_DOUBT_S = 1.0
 # A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
 _KEEPALIVE = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 10}
 # There are no probes while something is unacknowledged, and the system resends that ever more seldom.
@@ -87,9 +92,10 @@ def _read_answer(verb: str, path: str, status: int, text: bytes) -> Answer:
 class _Link(HTTPConnection):
     """A connection that another thread can break off at any step, connecting included."""
 
-    def __init__(self, address: Address, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, address: Address, tls: ssl.SSLContext | None, is_relayed: bool = False) -> None:
         super().__init__(address.host, address.port, _CONNECT_TIMEOUT_S)
         self.address = address
+        self.is_relayed = is_relayed
         self.is_broken = False
         self.is_untrusted = False
         self._tls = tls
@@ -150,7 +156,8 @@ class _Link(HTTPConnection):
             if sys.platform == "linux":
                 limit_s = LARGE_BODY_S if len(body or b"") > SMALL_BODY_BYTES else _UNACKNOWLEDGED_S
                 self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
-            self.request(verb, path, body, {"Content-Type": "application/json"})
+            relay = {"Vatkeep-Relay": "1"} if self.is_relayed else {}
+            self.request(verb, path, body, {"Content-Type": "application/json", **relay})
             response = self.getresponse()
             return _read_answer(verb, path, response.status, response.read())
         except (OSError, HTTPException, ValueError) as error:
@@ -173,6 +180,8 @@ class Transport:
         self._finds = 0
         # The last leader that failed, and its term.
         self._lost: tuple[Address, int] | None = None
+        # The copy that last said that it serves, or was said to.
+        self._named: Address | None = None
         self._standbys: dict[Address, _Link] = {}
         self._begin()
         weakref.finalize(self, _dismiss, self._standbys)
@@ -181,6 +190,9 @@ class Transport:
     def _begin(self) -> None:
         # That of the current copy, if it has said that it serves and has not failed since.
         self._term: int | None = None
+        self._is_relayed = False
+        # Whether a thread looks out for silence, and what has happened since its last look.
+        self._is_watched = self._was_tried = self._was_answered = False
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
         self._standbys.clear()
@@ -210,13 +222,14 @@ class Transport:
             if self._untrusted.issuperset(self._addresses):
                 self._untrusted.clear()
                 answer.body["error"]["retry"] = False
-            if link.address != self._current or link.is_broken:
+            if (link.address, link.is_relayed) != (self._current, self._is_relayed) or link.is_broken:
                 link.close()
             elif answer.status in (307, 503):
                 link.close()
                 if finds == self._finds:
                     self._move_on(answer.body["error"].get("leader"))
             else:
+                self._was_answered = True
                 self._idle.append((time.monotonic(), link))
         return answer
 
@@ -230,10 +243,10 @@ class Transport:
     def _has_new_leader(self) -> bool:
         return self._term is not None and (self._current, self._term) != self._lost
 
-    def _link(self, address: Address) -> _Link:
+    def _link(self, address: Address, is_relayed: bool = False) -> _Link:
         if address.tls and self._tls is None:
             self._tls = ssl.create_default_context()
-        return _Link(address, self._tls if address.tls else None)
+        return _Link(address, self._tls if address.tls else None, is_relayed)
 
     def _post_standbys(self) -> None:
         if len(self._standbys) < len(self._addresses) > 1:
@@ -249,9 +262,38 @@ class Transport:
                 link = self._idle.pop()[1]
             else:
                 self._close_idle()
-                link = self._link(self._current)
+                link = self._link(self._current, self._is_relayed)
             self._busy.add(link)
+            self._was_tried = True
+            if self._standbys and not self._is_watched:
+                self._is_watched = True
+                threading.Thread(target=_watch, args=[weakref.ref(self)], daemon=True).start()
             return link, self._finds
+
+    def _look(self) -> bool:
+        """Finds a relay, if one is needed. Returns whether to look again."""
+        with self._changed:
+            self._is_watched = bool(self._standbys and (self._busy or self._was_tried))
+            is_silent = not self._was_answered
+            self._was_tried = self._was_answered = False
+            if not (self._is_watched and is_silent):
+                return self._is_watched
+            leader, finds = self._named or self._current, self._finds
+            others = (
+                self._link(address, is_relayed=True) for address in self._addresses if address != leader
+            )
+            ways = [self._link(leader), *others]
+        for way in ways:
+            status, answer = way.exchange("GET", f"{_LEADER_PATH}?after=0", None, _DOUBT_S)
+            way.close()
+            if status == 200:
+                with self._changed:
+                    if way.is_relayed and finds == self._finds and self._standbys and not self._was_answered:
+                        self._move_to(way, answer["term"])
+                        _dismiss(self._standbys)
+                        self._post_standbys()
+                break
+        return True
 
     def _hear(self, standby: _Link, term: int | None, leader: str | None) -> None:
         """A copy has said that it serves in `term`, or with `None` has not, and may have named a `leader`."""
@@ -259,19 +301,24 @@ class Transport:
             if standby.is_broken:
                 return
             if term is None:
-                if standby.address == self._current:
+                if standby.address == self._current and not self._is_relayed:
                     self._lose_leader()
                 if self._learn(leader, standby.address):
                     self._post_standbys()
-            elif self._term is None or term > self._term:
-                if standby.address != self._current:
-                    self._close_idle()
-                for link in self._busy:
-                    if link.address != standby.address:
-                        link.break_off()
-                self._current, self._term = standby.address, term
-                self._finds += 1
-                self._changed.notify_all()
+            elif self._term is None or term > self._term or (term == self._term and self._is_relayed):
+                self._named = standby.address
+                self._move_to(standby, term)
+
+    def _move_to(self, way: _Link, term: int) -> None:
+        if (way.address, way.is_relayed) != (self._current, self._is_relayed):
+            self._close_idle()
+        for link in self._busy:
+            # A relay to the same leader still works.
+            if link.address != way.address and (term != self._term or way.is_relayed):
+                link.break_off()
+        self._current, self._is_relayed, self._term = way.address, way.is_relayed, term
+        self._finds += 1
+        self._changed.notify_all()
 
     def _lose_leader(self) -> None:
         """Asks every copy afresh, so that one which still leads says so at once."""
@@ -287,12 +334,16 @@ class Transport:
         safe = named is not None and (named.tls or not source.tls)
         if named and safe and named not in self._addresses and len(self._addresses) < _MAX_ADDRESSES:
             self._addresses.append(named)
-        return named if named in self._addresses else None
+        if named not in self._addresses:
+            return None
+        self._named = named
+        return named
 
     def _move_on(self, leader: str | None) -> None:
         self._close_idle()
         self._lose_leader()
         named = self._learn(leader, self._current)
+        self._is_relayed = False
         self._current = (
             named or self._addresses[(self._addresses.index(self._current) + 1) % len(self._addresses)]
         )
@@ -315,6 +366,15 @@ def _stand_by(owner: "weakref.ref[Transport]", link: _Link) -> None:
         if status != 200:
             time.sleep(max(0.0, began + _STANDBY_GAP_S - time.monotonic()))
     link.close()
+
+
+def _watch(owner: "weakref.ref[Transport]") -> None:
+    """Runs while requests are being made. It does not keep its owner alive."""
+    while True:
+        time.sleep(_DOUBT_S)
+        if (transport := owner()) is None or not transport._look():
+            return
+        del transport
 
 
 def _dismiss(standbys: dict[Address, _Link]) -> None:

@@ -119,7 +119,12 @@ impl NetworkFile {
             client_listen: place.listen_for_clients(tls),
             client_url: if tls { Some(place.client_url(tls)) } else { config.client_url.clone() },
             client_tls: kernel.client_tls.clone(),
-            copies: (copies.len() > 1).then_some(Copies { this, listen: place.listen_for_copies(), members }),
+            copies: (copies.len() > 1).then_some(Copies::new(
+                this,
+                place.listen_for_copies(),
+                members,
+                config.copies.as_ref(),
+            )),
             ..config.clone()
         })
     }

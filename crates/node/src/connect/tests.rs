@@ -54,7 +54,11 @@ fn pair(new: [bool; 2], names: impl FnOnce(SocketAddr) -> Arc<Names>) -> Pair {
     });
     let (sender, accepted) = unbounded_channel();
     let take = move |connection: Connection| _ = sender.send(connection.protocol);
-    tokio::spawn(accept_forever(listener, move || Some(acceptor.clone()), take));
+    tokio::spawn(accept_forever(
+        listener,
+        move |socket| std::future::ready(Some((acceptor.clone(), socket))),
+        take,
+    ));
     Pair { dialler, address, accepted }
 }
 
