@@ -113,6 +113,20 @@ fn crashes_pauses_cuts_and_bad_disks_break_no_invariant() {
 }
 
 #[test]
+fn half_failures_of_distant_sites_break_no_invariant_and_a_stream_is_held_to_its_own_limit() {
+    let rest = [
+        "pass = { max_wait_s = 0.01 }".into(),
+        fault(0.2, "packet_loss", 0, "site = 0, loss_pct = 5, for_s = 3"),
+        fault(0.4, "client_cut", 1, "for_s = 3"),
+        fault(0.6, "cut", 2, "peers = [0,1,3], for_s = 3"),
+        fault(1.0, "power_loss", 3, "site = 1, for_s = 1"),
+    ];
+    let report = sound_drill(&workload("copies = 3\nsites = { rtt_ms = [10, 30, 30] }", &rest.concat()));
+    assert!(report["touched_p50_ms"].as_f64() > Some(30.0));
+    assert!(report["missed_limits"].to_string().contains("max_wait_s of mixed"));
+}
+
+#[test]
 fn full_outboxes_refuse_new_work_and_lose_nothing() {
     let report = sound_drill(&workload("outbox_limit = 10", &fault(0.2, "cut", 0, "for_s = 2.5")));
     assert!(report["refused_pct"].as_f64() > Some(0.0));

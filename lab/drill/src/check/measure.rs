@@ -83,8 +83,15 @@ pub fn report(run: &Run, violations: Vec<String>) -> Report {
     report
 }
 
-/// Returns each stream's bystanders.
-fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
+/// One stream's, in milliseconds.
+#[derive(Clone, Default)]
+struct StreamWaits {
+    all: Vec<f64>,
+    bystanders: Vec<f64>,
+    refused: u64,
+}
+
+fn waits(run: &Run, report: &mut Report) -> Vec<StreamWaits> {
     let workload = &run.workload;
     let mut heard = HashMap::default();
     for event in &run.others {
@@ -94,7 +101,7 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
             }
         }
     }
-    let mut streams = vec![Vec::new(); workload.streams.len()];
+    let mut streams = vec![StreamWaits::default(); workload.streams.len()];
     let (mut touched, mut lateness) = (Vec::new(), Vec::new());
     let (mut sends, mut resolutions, mut refused, mut refusable) = (0, 0, 0, 0);
     let mut samples = Vec::with_capacity(run.tracks.len());
@@ -124,6 +131,8 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
         let since = |from: Micros| ended.map_or(f64::INFINITY, |ended| seconds((ended - from).max(0)));
         let wait_s = if ended_well(track) { since(start) } else { f64::INFINITY };
         samples.push(Sample { track, start, wait_ms: wait_s * 1e3 });
+        streams[op.stream].all.push(wait_s * 1e3);
+        streams[op.stream].refused += u64::from(is_refused(track));
         if !workload.streams[op.stream].get_ref().judged {
             continue;
         }
@@ -134,7 +143,7 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
             refused += u64::from(is_refused(track));
         }
         if !run.faults.touches(track, start) {
-            streams[op.stream].push(wait_s * 1e3);
+            streams[op.stream].bystanders.push(wait_s * 1e3);
             continue;
         }
         touched.push(wait_s * 1e3);
@@ -143,9 +152,9 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
             raise(&mut recovery_s, since(met.map(|window| window.until).fold(start, Micros::max)));
         }
     }
-    let bystander_count: usize = streams.iter().map(Vec::len).sum();
-    report.touched_pct = Figure(percent(touched.len() as u64, (touched.len() + bystander_count) as u64));
-    let (bystanders, touched) = (Waits::from_iter(streams.concat()), Waits::from_iter(touched));
+    let bystanders = Vec::from_iter(streams.iter().flat_map(|stream| stream.bystanders.iter().copied()));
+    report.touched_pct = Figure(percent(touched.len() as u64, (touched.len() + bystanders.len()) as u64));
+    let (bystanders, touched) = (Waits::from_iter(bystanders), Waits::from_iter(touched));
     report.sends_per_s = Figure(Some(sends as f64 / run.load_s));
     report.resolutions_per_s = Figure(Some(resolutions as f64 / run.load_s));
     report.bystander_p50_ms = Figure::at(&bystanders, 50.0);
@@ -203,7 +212,7 @@ fn slow_disk_ms(report: &Report) -> f64 {
     SYNCS_IN_A_WAIT * (report.sync_p99_ms.0.unwrap_or(0.0) - ASSUMED_SYNC_MS).max(0.0)
 }
 
-fn limits(run: &Run, report: &mut Report, streams: Vec<Vec<f64>>, rss: &[Option<f64>]) {
+fn limits(run: &Run, report: &mut Report, streams: Vec<StreamWaits>, rss: &[Option<f64>]) {
     let (workload, pass, time) = (&run.workload, &run.workload.pass, run.workload.time);
     let slow_disk_ms = slow_disk_ms(report);
     let mut limits = Vec::new();
@@ -216,11 +225,19 @@ fn limits(run: &Run, report: &mut Report, streams: Vec<Vec<f64>>, rss: &[Option<
         }));
     };
     limit("bystander_p99_ms", report.bystander_p99_ms, pass.bystander_p99_ms, slow_disk_ms);
-    if streams.len() > 1 {
-        for (stream, waits) in workload.streams.iter().zip(streams).filter(|(it, _)| it.get_ref().judged) {
-            let name = format!("bystander_p99_ms of {}", stream.get_ref().name);
-            limit(&name, Figure::at(&Waits::from_iter(waits), 99.0), pass.bystander_p99_ms, slow_disk_ms);
+    for (stream, waits) in workload.streams.iter().map(|stream| stream.get_ref()).zip(streams) {
+        let (name, own) = (|figure| format!("{figure} of {}", stream.name), stream.pass);
+        if stream.judged && workload.streams.len() > 1 {
+            let figure = Figure::at(&Waits::from_iter(waits.bystanders), 99.0);
+            limit(&name("bystander_p99_ms"), figure, pass.bystander_p99_ms, slow_disk_ms);
         }
+        let refused_pct = Figure(percent(waits.refused, waits.all.len() as u64));
+        let longest_s = Figure(waits.all.iter().map(|ms| ms / 1e3).reduce(f64::max));
+        let all = Waits::from_iter(waits.all);
+        limit(&name("p99_ms"), Figure::at(&all, 99.0), own.p99_ms, slow_disk_ms);
+        limit(&name("p999_ms"), Figure::at(&all, 99.9), own.p999_ms, slow_disk_ms);
+        limit(&name("max_wait_s"), longest_s, own.max_wait_s, 0.0);
+        limit(&name("max_refused_pct"), refused_pct, own.max_refused_pct, 0.0);
     }
     limit("bystander_p999_ms", report.bystander_p999_ms, pass.bystander_p999_ms, slow_disk_ms);
     limit("recovery_s", report.recovery_s, pass.recovery_s, 0.0);

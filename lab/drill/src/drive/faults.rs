@@ -21,7 +21,10 @@ use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
 use vatkeep_rig::Programs;
 
-use super::{restarts, setup, site::Site};
+use super::{
+    restarts, setup,
+    site::{DOOR, Site},
+};
 use crate::{
     history::{Event, Hit},
     workload::{Fault, FaultKind, Which, Workload},
@@ -110,7 +113,11 @@ pub fn start(site: &Arc<Site>) -> JoinSet<()> {
     tasks
 }
 
-async fn choose_copies(site: &Site, kernel: usize, which: Which) -> Result<Vec<Slot>> {
+async fn choose_copies(site: &Site, kernel: usize, fault: &Fault) -> Result<Vec<Slot>> {
+    let which = fault.copy;
+    if let Some(copy) = fault.site {
+        return Ok(vec![Slot { kernel, copy }]);
+    }
     if site.workload.copies == 1 || which == Which::All {
         return Ok(site.copies_of(kernel).collect());
     }
@@ -131,7 +138,7 @@ async fn choose_copies(site: &Site, kernel: usize, which: Which) -> Result<Vec<S
 
 async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f64) -> Result<()> {
     site.clock.until_s(at_s - if site.machine.placement.machines > 1 { CHOOSE_AHEAD_S } else { 0.0 }).await;
-    let chosen = choose_copies(site, kernel, fault.copy).await?;
+    let chosen = choose_copies(site, kernel, fault).await?;
     site.clock.until_s(at_s).await;
     let here: Vec<Slot> = chosen.iter().copied().filter(|slot| site.slots.contains_key(slot)).collect();
     let hit =
@@ -173,7 +180,8 @@ async fn on_links(site: &Site, fault: &Fault, chosen: &[Slot], until_s: f64) {
     // With no peers named, one copy is cut off from its fellows too.
     let others =
         kernels.into_iter().flat_map(|kernel| site.copies_of(kernel)).filter(|slot| !chosen.contains(slot));
-    let theirs: Ends = others.map(|slot| site.end(slot)).collect();
+    let clients = (fault.kind == FaultKind::PacketLoss && fault.peers.is_none()).then_some(DOOR);
+    let theirs: Ends = others.map(|slot| site.end(slot)).chain(clients).collect();
     if let (Some(down_ms), Some(up_ms)) = (fault.down_ms, fault.up_ms) {
         let mut next_s = site.clock.now_s();
         while next_s < until_s {
@@ -184,10 +192,11 @@ async fn on_links(site: &Site, fault: &Fault, chosen: &[Slot], until_s: f64) {
             site.clock.until_s(until_s.min(next_s)).await;
         }
     } else {
-        let _cut = if fault.kind == FaultKind::Cut {
-            site.proxy.cut(ours, theirs)
-        } else {
-            site.proxy.cut_one_way(ours, theirs)
+        let _fault = match (fault.kind, fault.loss_pct) {
+            (_, Some(loss_pct)) => site.proxy.lose_packets(ours, theirs, loss_pct / 100.0),
+            (FaultKind::ClientCut, _) => site.proxy.cut(ours, DOOR),
+            (FaultKind::OneWayCut, _) => site.proxy.cut_one_way(ours, theirs),
+            _ => site.proxy.cut(ours, theirs),
         };
         site.clock.until_s(until_s).await;
     }

@@ -28,8 +28,8 @@ use crate::{
 };
 
 const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
-/// The end that stands for clients' doors, which no fault touches.
-const DOOR: End = End(u32::MAX - 1);
+/// The end that stands for clients. Unless the workload shapes their links, it is at both ends of them.
+pub const DOOR: End = End(u32::MAX - 1);
 
 pub struct Site {
     pub workload: Workload,
@@ -51,6 +51,8 @@ pub struct Site {
     pub compiled: OnceCell<()>,
     /// Whether load had begun when this machine started.
     pub resumed: bool,
+    /// Where clients reach each copy through the proxy, if this is the only machine and they must.
+    doors: BTreeMap<Slot, SocketAddr>,
     recorder: Recorder,
     /// Where logs go, if not beside the stores.
     log_dir: Option<PathBuf>,
@@ -106,7 +108,11 @@ impl Site {
             recorder.record(Event::Probe { sync_p99_ms: probe::sync_p99_ms(network.root(), writers)? });
         }
         let neighbours = neighbours(workload, &machine);
+        let needs_door = |slot: &Slot| workload.shapes_clients() && machine.client_door(*slot).is_none();
+        let doors =
+            network.slots().into_iter().filter(needs_door).map(|slot| Ok((slot, network.spare_address()?)));
         let mut site = Self {
+            doors: doors.collect::<Result<_>>()?,
             board: Board::open(&machine, network.root().join("board.json"), neighbours).await?,
             slots: network
                 .slots()
@@ -183,8 +189,12 @@ impl Site {
         End((slot.kernel * self.workload.copies + slot.copy) as u32)
     }
 
+    fn door(&self, slot: Slot) -> Option<SocketAddr> {
+        self.machine.client_door(slot).or(self.doors.get(&slot).copied())
+    }
+
     pub fn client_address(&self, slot: Slot) -> Address {
-        self.machine.client_door(slot).unwrap_or(self.network.addresses(slot).client).into()
+        self.door(slot).unwrap_or(self.network.addresses(slot).client).into()
     }
 
     pub fn client_addresses(&self, kernel: usize) -> Vec<Address> {
@@ -198,28 +208,26 @@ impl Site {
                 .advertise(slot, proxy.route(ANY_PORT, network.addresses(slot).peer, None, self.end(slot))?);
         }
         for (&slot, faults) in &self.slots {
-            // A kernel's copies talk directly, unless a fault may come between them. On several machines they cannot,
-            // since they dial from loopback addresses.
-            if self.machine.spread.is_some() || faults.lock().may_be_cut {
+            // A kernel's copies talk directly, unless a distance or a fault may come between them. On several machines they
+            // cannot, since they dial from loopback addresses.
+            if self.machine.spread.is_some() || self.workload.sites.is_some() || faults.lock().may_be_cut {
                 for other in self.copies_of(slot.kernel).filter(|other| *other != slot) {
                     let via =
                         proxy.route(ANY_PORT, network.addresses(other).copies, None, self.end(other))?;
                     network.route(slot, other, via);
                 }
             }
-            if let Some(door) = self.machine.client_door(slot) {
-                proxy.route(
-                    self.machine.listen_on(door),
-                    network.addresses(slot).client,
-                    Some(DOOR),
-                    DOOR,
-                )?;
+            if let Some(door) = self.door(slot) {
+                let to = if self.workload.shapes_clients() { self.end(slot) } else { DOOR };
+                proxy.route(self.machine.listen_on(door), network.addresses(slot).client, Some(DOOR), to)?;
             }
             network.configure(slot, |config| {
                 config.dial_from = Some(source_ip(self.end(slot)));
                 config.peer_listen = self.machine.listen_on(config.peer_listen);
                 if let Some(copies) = &mut config.copies {
                     copies.listen = self.machine.listen_on(copies.listen);
+                    let preferred = self.workload.sites.and_then(|sites| sites.prefer);
+                    copies.prefer = Vec::from_iter(preferred.map(|site| copies.members[site].number));
                     for (member, copy) in copies.members.iter_mut().zip(self.copies_of(slot.kernel)) {
                         member.client_url = self.client_address(copy).to_string();
                     }
@@ -242,13 +250,18 @@ impl Site {
         let slowest = self.workload.links.iter().map(|link| link.get_ref().rtt_ms).fold(0.0, f64::max);
         self.proxy.shape_all(half(slowest, 0.0));
         let mut shapes = vec![(DOOR, DOOR, Shape::default())];
+        let (workload, sites) = (&self.workload, self.workload.sites);
         for &slot in self.slots.keys() {
-            let peers = self.workload.peers[slot.kernel]
-                .iter()
-                .map(|(peer, pair)| (*peer, half(pair.rtt_ms, pair.jitter_ms)));
-            for (peer, shape) in peers.chain([(slot.kernel, Shape::default())]) {
-                for other in self.copies_of(peer).map(|other| self.end(other)) {
-                    shapes.extend([(self.end(slot), other, shape), (other, self.end(slot), shape)]);
+            let distance_ms = |site| sites.map_or(0.0, |sites| sites.rtt_ms(slot.copy, site));
+            let mut join = |other, shape| {
+                shapes.extend([(self.end(slot), other, shape), (other, self.end(slot), shape)])
+            };
+            join(DOOR, half(sites.map_or(0.0, |sites| distance_ms(sites.clients)), 0.0));
+            let peers =
+                workload.peers[slot.kernel].iter().map(|(peer, pair)| (*peer, pair.rtt_ms, pair.jitter_ms));
+            for (peer, rtt_ms, jitter_ms) in peers.chain([(slot.kernel, 0.0, 0.0)]) {
+                for other in self.copies_of(peer) {
+                    join(self.end(other), half(rtt_ms + distance_ms(other.copy), jitter_ms));
                 }
             }
         }

@@ -22,6 +22,7 @@ pub struct File {
     pub outbox_limit: Option<u64>,
     #[serde(default = "one")]
     pub copies: usize,
+    pub sites: Option<Sites>,
     pub time: Times,
     #[serde(default)]
     pub groups: BTreeMap<String, [usize; 2]>,
@@ -53,6 +54,22 @@ pub enum RunsOn {
     #[default]
     Box,
     Cluster,
+}
+
+/// Each kernel has one copy in each of three.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sites {
+    pub rtt_ms: [f64; 3],
+    #[serde(default)]
+    pub clients: usize,
+    pub prefer: Option<usize>,
+}
+
+impl Sites {
+    pub fn rtt_ms(self, a: usize, b: usize) -> f64 {
+        if a == b { 0.0 } else { self.rtt_ms[a + b - 1] }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -108,6 +125,17 @@ pub struct Stream {
     pub deadline_s: Option<f64>,
     #[serde(default = "yes")]
     pub judged: bool,
+    #[serde(default)]
+    pub pass: StreamPass,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StreamPass {
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub max_wait_s: Option<f64>,
+    pub max_refused_pct: Option<f64>,
 }
 
 impl Stream {
@@ -199,6 +227,8 @@ pub struct Fault {
     pub stagger_s: f64,
     #[serde(default)]
     pub copy: Which,
+    pub site: Option<usize>,
+    pub loss_pct: Option<f64>,
     pub down_ms: Option<f64>,
     pub up_ms: Option<f64>,
     pub sync_ms: Option<f64>,
@@ -213,6 +243,8 @@ pub enum FaultKind {
     Cut,
     OneWayCut,
     Flap,
+    PacketLoss,
+    ClientCut,
     SlowDisk,
     FullDisk,
     Backup,
@@ -222,7 +254,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     pub fn hits_links(self) -> bool {
-        matches!(self, Self::Cut | Self::OneWayCut | Self::Flap)
+        matches!(self, Self::Cut | Self::OneWayCut | Self::Flap | Self::PacketLoss | Self::ClientCut)
     }
 
     pub fn replaces_disk(self) -> bool {

@@ -90,9 +90,16 @@ impl Workload {
         fault.kind.replaces_disk() && (self.copies == 1 || fault.copy == Which::All)
     }
 
+    /// Whether clients are at a distance from the copies, or a fault may come between them.
+    pub fn shapes_clients(&self) -> bool {
+        let hits_clients = |fault: &Fault| matches!(fault.kind, FaultKind::PacketLoss | FaultKind::ClientCut);
+        self.sites.is_some() || self.faults.iter().any(|fault| hits_clients(fault.get_ref()))
+    }
+
     pub fn needs_proxy(&self) -> bool {
         self.links.iter().any(|link| link.get_ref().rtt_ms + link.get_ref().jitter_ms > 0.0)
             || self.faults.iter().any(|fault| fault.get_ref().kind.hits_links())
+            || self.sites.is_some()
             || self.pass.max_wire_ratio.is_some()
     }
 

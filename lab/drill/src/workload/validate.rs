@@ -50,6 +50,11 @@ impl<'a> Table<'a> {
         self.require((0.0..=100.0).contains(&value), key, "must be from 0 to 100")
     }
 
+    fn site(self, key: &str, site: Option<usize>) -> Result<()> {
+        self.require(site.is_none() || self.workload.copies == 3, key, "needs three copies")?;
+        self.require(site < Some(3), key, "must be 0, 1 or 2")
+    }
+
     fn shares(self, key: &str, mut shares: impl Iterator<Item = f64> + Clone) -> Result<()> {
         let adds_up = (shares.clone().sum::<f64>() - 100.0).abs() < 0.5;
         self.require(
@@ -91,6 +96,14 @@ pub fn network(workload: &Workload) -> Result<()> {
     top.require(workload.opening_balance >= 0, "opening_balance", "must be zero or more")?;
     top.require(workload.outbox_limit != Some(0), "outbox_limit", "must be 1 or more")?;
     top.require(matches!(workload.copies, 1 | 3), "copies", "must be 1 or 3")?;
+
+    if let Some(sites) = workload.sites {
+        let table = Table::named(workload, "sites");
+        table.require(workload.copies == 3, "sites", "needs three copies")?;
+        sites.rtt_ms.iter().try_for_each(|&ms| table.time("rtt_ms", ms))?;
+        table.site("clients", Some(sites.clients))?;
+        table.site("prefer", sites.prefer)?;
+    }
 
     let (table, time) = (Table::named(workload, "time"), workload.time);
     table.time("setup_s", time.setup_s)?;
@@ -223,10 +236,23 @@ fn fault(table: Table<'_>, fault: &Fault) -> Result<()> {
     only_for("down_ms", fault.down_ms, fault.kind == FaultKind::Flap)?;
     only_for("up_ms", fault.up_ms, fault.kind == FaultKind::Flap)?;
     only_for("sync_ms", fault.sync_ms, fault.kind == FaultKind::SlowDisk)?;
+    only_for("loss_pct", fault.loss_pct, fault.kind == FaultKind::PacketLoss)?;
+    table.percent("loss_pct", fault.loss_pct.unwrap_or(0.0))?;
+    table.site("site", fault.site)?;
+    table.require(
+        fault.site.is_none() || fault.copy == Which::Leader,
+        "site",
+        "takes the place of `copy`; give one",
+    )?;
     let period_ms = fault.down_ms.zip(fault.up_ms).map(|(down, up)| down + up);
     table.require(period_ms.is_none_or(|ms| ms >= 1.0), "up_ms", "and `down_ms` must add up to 1 or more")?;
     if let Some(peers) = &fault.peers {
-        table.require(fault.kind.hits_links(), "peers", "goes only with `cut`, `one_way_cut` and `flap`")?;
+        let hits_peers = fault.kind.hits_links() && fault.kind != FaultKind::ClientCut;
+        table.require(
+            hits_peers,
+            "peers",
+            "goes only with `cut`, `one_way_cut`, `flap` and `packet_loss`",
+        )?;
         table.kernels("peers", peers)?;
     }
     table.require(workload.copies == 3 || fault.copy != Which::Follower, "copy", "needs three copies")?;
