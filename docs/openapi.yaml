@@ -170,7 +170,7 @@ components:
       description: Plain text.
       content: { text/plain: { schema: { type: string } } }
     NotLeader:
-      description: "`NotLeader`: repeat the request at the leader."
+      description: "`NotLeader`: repeat the request at the leader, or here with the header `Vatkeep-Relay: 1`."
       headers: { Location: { required: true, schema: { type: string } } }
       content: &failure
         application/json: { schema: { $ref: "#/components/schemas/Failure" } }
