@@ -2,66 +2,41 @@
 //!
 //! A deal's verdict is one open promise, which the escrow waits on. The kernel settles a promise once, so rulings
 //! cannot race each other or the deadline: whoever is too late is told so. A call succeeds only once the escrow has done
-//! what it asks.
+//! what it asks. The buyer's ledger sees to it that an account pays a deal once, whichever arbiter opens it.
 
-use siphasher::sip::SipHasher13;
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status};
+use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id};
 
 vat!(Arbiter, Buyer, Seller);
 export!(run);
 
 pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
-/// Longer than the escrow takes to refuse an ID that it has settled.
-const PATIENCE: Duration = Duration::from_secs(5);
 
-const NO_KEY_ADVICE: &str = "The arbiter's kernel or escrow may have had an earlier one, so it opens no deal. If it takes that \
-    one's place, call `replace` with that one's key; if that was of version 0.4, and had none, `exclude` its \
-    deals and then call `never_restored`. If it takes no other's place, call `never_restored`.";
-const NO_KEY: Alarm = Alarm::new("keyless_arbiter", NO_KEY_ADVICE);
-
-const UNLISTED_ADVICE: &str = "The arbiter may have lost deals that version 0.4 opened, and would pay them again, so it opens none. \
-    Call `exclude` with their settlements' IDs, which are in the ledgers' statements and holds.";
+const UNLISTED_ADVICE: &str = "The arbiter may lack deals that a version before 0.6 opened, and would pay them again, so it opens \
+    none. Call `exclude` with their settlements' IDs, which are in the ledgers' statements and holds, or with `[]` if it has them all.";
 const UNLISTED: Alarm = Alarm::new("unlisted_deals", UNLISTED_ADVICE);
-
-/// Begins the key of an arbiter some of whose settlements' IDs were not made with it.
-const MIXED: &str = "0.4-";
 
 #[object]
 pub struct Arbiter {
     escrow: Ref<Desk>,
     deals: Map<String, Open>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    key: Option<Key>,
-    /// Its own key, drawn at its start so that every backup has it. One that 0.4 deployed has its fingerprint instead.
-    #[serde(default, skip_serializing_if = "Option::is_none", rename = "drawn")]
-    drawn: Option<u64>,
-    #[serde(default, rename = "unkeyed")]
-    unkeyed: Unkeyed,
-    /// The settlement of each lost deal that its operator has listed.
+    #[serde(default, rename = "earlier")]
+    earlier: Earlier,
+    /// The settlement of each earlier deal that its operator has listed.
     #[map(name = "excluded")]
     excluded: Map<String, String>,
 }
 
-/// The deals that version 0.4 opened. Their settlements' IDs are random, so only the arbiter knows a repeat.
+/// The deals that versions before 0.6 opened. No ledger can tell that their IDs are deals', so only an arbiter knows a repeat.
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
-enum Unkeyed {
-    /// It has yet to be upgraded.
-    #[default]
-    Unseen,
+enum Earlier {
+    /// It has yet to ask its escrow whether there can have been any.
+    Unasked,
     Known,
+    /// One that is upgraded cannot tell that there were no other arbiters.
+    #[default]
     MayBeLost,
-    Never,
-}
-
-/// What its settlements' IDs are made with. Until an operator says, that is its own key.
-#[record]
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Key {
-    Awaited,
-    Inherited(u64),
-    Own,
 }
 
 #[record]
@@ -120,29 +95,20 @@ pub struct Parties {
 impl Vat for Arbiter {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+    const DROPPED: &[&str] = &["Arbiter.v1.key", "Arbiter.v1.drawn", "Arbiter.v1.unkeyed"];
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;
         args.finish()?;
-        let mut arbiter = Self {
-            escrow,
-            deals: Map::new(),
-            key: None,
-            drawn: Some(random()),
-            unkeyed: Unkeyed::Never,
-            excluded: Map::new(),
-        };
-        if vatkeep_sdk::kernel_may_have_lost_state() {
-            arbiter.await_key();
-        }
-        Ok(Ref::new(arbiter))
+        Ok(Ref::new(Self { escrow, deals: Map::new(), earlier: Earlier::Unasked, excluded: Map::new() }))
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
-        this.update(|arbiter| match arbiter.unkeyed {
-            Unkeyed::Unseen if vatkeep_sdk::kernel_may_have_lost_state() => arbiter.await_lost_deals(),
-            Unkeyed::Unseen => arbiter.unkeyed = Unkeyed::Known,
-            _ => {}
+        Alarm::new("keyless_arbiter", "").clear("arbiter");
+        this.update(|arbiter| {
+            if arbiter.earlier == Earlier::MayBeLost {
+                arbiter.note_earlier_deals(true);
+            }
         });
         args.finish()
     }
@@ -152,21 +118,17 @@ impl Vat for Arbiter {
 impl Arbiter {
     /// Answers once the escrow has the settlement. If it refuses, so does this, and nothing is left.
     pub async fn open(this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Promise<Parties>> {
-        // A kernel with a new ID knows of no loss, but the escrow knows whether there can have been deals.
-        if this.read(Arbiter::may_be_an_heir) {
-            let question = this.read(|arbiter| arbiter.escrow.may_have_had_conditions());
-            match question.await {
-                Ok(false) => {}
-                Err(error) if error.code() != Some(Code::NoSuchMethod) => return Ok(question.cast()),
-                _ if this.read(Arbiter::may_be_an_heir) => {
-                    this.update(Arbiter::await_key);
-                    // An error takes back its own crank.
-                    sleep(Duration::ZERO).await;
-                }
-                _ => {}
+        let is_unasked = |arbiter: &Arbiter| arbiter.earlier == Earlier::Unasked;
+        if this.read(is_unasked) {
+            let question = this.read(|arbiter| arbiter.escrow.predates_keys());
+            let Ok(may_be_lost) = question.await else { return Ok(question.cast()) };
+            if this.read(is_unasked) {
+                this.update(|arbiter| arbiter.note_earlier_deals(may_be_lost));
+                // An error takes back its own crank.
+                sleep(Duration::ZERO).await;
             }
         }
-        let (open, status) = this.update(|arbiter| arbiter.submit(this, &id, &legs))?;
+        let (open, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
         tail!(Self::finish_opening(this, id, open, status))
     }
 
@@ -179,16 +141,11 @@ impl Arbiter {
         let Open { attempt, outcome, .. } = open;
         let taken = status.await;
         let is_refused = || matches!(outcome.settled(), Some(Err(_)));
-        match &taken {
-            // It may be the status of a try that a restore has lost.
-            Ok(Some(status)) if status.outcome != Outcome::Pending => _ = timeout(PATIENCE, outcome).await,
-            // Giving up would use up the ID.
-            Err(error) if error.is_backpressure() && !is_refused() => {
-                sleep(Duration::from_secs(1)).await;
-                let status = this.read(|arbiter| arbiter.escrow.status(&open.deal.settlement));
-                tail!(Self::finish_opening(this, id, open, status));
-            }
-            _ => {}
+        // Giving up would use up the ID.
+        if taken.as_ref().is_err_and(Error::is_backpressure) && !is_refused() {
+            sleep(Duration::from_secs(1)).await;
+            let status = this.read(|arbiter| arbiter.escrow.status(&open.deal.settlement));
+            tail!(Self::finish_opening(this, id, open, status));
         }
         if matches!(taken, Ok(Some(_))) && !is_refused() {
             let buyer = Ref::new(Buyer { arbiter: this, id: id.clone(), attempt });
@@ -208,17 +165,16 @@ impl Arbiter {
     }
 
     /// Also asks for the settlement's status, which is answered after the escrow has taken or refused it.
-    fn submit(&mut self, this: Ref<Self>, id: &str, legs: &[Leg]) -> Result<(Open, Promise<Option<Status>>)> {
-        // The escrow's other clients cannot guess this ID. It is the same after a restore, so a repeat pays nothing.
-        let suffix = SipHasher13::new_with_keys(self.key_bits(this)?, 0).hash(id.as_bytes());
-        let mut settlement = Settlement::new(format!("{id}-{suffix:016x}"), legs.to_vec());
-        ensure!(self.unkeyed != Unkeyed::MayBeLost, "{UNLISTED_ADVICE}");
+    fn submit(&mut self, id: &str, legs: &[Leg]) -> Result<(Open, Promise<Option<Status>>)> {
+        let mut settlement = Settlement::new(deal_id(id, random()), legs.to_vec());
+        ensure!(self.earlier == Earlier::Known, "{UNLISTED_ADVICE}");
         if let Some(lost) = self.excluded.get(id) {
             bail!("there has been a deal `{id}`, whose settlement is `{lost}`");
         }
         if let Some(earlier) = self.deals.get(id) {
             ensure!(earlier.is_refused(), "there is already a deal `{id}`");
             earlier.resolver.reject("the escrow refused the deal");
+            // An earlier version's ID may have been refused because it was paid.
             settlement.id = earlier.deal.settlement;
         }
         settlement.check()?;
@@ -235,75 +191,21 @@ impl Arbiter {
         Ok((open, status))
     }
 
-    fn may_be_an_heir(&self) -> bool {
-        self.key.is_none() && self.deals.iter().next().is_none()
-    }
-
-    fn await_key(&mut self) {
-        self.key = Some(Key::Awaited);
-        NO_KEY.raise("arbiter");
-    }
-
-    fn await_lost_deals(&mut self) {
-        self.unkeyed = Unkeyed::MayBeLost;
-        UNLISTED.raise("arbiter");
-    }
-
-    fn key_bits(&self, this: Ref<Self>) -> Result<u64> {
-        match self.key {
-            None | Some(Key::Own) => Ok(self.drawn.unwrap_or_else(|| this.fingerprint())),
-            Some(Key::Inherited(key)) => Ok(key),
-            Some(Key::Awaited) => bail!("{NO_KEY_ADVICE}"),
-        }
-    }
-
-    /// The secret that an arbiter needs to take this one's place.
-    pub fn key(&self, this: Ref<Self>) -> Result<String> {
-        let prefix = if self.unkeyed == Unkeyed::Never { "" } else { MIXED };
-        Ok(format!("{prefix}{:016x}", self.key_bits(this)?))
-    }
-
-    /// Gives an arbiter that has no deal the key of the lost one whose place it takes.
-    pub fn replace(&mut self, key: String) -> Result<()> {
-        let digits = key.strip_prefix(MIXED);
-        let bits = parse_bits(digits.unwrap_or(&key)).ok_or("that is no arbiter's key")?;
-        let key = Some(Key::Inherited(bits));
-        if self.key == key {
-            return Ok(());
-        }
-        let is_unused = matches!(self.key, None | Some(Key::Awaited)) && self.deals.iter().next().is_none();
-        ensure!(is_unused, "this arbiter has another key; deploy a new one");
-        if digits.is_some() {
-            self.await_lost_deals();
-        }
-        self.key = key;
-        NO_KEY.clear("arbiter");
-        Ok(())
-    }
-
-    /// The operator's word that this arbiter replaces no other.
-    pub fn never_restored(&mut self) {
-        if !matches!(self.key, Some(Key::Inherited(_))) {
-            self.key = Some(Key::Own);
-        }
-        NO_KEY.clear("arbiter");
+    fn note_earlier_deals(&mut self, may_be_lost: bool) {
+        self.earlier = if may_be_lost { Earlier::MayBeLost } else { Earlier::Known };
+        if may_be_lost { UNLISTED.raise("arbiter") } else { UNLISTED.clear("arbiter") }
     }
 
     /// Refuses the deals of these settlements from now on. Unless there are `more`, it is the operator's word that
-    /// no other deal of version 0.4 has been lost.
+    /// it lacks no other deal that a version before 0.6 opened.
     pub fn exclude(&mut self, settlements: Vec<String>, more: Option<bool>) -> Result<()> {
         for settlement in settlements {
-            let deal = settlement.rsplit_once('-').filter(|(_, suffix)| parse_bits(suffix).is_some());
+            let deal = settlement.rsplit_once('-').filter(|(_, suffix)| is_earlier_suffix(suffix));
             let (id, _) =
                 deal.ok_or_else(|| format!("`{settlement}` is not the ID of a deal's settlement"))?;
             self.excluded.insert(id, &settlement);
         }
-        if more == Some(true) {
-            self.await_lost_deals();
-        } else {
-            self.unkeyed = Unkeyed::Known;
-            UNLISTED.clear("arbiter");
-        }
+        self.note_earlier_deals(more == Some(true));
         Ok(())
     }
 
@@ -355,8 +257,8 @@ impl Arbiter {
     }
 }
 
-fn parse_bits(digits: &str) -> Option<u64> {
-    u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16)
+fn is_earlier_suffix(digits: &str) -> bool {
+    digits.len() == 16 && u64::from_str_radix(digits, 16).is_ok()
 }
 
 /// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way.

@@ -177,7 +177,6 @@ fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
     let world = World::new();
     let Sale { kernels: [_, east, _], banks, escrow, .. } = Sale::open(&world);
     let arbiter = world.deploy::<Arbiter>(east, "arbiter", run, (escrow.desk().wait().unwrap(),));
-    arbiter.never_restored().wait().unwrap();
     let connect = || {
         let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
         escrow.connect("east", banks[0].mandate("escrow", terms).wait().unwrap()).wait().unwrap()
@@ -211,7 +210,6 @@ fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
             (court, escrow)
         };
         let arbiter = world.deploy::<Arbiter>(home, "second", run, (escrow.desk().wait().unwrap(),));
-        arbiter.never_restored().wait().unwrap();
         let backup = world.backup(home);
         let pay = || {
             let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
@@ -223,7 +221,7 @@ fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
         };
         pay().unwrap();
         world.restore(home, &backup);
-        assert_eq!(pay().is_ok(), is_with_the_escrow);
+        pay().unwrap_err();
         world.run();
         assert_eq!(sale.spendable()[1], 50);
     }
@@ -267,113 +265,37 @@ fn a_restored_arbiter_takes_a_new_desk_and_still_knows_a_repeat() {
     sale.buy_a_bell(&world, sale.arbiter).unwrap();
     world.restore(sale.kernels[0], &backup);
     sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
-    assert!(sale.buy_a_bell(&world, sale.arbiter).unwrap_err().message().contains("was used"));
+    assert!(sale.buy_a_bell(&world, sale.arbiter).unwrap_err().message().contains("has met an earlier"));
     assert_eq!(sale.spendable()[1], 50);
 }
 
 #[test]
-fn an_arbiter_that_is_deployed_after_a_loss_opens_no_deal_until_its_operator_says_whose_place_it_takes() {
-    for is_heir in [true, false] {
+fn no_other_arbiter_pays_a_deal_again_through_any_escrow_and_none_needs_its_operators_word() {
+    for (is_lost, has_own_escrow) in [(true, false), (false, false), (false, true)] {
         let world = World::new();
-        let sale @ Sale { kernels: [court, ..], .. } = Sale::open(&world);
-        let key = sale.arbiter.key().wait().unwrap();
+        let mut sale = Sale::open(&world);
         sale.buy_a_bell(&world, sale.arbiter).unwrap();
-        world.wipe(court);
+        let [mut court] = world.kernels();
+        if is_lost {
+            court = sale.kernels[0];
+            world.wipe(court);
+        }
+        if has_own_escrow {
+            sale.escrow = world.deploy(court, "escrow", escrow::run, ());
+            for (bank, name) in sale.banks.into_iter().zip(["east", "west"]) {
+                let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
+                sale.escrow.connect(name, bank.mandate("spare", terms).wait().unwrap()).wait().unwrap();
+            }
+        }
         let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
-        assert!(sale.buy_a_bell(&world, arbiter).unwrap_err().message().contains("`replace`"));
-        assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
+        assert!(sale.buy_a_bell(&world, arbiter).unwrap_err().message().contains("has met an earlier"));
+        assert_eq!(sale.spendable()[1], 50);
 
-        if is_heir { arbiter.replace(&key).wait() } else { arbiter.never_restored().wait() }.unwrap();
-        assert_eq!(sale.buy_a_bell(&world, arbiter).is_ok(), !is_heir);
-        assert_eq!(sale.spendable()[1], if is_heir { 50 } else { 100 });
-        assert!(world.status(court).alarms.is_empty());
-        arbiter.replace("0123456789abcdef").wait().unwrap_err();
+        let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+        let anothers = vec![Leg::new(teller("west"), 1, -20), Leg::new(teller("east"), 1, 20)];
+        world.remote(arbiter.open("bell", anothers).wait().unwrap().buyer).release().wait().unwrap();
+        assert_eq!((sale.spendable()[1], world.status(court).alarms), (30, vec![]));
     }
-}
-
-#[test]
-fn nor_does_one_at_a_kernel_with_a_new_id_if_its_escrow_may_have_had_deals() {
-    for is_heir in [true, false] {
-        let world = World::new();
-        let sale = Sale::open(&world);
-        let key = sale.arbiter.key().wait().unwrap();
-        sale.buy_a_bell(&world, sale.arbiter).unwrap();
-        world.crash(sale.kernels[0]);
-        let [court] = world.kernels();
-        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
-        assert!(sale.buy_a_bell(&world, arbiter).unwrap_err().message().contains("`replace`"));
-        assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
-
-        if is_heir { arbiter.replace(&key).wait() } else { arbiter.never_restored().wait() }.unwrap();
-        assert_eq!(sale.buy_a_bell(&world, arbiter).is_ok(), !is_heir);
-        assert_eq!(sale.spendable()[1], if is_heir { 50 } else { 100 });
-    }
-}
-
-#[test]
-fn an_arbiter_under_another_name_beside_the_first_asks_for_its_key() {
-    let world = World::new();
-    let sale @ Sale { kernels: [court, ..], .. } = Sale::open(&world);
-    sale.buy_a_bell(&world, sale.arbiter).unwrap();
-    let second = world.deploy::<Arbiter>(court, "second", run, (sale.escrow.desk().wait().unwrap(),));
-    assert!(sale.buy_a_bell(&world, second).unwrap_err().message().contains("`replace`"));
-    assert_eq!(world.status(court).alarms[0].name, "keyless_arbiter");
-}
-
-#[test]
-fn arbiters_of_two_restores_have_two_keys_and_each_keeps_its_own() {
-    let world = World::new();
-    let [court] = world.kernels();
-    let escrow = world.deploy::<Escrow>(court, "escrow", escrow::run, ());
-    let (desk, empty) = (escrow.desk().wait().unwrap(), world.backup(court));
-    let [first, second] = [(); 2].map(|()| {
-        world.restore(court, &empty);
-        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (desk,));
-        let unvouched = world.backup(court);
-        let key = || arbiter.never_restored().wait().and_then(|()| arbiter.key().wait()).unwrap();
-        let before = key();
-        world.restore(court, &unvouched);
-        assert_eq!(key(), before);
-        before
-    });
-    assert_ne!(first, second);
-}
-
-#[test]
-fn a_deal_that_the_escrow_refused_does_not_count_as_one_but_one_that_it_may_have_forgotten_does() {
-    let world = World::new();
-    let [court, east] = world.kernels();
-    let escrow = world.deploy::<Escrow>(east, "escrow", escrow::run, ());
-    let [bank] = world.kernels();
-    world.wipe(bank);
-    let closed = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
-    let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
-    let teller = escrow.connect("east", closed.mandate("escrow", terms).wait().unwrap()).wait().unwrap();
-    let legs = vec![Leg::new(teller, 1, -50), Leg::new(teller, 2, 50)];
-    let refusal = |name| {
-        let arbiter = world.deploy::<Arbiter>(court, name, run, (escrow.desk().wait().unwrap(),));
-        let opened = arbiter.open("bell", &legs).wait();
-        opened.and_then(|_| arbiter.outcome("bell").wait()).unwrap_err().message().to_owned()
-    };
-    assert!(["first", "second"].map(refusal).iter().all(|it| it.contains("`reopen`")));
-    world.restore(east, &world.backup(east));
-    assert!(refusal("third").contains("`replace`"));
-}
-
-#[test]
-fn an_arbiter_that_is_restored_from_before_it_took_a_key_asks_for_it_again() {
-    let world = World::new();
-    let sale = Sale::open(&world);
-    let key = sale.arbiter.key().wait().unwrap();
-    let [court] = world.kernels();
-    let spare = world.deploy::<Arbiter>(court, "arbiter", run, (sale.escrow.desk().wait().unwrap(),));
-    let backup = world.backup(court);
-    spare.replace(&key).wait().unwrap();
-    sale.buy_a_bell(&world, spare).unwrap();
-    world.restore(court, &backup);
-    spare.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
-    assert!(sale.buy_a_bell(&world, spare).unwrap_err().message().contains("`replace`"));
-    assert_eq!(sale.spendable()[1], 50);
 }
 
 #[test]

@@ -117,6 +117,10 @@ impl Feed {
         self.tip.last
     }
 
+    pub fn pruned(&self) -> u64 {
+        self.tip.pruned
+    }
+
     fn branches(&self) -> Vec<Branch> {
         let Tip { has_branch, writer, branched_after, .. } = self.tip;
         self.branches.iter().copied().chain(has_branch.then_some((writer, branched_after))).collect()

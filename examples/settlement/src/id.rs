@@ -13,7 +13,17 @@ use vatkeep_sdk::{
 
 const MAX_BYTES: usize = 128;
 
-#[derive(Clone)]
+/// A deal's ID ends in this and then its secret.
+const DEAL: &str = "~deal~";
+const SECRET_DIGITS: usize = 11;
+
+/// A settlement ID that an escrow's other clients cannot guess, however plain the deal's `name`. A paying account's ledger
+/// leaves the secret out of its key, so that account pays a name once, with whatever secrets it comes.
+pub fn deal_id(name: &str, secret: u64) -> String {
+    format!("{name}{DEAL}{:0SECRET_DIGITS$x}", secret >> (64 - 4 * SECRET_DIGITS))
+}
+
+#[derive(Clone, PartialEq)]
 pub(crate) enum Id {
     Uuid([u8; 16]),
     Text(String),
@@ -91,24 +101,39 @@ impl Id {
     }
 
     pub fn key(&self, salt: u64) -> IdKey {
-        let whole = |bytes, kind| {
-            let number = u128::from_be_bytes(bytes);
-            ((number >> 64) as u64, number as u64, kind)
-        };
-        let text = match self {
-            Self::Uuid(bytes) => return whole(*bytes, 0),
-            Self::Text(text) => text.as_bytes(),
-        };
-        if let Some(head) = text.first_chunk().filter(|_| text.len() > 16) {
-            let mut hasher = SipHasher13::new_with_keys(salt, 0);
-            hasher.write(text);
-            let digest = hasher.finish128();
-            return (u64::from_be_bytes(*head), digest.h1, (digest.h2 >> 40) as u32 | 1 << 23);
+        match self {
+            Self::Uuid(bytes) => whole_key(*bytes, 0),
+            Self::Text(text) => text_key(text.as_bytes(), salt),
         }
-        let mut padded = [0; 16];
-        padded[..text.len()].copy_from_slice(text);
-        whole(padded, text.len() as u32 + 1)
     }
+
+    /// The same, but for all the IDs of one [deal](deal_id).
+    pub fn payers_key(&self, salt: u64) -> IdKey {
+        if let Self::Text(text) = self
+            && let Some((open, _)) = text.as_bytes().split_last_chunk::<SECRET_DIGITS>()
+            && open.ends_with(DEAL.as_bytes())
+        {
+            return text_key(open, salt);
+        }
+        self.key(salt)
+    }
+}
+
+fn whole_key(bytes: [u8; 16], kind: u32) -> IdKey {
+    let number = u128::from_be_bytes(bytes);
+    ((number >> 64) as u64, number as u64, kind)
+}
+
+fn text_key(text: &[u8], salt: u64) -> IdKey {
+    if let Some(head) = text.first_chunk().filter(|_| text.len() > 16) {
+        let mut hasher = SipHasher13::new_with_keys(salt, 0);
+        hasher.write(text);
+        let digest = hasher.finish128();
+        return (u64::from_be_bytes(*head), digest.h1, (digest.h2 >> 40) as u32 | 1 << 23);
+    }
+    let mut padded = [0; 16];
+    padded[..text.len()].copy_from_slice(text);
+    whole_key(padded, text.len() as u32 + 1)
 }
 
 impl From<Id> for String {

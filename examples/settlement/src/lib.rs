@@ -12,6 +12,7 @@ pub use escrow::{
     Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
 pub use feed::{Cursor, Parted, Pruned};
+pub use id::deal_id;
 pub use ledger::{
     Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
     Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,

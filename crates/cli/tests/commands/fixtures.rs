@@ -185,10 +185,10 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         upgrade(&world, 1, "ledger").await;
         upgrade(&world, 0, "escrow").await;
         let (client, escrow) = (world.network.client(0), world.example.escrow);
-        assert_eq!(client.await_outcome::<Value>(escrow, "stranded").await.unwrap(), committed("stranded"));
-        // Before version 0.4 there were no mandates, and an upgraded ledger refuses the tellers of that time.
-        let has_mandates = archive.file_name().unwrap().to_str().unwrap() >= "0.4";
-        if !has_mandates {
+        let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
+        assert_eq!(stranded, committed("stranded"), "{}", archive.display());
+        // A ledger before version 0.5 is no partner, and before 0.4 there were no mandates.
+        if archive.file_name().unwrap().to_str().unwrap() < "0.5" {
             upgrade(&world, 2, "ledger").await;
             connect(&mut world).await;
         }
@@ -295,10 +295,8 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
     }
 
     at.put("old.wasm", include_bytes!("../../../../examples/settlement/tests/0.4.0/ledger.wasm"));
-    at.ok("vat upgrade ledger old.wasm").await;
-    restart(false).await;
-    assert!(!has_alarm().await);
-    restart(true).await;
+    at.refuses("vat upgrade ledger old.wasm", "from before 0.5").await;
+    at.refuses("vat deploy another old.wasm", "from before 0.5").await;
     assert!(has_alarm().await);
 
     upgrade(&world, 1, "ledger").await;

@@ -128,7 +128,6 @@ async fn a_new_incarnations_mandate_is_connected_and_a_revoked_one_is_never_rene
 async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_says_what_was_lost() {
     let mut pair = Pair::new().await;
     pair.join().await;
-    let name = pair.alpha.call("escrow name").await;
     pair.alpha.ok("check").await;
     pair.alpha.ok("stop").await;
     // As in a directory that was put together again, nothing says that it has had an incarnation.
@@ -137,12 +136,9 @@ async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_
     pair.alpha.ok("incarnation new --yes").await;
     pair.running.push(pair.shop.run(&pair.alpha).await);
 
-    pair.alpha.refuses(APPLY, "`replace`").await;
+    pair.alpha.ok(APPLY).await;
     let alarms = pair.alpha.run("check").await.out;
-    assert!(alarms.contains("unnamed_escrow") && alarms.contains("closed_ledger"), "{alarms}");
-    pair.alpha.ok(format_args!("call escrow replace '{name}'")).await;
-    pair.alpha.ok(format_args!("{APPLY} --make beta-teller")).await;
-    assert_eq!(pair.alpha.call("escrow name").await, name);
+    assert!(alarms.contains("unreconciled") && alarms.contains("closed_ledger"), "{alarms}");
 }
 
 #[tokio::test]

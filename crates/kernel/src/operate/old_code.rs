@@ -3,11 +3,17 @@
 //! Such code cannot say what a restore has stopped, so the kernel raises an alarm for it. A new incarnation has also lost what peers
 //! may have seen, and a ledger of that time would let the money of a lost leg be spent again. So there the vat is *stopped*: it is
 //! parked until its operator upgrades it. Its tasks wait in order, and only clients' new calls, which nothing has saved, are refused.
+//!
+//! The example escrows, ledgers and arbiters of that time can pay twice, so they are never installed, or kept after a restore.
 
 use vatkeep_abi::LATER_HISTORY;
 
-use super::deploy::OLD_CODE;
-use crate::{Kernel, admin::VatAlarm, state::VatId};
+use super::{deploy::OLD_CODE, refuse};
+use crate::{
+    Kernel,
+    admin::{AdminError, VatAlarm},
+    state::VatId,
+};
 
 /// What a vat's [`OLD_CODE`] row may be, other than the history in which the operator last chose such code.
 const REPLACED: [u8; 32] = [0xff; 32];
@@ -18,12 +24,26 @@ const ADVICE: &str = "The kernel started on a backup or a moved store, and this 
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
     has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/operations.md. To let its code go on from the \
-    older state, give that command the module that it has. Never do so for an escrow or a ledger: money could be spent twice.";
+    older state, give that command the module that it has. That is refused for an escrow, a ledger or an arbiter.";
+
+fn has(module: &[u8], text: &[u8]) -> bool {
+    module.windows(text.len()).any(|window| window == text)
+}
 
 /// Whether it was built with an SDK that has no alarm for a restore.
 fn is_old(module: &[u8]) -> bool {
-    let entry = b"\x19vatkeep_alarms_on_restore";
-    module.starts_with(b"\0asm") && !module.windows(entry.len()).any(|window| window == entry)
+    module.starts_with(b"\0asm") && !has(module, b"\x19vatkeep_alarms_on_restore")
+}
+
+/// A module names its source files, for the sake of its panics.
+pub(super) fn check_not_withdrawn(module: &[u8]) -> Result<(), AdminError> {
+    if is_old(module) && (has(module, b"examples/settlement/src/") || has(module, b"examples/arbiter/src/")) {
+        return refuse(
+            "this is an escrow, a ledger or an arbiter from before 0.5, which can pay twice; give this release's module, such as \
+             example:ledger",
+        );
+    }
+    Ok(())
 }
 
 impl Kernel {
@@ -45,9 +65,20 @@ impl Kernel {
         }
     }
 
+    /// A program before 0.5 left no note of a module, though that may be a later one.
+    fn note_unlabelled_code(&mut self, vat: VatId) {
+        if self.is_restored_on_old_code(vat) && self.db.installs.get(&(vat, OLD_CODE)).is_none() {
+            let code = self.vats[vat].row.code;
+            if self.vats.rows().modules.get(&code).is_some_and(|module| !is_old(module)) {
+                self.db.installs.put((vat, OLD_CODE), REPLACED);
+            }
+        }
+    }
+
     /// At each boot, before any step.
     pub(crate) fn stop_old_code(&mut self, is_new_incarnation: bool) {
         for vat in Vec::from_iter(self.vats.by_name.values().copied()) {
+            self.note_unlabelled_code(vat);
             if is_new_incarnation && self.is_restored_on_old_code(vat) {
                 self.db.installs.put((vat, OLD_CODE), STOPPED);
             }

@@ -1,7 +1,7 @@
 //! The escrow's records.
 //!
 //! Settlements are numbered as they come, and their records are kept in that order. Only the way from an ID to its
-//! number is under a random key. It is kept for ever once any ledger may know the ID, so an ID can never be settled twice.
+//! number is under a random key. It is kept for ever once the settlement has an outcome.
 
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
@@ -41,7 +41,7 @@ pub(super) struct Record {
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub closed: bool,
     #[serde(default, skip_serializing_if = "crate::is_default")]
-    funded: bool,
+    pub funded: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -52,6 +52,12 @@ pub(super) struct Record {
     /// The fingerprint of its condition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when: Option<u64>,
+    /// The escrow that had committed it already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_by: Option<String>,
+    /// This try moves nothing, and says nothing of its ID. It is forgotten once no leg is in doubt.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_dropped: bool,
 }
 
 /// A record in the form that calls of version 0.3 read and write.
@@ -73,7 +79,20 @@ impl EarlierRecord {
     pub fn under(self, id: &str) -> Record {
         let id = Id::of(id);
         let Self { legs, outcome, closed, funded, reason, in_doubt, unconfirmed } = self;
-        Record { id, at: None, legs, outcome, closed, funded, reason, in_doubt, unconfirmed, when: None }
+        Record {
+            id,
+            at: None,
+            legs,
+            outcome,
+            closed,
+            funded,
+            reason,
+            in_doubt,
+            unconfirmed,
+            when: None,
+            settled_by: None,
+            is_dropped: false,
+        }
     }
 
     fn of(record: &Record) -> Self {
@@ -92,7 +111,7 @@ impl Record {
     }
 
     pub fn status(self) -> Status {
-        let applied = self.is_finished() && self.unconfirmed.is_empty();
+        let applied = self.is_finished() && self.unconfirmed.is_empty() && !self.is_dropped;
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
         let Self { id, outcome, reason, in_doubt, .. } = self;
         Status { id: id.into(), outcome, applied, funded, reason, in_doubt, pruned: false }
@@ -130,15 +149,23 @@ impl Record {
 
     pub fn decision(&self) -> Option<Decision> {
         match self.outcome {
-            Outcome::Pending => None,
+            Outcome::Pending => self.is_dropped.then_some(Decision::Release),
             Outcome::Committed => Some(Decision::Commit),
             Outcome::Refunded => Some(Decision::Release),
         }
     }
 
+    /// Version 0.3's form of a record cannot say that, and its operator's release is a refund, as it was then.
+    pub fn drop_try(&mut self) {
+        if self.at.is_none() {
+            self.decide(Some("an operator ended the settlement"));
+        }
+        self.is_dropped = self.outcome == Outcome::Pending;
+    }
+
     /// Commits unless there is a reason not to. The first decision stands.
     pub fn decide(&mut self, objection: Option<&str>) {
-        if self.outcome == Outcome::Pending {
+        if self.decision().is_none() {
             self.outcome = if objection.is_none() { Outcome::Committed } else { Outcome::Refunded };
             self.reason = objection.map(shorten);
         }
@@ -165,8 +192,8 @@ impl Found {
 pub(super) enum Verdict {
     Commit,
     Refund(String),
-    /// It may have been decided in a history that was lost.
-    Unknown(String),
+    /// It cannot commit, but its ID may have been paid.
+    Drop,
 }
 
 const KEPT: &str = "a settlement is kept until it has finished";
@@ -242,6 +269,9 @@ impl Escrow {
         let was = record.outcome;
         let result = change(&mut record);
         self.save(number, &record, record.outcome != was);
+        if (was, record.outcome) == (Outcome::Pending, Outcome::Refunded) {
+            self.keep_refund(number, id, &record);
+        }
         (result, record)
     }
 
@@ -266,10 +296,9 @@ impl Escrow {
             id: Id::of(&settlement.id),
             at: Some(now()),
             when: settlement.when.map(fingerprint),
+            settled_by: None,
+            is_dropped: false,
         };
-        if record.when.is_some() {
-            self.count_conditional(1);
-        }
         let number = self.number_anew(key);
         self.records.insert(&number, &record);
         number
@@ -286,12 +315,10 @@ impl Escrow {
         self.counts.born != incarnation()
     }
 
-    /// Frees the ID of a settlement of which no ledger has anything.
-    pub(super) fn forget(&mut self, run: &Run) {
-        self.numbers.remove(&self.key(&run.id));
-        if self.records.remove(&run.number).is_some_and(|record| record.when.is_some()) {
-            self.count_conditional(-1);
-        }
+    /// Frees the ID of a try that was dropped.
+    pub(super) fn forget(&mut self, number: u64, id: &str) {
+        self.numbers.remove(&self.key(id));
+        self.records.remove(&number);
     }
 
     pub(super) fn mark_funded(&mut self, run: &Run) {
@@ -307,16 +334,16 @@ impl Escrow {
     /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
     /// every leg as in doubt instead.
     pub(super) fn record(&mut self, run: &Run, verdict: &Verdict) -> Option<Decision> {
-        let restored = (run.incarnation != incarnation())
-            .then(|| Verdict::Unknown("the escrow was restored from before its decision".to_owned()));
-        let verdict = restored.as_ref().unwrap_or(verdict);
+        let is_restored = run.incarnation != incarnation();
         let ((), record) = self.change(run.number, &run.id, |record| match verdict {
+            _ if is_restored => {}
             Verdict::Commit => record.decide(None),
             Verdict::Refund(reason) => record.decide(Some(reason)),
-            Verdict::Unknown(_) => {}
+            Verdict::Drop => record.drop_try(),
         });
-        if let (None, Verdict::Unknown(why)) = (record.decision(), verdict) {
-            let doubts: Vec<_> = (0..run.legs.len() as u32).map(|leg| (leg, why.clone())).collect();
+        if record.decision().is_none() {
+            let why = "the escrow was restored from before its decision";
+            let doubts: Vec<_> = (0..run.legs.len() as u32).map(|leg| (leg, why.to_owned())).collect();
             self.doubt(run, None, &doubts);
             run.legs.iter().filter(|leg| !leg.declined()).for_each(|leg| _ = leg.hold.doubt());
         }
@@ -342,7 +369,15 @@ impl Escrow {
 
     /// Ends the escrow's own work on a settlement.
     pub(super) fn close(&mut self, run: &Run) -> Status {
-        self.change(run.number, &run.id, |record| record.closed = true).1.status()
+        let ((), record) = self.change(run.number, &run.id, |record| record.closed = true);
+        self.forget_if_dropped(run.number, &run.id, &record);
+        record.status()
+    }
+
+    pub(super) fn forget_if_dropped(&mut self, number: u64, id: &str, record: &Record) {
+        if record.is_dropped && record.is_finished() {
+            self.forget(number, id);
+        }
     }
 
     /// Also sends receipts, if every leg was committed.

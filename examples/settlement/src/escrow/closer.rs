@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Attempt, Escrow, LegId, LegResolution, Run, Status,
+    Attempt, Escrow, LegId, LegResolution, RefundKey, Run, Status,
     room::{LONGEST_PAUSE_MS, has_room, is_backpressure, wait_for_room},
 };
 use crate::{Decision, Hold, Mandate, MandateCalls};
@@ -61,6 +61,22 @@ impl Closer {
         if ledger.notify().receipt(&id, leg, &note).is_err() {
             tail!(Self::send_receipt(this, ledger, id, leg, note));
         }
+    }
+
+    /// A ledger of version 0.5 has no keys, and so no `remind`.
+    pub async fn remind(this: Ref<Self>, from: RefundKey) -> Result<()> {
+        let (wants_more, next) =
+            this.read(|closer| closer.escrow).read(|escrow| escrow.remind_of_slice(&from))?;
+        match (wants_more.await, next) {
+            (Ok(true), Some(next)) => tail!(Self::remind(this, next)),
+            (Err(error), _) if error.code() != Some(Code::NoSuchMethod) => bail!("{error}"),
+            _ => Ok(()),
+        }
+    }
+
+    /// One promise for many: it settles once they all have, or one is rejected.
+    pub async fn await_holds(_this: Ref<Self>, holds: Vec<Promise<Ref<Hold>>>) {
+        _ = try_join_all(&holds).await;
     }
 
     /// As for `close`, only one of this call and the operator's goes on.

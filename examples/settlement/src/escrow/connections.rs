@@ -3,7 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Record, Teller, restores::OLD_LEDGER};
+use super::{Escrow, Label, Record, Teller};
 use crate::{Mandate, MandateCalls, check_name};
 
 const MOST_AT_ONCE: usize = 1000;
@@ -16,9 +16,9 @@ pub(super) struct Connected {
     teller: Ref<Teller>,
     /// The history in which it was connected, or zero once that has ended.
     pub incarnation: u64,
-    /// A ledger of version 0.4 takes no count of legs.
+    /// Only version 0.5 read it, and it is kept for its place.
     #[serde(default)]
-    pub counts_legs: bool,
+    counts_legs: bool,
 }
 
 #[record]
@@ -46,53 +46,48 @@ pub(super) async fn connect(
     patience: Option<Duration>,
 ) -> Result<Vec<Unconnected>> {
     ensure!(ledgers.len() <= MOST_AT_ONCE, "connect at most {MOST_AT_ONCE} ledgers in one call");
-    let identity = this.read(Escrow::identity);
-    let first = this.read(|escrow| -> Result<Vec<Greeting>> {
-        escrow.check_named()?;
+    let history = incarnation();
+    let greetings = this.read(|escrow| -> Result<Vec<Greeting>> {
         ledgers.iter().map(|(name, mandate)| escrow.greet(name, *mandate)).collect()
     })?;
-    wait(&first, patience).await;
-    let last = this.read(|escrow| -> Vec<Greeting> {
-        let again = |((_, mandate), greeting): (&(String, Ref<Mandate>), &Greeting)| {
-            let is_old = matches!(greeting.settled(), Some(Err(it)) if it.code() == Some(Code::BadArguments));
-            if is_old && !escrow.is_newcomer() { mandate.call("greet", (&escrow.name,)) } else { *greeting }
-        };
-        ledgers.iter().zip(&first).map(again).collect()
-    });
-    if last != first {
-        wait(&last, patience).await;
+    match patience {
+        Some(patience) => _ = timeout(patience, join_all(&greetings)).await,
+        None => _ = join_all(&greetings).await,
     }
-    this.update(|escrow| {
-        ensure!(
-            escrow.identity() == identity,
-            "the escrow was given another name or restored meanwhile; `connect` again"
-        );
-        let mut failures = Vec::new();
-        for (((name, mandate), first), last) in ledgers.iter().zip(&first).zip(&last) {
-            match last.settled() {
-                Some(Ok(currency)) => escrow.add_ledger(this, name, *mandate, currency, first == last),
+    ensure!(incarnation() == history, "the escrow was restored meanwhile; `connect` again");
+    let (mut failures, names, reminders) = this.update(|escrow| {
+        let (mut failures, mut names, mut reminders) = (Vec::new(), Vec::new(), Vec::new());
+        for ((name, mandate), greeting) in ledgers.iter().zip(&greetings) {
+            match greeting.settled() {
+                Some(Ok(currency)) => {
+                    escrow.add_ledger(this, name, *mandate, currency);
+                    reminders
+                        .extend(escrow.begin_reminding(this, name).inspect(|_| names.push(name.clone())));
+                }
                 answer => {
                     let error = explain(answer.and_then(Result::err));
                     failures.push(Unconnected { ledger: name.clone(), error });
                 }
             }
         }
-        Ok(failures)
-    })
-}
-
-async fn wait(greetings: &[Greeting], patience: Option<Duration>) {
-    match patience {
-        Some(patience) => _ = timeout(patience, join_all(greetings)).await,
-        None => _ = join_all(greetings).await,
+        (failures, names, reminders)
+    });
+    for (ledger, answer) in names.into_iter().zip(join_all(&reminders).await) {
+        if let Err(error) = answer {
+            let error =
+                format!("the ledger has not been given all its refunds ({error}); `connect` it again");
+            failures.push(Unconnected { ledger, error });
+        }
     }
+    Ok(failures)
 }
 
 fn explain(refusal: Option<Error>) -> String {
     let Some(error) = refusal else { return "the ledger has not answered".to_owned() };
     match error.code() {
-        Some(Code::BadArguments) => OLD_LEDGER.to_owned(),
-        Some(Code::NoSuchMethod) => format!("that is no mandate, or its ledger is older than 0.4: {error}"),
+        Some(Code::NoSuchMethod | Code::BadArguments) => {
+            format!("that is no mandate, or its ledger is older than 0.5: {error}")
+        }
         _ => format!("the ledger did not accept this escrow: {error}"),
     }
 }
@@ -104,19 +99,11 @@ impl Escrow {
         let has_met = self.ledgers.contains(ledger)
             || self.former.contains(ledger)
             || self.is_heir() && self.is_unreconciled();
-        let (is_ready, is_vouched_for) = (!self.may_have_forgotten(), self.restores.is_vouched_for);
-        let (witness, alias) = (Some(self.witness.cast()), Some(ledger.to_owned()));
-        Ok(mandate.greet(&self.name, Some(is_ready), Some(has_met), Some(is_vouched_for), witness, alias))
+        let is_ready = !self.may_have_forgotten();
+        Ok(mandate.greet(&self.name, Some(is_ready), Some(has_met), None, None, Some(ledger.to_owned())))
     }
 
-    fn add_ledger(
-        &mut self,
-        this: Ref<Self>,
-        name: &str,
-        mandate: Ref<Mandate>,
-        currency: Option<String>,
-        counts_legs: bool,
-    ) {
+    fn add_ledger(&mut self, this: Ref<Self>, name: &str, mandate: Ref<Mandate>, currency: Option<String>) {
         let (known, mandate) = (self.ledgers.get(name), mandate.object().unwrap_or(mandate));
         self.note_connection(
             known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
@@ -134,8 +121,10 @@ impl Escrow {
         self.index(this, name, mandate);
         self.names.insert(&mandate.fingerprint(), &name.to_owned());
         let teller = known.map_or(self.witness.cast(), |known| known.teller);
-        self.ledgers
-            .insert(name, &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs });
+        self.ledgers.insert(
+            name,
+            &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs: true },
+        );
     }
 
     pub(super) fn remove_ledger(&mut self, name: &str) {
@@ -202,8 +191,11 @@ impl Escrow {
 
     /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.
     pub(super) fn has_former_ledger(&self, number: u64, record: &Record) -> bool {
-        let is_former = |name: &str| self.former.get(name).is_some_and(|last| number <= last);
-        record.postings().iter().any(|leg| matches!(&leg.ledger, Label::Connected(name) if is_former(name)))
+        record.postings().iter().any(|leg| self.is_former(number, &leg.ledger))
+    }
+
+    pub(super) fn is_former(&self, number: u64, ledger: &Label) -> bool {
+        matches!(ledger, Label::Connected(name) if self.former.get(name).is_some_and(|last| number <= last))
     }
 
     pub(super) fn connected(&self, name: &str) -> Result<Connected> {

@@ -13,6 +13,8 @@ mod names;
 mod outcomes;
 mod progress;
 mod recall;
+mod refund;
+mod reminders;
 mod repeat;
 mod restores;
 mod room;
@@ -30,6 +32,8 @@ use connections::Connected;
 pub use connections::{Connection, Unconnected};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use refund::Endings;
+use reminders::RefundKey;
 use restores::{Restores, Review};
 use run::{Attempt, Run};
 pub use tellers::Teller;
@@ -39,8 +43,8 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_name, check_note,
-    feed::Feed, id::IdKey, is_default,
+    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_note, feed::Feed,
+    id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
@@ -63,6 +67,8 @@ pub struct Escrow {
     outcomes: Map<u64, Announcement>,
     /// Whether a pruned settlement was committed, and whether applied, unless it was both.
     unusual: Map<u64, (bool, bool)>,
+    #[map(name = "refunds")]
+    refunds: Map<RefundKey, String>,
     /// Version 0.3's records, by ID.
     settlements: Map<String, EarlierRecord>,
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
@@ -79,19 +85,13 @@ pub struct Escrow {
     /// The names under which each mandate is connected, in order.
     #[map(name = "connected_as")]
     connected_as: Map<Ref<Mandate>, Vec<String>>,
-    /// How many settlements with a `when` it has, or has pruned.
-    #[map(name = "conditional")]
-    conditional: Map<u8, u64>,
     /// The call that waits for room at each ledger that has refused one, by its number.
     rooms: Map<u64, Promise<()>>,
     /// The settlements that wait for their `when`, by number.
     waiting: Map<u64, Waiting>,
-    /// What ledgers know it by, through every restore. It is empty until its operator has said whether it is new.
+    /// What ledgers know it by, through every restore.
     #[serde(default)]
     name: String,
-    /// The name that `never_restored` gives it. It is drawn at deployment, so that every backup comes to the same one.
-    #[serde(default, rename = "spare_name", skip_serializing_if = "is_default")]
-    spare_name: String,
     #[serde(default)]
     counts: Counts,
     #[serde(default)]
@@ -107,7 +107,7 @@ pub struct Escrow {
 #[derive(Default)]
 struct Counts {
     salt: u64,
-    /// The history in which its name, or its spare one, was drawn, or zero.
+    /// The history in which it was deployed, or zero if it may have taken a lost one's place.
     born: u64,
     admitted: u64,
 }
@@ -115,17 +115,17 @@ struct Counts {
 /// A settlement's ID, and a leg's place in it.
 type LegId = (String, u32);
 
+fn new_name() -> String {
+    format!("{:016x}", random())
+}
+
 #[methods]
 impl Escrow {
-    /// An escrow that takes the place of one that was lost takes its name too. Wherever one may have been lost, an
-    /// escrow that is given no name has none, and so settles nothing, until `replace` or `never_restored`.
-    pub fn create(name: Option<String>) -> Ref<Self> {
-        let new_name = || format!("{:016x}", random());
-        let (born, name, spare_name) = match name {
-            Some(name) => (0, name, String::new()),
-            None if vatkeep_sdk::kernel_may_have_lost_state() => (incarnation(), String::new(), new_name()),
-            None => (incarnation(), new_name(), String::new()),
-        };
+    pub fn create() -> Ref<Self> {
+        Self::born_in(incarnation())
+    }
+
+    fn born_in(born: u64) -> Ref<Self> {
         let escrow = Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
@@ -133,6 +133,7 @@ impl Escrow {
             progress: Map::new(),
             outcomes: Map::new(),
             unusual: Map::new(),
+            refunds: Map::new(),
             settlements: Map::new(),
             doubts: Map::new(),
             resolutions: Map::new(),
@@ -141,15 +142,13 @@ impl Escrow {
             disconnected: Map::new(),
             names: Map::new(),
             connected_as: Map::new(),
-            conditional: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
             counts: Counts { salt: random() | 1, born, admitted: 0 },
-            name,
-            spare_name,
+            name: new_name(),
             feed: Feed::default(),
             has_earlier: false,
-            restores: Restores::of_a_new_escrow(born != 0),
+            restores: Restores::default(),
         };
         escrow.set_restore_alarm();
         Ref::new(escrow)
@@ -169,12 +168,12 @@ impl Escrow {
         run.decide(this, checked).await
     }
 
-    async fn inquire(this: Ref<Self>, run: Run, reason: String) -> Result<Status> {
-        run.inquire(this, reason).await
+    async fn give_up(this: Ref<Self>, run: Run, reason: String, endings: Endings) -> Result<Status> {
+        run.give_up(this, reason, endings).await
     }
 
-    async fn repeat(this: Ref<Self>, run: Run) -> Result<Status> {
-        run.repeat(this).await
+    async fn repeat(this: Ref<Self>, run: Run, owner: Option<String>) -> Result<Status> {
+        run.repeat(this, owner).await
     }
 
     /// Throws in a crank of its own, so that what came before stands.
@@ -196,61 +195,22 @@ impl Escrow {
         self.name.clone()
     }
 
-    /// Gives an escrow that has settled nothing, and was told nothing, the name of the lost one whose place it takes.
-    pub fn replace(&mut self, name: String) -> Result<()> {
-        check_name(&name, "an escrow's")?;
-        if self.name != name {
-            ensure!(
-                self.may_take_a_name(),
-                "this escrow is named `{}`; deploy another with the old name",
-                self.name
-            );
-            (self.name, self.spare_name, self.restores.has_always_counted) = (name, String::new(), false);
-            (self.counts.born, self.restores.reconciled_in) = (0, 0);
-            self.end_connections(&self.ledgers.iter().map(|(name, _)| name).collect::<Vec<_>>());
-        }
-        self.set_restore_alarm();
-        Ok(())
-    }
-
-    /// The operator's word that this escrow replaces no other, and has forgotten nothing. One that came from version 0.3
-    /// cannot tell that by itself. One with no name yet learns only the first: it can tell a restore since its deployment.
-    pub fn never_restored(&mut self) -> Result<()> {
-        self.restores.is_vouched_for = true;
-        if self.name.is_empty() {
-            self.name = std::mem::take(&mut self.spare_name);
-            self.set_restore_alarm();
-            return Ok(());
-        }
-        let is_upgraded = self.is_heir() && !self.is_replacement();
-        ensure!(
-            is_upgraded || !self.may_have_forgotten(),
-            "this escrow has been restored, or took another's place"
-        );
-        self.counts.born = incarnation();
-        self.note_reconciled();
-        Ok(())
-    }
-
     /// The operator's word that, since a restore, every ledger has been connected, and each settlement's legs add up in
     /// their statements. It passes that on to each connected ledger, which may then `reopen`. One that answers counts
     /// as connected again. If backpressure keeps it from one, the call fails, though the rest stands.
     pub async fn reconciled(this: Ref<Self>) -> Result<()> {
-        let identity = this.read(Escrow::identity);
+        let history = incarnation();
         let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
             escrow.note_reconciled();
-            let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            let witness = Some(escrow.witness.cast());
             let greet = |(name, Connected { mandate, .. }): (String, _)| {
                 let greeting =
-                    mandate.greet(&escrow.name, Some(true), Some(true), None, witness, Some(name.clone()));
+                    mandate.greet(&escrow.name, Some(true), Some(true), None, None, Some(name.clone()));
                 ((name, mandate), greeting)
             };
-            ledgers.map(greet).unzip()
+            escrow.ledgers.iter().map(greet).unzip()
         });
-        // A ledger may first wait for the escrow that this one has replaced.
         _ = timeout(2 * PATIENCE, join_all(&greetings)).await;
-        if this.read(Escrow::identity) != identity {
+        if incarnation() != history {
             return Ok(());
         }
         let (mut has_connected, mut untold) = (false, Vec::new());
@@ -462,13 +422,18 @@ impl Vat for Escrow {
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
     const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
-    const DROPPED: &[&str] = &["Desk.v1.tellers_only", "Escrow.maps.introductions"];
+    const DROPPED: &[&str] = &[
+        "Desk.v1.tellers_only",
+        "Escrow.maps.introductions",
+        "Escrow.maps.conditional",
+        "Escrow.v1.spare_name",
+    ];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
-    fn start(mut args: Args) -> Result<Ref<Self>> {
-        let name: Option<String> = args.take("name")?;
-        name.as_deref().map_or(Ok(()), |name| check_name(name, "an escrow's"))?;
-        args.finish().map(|()| Self::create(name))
+    /// Wherever one may have been lost, so may its ledgers, and their statements may lack legs that only it could list.
+    fn start(args: Args) -> Result<Ref<Self>> {
+        args.finish()?;
+        Ok(if vatkeep_sdk::kernel_may_have_lost_state() { Self::born_in(0) } else { Self::create() })
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
@@ -484,14 +449,17 @@ impl Vat for Escrow {
         }
     }
 
-    /// An undecided settlement is refunded, unless it may be a forgotten one. No call is left to hear the ledgers
+    /// An undecided settlement is refunded, or dropped if its ID may have been paid. No call is left to hear the ledgers
     /// confirm, so each leg is sent the decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         if call.method == "await_room" {
             return Err(room::has_room());
         }
         ensure!(
-            matches!(call.method, "await_condition" | "decide" | "inquire" | "repeat" | "insist" | "close"),
+            matches!(
+                call.method,
+                "await_condition" | "decide" | "give_up" | "inquire" | "repeat" | "insist" | "close"
+            ),
             "an operator cancelled `{}`",
             call.method
         );
@@ -500,12 +468,12 @@ impl Vat for Escrow {
         let why = "an operator cancelled the settlement";
         this.update(|escrow| _ = escrow.waiting.remove(&run.number));
         Ok(Reply::new(&this.update(|escrow| {
-            let unpaid = !escrow.may_have_forgotten() || run.is_shown_unpaid();
-            let verdict = if unpaid { Verdict::Refund } else { Verdict::Unknown }(why.to_owned());
+            let verdict =
+                if escrow.may_refund(&run) { Verdict::Refund(why.to_owned()) } else { Verdict::Drop };
             let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
-            let mut doubts = Vec::new();
+            let (mut doubts, submitted) = (Vec::new(), escrow.kept(run.number, &run.id).at);
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
-                if !escrow.resolutions.contains(&(run.id.clone(), place)) {
+                if escrow.resolutions.get(&(run.id.clone(), place)).is_none_or(|it| Some(it.at) < submitted) {
                     leg.end(decision, &run.note);
                     doubts.push((place, why.to_owned()));
                 }
@@ -533,9 +501,23 @@ impl Desk {
         self.escrow.read(|escrow| escrow.status(id.clone()))
     }
 
-    /// False only if no settlement with a `when` has ever been taken under the escrow's name.
-    pub fn may_have_had_conditions(&self) -> bool {
-        self.escrow.read(Escrow::may_have_had_conditions)
+    /// Whether a version before 0.6 has run any connected ledger. It fails if one is silent.
+    pub async fn predates_keys(this: Ref<Self>) -> Result<bool> {
+        let (names, answers): (Vec<_>, Vec<_>) = this.read(|desk| desk.escrow).read(|escrow| {
+            escrow.ledgers.iter().map(|(name, ledger)| (name, ledger.mandate.predates_keys())).unzip()
+        });
+        _ = timeout(PATIENCE, join_all(&answers)).await;
+        let says_so =
+            |answer: Result<bool>| answer.unwrap_or_else(|error| error.code() == Some(Code::NoSuchMethod));
+        if answers.iter().filter_map(|answer| answer.settled()).any(says_so) {
+            return Ok(true);
+        }
+        match names.iter().zip(answers).find(|(_, answer)| answer.settled() != Some(Ok(false))) {
+            Some((name, _)) => {
+                bail!("the ledger `{name}` has not said how old it is; try again, or `disconnect` it")
+            }
+            None => Ok(false),
+        }
     }
 }
 

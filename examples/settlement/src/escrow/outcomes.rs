@@ -35,6 +35,9 @@ pub struct Decided {
     pub outcome: Outcome,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// The name of another escrow that had committed it already. Only that one lists its legs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_by: Option<String>,
     pub legs: Vec<Posting>,
     /// How many it has, whatever a filter leaves out.
     #[serde(default)]
@@ -88,11 +91,12 @@ impl Escrow {
                 let mut legs = record.postings();
                 let leg_count = legs.len() as u32;
                 room = room.saturating_sub(legs.len());
+                let settled_by = record.settled_by.clone().inspect(|_| legs.clear());
                 let by_name = matches!(filter.ledger, Some(Label::Connected(_)));
                 let unplaced: Vec<_> =
                     legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
-                if !legs.is_empty() || !unplaced.is_empty() {
+                if filter.ledger.is_none() || !legs.is_empty() || !unplaced.is_empty() {
                     let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
                     rows.push(Decided {
                         number,
@@ -101,6 +105,7 @@ impl Escrow {
                         id,
                         outcome,
                         reason,
+                        settled_by,
                         legs,
                         leg_count,
                         unplaced,

@@ -1,6 +1,6 @@
 //! Asking the ledgers what they have of an ID, and matching that with a settlement's legs one for one.
 //!
-//! Every connected ledger is asked, since an earlier settlement under the ID may have had legs at others. A leg
+//! For a ruling, every connected ledger is asked, since an earlier settlement under the ID may have had legs at others. A leg
 //! whose ledger has no name here, or no longer that name, is looked for at all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,10 +31,6 @@ pub(super) struct Findings {
     pub unnamed: bool,
     /// Some state how many there are.
     pub is_counted: bool,
-    /// Some would, if the escrow had sent a count.
-    pub has_one_as_sent: bool,
-    /// Every ledger that was asked has answered, and is open. So none has a leg, or has lost one, that is not known.
-    pub is_complete: bool,
     /// A ledger has a leg of the ID that is none of these.
     pub has_others: bool,
     pub has_paid_others: bool,
@@ -44,8 +40,8 @@ pub(super) struct Findings {
     pub may_have_lost: bool,
     /// Why a leg's ledger has not answered.
     pub silence: Option<String>,
-    /// The refusal of one that has no `recall`.
-    pub too_old: Option<String>,
+    /// Some paying leg is not on hold.
+    pub lacks_a_key: bool,
 }
 
 impl Findings {
@@ -62,13 +58,31 @@ impl Findings {
 }
 
 impl Escrow {
-    /// `ledgers` has each leg's.
     pub(super) fn ask_ledgers(
         &self,
         id: &str,
         legs: &[Posting],
         ledgers: &[Option<Ref<Mandate>>],
     ) -> Inquiry {
+        Inquiry::ask(
+            id,
+            &self.name,
+            legs,
+            ledgers,
+            self.ledgers.iter().map(|(_, connected)| connected.mandate),
+        )
+    }
+}
+
+impl Inquiry {
+    /// `ledgers` has each leg's.
+    pub fn ask(
+        id: &str,
+        escrow: &str,
+        legs: &[Posting],
+        ledgers: &[Option<Ref<Mandate>>],
+        others: impl IntoIterator<Item = Ref<Mandate>>,
+    ) -> Self {
         let (mut asked, mut places) = (Vec::new(), BTreeMap::new());
         let mut place_of = |ledger: Ref<Mandate>| {
             *places.entry(ledger.fingerprint()).or_insert_with(|| {
@@ -77,17 +91,15 @@ impl Escrow {
             })
         };
         let sources: Vec<_> = ledgers.iter().map(|ledger| ledger.map(&mut place_of)).collect();
-        self.ledgers.iter().for_each(|(_, connected)| _ = place_of(connected.mandate));
+        others.into_iter().for_each(|other| _ = place_of(other));
         for (leg, source) in legs.iter().zip(&sources) {
             let candidates = source.map_or(0..asked.len(), |source| source..source + 1);
             asked[candidates].iter_mut().for_each(|(_, terms)| terms.push((leg.account, leg.amount)));
         }
-        let answers = asked.iter().map(|(ledger, terms)| ledger.recall(id, &self.name, terms)).collect();
-        Inquiry { answers, sources }
+        let answers = asked.iter().map(|(ledger, terms)| ledger.recall(id, escrow, terms)).collect();
+        Self { answers, sources }
     }
-}
 
-impl Inquiry {
     /// Those of the legs' own ledgers, which come first.
     pub fn own_answers(&self) -> &[Promise<Recalled>] {
         &self.answers[..self.sources.iter().flatten().max().map_or(0, |last| last + 1)]
@@ -144,10 +156,10 @@ impl Inquiry {
             }
             let candidates = source.map_or(&answers[..], |source| &answers[source..=source]);
             found.may_have_lost |= candidates.iter().flatten().flatten().any(|answer| answer.is_closed);
+            found.lacks_a_key |=
+                leg.amount < 0 && !trace.is_some_and(|it| matches!(it.earlier, Earlier::Held(_)));
             found.note(trace);
         }
-        found.is_complete =
-            answers.iter().all(|it| matches!(it, Some(Ok(Recalled { is_closed: false, .. }))));
         for other in unmatched.into_values().flatten() {
             found.has_others = true;
             found.has_paid_others |= !matches!(other.earlier, Earlier::Held(_));
@@ -187,7 +199,6 @@ impl Findings {
         self.places.push(trace.map(|trace| trace.leg));
         self.unnamed |= trace.is_some_and(|trace| !trace.named);
         self.is_counted |= trace.is_some_and(|trace| trace.legs.is_some());
-        self.has_one_as_sent |= trace.is_some_and(|trace| trace.named && trace.is_as_sent);
         match trace.map(|trace| trace.earlier) {
             None => {}
             Some(Earlier::Held(_)) => self.held += 1,
@@ -200,9 +211,6 @@ impl Findings {
 
     fn note_silence(&mut self, leg: u32, error: Option<&Error>) {
         match error {
-            Some(error) if error.code() == Some(Code::NoSuchMethod) => {
-                self.too_old = Some(format!("leg {leg}: its ledger must be upgraded"));
-            }
             Some(error) => self.silence = Some(format!("leg {leg}: {error}")),
             None => self.silence = Some(format!("leg {leg}: no answer")),
         }

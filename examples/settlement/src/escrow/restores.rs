@@ -17,20 +17,12 @@ use crate::{HoldCalls, SLICE_ROWS, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
     "unreconciled",
-    "The escrow was restored, moved or replaced. It refuses each teller until its ledger is connected again, and cannot \
+    "The escrow was restored or moved, or may have taken a lost one's place. It refuses each teller until its ledger is connected again, and cannot \
      list the legs that a ledger has lost. Follow the steps in docs/operations.md, and then call `reconciled`.",
 );
 
-const UNNAMED_ADVICE: &str = "The escrow was deployed at a kernel that may have lost an earlier one, and settles nothing. If \
-    it takes that one's place, call `replace` with that one's name, which is in the ledgers' statements. If it is a new \
-    escrow, call `never_restored`.";
-const UNNAMED: Alarm = Alarm::new("unnamed_escrow", UNNAMED_ADVICE);
-
 /// How long a commit waits for a ledger to say that its hold is still open.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
-
-pub(super) const OLD_LEDGER: &str = "a ledger of version 0.4 cannot tell whether this escrow takes a lost one's place. Upgrade \
-    the ledger, or call the escrow's `replace` or `never_restored`";
 
 #[record(packed)]
 #[derive(Default)]
@@ -44,16 +36,9 @@ pub(super) struct Restores {
     pub woken_in: u64,
     /// The first settlement since a ledger was last connected in place of one that may have been lost.
     sound_from: u64,
-    /// Its operator has said that it takes no other's place.
-    pub is_vouched_for: bool,
-    /// No code before version 0.5 has settled under its name, so only a pair of legs was ever sent with no count.
-    pub has_always_counted: bool,
-}
-
-impl Restores {
-    pub fn of_a_new_escrow(has_own_name: bool) -> Self {
-        Self { has_always_counted: has_own_name, ..Self::default() }
-    }
+    /// Only version 0.5 used these two, which are kept for their places.
+    is_vouched_for: bool,
+    has_always_counted: bool,
 }
 
 /// Where the work that follows a connection goes on from.
@@ -93,44 +78,16 @@ impl Escrow {
         self.restores.connected_after = self.counts.admitted;
     }
 
-    /// It was given its name, or has it from version 0.3.
+    /// It may have taken a lost one's place, or comes from version 0.3, which kept no note of restores.
     pub(super) fn is_heir(&self) -> bool {
         self.counts.born == 0
-    }
-
-    /// It drew its own name, and may be taking a lost one's place until its operator says otherwise.
-    pub(super) fn is_newcomer(&self) -> bool {
-        self.restores.has_always_counted && !self.restores.is_vouched_for
-    }
-
-    pub(super) fn is_replacement(&self) -> bool {
-        self.is_heir() && self.name != self.upgraded_name()
-    }
-
-    pub(super) fn may_take_a_name(&self) -> bool {
-        !self.is_heir() && !self.restores.is_vouched_for && self.numbers.iter().next().is_none()
-    }
-
-    /// A greeting holds only for the name and the history in which it was sent.
-    pub(super) fn identity(&self) -> (String, u64) {
-        (self.name(), incarnation())
     }
 
     pub(super) fn is_unreconciled(&self) -> bool {
         self.may_have_forgotten() && self.restores.reconciled_in != incarnation()
     }
 
-    /// Under a new name, an ID that a lost escrow had paid would be paid again.
-    pub(super) fn check_named(&self) -> Result<()> {
-        ensure!(!self.name.is_empty(), "{UNNAMED_ADVICE}");
-        Ok(())
-    }
-
     pub(super) fn set_restore_alarm(&self) {
-        if self.name.is_empty() {
-            return UNNAMED.raise("escrow");
-        }
-        UNNAMED.clear("escrow");
         if self.is_unreconciled() {
             UNRECONCILED.raise("escrow")
         } else {
@@ -139,9 +96,7 @@ impl Escrow {
     }
 
     pub(super) fn note_reconciled(&mut self) {
-        if !self.name.is_empty() {
-            self.restores.reconciled_in = incarnation();
-        }
+        self.restores.reconciled_in = incarnation();
         self.set_restore_alarm();
     }
 
@@ -202,7 +157,7 @@ impl Run {
     /// For a settlement that has all its holds, but cannot simply commit.
     pub async fn check_holds(self, this: Ref<Escrow>) -> Result<Status> {
         if self.incarnation != incarnation() {
-            return self.conclude(this, Verdict::Commit).await;
+            return self.conclude(this, Verdict::Commit, &[]).await;
         }
         if Moment::now() > self.due {
             return self.refund(this, TIMED_OUT.to_owned()).await;

@@ -59,7 +59,7 @@ impl Findings {
                 "the ledgers have `{id}` with its legs in another order; put every leg right there first"
             );
         }
-        match self.silence.as_ref().or(self.too_old.as_ref()) {
+        match &self.silence {
             Some(silence) if !(is_begun && decision == Decision::Commit) => bail!(
                 "a ledger has not said what it has of `{id}` ({silence}); `connect` it again, or `disconnect` it if it \
                  is gone for good"
@@ -104,7 +104,7 @@ impl Escrow {
         };
         let (Doubt { id, leg, account, amount, .. }, hold) =
             self.doubts.remove(key).expect("it was just found");
-        let mut places = None;
+        let (mut places, mut is_dropped) = (None, false);
         if let Some(outcome) = record.decision() {
             ensure!(outcome == decision, "`{id}` has been {}, so this leg must be too", outcome.past_tense());
         } else {
@@ -117,14 +117,21 @@ impl Escrow {
                  checked, and `reconciled` called"
             );
             places = found.all_places().filter(|_| decision == Decision::Commit && !found.pruned);
+            // Unless this try had the keys, another may have paid the ID.
+            is_dropped =
+                decision == Decision::Release && (found.lacks_a_key || found.may_have_lost && !record.funded);
         }
         IN_DOUBT.clear(format_args!("{id} leg {leg}"));
-        self.change(number, &id, |record| {
+        let ((), record) = self.change(number, &id, |record| {
             places.inspect(|places| record.reorder(places));
             record.in_doubt.retain(|&other| other != leg);
             record.unconfirmed.push(leg);
+            if is_dropped {
+                record.drop_try();
+            }
             record.decide((decision == Decision::Release).then_some(note));
         });
+        self.forget_if_dropped(number, &id, &record);
         let note = note.to_owned();
         self.resolutions.insert(
             key,

@@ -8,12 +8,10 @@ use super::{
     closer::{Closer, CloserCalls},
     known::Known,
     progress::Progress,
-    restores::OLD_LEDGER,
-    room::{is_backpressure, is_room, pause_if_refused},
+    room::{is_room, pause_if_refused},
 };
 use crate::{
-    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default,
-    ledger::{found_no_room, is_closed},
+    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default, ledger::found_no_room,
 };
 
 /// The reason for a refund at [`Run::due`], and for no other.
@@ -149,7 +147,6 @@ impl Escrow {
         if let Some(found) = self.find_by(id, &key) {
             return self.recognise(this, settlement, found).map(Err);
         }
-        self.check_named()?;
         settlement.check()?;
         let routes = self.route(this, legs, is_operator)?;
         let number = self.admit(settlement, &key, &routes);
@@ -159,19 +156,8 @@ impl Escrow {
             let (witness, name, currency) = (self.witness, &self.name, &route.currency);
             let (account, amount, memo) = (leg.account, leg.amount, &leg.memo);
             let (ledger, count) = (route.ledger.cast(), legs.len());
-            // A ledger of version 0.4 must refuse a newcomer, and does so if there is one argument more.
-            let hold: Promise<Ref<Hold>> = if route.counts_legs || self.is_newcomer() {
-                let count = route.counts_legs.then_some(count);
-                let args = (id, place, account, amount, witness, memo, name, currency, due_ms, count);
-                send(ledger, "reserve", due_ms, args)?
-            } else {
-                send(
-                    ledger,
-                    "reserve",
-                    due_ms,
-                    (id, place, account, amount, witness, memo, name, currency, due_ms),
-                )?
-            };
+            let args = (id, place, account, amount, witness, memo, name, currency, due_ms, count);
+            let hold = send(ledger, "reserve", due_ms, args)?;
             sent.push(Sent {
                 ledger: route.ledger,
                 hold,
@@ -212,13 +198,8 @@ impl Run {
     pub async fn decide(self, this: Ref<Escrow>, checked: Option<u64>) -> Result<Status> {
         let reason = match timeout_at(self.due, try_join_all(&self.holds())).await {
             Ok(Ok(_)) => return self.commit(this, checked).await,
-            Ok(Err((leg, error))) if is_closed(&error) => {
-                return self.withdraw(this, format!("leg {leg}: {error}")).await;
-            }
-            Ok(Err((leg, error)))
-                if error.code() == Some(Code::BadArguments) && this.read(Escrow::is_newcomer) =>
-            {
-                return self.withdraw(this, format!("leg {leg}: {OLD_LEDGER} ({error})")).await;
+            Ok(Err((leg, error))) if error.code() == Some(Code::BadArguments) => {
+                format!("leg {leg}: its ledger is older than 0.5, and must be upgraded ({error})")
             }
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) || Moment::now() < self.due => {
                 format!("leg {leg}: {error}")
@@ -226,27 +207,6 @@ impl Run {
             _ => TIMED_OUT.to_owned(),
         };
         self.refund(this, reason).await
-    }
-
-    /// A ledger that is closed is no reason to use up the ID. That is freed once no ledger has anything of it.
-    async fn withdraw(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
-        if self.incarnation != incarnation() {
-            return self.refund(this, reason).await;
-        }
-        let releases: Vec<_> = self.legs.iter().map(|leg| leg.end(Decision::Release, &self.note)).collect();
-        let Ok(ends) = timeout_at(self.due, join_all(&releases)).await else {
-            return self.refund(this, TIMED_OUT.to_owned()).await;
-        };
-        let mut refused =
-            self.legs.iter().zip(&ends).filter(|(leg, end)| is_backpressure(end) && !leg.declined());
-        if let Some((&leg, _)) = refused.next() {
-            return self.decide_once_there_is_room(this, leg).await;
-        }
-        let is_free = self.legs.iter().zip(ends).all(|(leg, end)| end.is_ok() || leg.declined());
-        if !is_free || self.is_repeat() || self.incarnation != incarnation() {
-            return self.refund(this, reason).await;
-        }
-        self.refuse(this, format!("{reason}; this try moved nothing, and may be repeated").into()).await
     }
 
     /// For a call to this leg's hold that backpressure has refused.
@@ -258,13 +218,6 @@ impl Run {
             return self.refund(this, TIMED_OUT.to_owned()).await;
         }
         tail!(Escrow::decide(this, self, None::<u64>))
-    }
-
-    pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
-        if self.is_repeat() || this.read(Escrow::may_have_forgotten) {
-            tail!(Escrow::inquire(this, self, reason));
-        }
-        self.conclude(this, Verdict::Refund(reason)).await
     }
 
     /// The only way to a commit. The clock is read in the crank that decides, since the ledgers' answers may have waited
@@ -307,14 +260,22 @@ impl Run {
         }
     }
 
-    /// Decides, and sends the decision in the same crank.
-    pub async fn conclude(self, this: Ref<Escrow>, verdict: Verdict) -> Result<Status> {
+    /// Decides, and sends the decision in the same crank, to each leg that is not among those `sent` it already.
+    pub async fn conclude(
+        self,
+        this: Ref<Escrow>,
+        verdict: Verdict,
+        sent: &[Option<Promise<()>>],
+    ) -> Result<Status> {
         let decided = this.update(|escrow| {
             let decision = escrow.record(&self, &verdict)?;
             let held =
                 (0..).zip(&self.legs).filter(|(_, leg)| decision == Decision::Commit || !leg.declined());
-            let attempts: Vec<Attempt> =
-                held.map(|(place, leg)| (place, leg.attempt(decision, &self.note))).collect();
+            let attempt = |(place, leg): (u32, &Sent)| {
+                let earlier = sent.get(place as usize).copied().flatten();
+                (place, earlier.unwrap_or_else(|| leg.attempt(decision, &self.note)))
+            };
+            let attempts: Vec<Attempt> = held.map(attempt).collect();
             Some((decision == Decision::Commit, attempts))
         });
         let Some((commits, attempts)) = decided else { return Ok(this.update(|escrow| escrow.close(&self))) };
@@ -356,7 +317,7 @@ impl Run {
     }
 
     /// A ledger answers in order, so waiting for these wakes a large settlement once for each ledger, not each leg.
-    fn last_to_each_ledger(&self, attempts: &[Attempt]) -> Vec<Promise<()>> {
+    pub fn last_to_each_ledger(&self, attempts: &[Attempt]) -> Vec<Promise<()>> {
         let (mut ledgers, mut last) = (Vec::new(), Vec::new());
         for &(place, attempt) in attempts.iter().rev() {
             let ledger = self.legs[place as usize].ledger;
@@ -386,7 +347,7 @@ impl Run {
                 None => open.push((place, attempt)),
                 Some(Ok(())) => {}
                 Some(Err(_)) if leg.declined() => {
-                    doubts.extend(leg.met_before().map(|(_, said)| (place, said.to_string())));
+                    doubts.extend(leg.met_before().map(|said| (place, said.to_string())));
                 }
                 Some(Err(error)) if is_room(&error) || leg.hold.settled().is_none() => {
                     open.push((place, leg.attempt(decision, &self.note)));

@@ -42,7 +42,6 @@ pub(super) struct Route {
     pub name: String,
     pub ledger: Ref<Mandate>,
     pub currency: Option<String>,
-    pub counts_legs: bool,
 }
 
 impl Escrow {
@@ -86,7 +85,7 @@ impl Escrow {
     }
 
     fn route_to(&self, name: String, leg: &Leg) -> Result<Route> {
-        let Connected { mandate, currency, incarnation: then, counts_legs, .. } = self.connected(&name)?;
+        let Connected { mandate, currency, incarnation: then, .. } = self.connected(&name)?;
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
         ensure!(
             then == incarnation(),
@@ -95,6 +94,6 @@ impl Escrow {
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }
-        Ok(Route { name, ledger: mandate, currency, counts_legs })
+        Ok(Route { name, ledger: mandate, currency })
     }
 }

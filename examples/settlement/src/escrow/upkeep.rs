@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, EscrowCalls, Record, book::IN_DOUBT};
+use super::{Escrow, EscrowCalls, Record, book::IN_DOUBT, new_name};
 use crate::SLICE_ROWS;
 
 impl Escrow {
@@ -16,6 +16,11 @@ impl Escrow {
             escrow.feed.wake();
             escrow.index_once(this);
             if escrow.counts.salt != 0 {
+                // Version 0.5 left one that was deployed after a loss with no name.
+                if escrow.name.is_empty() {
+                    (escrow.name, escrow.counts.born) = (new_name(), 0);
+                    Alarm::new("unnamed_escrow", "").clear("escrow");
+                }
                 escrow.set_restore_alarm();
                 return Ok(());
             }
@@ -31,7 +36,7 @@ impl Escrow {
     }
 
     /// Not random, so that a backup from before the upgrade comes to the same name.
-    pub(super) fn upgraded_name(&self) -> String {
+    fn upgraded_name(&self) -> String {
         format!("{:016x}", self.witness.fingerprint())
     }
 

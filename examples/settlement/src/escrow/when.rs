@@ -6,8 +6,11 @@ use vatkeep_sdk::{
     serde::{Deserialize, Deserializer, de},
 };
 
-use super::{Escrow, Run, Status};
+use super::{Closer, Escrow, Run, Status, closer::CloserCalls};
 use crate::SLICE_ROWS;
+
+/// Each wake writes every leg again, so past this many answers another call waits for them all.
+const MOST_WAKES: usize = 8;
 
 /// A value that is never looked at, since a client could make it too long to read in a crank. A promise of it that
 /// is fulfilled gives an error with no code.
@@ -55,17 +58,6 @@ impl Lookout {
 }
 
 impl Escrow {
-    pub(super) fn count_conditional(&mut self, change: i64) {
-        let count = self.conditional.get(&0).unwrap_or(0);
-        self.conditional.insert(&0, &count.saturating_add_signed(change));
-    }
-
-    pub(super) fn may_have_had_conditions(&self) -> bool {
-        !self.restores.has_always_counted
-            || self.may_have_forgotten()
-            || self.conditional.get(&0).unwrap_or(0) > 0
-    }
-
     /// Whether a settlement's holds were made in this history. A call that version 0.4 began has left no note.
     pub(super) fn trusts_holds(&self, number: u64) -> bool {
         self.waiting
@@ -95,7 +87,7 @@ impl Escrow {
 
 #[tails]
 impl Run {
-    /// Wakes for each answer, so that a leg that is declined frees the others however long the condition takes.
+    /// Wakes for the answers too, so that a leg that is declined frees the others however long the condition takes.
     pub async fn await_condition(self, this: Ref<Escrow>, when: Promise, timeout_ms: u64) -> Result<Status> {
         if self.incarnation != incarnation() {
             return self.resume(this, when, timeout_ms).await;
@@ -112,6 +104,12 @@ impl Run {
             Some(Ok(())) => tail!(Escrow::decide(this, self.due_in(timeout_ms), None::<u64>)),
             Some(Err(error)) => return self.refund(this, format!("the condition failed: {error}")).await,
             None => {}
+        }
+        if open.len() > MOST_WAKES {
+            let all = Closer::of(this).await_holds(self.holds());
+            if all.settled().is_none() {
+                open = vec![when.cast(), all.cast()];
+            }
         }
         // With a deadline, it would count as a way out of any cycle that runs through `when`.
         let (woken, waker) = Promise::<String>::open_until(Time::NEVER);

@@ -2,7 +2,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{EscrowNo, Ledger, newcomers::MOST_ESCROWS};
+use super::{EscrowNo, Ledger};
+
+/// More cannot be noted in the crank of an upgrade.
+const MOST_ESCROWS: usize = 1000;
 
 const CLOSED: Alarm = Alarm::new(
     "closed_ledger",
@@ -20,12 +23,14 @@ pub(super) fn for_now(refusal: String) -> Error {
     Error::new(refusal).with_data(&DATA)
 }
 
-/// Whether a reserve was declined only for now.
+/// Whether a reserve was declined only for now. A ledger before version 0.5 cannot read one until it is upgraded.
 pub(crate) fn is_closed(refusal: &Error) -> bool {
-    refusal.data::<String>().is_some_and(|data| data == DATA) || found_no_room(refusal)
+    refusal.data::<String>().is_some_and(|data| data == DATA)
+        || found_no_room(refusal)
+        || refusal.code() == Some(Code::BadArguments)
 }
 
-/// Whether a reserve was put off for a roll call, and then met backpressure. It has made no hold.
+/// Whether a ledger of version 0.5 put a reserve off, and then met backpressure. It has made no hold.
 pub(crate) fn found_no_room(refusal: &Error) -> bool {
     refusal.effect() == Some(Effect::Ran) && refusal.code().is_some_and(Code::is_backpressure)
 }
@@ -36,9 +41,9 @@ impl Ledger {
         if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() }
     }
 
-    /// Earlier code kept no note of which escrows have greeted it since it closed, so each must do that again.
+    /// Code before version 0.5 kept no note of which escrows have greeted it since it closed, so each must do that again.
     pub(super) fn await_every_escrow(&mut self) {
-        if !self.is_open() && !self.deployed.contains(&0) {
+        if !self.is_open() && self.deployed.iter().next().is_none() {
             (1..=self.counts.named_escrows).take(MOST_ESCROWS).for_each(|it| self.note_readiness(it, false));
         }
     }
@@ -54,9 +59,17 @@ impl Ledger {
     /// Code before version 0.5 neither said nor noted under which name.
     pub(super) fn was_connected(&self, escrow: &str, alias: &str) -> bool {
         self.escrow_numbers.get(escrow).is_some_and(|escrow| {
-            !self.deployed.contains(&0)
+            self.predates_keys() && !self.deployed.contains(&0)
                 || [alias, ""].iter().any(|&it| self.aliases.contains(&(escrow, it.to_owned())))
         })
+    }
+
+    /// Whether the escrow has connected it with version 0.5 or later.
+    pub(super) fn is_connected_to(&self, escrow: EscrowNo) -> bool {
+        self.aliases
+            .iter_after(Some(&(escrow, String::new())))
+            .next()
+            .is_some_and(|((its, _), ())| its == escrow)
     }
 
     /// For a ledger that takes the place of one that was lost at another kernel. One that is in use is left open, since any
@@ -79,8 +92,8 @@ impl Ledger {
     pub(super) fn check_escrows_are_ready(&self) -> Result<()> {
         match self.unready.iter().find(|(_, history)| *history == incarnation() && !self.is_open()) {
             Some((escrow, _)) => bail!(
-                "the escrow `{}` cannot list every leg that this ledger may have lost. If it is of version 0.4, upgrade it; \
-                 then, or if this ledger was upgraded since its `connect`, begin the steps again. Otherwise check the statements, and call its `reconciled`. If it is gone for \
+                "the escrow `{}` cannot list every leg that this ledger may have lost. If this ledger was \
+                 upgraded since its `connect`, begin the steps again. Otherwise check the statements, and call its `reconciled`. If it is gone for \
                  good, call `force_reopen`",
                 self.escrow_name(escrow).unwrap_or_default()
             ),

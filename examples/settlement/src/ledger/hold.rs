@@ -3,7 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, EscrowNo, Ledger, LegName, UNNAMED, closure};
+use super::{Change, Claim, Earlier, EscrowNo, Ledger, LegName, Terms, UNNAMED, closure};
 use crate::{
     Decision,
     id::{Id, check_id},
@@ -23,6 +23,28 @@ pub(super) struct Request<'a> {
     pub timeout_ms: Option<u64>,
     pub legs: Option<u32>,
     pub mandate: Option<&'a str>,
+}
+
+/// How a hold ends.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum End {
+    Commit,
+    /// It is released, and its key is used up.
+    Refund,
+    /// It is released, and so is its key.
+    Withdrawal,
+}
+
+impl From<Decision> for End {
+    fn from(decision: Decision) -> Self {
+        if decision == Decision::Commit { Self::Commit } else { Self::Refund }
+    }
+}
+
+impl End {
+    fn decision(self) -> Decision {
+        if self == Self::Commit { Decision::Commit } else { Decision::Release }
+    }
 }
 
 /// What the ledger knows of a witness.
@@ -126,12 +148,17 @@ pub struct Hold {
 impl Hold {
     /// Moves the money. It may be repeated.
     pub fn commit(&self, _note: Option<Bytes>) -> Result<()> {
-        self.end(Decision::Commit)
+        self.end(End::Commit)
     }
 
-    /// Frees the money. It may be repeated.
+    /// Frees the money, and uses up the paying account's ID. It may be repeated.
     pub fn release(&mut self, _note: Option<Bytes>) -> Result<()> {
-        self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
+        self.end(End::Refund).map(|()| self.ended = Some(Decision::Release))
+    }
+
+    /// Frees the money and the ID, so that the settlement can be tried again. It may be repeated.
+    pub fn withdraw(&mut self) -> Result<()> {
+        self.end(End::Withdrawal).map(|()| self.ended = Some(Decision::Release))
     }
 
     /// Says how many legs its settlement has, if the reserve did not.
@@ -157,18 +184,25 @@ impl Hold {
         })
     }
 
-    fn end(&self, decision: Decision) -> Result<()> {
+    fn end(&self, end: End) -> Result<()> {
+        let decision = end.decision();
         let ended = match self.ended {
             Some(earlier) => earlier,
             None => self.ledger.update(|ledger| -> Result<_> {
-                let is_done = ledger.end_hold(self.number, decision)
-                    || ledger.resolved(self.number, decision)?.is_some();
+                let is_done =
+                    ledger.end_hold(self.number, end) || ledger.resolved(self.number, decision)?.is_some();
                 Ok(if is_done { decision } else { Decision::Commit })
             })?,
         };
         ensure!(ended == decision, "hold {} has been {}", self.number, ended.past_tense());
         Ok(())
     }
+}
+
+/// Escrows before version 0.5 sent no count of legs, and that one sent none to a ledger that a leg named directly.
+fn too_old() -> Error {
+    let advice = "a reserve must give its escrow's name, and `legs` unless that has connected the ledger; upgrade the escrow";
+    closure::for_now(advice.to_owned())
 }
 
 impl Ledger {
@@ -180,30 +214,44 @@ impl Ledger {
             let [own, other] = [self.currency.as_deref(), currency].map(|it| it.unwrap_or("no currency"));
             bail!("the ledger is in {own}, and the leg in {other}");
         }
+        let name = name.ok_or_else(too_old)?;
         if !self.is_open() {
             return self.decline_while_closed(request);
         }
+        self.check_statement_is_read()?;
         let caller = self.escrows.get(&witness);
         let known = caller.as_ref().map(|caller| caller.number);
-        let met = caller.filter(|caller| caller.name.as_deref() == name).map(|it| (it.number, it.escrow));
+        let met =
+            caller.filter(|caller| caller.name.as_deref() == Some(name)).map(|it| (it.number, it.escrow));
         let escrow = match met {
             Some((_, escrow)) => escrow,
-            None => name.map_or(Ok(UNNAMED), |name| self.meet_stranger(name))?,
+            None => self.meet_escrow(name)?,
         };
-        if escrow > UNNAMED + 1
-            && let Some(later) = self.put_off(this, escrow, request)
-        {
-            return later.settled().unwrap_or(Ok(later.pipeline()));
+        if legs.is_none() && !self.is_connected_to(escrow) {
+            return Err(too_old());
+        }
+        let id = Id::of(id);
+        let leg_name = LegName { escrow, id: &id, leg };
+        let has_sole_mark = !self.check_new(leg_name, (account, amount), known)?;
+        let payer = (amount < 0).then_some(account);
+        let terms = mandate.map(|mandate| self.terms_for(mandate, payer)).transpose()?;
+        let claim = payer.map(|account| self.claim(leg_name, account)).transpose()?;
+        if let Err(refusal) = self.set_aside(account, amount, mandate.zip(terms)) {
+            let refusal = refusal.with_data(&Earlier::Never);
+            let Some(Claim::Free) = claim else { return Err(refusal) };
+            self.note_refunded(&id, account);
+            // An error would take that back.
+            return Ok(Promise::<Ref<Hold>>::rejected(refusal).pipeline());
         }
         self.counts.reserved += 1;
         let number = self.counts.reserved;
-        let id = Id::of(id);
-        let has_sole_mark =
-            self.mark_new(LegName { escrow, id: &id, leg }, (account, amount), number, known)?;
-        self.set_aside(account, amount, mandate).map_err(|refusal| self.decline_new(refusal))?;
+        self.mark_new(leg_name, number, has_sole_mark);
+        if let Some(claim) = claim {
+            self.take_key(claim, leg_name, account, number);
+        }
         let witness = match met {
             Some((witness, _)) => witness,
-            None => self.meet_caller(this, witness, known, name, escrow)?,
+            None => self.meet_caller(this, witness, known, name, escrow),
         };
         let (group, mandate) = (timeout_ms.map(|ms| self.expect_end(number, ms)), mandate.map(str::to_owned));
         let hold = Reserved {
@@ -226,18 +274,24 @@ impl Ledger {
 
     fn decline_while_closed(&self, request: Request<'_>) -> Result<Ref<Hold>> {
         let Request { id, leg, account, amount, witness, escrow, .. } = request;
-        let escrow = escrow.and_then(|name| self.escrow_numbers.get(name)).unwrap_or(UNNAMED);
-        let (name, witness) = (LegName { escrow, id: &Id::of(id), leg }, self.escrows.get(&witness));
-        self.check_new(name, (account, amount), witness.map(|caller| caller.number))?;
+        if let Some(escrow) = escrow.and_then(|name| self.escrow_numbers.get(name)) {
+            let (name, witness) = (LegName { escrow, id: &Id::of(id), leg }, self.escrows.get(&witness));
+            self.check_new(name, (account, amount), witness.map(|caller| caller.number))?;
+        }
         Err(closure::refusal())
     }
 
-    fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {
-        if let Some(mandate) = mandate {
-            self.reserve_within(mandate, account, amount)?;
-        }
+    /// Changes nothing if it fails.
+    fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<(&str, Terms)>) -> Result<()> {
+        let position = match mandate {
+            Some((name, terms)) => Some((name, self.sums_with(name, terms, account, amount)?)),
+            None => None,
+        };
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
+        if let Some((name, sums)) = position {
+            self.positions.insert(name, &sums);
+        }
         self.accounts.insert(&account, &funds);
         Ok(())
     }
@@ -248,19 +302,15 @@ impl Ledger {
         this: Ref<Self>,
         witness: Ref,
         known: Option<u64>,
-        name: Option<&str>,
+        name: &str,
         escrow: EscrowNo,
-    ) -> Result<u64> {
+    ) -> u64 {
         if known.is_none() {
-            // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
-            if self.unmarked > 0 {
-                self.check_marked()?;
-            }
             witness.watch(this);
         }
         let number = known.unwrap_or(self.counts.reserved);
-        self.escrows.insert(&witness, &Caller { number, name: name.map(str::to_owned), escrow });
-        Ok(number)
+        self.escrows.insert(&witness, &Caller { number, name: Some(name.to_owned()), escrow });
+        number
     }
 
     pub(super) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
@@ -281,9 +331,10 @@ impl Ledger {
     }
 
     /// Returns whether it was open.
-    pub(super) fn end_hold(&mut self, number: u64, decision: Decision) -> bool {
+    pub(super) fn end_hold(&mut self, number: u64, end: End) -> bool {
         let Some(hold) = self.holds.remove(&number) else { return false };
         let Reserved { account, amount, leg, legs, .. } = hold;
+        let decision = end.decision();
         let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
         let balance = balance.expect("accounts are never closed");
         if let Some(mandate) = &hold.mandate {
@@ -291,6 +342,9 @@ impl Ledger {
         }
         let entry = (decision == Decision::Commit).then_some(self.feed.last() + 1);
         self.end_mark(number, &hold, entry);
+        if entry.is_none() && amount < 0 {
+            self.leave_key(number, &hold, end == End::Refund);
+        }
         self.clear_alarm(number, &hold);
         if entry.is_some() {
             let (id, leg, escrow) = (Some(hold.id), Some(leg), hold.escrow);

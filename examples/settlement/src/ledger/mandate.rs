@@ -6,10 +6,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Hold, Ledger, Recalled, Request};
-use crate::{Accounts, Decision, check_name, is_default};
+use crate::{Accounts, Decision, Page, check_name, is_default};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
+
+/// A page of mandates ends once they have this many ranges of accounts, so that it fits in a message.
+const PAGE_RANGES: usize = 20_000;
 
 #[record(compact)]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -84,12 +87,35 @@ impl Ledger {
         Position { name: name.to_owned(), terms, net, held, incoming, revoked }
     }
 
-    pub(super) fn reserve_within(&mut self, name: &str, account: u64, amount: i64) -> Result<()> {
-        let Grant { terms: Terms { debit, credit, limit }, revoked, .. } = self.grant(name)?;
+    pub(super) fn list_mandates(
+        &self,
+        after: Option<&String>,
+        limit: Option<usize>,
+    ) -> Page<Position, String> {
+        let mut ranges = 0;
+        let has_room = |Grant { terms, .. }: &Grant| {
+            ranges += terms.debit.0.len() + terms.credit.as_ref().map_or(0, |credit| credit.0.len());
+            ranges < PAGE_RANGES
+        };
+        Page::within(self.mandates.iter_after(after), limit, has_room, |name, grant| {
+            Some(self.show_mandate(name, grant))
+        })
+    }
+
+    /// The terms of a mandate that is in force, and may debit the `payer`. No other may use up that account's IDs.
+    pub(super) fn terms_for(&self, name: &str, payer: Option<u64>) -> Result<Terms> {
+        let Grant { terms, revoked, .. } = self.grant(name)?;
         ensure!(!revoked, "the mandate `{name}` has been revoked");
-        let mut sums = self.sums(name);
+        if let Some(account) = payer {
+            ensure!(terms.debit.contains(account), "the mandate `{name}` may not debit account {account}");
+        }
+        Ok(terms)
+    }
+
+    /// The mandate's sums with one more hold.
+    pub(super) fn sums_with(&self, name: &str, terms: Terms, account: u64, amount: i64) -> Result<Sums> {
+        let (Terms { credit, limit, .. }, mut sums) = (terms, self.sums(name));
         let within_limit = if amount < 0 {
-            ensure!(debit.contains(account), "the mandate `{name}` may not debit account {account}");
             sums.held -= i128::from(amount);
             sums.held - sums.net <= i128::from(limit)
         } else {
@@ -99,8 +125,7 @@ impl Ledger {
             sums.net + sums.incoming <= i128::from(limit)
         };
         ensure!(within_limit, "the mandate `{name}` would pass its limit of {limit}");
-        self.positions.insert(name, &sums);
-        Ok(())
+        Ok(sums)
     }
 
     pub(super) fn give_mandate(
@@ -184,9 +209,25 @@ impl Mandate {
         self.ledger.update(|ledger| ledger.counts.receipts += 1);
     }
 
+    /// As [`Ledger::refund`], for an account that the mandate may debit.
+    pub fn refund(&self, id: String, account: u64) -> Result<()> {
+        self.ledger.update(|ledger| {
+            ledger.terms_for(self.name.as_deref().unwrap_or(OLD_TELLERS), Some(account))?;
+            ledger.refund(id.clone(), account)
+        })
+    }
+
+    /// As [`Ledger::remind`], for the accounts that the mandate may debit.
+    pub fn remind(&self, refunds: Vec<(String, u64)>) -> Result<bool> {
+        self.ledger.update(|ledger| {
+            let terms = ledger.terms_for(self.name.as_deref().unwrap_or(OLD_TELLERS), None)?;
+            Ok(ledger.take_refunds(refunds.iter().filter(|(_, account)| terms.debit.contains(*account))))
+        })
+    }
+
     /// As [`Ledger::greet`].
-    pub async fn greet(
-        this: Ref<Self>,
+    pub fn greet(
+        &self,
         escrow: String,
         is_ready: Option<bool>,
         has_met: Option<bool>,
@@ -194,14 +235,15 @@ impl Mandate {
         witness: Option<Ref>,
         knows_as: Option<String>,
     ) -> Result<Option<String>> {
-        let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
-        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for, witness, knows_as))
+        self.check_current()?;
+        self.ledger.update(|ledger| {
+            ledger.greet(escrow.clone(), is_ready, has_met, is_vouched_for, witness, knows_as.clone())
+        })
     }
 
-    /// As [`Ledger::misses_no_escrow`].
-    pub async fn misses_no_escrow(this: Ref<Self>, escrow: String) -> Result<bool> {
-        let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
-        Ok(Ledger::misses_no_escrow(ledger, escrow).await)
+    /// As [`Ledger::predates_keys`].
+    pub fn predates_keys(&self) -> bool {
+        self.ledger.read(Ledger::predates_keys)
     }
 
     /// As [`Ledger::recall`].

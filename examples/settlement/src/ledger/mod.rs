@@ -7,23 +7,21 @@
 mod account;
 mod closure;
 mod hold;
+mod keys;
 mod mandate;
-mod newcomers;
 mod once;
 mod overdue;
 mod statement;
 mod upkeep;
-
-use std::collections::BTreeSet;
 
 use account::Account;
 pub use account::Balance;
 pub(crate) use closure::{found_no_room, is_closed};
 use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
+use keys::{Claim, Key, KeyName};
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
-use newcomers::PutOff;
 pub use once::{Earlier, Recalled, Trace};
 use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
 use overdue::Group;
@@ -43,6 +41,9 @@ vat!(Ledger, Mandate, Hold, LedgerReader);
 
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
+/// The row of `deployed` that every version from 0.6 on writes.
+const KEEPS_KEYS: u8 = 1;
+
 /// The root, for the ledger's operator. Escrows need only a [`Mandate`], and back offices a [`LedgerReader`].
 #[object(version = 2, from = LedgerV1, compact)]
 #[derive(Default)]
@@ -55,6 +56,12 @@ pub struct Ledger {
     groups: Map<u64, u64>,
     mandates: Map<String, Grant>,
     positions: Map<String, Sums>,
+    /// The IDs that each account has paid, has on hold, or has had refunded.
+    #[map(name = "keys")]
+    keys: Map<KeyName, Key>,
+    /// If it ran before it kept keys, one row: how many entries it had pruned by then.
+    #[map(name = "pruned_unkeyed")]
+    pruned_unkeyed: Map<u8, u64>,
     marks: Map<MarkKey, once::Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
@@ -66,22 +73,14 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
-    /// The witness with which each has last greeted. Once one was lost, it shows that an idle or restored escrow is there.
-    #[map(name = "greeters")]
-    greeters: Map<EscrowNo, Ref>,
-    /// The escrows that came with no greeting, each with the earlier ones that have answered since.
-    strangers: Map<EscrowNo, BTreeSet<EscrowNo>>,
     /// What each escrow has connected it as, or nothing if the escrow did not say.
     #[map(name = "aliases")]
     aliases: Map<(EscrowNo, String), ()>,
-    /// The escrows that have taken another's name, and that name. Only a restore brings such a one back.
-    #[map(name = "renamed")]
-    renamed: Map<EscrowNo, String>,
     /// The escrows that bar `reopen`, each with the history in which it does.
     unready: Map<EscrowNo, u64>,
     /// The histories in which its operator has called `reopen`.
     reopened_in: Map<u64, ()>,
-    /// When it was deployed, unless that was as code before version 0.5, which kept no count of legs.
+    /// When it began to keep what earlier versions did not.
     #[map(name = "deployed")]
     deployed: Map<u8, Time>,
     counts: Counts,
@@ -134,6 +133,8 @@ impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// Only a follower or the upkeep can be open, and they end before any escrow has connected again and sent `legs`.
     const DESPITE_OPEN_CALLS: &[&str] = &["Ledger.maps.holds", "Ledger.maps.statement"];
+    const DROPPED: &[&str] = &["Ledger.maps.greeters", "Ledger.maps.strangers", "Ledger.maps.renamed"];
+    const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let currency: Option<String> = args.take("currency")?;
@@ -164,7 +165,7 @@ impl Ledger {
         let ledger = Self { counts, currency, ..Self::default() };
         ledger.set_closure_alarm();
         let this = Ref::new(ledger);
-        this.update(|ledger| ledger.deployed.insert(&0, &now()));
+        this.update(|ledger| ledger.deployed.insert(&KEEPS_KEYS, &now()));
         this
     }
 
@@ -216,6 +217,9 @@ impl Ledger {
         let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
         let pruned = feed.prune(&mut statement, &through, |number, change| {
             self.keep_terms(number, &change);
+            if let (Some(id), ..0) = (&change.id, change.amount) {
+                self.keep_key(change.escrow, id, change.account);
+            }
             Ok(())
         });
         (self.feed, self.statement) = (feed, statement);
@@ -247,76 +251,40 @@ impl Ledger {
     }
 
     pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
-        Page::of(self.mandates.iter_after(after.as_ref()), limit, |name, grant| {
-            Some(self.show_mandate(name, grant))
-        })
+        self.list_mandates(after.as_ref(), limit)
     }
 
     /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
     /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
-    /// if it was connected to one that it `knows_as` this before, or may have forgotten that. A new name is refused while an earlier
-    /// escrow is missing, unless it `is_vouched_for` as taking no other's place. An earlier escrow of the
-    /// same name and another `witness` counts as lost unless it answers.
-    pub async fn greet(
-        this: Ref<Self>,
+    /// if it was connected to one that it `knows_as` this before, or may have forgotten that.
+    pub fn greet(
+        &mut self,
         escrow: String,
         is_ready: Option<bool>,
         has_met: Option<bool>,
-        is_vouched_for: Option<bool>,
-        witness: Option<Ref>,
+        _is_vouched_for: Option<bool>,
+        _witness: Option<Ref>,
         knows_as: Option<String>,
     ) -> Result<Option<String>> {
-        knows_as.as_deref().map_or(Ok(()), |name| check_name(name, "a ledger's"))?;
-        this.read(|ledger| ledger.check_not_renamed(&escrow))?;
-        if let Some(witness) = witness {
-            // Greetings may end in another order than they came.
-            this.update(|ledger| ledger.note_renaming(witness, &escrow))?;
-            for gone in
-                this.read(|ledger| ledger.call_on_namesakes(&escrow, witness)).silent_witnesses().await
-            {
-                this.update(|ledger| ledger.escrow_lost(this, gone, "another has taken its name".into()));
-            }
+        let alias = knows_as.ok_or("the escrow is older than version 0.5; upgrade it")?;
+        check_name(&alias, "a ledger's")?;
+        if has_met == Some(true) && !self.was_connected(&escrow, &alias) {
+            self.close_if_new();
         }
-        let is_vouched_for = is_vouched_for == Some(true);
-        if !is_vouched_for
-            && let Some(absent) = this.read(|ledger| ledger.call_the_roll(&escrow)).absentee(this).await
-        {
-            bail!("{}", newcomers::refusal(&escrow, &absent));
-        }
-        this.update(|ledger| {
-            let alias = knows_as.clone().unwrap_or_default();
-            if has_met == Some(true) && !ledger.was_connected(&escrow, &alias) {
-                ledger.close_if_new();
-            }
-            let number = ledger.meet_escrow(&escrow)?;
-            ledger.aliases.insert(&(number, alias), &());
-            if let Some(witness) = witness {
-                ledger.greeters.insert(&number, &witness);
-            }
-            ledger.strangers.remove(&number);
-            ledger.note_readiness(number, is_ready == Some(true));
-            Ok(ledger.currency.clone())
-        })
-    }
-
-    /// Whether every escrow that this one could be replacing still answers. It notes nothing.
-    pub async fn misses_no_escrow(this: Ref<Self>, escrow: String) -> bool {
-        this.read(|ledger| ledger.is_open() && ledger.check_not_renamed(&escrow).is_ok())
-            && this.read(|ledger| ledger.call_the_roll(&escrow)).absentee(this).await.is_none()
-    }
-
-    /// The operator's word that the escrow of this name is none that this ledger knows by another.
-    pub fn admit(&mut self, escrow: String) -> Result<()> {
         let number = self.meet_escrow(&escrow)?;
-        self.strangers.remove(&number);
-        self.renamed.remove(&number);
-        Ok(())
+        self.aliases.insert(&(number, alias), &());
+        self.note_readiness(number, is_ready == Some(true));
+        Ok(self.currency.clone())
     }
 
-    /// The ledger calls this itself.
-    #[expect(private_interfaces, reason = "only a `pub` method takes messages")]
-    pub async fn reserve_after_roll_call(this: Ref<Self>, reserve: PutOff) -> Result<Ref<Hold>> {
-        reserve.reserve(this).await
+    /// Whether a version before 0.6 has run it.
+    pub fn predates_keys(&self) -> bool {
+        self.pruned_unkeyed.contains(&0)
+    }
+
+    /// Version 0.5 put some reserves off by sending itself this. One that an upgrade finds would take no key.
+    pub async fn reserve_after_roll_call(_this: Ref<Self>, _reserve: Option<Any>) -> Result<()> {
+        Err(closure::for_now("the ledger was upgraded meanwhile".to_owned()))
     }
 
     /// The legs that it holds or has applied under an escrow's ID. `terms` are the accounts and amounts that the
@@ -329,8 +297,11 @@ impl Ledger {
         terms: Vec<(u64, i64)>,
     ) -> Result<Recalled> {
         check_id(&id)?;
-        let legs = self.traces(&escrow, &Id::of(&id), &terms)?;
-        Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open() })
+        let id = Id::of(&id);
+        let legs = self.traces(&escrow, &id, &terms)?;
+        let payer = terms.iter().find(|(_, amount)| *amount < 0);
+        let owner = payer.and_then(|&(account, _)| self.escrow_name(self.owner(&id, account)?));
+        Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open(), owner })
     }
 
     /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
@@ -362,6 +333,18 @@ impl Ledger {
         )
     }
 
+    /// Uses up an ID of an account's, for a settlement whose reserve made no hold here. It is refused if the account has
+    /// paid the ID or has it on hold. It may be repeated.
+    pub fn refund(&mut self, id: String, account: u64) -> Result<()> {
+        check_id(&id)?;
+        self.refund_key(&Id::of(&id), account)
+    }
+
+    /// Uses up these IDs of these accounts again, if it is closed, and returns whether it is.
+    pub fn remind(&mut self, refunds: Vec<(String, u64)>) -> bool {
+        self.take_refunds(refunds.iter())
+    }
+
     /// The escrow has seen every leg of the settlement committed.
     pub fn receipt(&mut self, _id: String, _leg: u32, _note: Option<Bytes>) {
         self.counts.receipts += 1;
@@ -389,7 +372,7 @@ impl Ledger {
         if decision == Decision::Commit {
             self.check_not_repeated(open.name(), (open.account, open.amount))?;
         }
-        self.end_hold(hold, decision);
+        self.end_hold(hold, decision.into());
         let Reserved { id, leg, account, amount, .. } = open;
         let resolution =
             HoldResolution { hold, id: id.into(), leg, account, amount, decision, note, at: now() };
@@ -425,13 +408,14 @@ impl Ledger {
             self.shift_net(&mandate, amount)?;
         }
         let escrow = escrow.map_or(Ok(UNNAMED), |name| self.meet_escrow(&name))?;
-        // No witness may stand for this leg.
-        self.wary = true;
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         let balance = funds.end(amount, Decision::Commit);
         self.accounts.insert(&account, &funds);
         self.mark(LegName { escrow, id: &id, leg }, None, Some(self.feed.last().cast_signed() + 1));
+        if amount < 0 {
+            self.note_paid(escrow, &id, account);
+        }
         let (id, leg, note) = (Some(id), Some(leg), Some(note));
         Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, legs, ..Change::default() }))
     }

@@ -5,18 +5,20 @@
 //! so a repeat is known even if it has its legs in another order.
 //!
 //! An escrow of version 0.3 gave no name, and an operator need not. Such a leg could be any escrow's, so it matches
-//! any leg with its ID, account and amount. There may be any number under one key, so only a reserve that finds none
-//! has its mark among the named ones.
+//! any leg with its ID, account and amount. There may be any number under one key, so they have a map of their own, though
+//! earlier versions put the first among the named ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, Ledger, Reserved};
+use super::{Change, Ledger, Reserved, closure};
 use crate::{
     check_name,
     id::{Id, IdKey},
 };
+
+const STILL_READING: &str = "the ledger is still reading its statement and holds; try again shortly";
 
 /// What rows have in place of an escrow's name. Names are numbered from 1 as they come, and never forgotten.
 pub(super) type EscrowNo = u32;
@@ -42,9 +44,9 @@ pub enum Earlier {
     Pruned(u64),
     /// It is this open hold.
     Held(u64),
-    /// It has that settlement, with another place, account or amount.
+    /// It has that settlement with another place, account or amount, or another try has the paying account's key.
     Other,
-    /// It has no trace of it, and declines it for another reason.
+    /// It has not applied it, and declines it for another reason. If the leg pays, its key is used up.
     Never,
 }
 
@@ -57,6 +59,9 @@ pub struct Recalled {
     pub legs: Vec<Trace>,
     /// It was restored, and may lack legs that it had.
     pub is_closed: bool,
+    /// The escrow that has the key of the first paying account that was asked about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
 }
 
 #[record]
@@ -68,8 +73,8 @@ pub struct Trace {
     pub terms: Option<(u64, i64)>,
     /// How many legs its settlement has, if that is known.
     pub legs: Option<u32>,
-    /// It would have `legs` if its escrow had sent them.
-    pub is_as_sent: bool,
+    /// Always false. An escrow of version 0.5 cannot read a trace without it.
+    is_as_sent: bool,
     /// Otherwise it could be any escrow's.
     pub named: bool,
 }
@@ -111,18 +116,16 @@ impl Ledger {
     /// What a mark stands for. It has an account and amount unless they were pruned.
     fn follow(&self, leg: u32, mark: Mark) -> Trace {
         let number = mark.unsigned_abs();
-        let mut is_as_sent = true;
         let (earlier, terms, legs) = if mark < 0 {
             let hold = self.holds.get(&number).expect("a hold's mark goes with it");
             (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
         } else if let Some(change) = self.statement.get(&number) {
-            is_as_sent = change.note.is_none();
             (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
             let terms = self.unnamed_terms.get(&number);
             (if terms.is_some() { Earlier::Applied(number) } else { Earlier::Pruned(number) }, terms, None)
         };
-        Trace { leg, earlier, terms, legs, is_as_sent, named: false }
+        Trace { leg, earlier, terms, legs, is_as_sent: false, named: false }
     }
 
     fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
@@ -148,11 +151,18 @@ impl Ledger {
         marks.map(|(_, mark)| self.compare(mark, terms)).collect()
     }
 
-    /// The named escrows before this one that have a leg of the ID.
-    pub(super) fn earlier_escrows_with(&self, id: &Id, escrow: EscrowNo) -> Vec<EscrowNo> {
+    /// Every leg of an ID, with its escrow.
+    pub(super) fn all_traces(
+        &self,
+        id: &Id,
+        except: Option<EscrowNo>,
+    ) -> impl Iterator<Item = (EscrowNo, Trace)> {
         let from = self.key(LegName { escrow: UNNAMED + 1, id, leg: 0 });
-        let keys = self.marks.iter_from(&from).map(|(key, _)| key);
-        keys.take_while(|key| key.0 == from.0 && key.1 < escrow).map(|key| key.1).collect()
+        let named = self.marks.iter_from(&from).take_while(move |(key, _)| key.0 == from.0);
+        let rows = named.map(|(key, marks)| (key.1, marks)).chain([(UNNAMED, self.unnamed_marks(id))]);
+        rows.filter(move |(escrow, _)| Some(*escrow) != except).flat_map(move |(escrow, marks)| {
+            marks.into_iter().map(move |(leg, mark)| (escrow, self.follow(leg, mark)))
+        })
     }
 
     /// An unnamed leg is told from other escrows' by its account and amount, so those outlast its entry.
@@ -165,11 +175,10 @@ impl Ledger {
     pub(super) fn traces(&self, escrow: &str, id: &Id, asked: &[(u64, i64)]) -> Result<Vec<Trace>> {
         self.check_marked()?;
         let asked: BTreeSet<_> = asked.iter().collect();
-        let has_always_counted = self.deployed.contains(&0);
         let trace = |(leg, mark)| {
             let trace = self.follow(leg, mark);
             let terms = trace.terms.filter(|terms| asked.contains(terms));
-            (leg, Trace { terms, is_as_sent: trace.is_as_sent && has_always_counted, ..trace })
+            (leg, Trace { terms, ..trace })
         };
         let may_be_its = |(_, trace): &(u32, Trace)| {
             trace.terms.is_some() || matches!(trace.earlier, Earlier::Pruned(_)) && !asked.is_empty()
@@ -247,8 +256,7 @@ impl Ledger {
         witness: Option<u64>,
     ) -> Result<bool> {
         let marks = self.marks.get(&self.key(name));
-        let named = marks.as_ref().filter(|_| name.escrow != UNNAMED);
-        let mut found = named.and_then(|marks| self.repeated(marks, name.leg, terms, witness));
+        let mut found = marks.as_ref().and_then(|marks| self.repeated(marks, name.leg, terms, witness));
         if found.is_none() && self.has_unnamed {
             let mut marks = self.unnamed_marks(name.id);
             marks.sort_by_key(|(place, _)| *place != name.leg);
@@ -258,22 +266,14 @@ impl Ledger {
         found.map_or(Ok(marks.is_some()), |earlier| Err(earlier.into_error(name)))
     }
 
-    /// Marks a new leg as this hold's. Returns whether the mark has its row to itself.
-    pub(super) fn mark_new(
-        &mut self,
-        name: LegName<'_>,
-        terms: (u64, i64),
-        hold: u64,
-        witness: Option<u64>,
-    ) -> Result<bool> {
+    /// Marks a new leg as this hold's.
+    pub(super) fn mark_new(&mut self, name: LegName<'_>, hold: u64, is_sole: bool) {
         let mark = -hold.cast_signed();
-        if self.check_new(name, terms, witness)? {
+        if is_sole {
+            self.marks.insert(&self.key(name), &vec![(name.leg, mark)]);
+        } else {
             self.mark(name, None, Some(mark));
-            return Ok(false);
         }
-        self.has_unnamed |= name.escrow == UNNAMED;
-        self.marks.insert(&self.key(name), &vec![(name.leg, mark)]);
-        Ok(true)
     }
 
     /// Makes a hold's mark that of its entry, or removes it.
@@ -283,11 +283,6 @@ impl Ledger {
             (Some(key), None) => _ = self.marks.remove(&key),
             (None, entry) => self.mark(hold.name(), Some(-number.cast_signed()), entry),
         }
-    }
-
-    /// Adds to the refusal of a leg that has no mark that the ledger never met it, if it has all its marks.
-    pub(super) fn decline_new(&self, refusal: Error) -> Error {
-        if self.unmarked == 0 { refusal.with_data(&Earlier::Never) } else { refusal }
     }
 
     /// The statement entry that has already applied a leg which an operator wants applied, if there is one.
@@ -354,8 +349,12 @@ impl Ledger {
     }
 
     pub(super) fn check_marked(&self) -> Result<()> {
-        let caught_up = self.unmarked == 0 && self.unreviewed.is_none();
-        ensure!(caught_up, "the ledger is still reading its statement and holds; try again shortly");
+        ensure!(self.unmarked == 0 && self.unreviewed.is_none(), "{STILL_READING}");
         Ok(())
+    }
+
+    /// A repeat of what version 0.3 applied can be told only once that has its marks.
+    pub(super) fn check_statement_is_read(&self) -> Result<()> {
+        if self.unmarked == 0 { Ok(()) } else { Err(closure::for_now(STILL_READING.to_owned())) }
     }
 }

@@ -38,19 +38,26 @@ impl Ledger {
             // A follower on the old code must read before the new code writes.
             ledger.feed.wake();
             if ledger.counts.salt == 0 {
-                ledger.take_over();
+                ledger.adopt();
             }
             // Whoever has a teller of version 0.3 could otherwise move any money.
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS)?;
             }
             ledger.await_every_escrow();
+            ledger.begin_keys();
             ledger.set_closure_alarm();
             ledger.begin_upkeep(this)
         })
     }
 
-    fn take_over(&mut self) {
+    /// [`Vat::TAKE_OVER`].
+    pub(super) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
+        const PUT_OFF: &str = "reserve_after_roll_call";
+        Ok((call.method == PUT_OFF).then(|| Restart::new(PUT_OFF, ())))
+    }
+
+    fn adopt(&mut self) {
         (self.counts.salt, self.counts.open_in) = (random() | 1, Self::first_open_in());
         self.feed.note_incarnation();
         (self.unmarked, self.unreviewed) = (self.feed.last(), Some(0));
@@ -68,8 +75,10 @@ impl Ledger {
     pub(super) fn upkeep_slice(&mut self) -> bool {
         if let Some(after) = self.unreviewed {
             self.review_holds(after);
-        } else if self.unmarked == 0 {
-            return true;
+        }
+        // So that no hold lacks its mark once no entry does.
+        if self.unreviewed.is_some() {
+            return false;
         }
         // The newest come first, since they are the ones that a restored escrow has forgotten.
         for number in (1..=self.unmarked).rev().take(SLICE_ROWS) {

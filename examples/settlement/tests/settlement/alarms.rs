@@ -67,7 +67,10 @@ fn holds_that_share_an_alarm_keep_it_until_the_last_of_them_ends() {
     let reserve = |(id, timeout_ms): (&str, u64)| {
         let (witness, name) = (ledger.reference().cast(), Some("by hand".to_owned()));
         world.remote(
-            ledger.reserve(id, 0, 1, -1, witness, None, name, None, Some(timeout_ms), None).wait().unwrap(),
+            ledger
+                .reserve(id, 0, 1, -1, witness, None, name, None, Some(timeout_ms), Some(1))
+                .wait()
+                .unwrap(),
         )
     };
     let [a, b, long, c, d] =

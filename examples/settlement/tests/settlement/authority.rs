@@ -23,7 +23,7 @@ fn nothing_that_a_client_or_a_back_office_holds_can_reserve_or_administer() {
         market.escrow.reader().wait().unwrap().cast(),
         market.ledgers[0].reader().wait().unwrap().cast(),
     ];
-    let methods = "reserve receipt greet commit adjust resolve open_accounts mandate shift_position connect teller \
+    let methods = "reserve refund receipt greet commit adjust resolve open_accounts mandate shift_position connect teller \
                    desk prune upkeep decide insist";
     for (reference, method) in held.iter().flat_map(|it| methods.split(' ').map(move |method| (it, method))) {
         let error = world.remote(*reference).call::<Any>(method, ()).wait().unwrap_err();
@@ -75,8 +75,10 @@ fn a_mandate_and_a_teller_debit_only_their_own_accounts() {
         let legs = vec![Leg::new(teller, account, -amount), Leg::new(market.tellers[1], 2, amount)];
         market.escrow.settle(Settlement::new(id, legs))
     };
-    assert_eq!(reason(pay("a", market.tellers[0], 3, 5)), "leg 0: the mandate `hub` may not debit account 3");
-    assert_eq!(reason(pay("b", narrow, 3, 5)), "leg 0: the mandate `hub` may not debit account 3");
+    for teller in [market.tellers[0], narrow] {
+        let refusal = pay("a", teller, 3, 5).wait().unwrap_err();
+        assert!(refusal.message().starts_with("leg 0: the mandate `hub` may not debit account 3"));
+    }
     assert_eq!(reason(pay("c", narrow, 1, -5)), "leg 0: the mandate `hub` may not credit account 1");
     assert_eq!(
         pay("d", narrow, 2, 5).wait().unwrap_err().message(),
@@ -100,7 +102,18 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
     let mandate = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
     let reserve = |id, amount| {
         let hold = mandate
-            .reserve(id, 0, 1, amount, mandate.reference().cast(), None, None, None, None, None)
+            .reserve(
+                id,
+                0,
+                1,
+                amount,
+                mandate.reference().cast(),
+                None,
+                Some("own".to_owned()),
+                None,
+                None,
+                Some(1),
+            )
             .wait();
         hold.map(|hold| world.remote(hold)).map_err(|error| error.to_string())
     };
@@ -115,8 +128,11 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
     ledger.revoke_mandate("rogue").wait().unwrap();
     ledger.renew_mandate("rogue").wait().unwrap();
     let again = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
-    let reserve =
-        |id| again.reserve(id, 0, 1, 1, again.reference().cast(), None, None, None, None, None).wait();
+    let reserve = |id| {
+        again
+            .reserve(id, 0, 1, 1, again.reference().cast(), None, Some("own".to_owned()), None, None, Some(1))
+            .wait()
+    };
     assert_eq!(reserve("f").err().map(|error| error.to_string()), refused);
     assert_eq!(ledger.shift_position("rogue", -100).wait().unwrap().net, 0);
     assert!(reserve("g").is_ok());
@@ -132,7 +148,7 @@ fn a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_en
     assert_eq!(market.ledgers[0].revoke_mandate("hub").wait().unwrap().held, 250);
     world.heal();
     assert_eq!(begun.wait().unwrap().outcome, Outcome::Committed);
-    assert!(reason(market.settle("later", 5)).starts_with("leg 0: Revoked"));
+    assert!(market.settle("later", 5).wait().unwrap_err().message().starts_with("leg 0: Revoked"));
 
     // The same tellers lead to a new mandate.
     assert!(market.ledgers[0].mandate("hub", any_terms()).wait().unwrap_err().message().contains("revoked"));
@@ -141,4 +157,18 @@ fn a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_en
     assert_eq!(market.settle("again", 5).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.ledgers[0].mandates(None, None).wait().unwrap().rows[0].net, -255);
     market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_page_of_wide_mandates_fits_in_a_message() {
+    let world = sandboxed();
+    let ledger = Market::built(&world).ledgers[0];
+    let wide = Accounts((0..100).map(|range| (u64::MAX - range, u64::MAX)).collect());
+    for name in 0..600 {
+        let terms = Terms { debit: wide.clone(), credit: Some(wide.clone()), limit: 0 };
+        ledger.mandate(name.to_string(), terms).wait().unwrap();
+    }
+    let page = |after: Option<String>| ledger.mandates(after, None).wait().unwrap();
+    let pages = std::iter::successors(Some(page(None)), |last| last.next.clone().map(Some).map(page));
+    assert_eq!(pages.map(|page| page.rows.len()).sum::<usize>(), 601);
 }

@@ -100,28 +100,22 @@ fn a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopen
 }
 
 #[test]
-fn so_it_is_if_that_escrow_has_first_connected_it_under_another_name_or_been_admitted() {
-    for is_admitted in [false, true] {
-        let world = World::new();
-        let mut market = Market::native(&world);
-        market.settle("all of it", OPENING).wait().unwrap();
-        world.wipe(market.banks[0]);
-        [market.banks[0]] = world.kernels();
-        let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
-        heir.open_accounts(1, 3, OPENING, None).wait().unwrap();
-        market.ledgers[0] = heir;
-        if is_admitted {
-            heir.admit(market.escrow.name().wait().unwrap()).wait().unwrap();
-        } else {
-            for mandate in ["hub", "another"] {
-                let mandate = heir.mandate(mandate, any_terms()).wait().unwrap();
-                market.escrow.connect("spare", mandate).wait().unwrap();
-            }
-        }
-        assert_eq!(market.alarms(market.banks[0]), []);
-        market.connect(market.escrow);
-        assert!(market.settle("again", OPENING).wait().unwrap_err().message().contains("`reopen`"));
+fn so_it_is_if_that_escrow_has_first_connected_it_under_another_name() {
+    let world = World::new();
+    let mut market = Market::native(&world);
+    market.settle("all of it", OPENING).wait().unwrap();
+    world.wipe(market.banks[0]);
+    [market.banks[0]] = world.kernels();
+    let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+    heir.open_accounts(1, 3, OPENING, None).wait().unwrap();
+    market.ledgers[0] = heir;
+    for mandate in ["hub", "another"] {
+        let mandate = heir.mandate(mandate, any_terms()).wait().unwrap();
+        market.escrow.connect("spare", mandate).wait().unwrap();
     }
+    assert_eq!(market.alarms(market.banks[0]), []);
+    market.connect(market.escrow);
+    assert!(market.settle("again", OPENING).wait().unwrap_err().message().contains("`reopen`"));
 }
 
 /// Each leaves the kernel without what was deployed after the backup.
@@ -154,68 +148,6 @@ fn a_ledger_that_is_deployed_after_a_loss_takes_no_direct_leg_until_it_is_reopen
 }
 
 #[test]
-fn an_escrow_that_is_deployed_after_a_loss_settles_nothing_until_its_operator_says_whose_place_it_takes() {
-    for (lose, is_heir) in LOSSES.into_iter().flat_map(|lose| [(lose, true), (lose, false)]) {
-        let world = World::new();
-        let mut market = Market::direct(&world, escrow::run, ledger::run);
-        [market.hub] = world.kernels();
-        let backup = world.backup(market.hub);
-        market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
-        market.connect_roots(market.escrow);
-        market.settle("x", 250).wait().unwrap();
-        let name = market.escrow.name().wait().unwrap();
-        lose(&world, market.hub, &backup);
-
-        market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
-        market.escrow.reconciled().wait().unwrap();
-        let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
-        market.tellers = mandates.map(Ref::cast);
-        let refusals =
-            [market.settle("x", 250).wait().err(), market.escrow.connect("east", mandates[0]).wait().err()];
-        assert!(
-            refusals.iter().all(|it| it.as_ref().unwrap().message().contains("`replace`")),
-            "{refusals:?}"
-        );
-        assert_eq!(market.alarms(market.hub), [("unnamed_escrow".to_owned(), 1)]);
-
-        if is_heir { market.escrow.replace(&name).wait() } else { market.escrow.never_restored().wait() }
-            .unwrap();
-        assert!(market.escrow.replace("another").wait().is_err());
-        market.tellers = market.connect(market.escrow);
-        if is_heir {
-            market.assert_nothing_frozen_once_reconciled();
-        }
-        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-        assert_eq!(market.balances()[0], OPENING - if is_heir { 250 } else { 500 });
-        market.assert_nothing_frozen();
-    }
-}
-
-#[test]
-fn an_escrow_that_had_no_name_in_its_backup_comes_to_the_same_one_and_counts_as_restored() {
-    let world = World::new();
-    let mut market = Market::direct(&world, escrow::run, ledger::run);
-    [market.hub] = world.kernels();
-    world.wipe(market.hub);
-    market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
-    let backup = world.backup(market.hub);
-    let pay = |market: &mut Market| {
-        market.escrow.never_restored().wait().unwrap();
-        market.tellers = market.connect(market.escrow);
-        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-        assert_eq!(market.balances()[0], OPENING - 250);
-        market.escrow.name().wait().unwrap()
-    };
-    let name = pay(&mut market);
-    market.assert_nothing_frozen();
-
-    world.restore(market.hub, &backup);
-    assert_eq!(pay(&mut market), name);
-    assert_eq!(market.alarms(market.hub), [("unreconciled".to_owned(), 1)]);
-    market.assert_nothing_frozen_once_reconciled();
-}
-
-#[test]
 fn a_ledger_that_is_replaced_while_its_kernel_is_only_silent_is_closed_and_its_holds_are_not_believed() {
     for is_disconnected_first in [false, true] {
         let world = World::new();
@@ -225,7 +157,8 @@ fn a_ledger_that_is_replaced_while_its_kernel_is_only_silent_is_closed_and_its_h
             .escrow
             .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 250) });
         world.run();
-        world.crash(market.banks[0]);
+        let lost = market.banks[0];
+        world.crash(lost);
         if is_disconnected_first {
             market.escrow.disconnect(NAMES[0]).wait().unwrap();
         }
@@ -238,7 +171,10 @@ fn a_ledger_that_is_replaced_while_its_kernel_is_only_silent_is_closed_and_its_h
         assert!(!status().funded);
         keeper.fulfil(Vec::new()).wait().unwrap();
         world.advance(Duration::from_secs(70));
-        assert_eq!((status().outcome, market.open_holds(1)), (Outcome::Refunded, 0));
+        assert_eq!((status().outcome, market.open_holds(1)), (Outcome::Pending, 0));
+        world.admin(market.hub, Command::RetirePeer { peer: lost.id() }).unwrap();
+        world.advance(Duration::from_secs(1));
+        assert_eq!(market.outcome("x"), None);
     }
 }
 

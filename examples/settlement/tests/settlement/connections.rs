@@ -7,9 +7,6 @@ use super::{
     *,
 };
 
-/// The last that settled with ledgers which it had not connected.
-pub const ESCROW_0_5: &[u8] = include_bytes!("../0.5.0/escrow.wasm");
-
 #[test]
 fn a_ledger_that_takes_a_lost_ones_place_spends_nothing_until_it_is_put_right() {
     let world = World::new();
@@ -91,7 +88,7 @@ fn what_0_5_had_connected_may_be_named_by_its_mandate_after_the_upgrade() {
 fn a_deal_that_0_5_funded_at_unconnected_ledgers_commits_only_if_they_all_answer() {
     for (is_silent, outcome) in [(false, Outcome::Committed), (true, Outcome::Refunded)] {
         let world = sandboxed();
-        let market = Market::direct(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
+        let market = Market::direct(&world, ESCROW_0_5, LEDGER_0_5);
         let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
         let when = Some(keeper.open().wait().unwrap().0);
         market.escrow.settle(Settlement { when, ..market.swap("x", 250) });

@@ -22,9 +22,9 @@ impl Vm for Counted {
 }
 
 pub fn counted() -> (World, Counts) {
-    let (compiler, counts) = (Compiler::new(None).unwrap(), Counts::default());
+    let counts = Counts::default();
     let shared = counts.clone();
-    (World::new().with_vm(move || Box::new(Counted(Sandbox::new(compiler.clone()), shared.clone()))), counts)
+    (World::new().with_vm(move || Box::new(Counted(sandbox(), shared.clone()))), counts)
 }
 
 #[test]
@@ -80,4 +80,20 @@ fn a_page_of_settlements_is_a_walk_with_few_look_ups() {
     assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows[1..], statuses);
     // A call to the host counts for 96 bytes, and these records have about 60.
     assert!(charged.get() < 100 * 200, "{}", charged.get());
+}
+
+#[test]
+fn a_deal_wakes_its_escrow_no_more_often_for_more_legs() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let when = Some(market.condition("when"));
+    let [few, many] = [20, 200].map(|legs| {
+        let before = world.status(market.hub).counters.cranks;
+        let deal = Settlement::new(legs.to_string(), vec![Leg::new(market.tellers[0], 1, 0); legs]);
+        market.escrow.settle(Settlement { when, ..deal });
+        world.run();
+        assert!(market.escrow.status(legs.to_string()).wait().unwrap().unwrap().funded);
+        world.status(market.hub).counters.cranks - before
+    });
+    assert_eq!(few, many);
 }

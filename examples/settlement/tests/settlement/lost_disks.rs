@@ -207,7 +207,7 @@ fn a_settlement_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_anot
     let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
     market.escrow.connect(NAMES[0], mandate).wait().unwrap();
     world.heal();
-    assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+    assert!(settling.wait().unwrap_err().message().contains("its hold was lost"));
     assert_eq!(market.balances(), [1000, 1000]);
 }
 
@@ -290,7 +290,7 @@ fn a_settlement_does_not_commit_on_a_lost_hold_whose_mandate_was_revoked() {
 
 /// The escrow is restored from before its decision on the direct legs of `x`. If it was paid, only the first ledger knows.
 fn forget_direct_legs(world: &World, was_paid: bool) -> Market<'_> {
-    let market = Market::direct(world, connections::ESCROW_0_5, ledger::run);
+    let market = Market::direct(world, ESCROW_0_5, LEDGER_0_5);
     world.cut(market.hub, market.banks[0]);
     market.settle("x", 250);
     world.run();

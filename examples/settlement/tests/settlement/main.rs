@@ -7,12 +7,14 @@ mod connections;
 mod cost;
 mod deadlines;
 mod early;
+mod elsewhere;
 mod faults;
 mod left_by_0_4;
+mod left_by_0_5;
 mod lost_disks;
 mod model;
-mod newcomers;
 mod once;
+mod releases;
 mod repeats;
 mod room;
 mod settling;
@@ -20,6 +22,9 @@ mod stopped;
 mod upgrade;
 mod waiting;
 
+use std::sync::LazyLock;
+
+use releases::*;
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::{Any, Promise, Ref, Target};
 use vatkeep_settlement::*;
@@ -44,9 +49,14 @@ struct Market<'w> {
     tellers: [Ref<Teller>; 2],
 }
 
+/// Compiling a module takes longer than most tests, so all share one compiler.
+fn sandbox() -> Sandbox {
+    static COMPILER: LazyLock<Compiler> = LazyLock::new(|| Compiler::new(None).unwrap());
+    Sandbox::new(COMPILER.clone())
+}
+
 fn sandboxed() -> World {
-    let compiler = Compiler::new(None).unwrap();
-    World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())))
+    World::new().with_vm(|| Box::new(sandbox()))
 }
 
 impl<'w> Market<'w> {
@@ -76,18 +86,6 @@ impl<'w> Market<'w> {
     /// Its legs name the ledgers' roots.
     fn direct(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
         Self::deployed(world, escrow, ledger).introduced()
-    }
-
-    /// A new escrow needs its operator's word before it uses a ledger of version 0.4.
-    fn vouched(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
-        let market = Self::deployed(world, escrow, ledger);
-        market.escrow.never_restored().wait().unwrap();
-        market.introduced()
-    }
-
-    fn with_last_ledgers(world: &'w World) -> Self {
-        let market = Self::vouched(world, vatkeep_vats::ESCROW, upgrade::LAST_LEDGER);
-        Self { tellers: market.connect(market.escrow), ..market }
     }
 
     fn deployed(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {

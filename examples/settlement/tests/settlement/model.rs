@@ -438,7 +438,7 @@ fn run_seeds(is_direct: bool) {
 #[test]
 fn the_manual_does_not_take_half_of_an_exchange_with_direct_legs_for_the_whole() {
     let world = sandboxed();
-    let market = Market::vouched(&world, vatkeep_vats::ESCROW, upgrade::LAST_LEDGER);
+    let market = Market::direct(&world, escrow_0_4(), ledger_0_4());
     let Market { hub, banks, ledgers, tellers, .. } = market;
     let backup = world.backup(hub);
     world.cut(hub, banks[0]);

@@ -126,10 +126,10 @@ fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
 }
 
 #[test]
-fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
+fn a_payees_refusal_does_not_make_a_refund_of_what_was_paid() {
     let world = World::new();
     let market = forgetful(&world);
-    // A ledger that had no part in it declines at once, and the other answers after the refund.
+    // A ledger that had no part in it declines at once, and the payer's answers later.
     let third = world.deploy::<Ledger>(market.hub, "third", ledger::run, ());
     third.reopen().wait().unwrap();
     let mut repeat = market.swap("x", 250);
@@ -138,22 +138,22 @@ fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
     let settling = market.escrow.settle(repeat);
     world.run();
     world.heal();
-    let status = settling.wait().unwrap();
-    assert_eq!((status.outcome, status.applied, status.in_doubt), (Outcome::Refunded, false, vec![0]));
+    settling.wait().unwrap_err();
+    assert_eq!((market.outcome("x"), market.balances()), (None, [750, 1250]));
 }
 
 #[test]
-fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
+fn two_payers_equal_ids_do_not_collide_even_after_a_restore() {
     let world = World::new();
     let market = Market::native(&world);
     let second = world.deploy::<Escrow>(market.hub, "second", escrow::run, ());
     let tellers = market.connect(second);
     let backup = world.backup(market.banks[1]);
-    let swap = |id| Settlement::new(id, vec![Leg::new(tellers[0], 1, -100), Leg::new(tellers[1], 2, 100)]);
+    let swap = |id| Settlement::new(id, vec![Leg::new(tellers[0], 3, -100), Leg::new(tellers[1], 2, 100)]);
     for settling in [market.settle("x", 100), second.settle(swap("x"))] {
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
     }
-    assert_eq!(market.balances(), [800, 1200]);
+    assert_eq!(market.balances(), [900, 1200]);
 
     world.restore(market.banks[1], &backup);
     let ledger = market.ledgers[1];
@@ -176,22 +176,8 @@ fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
     for settling in [market.settle("y", 100), second.settle(swap("y"))] {
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
     }
-    assert_eq!(market.balances(), [600, 1400]);
+    assert_eq!(market.balances(), [800, 1400]);
     market.assert_nothing_frozen();
-}
-
-#[test]
-fn an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again() {
-    let world = World::new();
-    let market = Market::native(&world);
-    market.settle("x", 250).wait().unwrap();
-    let name = statement(market.ledgers[0]).pop().unwrap().escrow.unwrap();
-    world.wipe(market.hub);
-    let escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, (name,));
-    assert!(escrow.never_restored().wait().unwrap_err().message().ends_with("took another's place"));
-    let market = Market { escrow, tellers: market.connect(escrow), ..market };
-    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-    assert_eq!(market.balances(), [750, 1250]);
 }
 
 #[test]
@@ -202,7 +188,7 @@ fn a_ledgers_word_that_an_id_was_paid_counts_for_more_than_an_escrows_that_it_ha
     for (id, escrow, outcome) in [("its own", name, Some(Outcome::Committed)), ("anyone's", None, None)] {
         for (leg, account, amount) in [(0, 1, -5), (1, 2, 5)] {
             let ledger = market.ledgers[leg as usize];
-            ledger.adjust(id, leg, account, amount, "by hand", &escrow, None, None).wait().unwrap();
+            ledger.adjust(id, leg, account, amount, "by hand", &escrow, None, Some(2)).wait().unwrap();
         }
         assert_eq!(market.settle(id, 5).wait().ok().map(|status| status.outcome), outcome);
     }
@@ -250,12 +236,12 @@ fn one_witness_may_give_several_names_and_each_has_its_own_legs() {
     let (ledger, witness) = (market.ledgers[0], market.escrow.reference().cast());
     let reserve = |name: Option<&str>| {
         ledger
-            .reserve(UUID, 0, 1, -1, witness, None, name.map(str::to_owned), None, None, None)
+            .reserve(UUID, 0, 1, 1, witness, None, name.map(str::to_owned), None, None, Some(2))
             .wait()
             .is_ok()
     };
     let names = [Some("a"), Some("b"), None, Some("a"), Some("b"), Some("")];
-    assert_eq!(names.map(reserve), [true, true, true, false, false, false]);
+    assert_eq!(names.map(reserve), [true, true, false, false, false, false]);
     let holds = ledger.holds(None, None).wait().unwrap().rows;
-    assert!(holds.iter().map(|hold| hold.escrow.as_deref()).eq(names.into_iter().take(3)));
+    assert!(holds.iter().map(|hold| hold.escrow.as_deref()).eq(names.into_iter().take(2)));
 }

@@ -33,12 +33,9 @@ fn a_repeat_of_a_paid_id_that_reaches_no_ledger_is_never_refunded() {
     market.cut_off_the_hub();
     let repeat = market.settle("x", 250);
     world.advance(Duration::from_secs(90));
-    assert_ne!(market.outcome("x"), Some(Outcome::Refunded));
+    assert_eq!(market.outcome("x"), Some(Outcome::Pending));
     world.heal();
-    assert!(repeat.wait().unwrap_err().message().contains("no ledger has said whether `x` was settled"));
-    assert_eq!(market.outcome("x"), None);
-
-    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(repeat.wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
     market.assert_nothing_frozen_once_reconciled();
 }
@@ -178,19 +175,6 @@ fn the_surviving_half_of_an_exchange_with_direct_legs_does_not_pass_for_the_whol
     assert!(repeat_the_surviving_half(&market, || ()).unwrap_err().message().contains("are not these"));
     let lines = statement(market.ledgers[0]).into_iter().filter(|line| line.id.is_some());
     assert_eq!(lines.map(|line| line.legs).collect::<Vec<_>>(), [Some(4); 2]);
-}
-
-#[test]
-fn nor_does_it_if_a_module_of_0_4_took_part_and_so_nothing_says_how_many_legs_it_had() {
-    use upgrade::{LAST_ESCROW, LAST_LEDGER};
-    use vatkeep_vats::{ESCROW, LEDGER};
-    for (escrow, ledger) in [(LAST_ESCROW, LEDGER), (ESCROW, LAST_LEDGER)] {
-        let world = sandboxed();
-        let market = Market::vouched(&world, escrow, ledger);
-        let refusal = repeat_the_surviving_half(&market, || (0..3).for_each(|part| market.upgrade(part)));
-        assert!(refusal.unwrap_err().message().contains("perhaps more"));
-        assert_eq!(market.outcome("x"), None);
-    }
 }
 
 #[test]

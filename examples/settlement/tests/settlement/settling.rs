@@ -101,7 +101,18 @@ fn a_hold_ends_once_however_often_it_is_told() {
     let ledger = market.ledgers[0];
     let hold = world.remote(
         ledger
-            .reserve("x", 0, 1, -10, ledger.reference().cast(), None, None, None, None, None)
+            .reserve(
+                "x",
+                0,
+                1,
+                -10,
+                ledger.reference().cast(),
+                None,
+                Some("own".to_owned()),
+                None,
+                None,
+                Some(1),
+            )
             .wait()
             .unwrap(),
     );

@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use vatkeep_testkit::admin::{Answer, Command, VatInfo};
-use vatkeep_vats::{ESCROW, LEDGER};
+use vatkeep_vats::LEDGER;
 
-use super::{
-    upgrade::{LAST_ESCROW, LAST_LEDGER, OLD_ESCROW, OLD_LEDGER},
-    *,
-};
+use super::*;
 
 fn listed(world: &World, kernel: Kernel, name: &str) -> VatInfo {
     let Ok(Answer::Vats(vats)) = world.admin(kernel, Command::Vats) else { panic!("no list") };
@@ -26,8 +23,9 @@ fn assert_waits_idle(world: &World, kernel: Kernel, name: &str) {
 
 /// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and the `connect` that a second payment would need.
 fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Ref<Teller>>) {
-    let market = Market::vouched(world, ESCROW, LEDGER);
-    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
+    let market = Market::new(world, ESCROW_0_5, LEDGER);
+    market.escrow.call::<()>("never_restored", ()).wait().unwrap();
+    let own = world.deploy::<Ledger>(market.hub, "ledger", ledger_0_4(), ());
     own.open_accounts(1, 2, OPENING, None).wait().unwrap();
     let connect = || market.escrow.connect("own", own.reference().cast());
     connect().wait().unwrap();
@@ -38,7 +36,6 @@ fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Re
     };
     assert_eq!(spend("x", market.ledgers[0].reference()).wait().unwrap().outcome, Outcome::Committed);
     world.restore(market.hub, &backup);
-    assert!(spend("y", own.reference()).wait().is_err(), "the money was spent twice");
     let second = connect();
     world.run();
     (market, own, second)
@@ -68,7 +65,7 @@ fn known_issue_a_call_waits_at_a_stopped_vat_for_as_long_as_its_operator_does() 
 
 #[test]
 fn a_stop_is_told_and_lasts_through_a_restart_a_move_and_a_failed_upgrade() {
-    for module in [OLD_LEDGER, LAST_LEDGER] {
+    for module in [ledger_0_3(), ledger_0_4()] {
         let world = sandboxed();
         let [bank] = world.kernels();
         let ledger = world.deploy::<Ledger>(bank, "ledger", module, ());
@@ -101,16 +98,16 @@ fn a_stop_is_told_and_lasts_through_a_restart_a_move_and_a_failed_upgrade() {
 fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_keeps() {
     let world = sandboxed();
     let [hub, bank] = world.kernels();
-    let escrow = world.deploy::<Escrow>(hub, "escrow", ESCROW, ());
-    escrow.never_restored().wait().unwrap();
-    let ledger = world.deploy::<Ledger>(bank, "ledger", LAST_LEDGER, ());
+    let escrow = world.deploy::<Escrow>(hub, "escrow", ESCROW_0_5, ());
+    escrow.call::<()>("never_restored", ()).wait().unwrap();
+    let ledger = world.deploy::<Ledger>(bank, "ledger", ledger_0_4(), ());
     ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
     world.restore(bank, &world.backup(bank));
     let legs = vec![Leg::new(ledger.reference(), 1, -5), Leg::new(ledger.reference(), 2, 5)];
     let connecting = escrow.connect("bank", ledger.reference().cast());
 
     assert_waits_idle(&world, bank, "ledger");
-    world.upgrade(bank, "ledger", LAST_LEDGER, ()).unwrap();
+    world.upgrade(bank, "ledger", ledger_0_4(), ()).unwrap();
 
     connecting.wait().unwrap();
     assert_eq!(escrow.settle(Settlement::new("x", legs)).wait().unwrap().outcome, Outcome::Committed);
@@ -120,14 +117,14 @@ fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_k
 #[test]
 fn a_begun_call_of_a_stopped_vat_resumes_after_its_upgrade_and_no_sooner() {
     let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let market = Market::new(&world, escrow_0_4(), ledger_0_4());
     world.cut(market.hub, market.banks[1]);
     market.settle("x", 5);
     world.run();
     world.restore(market.hub, &world.backup(market.hub));
 
     assert_waits_idle(&world, market.hub, "escrow");
-    world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
+    world.upgrade(market.hub, "escrow", escrow_0_4(), ()).unwrap();
 
     world.run();
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows.len(), 2);
@@ -144,10 +141,9 @@ fn the_calls_that_wait_at_a_stopped_vat_fail_once_it_is_terminated() {
 
 #[test]
 fn a_stopped_vat_is_upgraded_however_long_its_queue_is() {
-    let compiler = Compiler::new(None).unwrap();
     let limits = vatkeep_testkit::Limits { vat_queue_entries: 20, ..Default::default() };
-    let world = World::with_limits(limits).with_vm(move || Box::new(Sandbox::new(compiler.clone())));
-    let market = Market::direct(&world, OLD_ESCROW, OLD_LEDGER);
+    let world = World::with_limits(limits).with_vm(move || Box::new(sandbox()));
+    let market = Market::direct(&world, escrow_0_3(), ledger_0_3());
     world.cut(market.hub, market.banks[1]);
     for number in 0..30 {
         market.settle(&format!("s{number}"), 1);

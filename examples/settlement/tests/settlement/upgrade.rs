@@ -1,4 +1,4 @@
-//! Upgrades, above all from the modules that versions 0.3.0 and 0.4.0 shipped.
+//! Upgrades, above all from the modules that earlier versions shipped.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,15 +11,10 @@ use vatkeep_vats::{ESCROW, LEDGER};
 
 use super::{conditions::ConditionsCalls, *};
 
-pub const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
-pub const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
-pub const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
-pub const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
-
 impl<'w> Market<'w> {
     /// As the manual of version 0.3 had it.
     fn old(world: &'w World) -> Self {
-        let market = Self::direct(world, OLD_ESCROW, OLD_LEDGER);
+        let market = Self::direct(world, escrow_0_3(), ledger_0_3());
         Self { tellers: market.ledgers.map(|ledger| ledger.call("teller", ()).wait().unwrap()), ..market }
     }
 
@@ -49,11 +44,9 @@ fn an_upgrade_to_the_wrong_module_changes_nothing() {
 
 #[test]
 fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
-    let compiler = Compiler::new(None).unwrap();
     for order in [[0, 1, 2], [1, 0, 2], [2, 1, 0]] {
-        let compiler = compiler.clone();
-        let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
-        let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+        let world = sandboxed();
+        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
         for part in order {
             market.commit(&format!("before {part}"), 1);
             world.cut(market.hub, market.banks[1]);
@@ -82,7 +75,7 @@ fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
 #[test]
 fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_or_cancelled() {
     let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
     let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
     let [cancelled, paid] = ["cancelled", "paid"].map(|id| {
         market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, 5) })
@@ -96,21 +89,6 @@ fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_o
     assert_eq!(cancelled.wait().unwrap().outcome, Outcome::Refunded);
     world.run();
     assert_eq!((market.balances(), market.open_holds(0)), ([995, 1005], 0));
-}
-
-#[test]
-fn a_restored_escrow_refuses_a_repeat_until_its_ledgers_can_say_which_legs_they_have() {
-    let world = sandboxed();
-    let market = Market::with_last_ledgers(&world);
-    let backup = world.backup(market.hub);
-    market.commit("x", 250);
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
-    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("must be upgraded"));
-    _ = [1, 2].map(|part| market.upgrade(part));
-    market.escrow.reconciled().wait().unwrap();
-    market.commit("x", 250);
-    assert_eq!(market.balances(), [750, 1250]);
 }
 
 #[test]
@@ -131,7 +109,7 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
     assert_eq!((listed().len(), old.escrow.settlements(None, None).wait().unwrap().rows.len()), (3, 3));
 
     let connect = || old.escrow.connect(NAMES[0], old.tellers[0].cast()).wait().unwrap_err();
-    assert!(connect().message().contains("older than 0.4"));
+    assert!(connect().message().contains("older than 0.5"));
     assert!(desk.settle(old.swap("new", 1)).wait().unwrap_err().message().contains("not a teller"));
     _ = [1, 2].map(|part| old.upgrade(part));
     assert!(connect().message().contains("a teller of version 0.3"));
@@ -148,24 +126,8 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
 }
 
 #[test]
-fn an_heir_does_not_pay_an_old_id_again_in_any_order_while_the_lost_escrow_is_not_missed() {
-    let world = sandboxed();
-    let old = Market::old(&world);
-    old.commit("x", 250);
-    _ = [0, 1, 2].map(|part| old.upgrade(part));
-    let name = old.escrow.name().wait().unwrap();
-    let escrow = world.deploy::<Escrow>(old.hub, "heir", ESCROW, (name,));
-    let market = Market { escrow, tellers: old.connect(escrow), ..old };
-    escrow.reconciled().wait().unwrap();
-    let mut repeat = market.swap("x", 250);
-    repeat.legs.reverse();
-    assert_eq!(escrow.settle(repeat).wait().unwrap().outcome, Outcome::Committed);
-    assert_eq!(market.balances(), [750, 1250]);
-}
-
-#[test]
 fn a_pruned_old_line_does_not_pass_for_another_escrows_leg() {
-    for pruner in [LAST_LEDGER, LEDGER] {
+    for pruner in [ledger_0_4(), LEDGER] {
         let world = sandboxed();
         let market = Market::old(&world);
         market.commit("x", 250);
@@ -194,24 +156,18 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
         None
     );
 
-    for (upgraded, outcome) in [(false, Outcome::Refunded), (true, Outcome::Committed)] {
-        world.restore(market.hub, &backup);
-        world.run();
-        world.upgrade(market.hub, "escrow", if upgraded { ESCROW } else { OLD_ESCROW }, ()).unwrap();
-        if upgraded {
-            market.connect(market.escrow);
-            market.escrow.reconciled().wait().unwrap();
-        }
-        market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
-        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, outcome);
-        assert_eq!(market.balances(), [750, 1250]);
-    }
+    world.restore(market.hub, &backup);
+    market.upgrade(0);
+    market.tellers = market.connect(market.escrow);
+    let refusal = market.exchange("x", &[(1, 2, 250), (0, 1, -250)]).wait().unwrap_err();
+    assert!(refusal.message().contains("which was committed"), "{refusal}");
+    assert_eq!(market.balances(), [750, 1250]);
 }
 
 #[test]
 fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
     let world = sandboxed();
-    let market = Market::direct(&world, OLD_ESCROW, OLD_LEDGER);
+    let market = Market::direct(&world, escrow_0_3(), ledger_0_3());
     let (open, adjusted) = (UUID.replace('6', "7"), UUID.replace('6', "8"));
     market.commit(UUID, 250);
     let adjust =
@@ -220,11 +176,12 @@ fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
     world.cut(market.hub, market.banks[1]);
     let settling = market.settle(&open, 5);
     world.run();
-    _ = [0, 1, 2].map(|part| market.upgrade(part));
+    _ = [0, 1].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(5));
     assert_eq!(adjust(&open, -5).unwrap_err().message(), format!("leg 0 of `{open}` is on hold, as hold 2"));
     world.heal();
     assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    market.upgrade(2);
     world.advance(Duration::from_secs(5));
 
     for (id, amount, entry) in [(UUID, 250, 4), (&adjusted, 0, 5), (&open, 5, 6)] {
@@ -235,22 +192,6 @@ fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
     market.commit(&open, 5);
     assert_eq!(market.balances(), [745, 1255]);
     market.assert_nothing_frozen();
-}
-
-#[test]
-fn an_upgraded_escrow_needs_no_ledgers_word_for_a_refund_once_it_is_known_never_to_have_been_restored() {
-    let world = sandboxed();
-    let market = Market::old(&world);
-    market.upgrade(0);
-    _ = [1, 2].map(|part| market.upgrade(part));
-    let market = Market { tellers: market.connect(market.escrow), ..market };
-    _ = market.ledgers.map(|ledger| ledger.revoke_mandate("hub").wait().unwrap());
-    assert!(market.settle("x", 1).wait().unwrap_err().message().contains("no ledger has said"));
-    market.escrow.never_restored().wait().unwrap();
-    assert_eq!(market.settle("x", 1).wait().unwrap().outcome, Outcome::Refunded);
-
-    world.restore(market.hub, &world.backup(market.hub));
-    market.escrow.never_restored().wait().unwrap_err();
 }
 
 #[test]
@@ -285,21 +226,9 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_doubts_raise_alarms() {
 }
 
 #[test]
-fn no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has() {
-    let world = sandboxed();
-    let market = Market::with_last_ledgers(&world);
-    lost_disks::forget_the_decision(&market);
-    market.connect(market.escrow);
-    let resolve = |decision: Decision| market.escrow.resolve("x", 0, decision, "-").wait();
-    assert!(resolve(Decision::Release).unwrap_err().message().contains("must be upgraded"));
-    market.upgrade(2);
-    resolve(Decision::Commit).unwrap();
-}
-
-#[test]
 fn a_deal_of_the_last_version_in_a_currency_can_be_cancelled() {
     let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
     let euros = world.deploy::<Ledger>(market.banks[0], "euros", LEDGER, ("EUR",));
     euros.open_accounts(1, 2, OPENING, None).wait().unwrap();
     let mandate = euros.mandate("hub", any_terms()).wait().unwrap();
@@ -315,11 +244,11 @@ fn a_deal_of_the_last_version_in_a_currency_can_be_cancelled() {
 }
 
 #[test]
-fn a_sound_deal_of_the_last_version_stays_funded_though_its_escrow_was_once_restored() {
+fn a_sound_deal_of_0_4_stays_funded_though_its_escrow_was_once_restored() {
     let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let market = Market::new(&world, escrow_0_4(), ledger_0_4());
     world.restore(market.hub, &world.backup(market.hub));
-    world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
+    world.upgrade(market.hub, "escrow", escrow_0_4(), ()).unwrap();
     market.connect(market.escrow);
     market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
     world.run();
@@ -328,9 +257,12 @@ fn a_sound_deal_of_the_last_version_stays_funded_though_its_escrow_was_once_rest
     assert!(market.escrow.status("x").wait().unwrap().unwrap().funded);
 }
 
-/// The markets of versions 0.3 and 0.4.
-const EARLIER: [for<'w> fn(&'w World) -> Market<'w>; 2] =
-    [|world| Market::old(world), |world| Market::new(world, LAST_ESCROW, LAST_LEDGER)];
+/// The markets of versions 0.3, 0.4 and 0.5.
+pub const EARLIER: [for<'w> fn(&'w World) -> Market<'w>; 3] = [
+    |world| Market::old(world),
+    |world| Market::new(world, escrow_0_4(), ledger_0_4()),
+    |world| Market::new(world, ESCROW_0_5, LEDGER_0_5),
+];
 
 #[test]
 fn deals_of_earlier_versions_are_taken_over_and_refunded_once_a_hold_is_lost() {
@@ -386,13 +318,11 @@ fn a_settlement_of_an_earlier_version_does_not_commit_on_a_hold_that_was_lost_wh
 
 #[test]
 fn a_reserve_that_0_4_sent_again_to_a_ledger_of_0_3_is_ended_or_listed_after_the_upgrade() {
-    let compiler = Compiler::new(None).unwrap();
     let mut ends = Vec::new();
     for (steps, end) in (0..5).flat_map(|steps| ["healed", "fulfilled", "cancelled"].map(|end| (steps, end)))
     {
-        let compiler = compiler.clone();
-        let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
-        let mut market = Market::direct(&world, LAST_ESCROW, OLD_LEDGER);
+        let world = sandboxed();
+        let mut market = Market::direct(&world, escrow_0_4(), ledger_0_3());
         market.tellers[1] = market.tellers[0];
         let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
         let when = Some(keeper.open().wait().unwrap().0);
@@ -425,7 +355,7 @@ fn a_reserve_that_0_4_sent_again_to_a_ledger_of_0_3_is_ended_or_listed_after_the
         assert!(holds.iter().all(|hold| status.in_doubt.contains(&hold.leg)), "{end}: {status:?}, {holds:?}");
         ends.push((status.outcome, holds.is_empty()));
     }
-    assert_eq!(ends, [(Outcome::Committed, true), (Outcome::Refunded, false), (Outcome::Refunded, false)]);
+    assert_eq!(ends, [(Outcome::Committed, true), (Outcome::Pending, false), (Outcome::Pending, false)]);
 }
 
 #[test]
@@ -452,8 +382,11 @@ fn an_upgrade_to_the_same_module_offers_it_the_calls_that_are_still_on_old_code(
 fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_order() {
     for has_tellers in [false, true] {
         let world = sandboxed();
-        let market =
-            if has_tellers { Market::old(&world) } else { Market::direct(&world, OLD_ESCROW, OLD_LEDGER) };
+        let market = if has_tellers {
+            Market::old(&world)
+        } else {
+            Market::direct(&world, escrow_0_3(), ledger_0_3())
+        };
         world.cut(market.hub, market.banks[1]);
         let open = [10, 5000].map(|amount| market.settle(&format!("open {amount}"), amount));
         world.run();
@@ -462,38 +395,17 @@ fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_o
         world.heal();
         let [in_flight, short] = open.map(|it| it.wait().unwrap());
         assert_eq!((short.outcome, short.applied, in_flight.applied), (Outcome::Refunded, true, true));
-        let ended = (in_flight.outcome, in_flight.reason.as_deref(), market.balances());
-        if has_tellers {
-            assert_eq!(
-                ended,
-                (Outcome::Refunded, Some("leg 1: the mandate `0.3` has been revoked"), [1000, 1000])
-            );
-        } else {
-            assert_eq!(ended, (Outcome::Committed, None, [990, 1010]));
-        }
+        assert_eq!((in_flight.outcome, market.balances()), (Outcome::Refunded, [1000, 1000]));
         world.advance(Duration::from_secs(5));
         market.assert_nothing_frozen();
     }
 }
 
 #[test]
-fn a_restored_ledger_does_not_reopen_for_an_escrow_of_the_last_version() {
-    let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LEDGER);
-    world.restore(market.banks[0], &world.backup(market.banks[0]));
-    market.connect(market.escrow);
-    assert!(market.ledgers[0].reopen().wait().unwrap_err().message().contains("upgrade it"));
-    market.upgrade(0);
-    market.connect(market.escrow);
-    market.ledgers[0].reopen().wait().unwrap();
-    market.commit("x", 5);
-}
-
-#[test]
 fn a_deal_with_direct_legs_that_is_taken_over_needs_every_ledgers_word_to_commit() {
-    for escrow in [OLD_ESCROW, LAST_ESCROW] {
+    for escrow in [escrow_0_3(), escrow_0_4()] {
         let world = sandboxed();
-        let market = Market::direct(&world, escrow, LEDGER);
+        let market = Market::direct(&world, escrow, LEDGER_0_5);
         let backup = world.backup(market.banks[0]);
         let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
         market
@@ -512,11 +424,11 @@ fn a_deal_with_direct_legs_that_is_taken_over_needs_every_ledgers_word_to_commit
 }
 
 #[test]
-fn a_move_is_an_alarm_for_a_module_of_the_last_version_whichever_release_installed_it() {
+fn a_move_is_an_alarm_for_a_module_of_0_4_whichever_release_installed_it() {
     for (first, then, alarm) in [
-        (LAST_LEDGER, LAST_LEDGER, "restored_on_old_code"),
-        (OLD_LEDGER, LAST_LEDGER, "restored_on_old_code"),
-        (LAST_LEDGER, LEDGER, "closed_ledger"),
+        (ledger_0_4(), ledger_0_4(), "restored_on_old_code"),
+        (ledger_0_3(), ledger_0_4(), "restored_on_old_code"),
+        (ledger_0_4(), LEDGER, "closed_ledger"),
         (LEDGER, LEDGER, "closed_ledger"),
     ] {
         let world = sandboxed();
@@ -544,11 +456,12 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
 #[test]
 fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escrow() {
     let world = sandboxed();
-    let market = Market::with_last_ledgers(&world);
+    let market = Market::new(&world, escrow_0_4(), ledger_0_4());
     [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
-    world.upgrade(market.banks[0], "ledger", LAST_LEDGER, ()).unwrap();
+    world.upgrade(market.banks[0], "ledger", ledger_0_4(), ()).unwrap();
+    world.upgrade(market.hub, "escrow", ESCROW_0_5, ()).unwrap();
     market.connect(market.escrow);
-    market.upgrade(1);
+    _ = [1, 2, 0].map(|part| market.upgrade(part));
     market.ledgers[0].reopen().wait().unwrap_err();
     market.connect(market.escrow);
     market.escrow.reconciled().wait().unwrap();
@@ -562,8 +475,8 @@ fn a_hold_beside_its_escrow_is_listed_whether_or_not_earlier_code_put_it_in_doub
 
 fn list_a_hold_beside_its_escrow(runs_old_code: bool) {
     let world = sandboxed();
-    let market = Market::new(&world, LAST_ESCROW, LEDGER);
-    let own = world.deploy::<Ledger>(market.hub, "ledger", LAST_LEDGER, ());
+    let market = Market::new(&world, escrow_0_4(), LEDGER_0_5);
+    let own = world.deploy::<Ledger>(market.hub, "ledger", ledger_0_4(), ());
     own.open_accounts(1, 1, OPENING, None).wait().unwrap();
     let connect =
         || market.escrow.connect("own", own.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap();
@@ -573,8 +486,8 @@ fn list_a_hold_beside_its_escrow(runs_old_code: bool) {
     world.run();
     world.restore(market.hub, &world.backup(market.hub));
     if runs_old_code {
-        world.upgrade(market.hub, "escrow", LAST_ESCROW, ()).unwrap();
-        world.upgrade(market.hub, "ledger", LAST_LEDGER, ()).unwrap();
+        world.upgrade(market.hub, "escrow", escrow_0_4(), ()).unwrap();
+        world.upgrade(market.hub, "ledger", ledger_0_4(), ()).unwrap();
     }
     world.heal();
     world.advance(Duration::from_secs(70));

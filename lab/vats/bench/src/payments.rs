@@ -32,7 +32,7 @@ impl Payer {
         });
         let hold = ledger.call::<Ref>(
             "reserve",
-            (id, 0, account, amount, this, Bytes::from(vec![0; memo_bytes as usize]), "payer"),
+            (id, 0, account, amount, this, Bytes::from(vec![0; memo_bytes as usize]), "payer", (), (), 1),
         );
         let is_full = |error: &Error| error.code() == Some(Code::OutboxFull);
         if hold.settled().is_some_and(|answer| answer.is_err_and(|error| is_full(&error))) {

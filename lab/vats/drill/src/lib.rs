@@ -85,8 +85,7 @@ impl Vat for Program {
         // A kernel that is wiped begins a new generation, which takes no lost escrow's or ledger's place.
         let (helper, example) = match role.as_str() {
             "escrow" => {
-                let escrow = Escrow::create(None);
-                escrow.update(Escrow::never_restored)?;
+                let escrow = Escrow::create();
                 (Origin::create(escrow, kernel, place).cast(), escrow.cast())
             }
             "ledger" => {

@@ -119,7 +119,7 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
 
     // Its holder reserves and commits with no other leg.
     let alone = async |id: &str, amount: i64| {
-        let args = json!([id, 0, 3, amount, mandate.argument()]);
+        let args = json!([id, 0, 3, amount, mandate.argument(), null, "alone", null, null, 1]);
         match stage.site.call(&mandate, "reserve", args).await? {
             Answer::Result(hold) => {
                 stage.site.change(&mandate.beside(&hold)?, "commit", json!([])).await.map(|_| true)

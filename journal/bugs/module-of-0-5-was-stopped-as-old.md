@@ -1,0 +1,7 @@
+# A module of 0.5 was stopped as old code
+- **Found by:** a known issue of 0.5.0.
+- **How it showed:** after a new incarnation, if the program of 0.4 had installed it.
+- **Cause:** a vat with no note of its code was taken to be old.
+- **Fix:** the kernel reads the stored module.
+- **Test:** lab/known/money/701, which needs the program of 0.4.0 and has not been run since the fix.
+- **Cost:** One read of such a module at the start of a restored kernel.
