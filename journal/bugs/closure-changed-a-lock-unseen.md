@@ -10,3 +10,4 @@
   [why](replay-saw-other-values.md).
 - **Test:** `a_closure_cannot_change_its_methods_variables` in crates/testkit/tests/sdk/mistakes.rs.
 - **Cost:** Two encodings of each other capture in a helper. A word in an unknown macro that is also the name of a moved variable no longer compiles within such a closure.
+- **Since 0.6.0:** [A design](../same-values.md) has replaced this guard and its tests, and closes what it left.

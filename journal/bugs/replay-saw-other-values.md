@@ -20,3 +20,4 @@
   beside it.
 - **Cost:** A helper cannot use a `HashMap` before a wait even for look-ups. The SDK relies on how `RandomState` is
   keyed, which that test pins.
+- **Since 0.6.0:** [A design](../same-values.md) has replaced this guard and its tests, and closes what it left.

@@ -5,3 +5,4 @@
 - **Fix:** An argument's type is stated, so it is asked.
 - **Test:** `a_step_does_not_pay_for_a_plain_argument_that_it_names` in crates/testkit/tests/sdk/plain.rs.
 - **Cost:** A local list, and an argument that is not plain, still cost their size at each step that names them.
+- **Since 0.6.0:** [A design](../same-values.md) has replaced this guard and its tests, and closes what it left.

@@ -5,3 +5,4 @@
 - **Fix:** It is spared only that check.
 - **Test:** `an_untagged_enum_that_is_no_record_cannot_be_stored` in crates/testkit/tests/sdk/schemas/misreads.rs.
 - **Cost:** Such a type needs `Vat::UNCHECKED` even if its functions tell the variants apart, or if it panics at made-up data, as it would with no function.
+- **Since 0.6.0:** [A design](../same-values.md) has replaced this guard and its tests, and closes what it left.

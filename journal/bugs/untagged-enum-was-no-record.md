@@ -16,3 +16,4 @@
 - **Test:** `an_untagged_enum_that_is_no_record_cannot_be_stored` in crates/testkit/tests/sdk/schemas/misreads.rs;
   `known_issue_an_untagged_enum_that_is_no_record_changes_its_variant_in_a_steps_result` in crates/testkit/tests/sdk/values.rs.
 - **Cost:** A sound untagged enum of another crate needs `Vat::UNCHECKED`. The search knows serde's copier by its name, which the test pins.
+- **Since 0.6.0:** [A design](../same-values.md) has replaced this guard and its tests, and closes what it left.

@@ -6,7 +6,7 @@
 
 use std::alloc::Layout;
 
-const SMALLEST_BLOCK: usize = 16;
+const SMALLEST_BLOCK: usize = crate::layout::GRAIN_BYTES;
 const LARGEST_ROUNDED_BLOCK: usize = 64 << 20;
 
 /// Addresses are exposed pointers, and 0 is none.
@@ -77,7 +77,7 @@ impl Heap {
 }
 
 #[cfg(target_arch = "wasm32")]
-pub use wasm::Allocator;
+pub use wasm::{Allocator, HEAP};
 
 #[cfg(target_arch = "wasm32")]
 mod wasm {
@@ -95,23 +95,22 @@ mod wasm {
         static __heap_base: u8;
     }
 
-    /// The global allocator that [`crate::entry`] installs.
-    pub struct Allocator(UnsafeCell<Heap>);
+    pub struct Shared(UnsafeCell<Heap>);
 
     // SAFETY: the sandbox allows no threads.
-    unsafe impl Sync for Allocator {}
+    unsafe impl Sync for Shared {}
+
+    pub static HEAP: Shared = Shared(UnsafeCell::new(Heap::EMPTY));
+
+    /// The global allocator that [`crate::entry`] installs.
+    pub struct Allocator;
 
     impl Allocator {
-        #[expect(clippy::new_without_default, reason = "there is one, in a static")]
-        pub const fn new() -> Self {
-            Self(UnsafeCell::new(Heap::EMPTY))
-        }
-
         /// Spares the first allocation the slow way.
         #[inline(always)]
         pub fn start(&self) {
             // SAFETY: there are no threads, and no other method is running.
-            find(unsafe { &mut *self.0.get() });
+            find(unsafe { &mut *HEAP.0.get() });
         }
     }
 
@@ -144,27 +143,26 @@ mod wasm {
 
     // SAFETY: `Heap` hands out aligned blocks that do not overlap. No method is re-entered while it has the heap.
     unsafe impl GlobalAlloc for Allocator {
-        // Inlined, these two make a module an eighth larger and hardly faster.
-        #[inline(never)]
+        #[inline(always)]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
             // SAFETY: see above.
-            let heap = unsafe { &mut *self.0.get() };
+            let heap = unsafe { &mut *HEAP.0.get() };
             match heap.take(layout) {
                 0 => extend(heap, layout) as *mut u8,
                 block => block as *mut u8,
             }
         }
 
-        #[inline(never)]
+        #[inline(always)]
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
             // SAFETY: the caller passes a block of ours, with its layout.
-            unsafe { (*self.0.get()).give(block as usize, layout.size()) }
+            unsafe { (*HEAP.0.get()).give(block as usize, layout.size()) }
         }
 
         unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
             // SAFETY: the caller passes a block of ours, with its layout, and a valid new size.
             unsafe {
-                if (*self.0.get()).resize(block as usize, layout.size(), new_size) {
+                if (*HEAP.0.get()).resize(block as usize, layout.size(), new_size) {
                     return block;
                 }
                 let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));

@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use vatkeep_abi::{Handle, Key, MapId, Value};
 
-use crate::layout::NONE;
+use crate::{layout::NONE, seal::Extent};
 
 /// Two words: an address and a count.
 #[repr(C)]
@@ -36,6 +36,11 @@ pub fn raw_key(map: MapId, key: Key<'_>) -> RawKey<'_> {
 #[link(wasm_import_module = "vatkeep")]
 unsafe extern "C" {
     pub unsafe fn take(reply: *mut u32);
+
+    /// Saves the statics, the frames, `bits`, and each grain from `heap` on whose bit is set. Seals nest two deep.
+    pub safe fn seal(statics: &Extent, frames: &[Extent; 2], heap: usize, bits: &Span<'_, u64>);
+    /// Puts the latest seal's statics back, but for `kept`. Returns 1 if all else that it saved is unchanged.
+    pub unsafe fn unseal(kept: &[Extent; 3]) -> u32;
 
     pub safe fn now() -> u64;
     pub safe fn moment() -> u64;

@@ -12,6 +12,8 @@ const _: () = assert!(cfg!(target_endian = "little"), "words are shared with Web
 
 /// An optional number that is absent.
 pub const NONE: u64 = u64::MAX;
+/// How much of the heap each bit of a seal stands for.
+pub const GRAIN_BYTES: usize = 16;
 
 /// Each of these enums crosses the boundary as its place in its list.
 pub const LEVELS: [Level; 4] = [Level::Debug, Level::Info, Level::Warn, Level::Error];

@@ -15,6 +15,7 @@ mod imports;
 #[cfg(target_arch = "wasm32")]
 mod inbox;
 pub mod layout;
+pub mod seal;
 
 #[cfg(target_arch = "wasm32")]
 pub use {heap::Allocator, host::WasmHost, host::run};
@@ -96,7 +97,8 @@ macro_rules! entry {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
             #[global_allocator]
-            static ALLOCATOR: $crate::Allocator = $crate::Allocator::new();
+            static ALLOCATOR: $crate::seal::Tracking<$crate::Allocator> =
+                $crate::seal::Tracking($crate::Allocator);
 
             #[unsafe(no_mangle)]
             unsafe extern "C" fn memcmp(a: *const u8, b: *const u8, len: usize) -> i32 {
@@ -110,7 +112,7 @@ macro_rules! entry {
 
             #[unsafe(no_mangle)]
             extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {
-                ALLOCATOR.start();
+                ALLOCATOR.0.start();
                 $crate::run(delivery_bytes, |delivery, host| $crank(delivery, host))
             }
         };

@@ -3,7 +3,7 @@
 //! Every argument is hostile: addresses, lengths, text and enums are checked here, and handles and sizes by the
 //! host. A bad one ends the crank as a trap. Every write to the vat's memory marks its cards.
 
-use std::{mem, slice};
+use std::{mem, ops::Range, slice};
 
 use vatkeep_abi::{
     AlarmId, Deadline, End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Moment, Raise, Time, Value,
@@ -15,6 +15,7 @@ use wasmtime::{Caller, Engine, Linker, Result};
 use crate::check::IMPORT_MODULE;
 use crate::instance::{Crank, Spare, State, Stop, earn, parts};
 use crate::memory::mark;
+use crate::seals::set_grains;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
 const CALL_FUEL: u64 = 100;
@@ -45,6 +46,14 @@ impl<'a> Args<'a> {
     fn words<const N: usize>(&self, at: u32) -> Result<[u32; N], Fault> {
         let (words, _) = self.slice(at, 4 * N)?.as_chunks();
         Ok(std::array::from_fn(|index| u32::from_le_bytes(words[index])))
+    }
+
+    /// They may be outside the memory.
+    #[inline(always)]
+    fn extents<const N: usize>(&self, at: u32) -> Result<[Range<usize>; N], Fault> {
+        let (words, _) = self.slice(at, 8 * N)?.as_chunks();
+        let word = |nth: usize| u32::from_le_bytes(words[nth]) as usize;
+        Ok(std::array::from_fn(|nth| word(2 * nth)..word(2 * nth) + word(2 * nth + 1)))
     }
 
     #[inline(always)]
@@ -251,6 +260,31 @@ fn take(vat: &mut Vat<'_>, to: u32) -> Result<()> {
     charge(&mut crank.host_fuel, 0)
 }
 
+fn bad_seal() -> wasmtime::Error {
+    trap(misuse("a seal that is outside its memory, or out of turn"))
+}
+
+fn seal(vat: &mut Vat<'_>, [statics, frames, heap, bits]: [u32; 4]) -> Result<()> {
+    let (memory, cards, state) = parts(vat);
+    let args = Args { memory, bytes_read: 0 };
+    let ([statics], frames) =
+        (args.extents(statics).map_err(trap)?, args.extents::<2>(frames).map_err(trap)?);
+    let [at, words] = args.words(bits).map_err(trap)?;
+    let bits = args.slice(at, 8 * words as usize).map_err(trap)?;
+    // A block that is freed may keep its bytes, but not its bits.
+    let blocks =
+        std::iter::once(at as usize..at as usize + bits.len()).chain(set_grains(heap as usize, bits));
+    let fuel = state.seals.seal(memory, cards, statics, blocks.chain(frames)).ok_or_else(bad_seal)?;
+    charge(&mut state.crank().0.host_fuel, fuel as u64 + u64::from(words))
+}
+
+fn unseal(vat: &mut Vat<'_>, kept: u32) -> Result<u32> {
+    let (memory, cards, state) = parts(vat);
+    let kept = Args { memory, bytes_read: 0 }.extents::<3>(kept).map_err(trap)?;
+    let (is_unchanged, fuel) = state.seals.unseal(memory, cards, &kept).ok_or_else(bad_seal)?;
+    charge(&mut state.crank().0.host_fuel, fuel as u64).map(|()| is_unchanged.into())
+}
+
 pub fn linker(engine: &Engine) -> Result<Linker<State>> {
     let mut linker = Linker::new(engine);
     macro_rules! import {
@@ -262,6 +296,8 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
     }
     import! {
         take(to: u32) => take(to);
+        seal(statics: u32, frames: u32, heap: u32, bits: u32) => seal([statics, frames, heap, bits]);
+        unseal(kept: u32) => unseal(kept);
 
         now() => act(|_, host| Ok(host.now().0));
         moment() => act(|_, host| Ok(host.moment().0));

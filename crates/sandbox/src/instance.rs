@@ -17,6 +17,7 @@ use crate::MAX_MEMORY_BYTES;
 use crate::compiler::Compiled;
 use crate::memory::Image;
 use crate::rewrite::{CARDS_EXPORT, CRANK_EXPORT, FUEL_EXPORT, MEMORY_EXPORT};
+use crate::seals::Seals;
 
 /// Leaves the meter room for a refund, and for as much again to be earned.
 const MAX_FUEL: u64 = 1 << 61;
@@ -44,6 +45,7 @@ pub struct State {
     places: Option<Places>,
     /// A reply that did not fit in the vat's buffer, for `take` to give.
     reply: Vec<u8>,
+    pub seals: Seals,
 }
 
 /// What lasts for one crank.
@@ -203,6 +205,7 @@ impl Instance {
         store.data_mut().memories = Some([memory, cards]);
         let fuel = instance.get_global(&mut store, FUEL_EXPORT).expect("it was added");
         store.data_mut().fuel = Some(fuel);
+        store.data_mut().seals = Seals::new(compiled.image.clone());
         Ok(Box::new(Self {
             entry: instance.get_typed_func(&mut store, CRANK_EXPORT)?,
             fuel,
@@ -283,6 +286,7 @@ impl Instance {
             return None;
         }
         self.image.restore(memory, cards);
+        state.seals.reset();
         state.reply.clear();
         state.reply.shrink_to(KEPT_REPLY_BYTES);
         Some(self)

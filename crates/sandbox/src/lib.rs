@@ -17,6 +17,7 @@ mod instance;
 mod memory;
 mod pages;
 mod rewrite;
+mod seals;
 
 pub use child::compile_in_children;
 pub use compiler::Compiler;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use crate::rewrite::{CARD_BYTES, SPILL_BYTES};
 
 /// A module's initial memory: zeros, but for one stretch.
+#[derive(Default)]
 pub struct Image {
     start: usize,
     bytes: Vec<u8>,
@@ -33,7 +34,7 @@ impl Image {
         }
     }
 
-    fn restore_range(&self, memory: &mut [u8], range: Range<usize>) {
+    pub fn restore_range(&self, memory: &mut [u8], range: Range<usize>) {
         let from = self.start.clamp(range.start, range.end);
         let to = (self.start + self.bytes.len()).clamp(range.start, range.end);
         // Filling nothing is not free: glibc makes a masked store, which is slow on a page that was never written.
@@ -44,6 +45,17 @@ impl Image {
             memory[from..to].copy_from_slice(&self.bytes[from - self.start..to - self.start]);
         }
     }
+}
+
+/// The parts of `within`, which is in memory, that the crank may have written.
+pub fn written(cards: &[u8], within: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let first = within.start.saturating_sub(SPILL_BYTES) / CARD_BYTES;
+    let mut done = within.start;
+    memchr::memchr_iter(1, &cards[first..within.end.div_ceil(CARD_BYTES)]).map(move |nth| {
+        let start = (first + nth) * CARD_BYTES;
+        let end = (start + CARD_BYTES + SPILL_BYTES).clamp(done, within.end);
+        start.clamp(std::mem::replace(&mut done, end), end)..end
+    })
 }
 
 /// Marks a write of the host's, which is within memory. A card's spill covers the next.

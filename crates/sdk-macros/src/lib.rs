@@ -1,14 +1,11 @@
 //! The attribute macros of `vatkeep-sdk`. Import them from there.
 
-mod captures;
+mod data;
 mod methods;
 mod packed;
-mod plain;
 mod shape;
 mod state;
 mod tails;
-mod unread;
-mod untagged;
 
 use proc_macro::TokenStream;
 use syn::parse_macro_input;
@@ -18,7 +15,7 @@ fn expand(result: syn::Result<proc_macro2::TokenStream>) -> TokenStream {
 }
 
 /// Makes a struct or enum usable as an argument, a result, a field and a map's value. `#[serde(..)]` attributes
-/// apply.
+/// apply. A field that is no record or standard type, and is not skipped, needs `PartialEq`.
 ///
 /// `#[record(version = 2, from = Old)]` reads stored records of earlier versions as `Old`, and converts them with
 /// `From<Old>`. A version belongs to what is stored directly: a map's value or an object.
@@ -77,7 +74,7 @@ pub fn tails(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 #[doc(hidden)]
-#[proc_macro_derive(Describe, attributes(described, under_cfg, notes_variant, serde))]
+#[proc_macro_derive(Describe, attributes(described, under_cfg, serde))]
 pub fn describe(item: TokenStream) -> TokenStream {
     expand(state::describe(&parse_macro_input!(item)))
 }

@@ -1,13 +1,13 @@
 //! `#[methods]`: a dispatcher for the receiving side, and a trait of stubs for the sending side.
 
 use proc_macro2::{Ident, Span, TokenStream, TokenTree};
-use quote::{ToTokens, format_ident, quote};
+use quote::{ToTokens, format_ident, quote, quote_spanned};
 use syn::{
     Error, FnArg, ImplItem, ImplItemFn, ItemImpl, Pat, PathSegment, Result, ReturnType, Type, Visibility,
-    ext::IdentExt, parse_quote,
+    ext::IdentExt, parse_quote, spanned::Spanned,
 };
 
-use crate::tails::tail_name;
+use crate::{data::judge, tails::tail_name};
 
 /// Methods of references and promises, which would hide a stub of the same name.
 const TAKEN: &[&str] = &[
@@ -27,6 +27,11 @@ const TAKEN: &[&str] = &[
 
 pub fn last_segment(of: &Type) -> Option<&PathSegment> {
     if let Type::Path(path) = of { path.path.segments.last() } else { None }
+}
+
+/// An argument of this type is sent from a `&str`.
+fn is_text(of: &Type) -> bool {
+    last_segment(of).is_some_and(|last| last.ident == "String")
 }
 
 /// In the trait of stubs, `Self` is the reference and not the object.
@@ -174,6 +179,11 @@ impl<'a> Method<'a> {
         let [call, args, object] =
             ["call", "args", "object"].map(|name| Ident::new(name, Span::mixed_site()));
         let invoked = self.invoke(quote!(#object), quote!(#call.this()), quote!(#(#names),*));
+        let (returns, value) =
+            (returns(self.output.to_token_stream()), Ident::new("value", Span::mixed_site()));
+        let judge = judge(&quote!(#returns::Reply));
+        let check = quote_spanned!(self.output.span()=> #judge.assert_arrives(#value));
+        let invoked = quote!(#invoked.inspect(|#value| #check));
         let reply = |lend: TokenStream| quote!(Ok(::vatkeep_sdk::__private::reply(&#call.#lend(|#object| #invoked)?)));
         let body = match self.kind {
             Kind::Read => reply(quote!(read)),
@@ -205,7 +215,7 @@ impl<'a> Method<'a> {
     fn sending(&self, object: &Type) -> (TokenStream, TokenStream) {
         let (mut parameters, mut values) = (Vec::new(), Vec::new());
         for (name, of) in self.names.iter().zip(&self.types) {
-            let (bound, method) = if last_segment(of).is_some_and(|last| last.ident == "String") {
+            let (bound, method) = if is_text(of) {
                 (quote!(::core::convert::AsRef<str>), quote!(as_ref))
             } else {
                 let of = replace_self(of.to_token_stream(), object);
@@ -217,16 +227,25 @@ impl<'a> Method<'a> {
         (quote!(#(#parameters),*), quote!((#(#values,)*)))
     }
 
+    /// The place in that tuple of each argument that is not text, and its judge.
+    fn judges(&self, object: &Type) -> (Vec<syn::Index>, Vec<TokenStream>) {
+        let types = self.types.iter().enumerate().filter(|(_, of)| !is_text(of));
+        types.map(|(nth, of)| (nth.into(), judge(&replace_self(of.to_token_stream(), object)))).unzip()
+    }
+
     fn stub(&self, object: &Type) -> TokenStream {
         let (name, text) = (&self.item.sig.ident, self.text());
         let docs = self.item.attrs.iter().filter(|attribute| attribute.path().is_ident("doc"));
         let (parameters, values) = self.sending(object);
         let returns = returns(replace_self(self.output.to_token_stream(), object));
         let value = quote!(#returns::Value);
+        let (args, (places, judges)) = (Ident::new("args", Span::mixed_site()), self.judges(object));
         quote! {
             #(#docs)*
             fn #name(self, #parameters) -> Self::Sent<#value> {
-                ::vatkeep_sdk::Target::call::<#value>(self, #text, #values)
+                let #args = #values;
+                #(#judges.assert_arrives(#args.#places);)*
+                ::vatkeep_sdk::Target::call::<#value>(self, #text, #args)
             }
         }
     }
@@ -235,16 +254,17 @@ impl<'a> Method<'a> {
         let (text, name, visibility) = (self.text(), tail_name(&self.item.sig.ident), &self.item.vis);
         let (parameters, values) = self.sending(object);
         let (types, output) = (&self.types, &self.output);
-        let (args, claim) =
-            (Ident::new("args", Span::mixed_site()), quote!(::vatkeep_sdk::__private::Claim::Plain));
+        let [args, copy] = ["args", "copy"].map(|name| Ident::new(name, Span::mixed_site()));
+        let (places, judges) = self.judges(object);
         let are_plain =
-            (0..types.len()).map(syn::Index::from).map(|nth| crate::plain::ask(&quote!(#args.#nth), &claim));
+            quote!(true #(&& #judges.proves(#args.#places, ::vatkeep_sdk::__private::Claim::Plain))*);
+        let are_same = quote!(|#copy: &_| true #(&& #judges.is_same(#args.#places, &#copy.#places))*);
         let read_as = if types.is_empty() { quote!([(); 0]) } else { quote!((#(#types,)*)) };
         quote! {
             #[doc(hidden)]
             #visibility fn #name(this: ::vatkeep_sdk::Ref<Self>, #parameters) -> ::core::future::Pending<#output> {
                 let #args = #values;
-                ::vatkeep_sdk::__private::tail::<Self, #read_as, _>(this, #text, true #(&& #are_plain)*, #args)
+                ::vatkeep_sdk::__private::tail::<Self, #read_as, _>(this, #text, #are_plain, #are_same, #args)
             }
         }
     }
@@ -275,10 +295,7 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
             function.attrs.extract_if(.., |attribute| attribute.path().is_ident("on_broken")).count() > 0;
         functions.push((function.clone(), hook));
         if function.sig.asyncness.is_some() {
-            crate::captures::trace(&mut function.sig, &mut function.block, true);
             crate::tails::mark(&mut function.block);
-        } else if function.sig.receiver().is_none() {
-            crate::captures::trace(&mut function.sig, &mut function.block, false);
         }
     }
     let (mut methods, mut broken) = (Vec::new(), Vec::new());

@@ -43,6 +43,17 @@ pub fn expand(item: &DeriveInput) -> Result<(TokenStream, TokenStream)> {
             }
         }
 
+        impl ::vatkeep_sdk::Data for #name {
+            fn is_same(&self, copy: &Self) -> bool {
+                true #(&& self.#names == copy.#names)*
+            }
+
+            #[inline(always)]
+            fn proves(&self, _: ::vatkeep_sdk::__private::Claim) -> bool {
+                true
+            }
+        }
+
         impl<'de> ::vatkeep_sdk::serde::Deserialize<'de> for #name {
             #[inline(always)]
             fn deserialize<D: ::vatkeep_sdk::serde::Deserializer<'de>>(from: D) -> ::core::result::Result<Self, D::Error> {

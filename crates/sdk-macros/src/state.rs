@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::{packed, plain, shape, unread, untagged};
+use crate::{data, packed, shape};
 
 #[derive(Default)]
 struct Options {
@@ -59,14 +59,12 @@ fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
     let (tokens, under_cfg) = (&options.tokens, shape::under_cfg(item));
-    let own_codec = untagged::attributes(item);
     quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize, ::vatkeep_sdk::__private::Describe)]
         #[serde(crate = "::vatkeep_sdk::serde")]
         #[described(#tokens)]
         #[under_cfg(#(#under_cfg),*)]
         #compact
-        #own_codec
         #item
     }
 }
@@ -84,10 +82,8 @@ pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
     }
     let described =
         described(&options, &bounded, &shape::of_item(&whole, options.compact)?, ours("under_cfg")?)?;
-    let codec =
-        item.attrs.iter().any(|it| it.path().is_ident("notes_variant")).then(|| untagged::codec(&whole));
-    let plain = plain::implement(item, &plain::proof(&whole, options.compact).unwrap_or(quote!(false)));
-    Ok(quote!(#described #plain #codec))
+    let data = data::derive(&whole, options.compact);
+    Ok(quote!(#described #data))
 }
 
 /// `shape` is an expression of type `Type`.
@@ -139,12 +135,9 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
     let codec = if options.packed {
         let (codec, shape) = packed::expand(item)?;
         let described = described(options, item, &shape, &quote!())?;
-        let plain = plain::implement(item, &quote!(true));
-        quote!(#codec #described #plain)
+        quote!(#codec #described)
     } else {
-        let mut item = item.clone();
-        let (functions, derived) = (unread::excuse_all(&mut item)?, derived(options, &item));
-        quote!(#derived #functions)
+        derived(options, item)
     };
     let mut generics = item.generics.clone();
     generics.make_where_clause().predicates.push(parse_quote!(Self: ::vatkeep_sdk::Data));
@@ -154,11 +147,6 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
 
         impl #generics ::vatkeep_sdk::Stored for #name #arguments #bounds {
             const VERSION: u8 = #version;
-
-            #[inline(always)]
-            fn is_shown(&self, claim: ::vatkeep_sdk::__private::Claim) -> bool {
-                ::vatkeep_sdk::__private::Plain::proves(self, claim)
-            }
 
             #migrate
             #maps

@@ -33,12 +33,12 @@ pub fn tail(mut call: ExprCall) -> Result<TokenStream> {
 pub fn tails(mut item: Item) -> Result<TokenStream> {
     match &mut item {
         Item::Fn(function) if function.sig.asyncness.is_some() => {
-            mark_helper(&mut function.sig, &mut function.block)
+            mark_helper(&function.sig, &mut function.block)
         }
         Item::Impl(block) => {
             for item in &mut block.items {
                 if let ImplItem::Fn(function) = item {
-                    mark_helper(&mut function.sig, &mut function.block);
+                    mark_helper(&function.sig, &mut function.block);
                 }
             }
         }
@@ -47,8 +47,7 @@ pub fn tails(mut item: Item) -> Result<TokenStream> {
     Ok(item.into_token_stream())
 }
 
-fn mark_helper(signature: &mut Signature, body: &mut Block) {
-    crate::captures::trace(signature, body, false);
+fn mark_helper(signature: &Signature, body: &mut Block) {
     if signature.asyncness.is_some() {
         mark(body);
     }

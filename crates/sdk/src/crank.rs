@@ -9,7 +9,7 @@ use std::{
 };
 
 use vatkeep_abi::{Fault, Handle, Host, Level};
-use vatkeep_guest::AnyHost;
+use vatkeep_guest::{AnyHost, seal};
 
 use crate::{
     cbor::merge::Moves,
@@ -24,10 +24,24 @@ pub(crate) struct Crank {
     /// The vat has been upgraded since this call began, so records may have fields that it must keep without knowing.
     pub old_code: Cell<bool>,
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
-    pub recording: Cell<bool>,
+    recording: Cell<bool>,
     pub history: RefCell<History>,
     /// Unlike the history, it outlasts a tail call.
     pub moves: RefCell<Moves>,
+}
+
+impl Crank {
+    #[inline(always)]
+    pub fn is_recording(&self) -> bool {
+        self.recording.get()
+    }
+
+    /// The code that is recorded is the code that is replayed, so what it allocates is the method's.
+    #[inline(always)]
+    pub fn set_recording(&self, is_recording: bool) {
+        self.recording.set(is_recording);
+        seal::own(is_recording);
+    }
 }
 
 thread_local! {
@@ -58,6 +72,7 @@ pub(crate) fn enter<R>(
         fn drop(&mut self) {
             // The sandbox is about to do this.
             if cfg!(not(target_arch = "wasm32")) {
+                seal::end();
                 with(|Crank { host, classes, old_code, recording, history, moves }| {
                     _ = (host.take(), classes.take(), old_code.take(), recording.take());
                     _ = (history.replace(History::EMPTY), moves.replace(Moves::NONE));
@@ -84,6 +99,10 @@ pub(crate) fn with<R>(act: impl FnOnce(&Crank) -> R) -> R {
     // SAFETY: it lasts as long as this thread, and `act` cannot keep the borrow. Given to `LocalKey::with`, `act`
     // would often not be inlined.
     act(unsafe { crank.as_ref() })
+}
+
+pub(crate) fn is_running() -> bool {
+    with(|crank| crank.host.borrow().is_some())
 }
 
 /// Awaiting an object would trap, perhaps half-way through a call, so a caller that passes one for a promise is
@@ -113,7 +132,8 @@ pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R 
         let host =
             host.as_mut().expect("the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
         // SAFETY: `enter` is further up this thread's stack with the exclusive borrow, and the cell lends it once.
-        act(unsafe { host.as_mut() }).unwrap_or_else(|fault| trap(fault))
+        let host = unsafe { host.as_mut() };
+        seal::unowned(|| act(host)).unwrap_or_else(|fault| trap(fault))
     })
 }
 

@@ -1,6 +1,6 @@
 //! Notices a hash table in the part of an `async` call that is replayed, where its order would change.
 //!
-//! The macros see only a method's own text, and the trail cannot see what a helper's closure captures. But the standard
+//! The macros see only a method's own text, and the trail cannot see what a closure captures. But the standard
 //! library keys each new table of a thread with the next number, so a gap in the numbers shows that one was made.
 
 use std::{hash::RandomState, mem};

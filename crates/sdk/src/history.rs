@@ -14,15 +14,17 @@
 //! Numbers are LEB128, and `method`, `arguments`, `moves` and `bytes` start with their length. Everything before the trail
 //! is read by later versions of a vat, to cancel the call, so a change there needs a new `FORMAT`.
 
-use std::mem;
+use std::{mem, panic::Location};
 
 use vatkeep_abi::{Deadline, Handle, Until, Value, ValueBuf};
+use vatkeep_guest::seal::{self, Extent};
 
 use crate::{
     Data,
     buffer::{Buffer, Draft},
     cbor::{self, Form},
     crank,
+    data::Claim,
     hashing::Tables,
     trail::Trail,
 };
@@ -203,14 +205,14 @@ impl History {
     }
 
     #[inline(always)]
-    fn take_refs(&mut self, count: usize) -> &[Handle] {
+    fn take_refs(&mut self, count: usize) -> &'static [Handle] {
         let refs = take(&mut self.ahead.refs, count);
         self.trail.meet(refs);
         refs
     }
 
     #[inline(never)]
-    fn take_value(&mut self) -> Value<'_> {
+    fn take_value(&mut self) -> Value<'static> {
         let mut ahead = self.ahead.body;
         let (count, body) = (take_number(&mut ahead), take_bytes(&mut ahead));
         self.ahead.body = ahead;
@@ -313,7 +315,7 @@ pub(crate) fn with<R>(act: impl FnOnce(&mut History) -> R) -> R {
 pub(crate) fn is_replaying() -> bool {
     crank::with(|crank| {
         let history = crank.history.borrow();
-        crank.recording.get() && (history.is_replaying() || history.timed_out.is_some())
+        crank.is_recording() && (history.is_replaying() || history.timed_out.is_some())
     })
 }
 
@@ -321,7 +323,7 @@ pub(crate) fn is_replaying() -> bool {
 #[inline(always)]
 pub(crate) fn trace(add: impl FnOnce(&mut Trail)) {
     crank::with(|crank| {
-        if crank.recording.get() {
+        if crank.is_recording() {
             add(&mut crank.history.borrow_mut().trail);
         }
     });
@@ -337,12 +339,12 @@ enum Begin {
 #[inline]
 fn begin(kind: u8) -> Begin {
     crank::with(|crank| {
-        if !crank.recording.get() {
+        if !crank.is_recording() {
             Begin::Direct
         } else if crank.history.borrow_mut().replays(kind) {
             Begin::Replay
         } else {
-            crank.recording.set(false);
+            crank.set_recording(false);
             crank.history.borrow_mut().tables.look();
             Begin::Record
         }
@@ -361,7 +363,7 @@ fn end(kind: u8, value: Value<'_>) {
 #[inline(always)]
 fn record_again() {
     with(|history| history.tables.watch());
-    crank::with(|crank| crank.recording.set(true));
+    crank::with(|crank| crank.set_recording(true));
 }
 
 #[inline(never)]
@@ -374,7 +376,7 @@ pub(crate) fn without_steps<R>(make: impl FnOnce() -> R) -> Option<R> {
     let before = with(|history| history.steps.body.len());
     record_again();
     let made = make();
-    crank::with(|crank| crank.recording.set(false));
+    crank::with(|crank| crank.set_recording(false));
     (with(|history| history.steps.body.len()) == before).then_some(made)
 }
 
@@ -417,40 +419,54 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
     number
 }
 
-/// A step with any result.
-pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
-    step(act, |result| {
-        // The method gets what its replay will get, which lacks any field that serde skips.
-        with(|history| history.tables.watch());
-        let saved = cbor::with_encoded(Form::Exact, &result, |value| {
-            let saved = cbor::read_back(&result, value);
-            with(|history| history.tables.look());
-            end_with_value(value.body, value.refs);
-            saved
-        });
-        crank::discard(result);
-        saved
+/// A step that runs the vat's own code. All that the method learns of it is what is saved, which the first run reads just as
+/// a replay does.
+#[inline(always)]
+pub(crate) fn value_step<R: Data>(at: &Location<'_>, act: impl Fn() -> R) -> R {
+    let recorded;
+    read_saved(match begin(VALUE) {
+        Begin::Direct => return act(),
+        Begin::Replay => with(History::take_value),
+        Begin::Record => {
+            recorded = record_sealed(at, &|| {
+                let result = act();
+                let saved = cbor::encode_as(Form::Exact, &result);
+                if !result.proves(Claim::ReadsBack) {
+                    cbor::assert_reads_back(saved.as_value(), &|copy| result.is_same(copy));
+                }
+                crank::discard(result);
+                saved
+            });
+            recorded.as_value()
+        }
     })
+}
+
+#[inline(never)]
+fn record_sealed(at: &Location<'_>, act: &dyn Fn() -> ValueBuf) -> ValueBuf {
+    let Some(saved) = seal::sealed(crank::with(Extent::of), act) else {
+        panic!("the closure at {at} changed a variable of its method; return what the method needs")
+    };
+    end_with_value(&saved.body, &saved.refs);
+    saved
 }
 
 /// A step whose result is of the SDK's own types, which need no reading back.
 pub(crate) fn own_step<R: Data>(act: impl FnOnce() -> R) -> R {
-    step(act, |result| {
-        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
-        result
-    })
-}
-
-#[inline(always)]
-fn step<R: Data>(act: impl FnOnce() -> R, record: impl FnOnce(R) -> R) -> R {
     let begun = begin(VALUE);
     if matches!(begun, Begin::Replay) {
-        return with(|history| {
-            cbor::decode_or(history.take_value(), |result| result, |error| unreadable(&error))
-        });
+        return read_saved(with(History::take_value));
     }
     let result = act();
-    if matches!(begun, Begin::Record) { record(result) } else { result }
+    if matches!(begun, Begin::Record) {
+        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
+    }
+    result
+}
+
+#[inline(never)]
+fn read_saved<R: Data>(saved: Value<'_>) -> R {
+    cbor::decode_or(saved, |result| result, |error| unreadable(&error))
 }
 
 #[cold]

@@ -40,6 +40,7 @@ mod buffer;
 pub mod cbor;
 mod clock;
 mod crank;
+mod data;
 mod error;
 mod hashing;
 mod history;
@@ -47,7 +48,6 @@ mod key;
 mod lending;
 mod map;
 mod packed;
-mod plain;
 mod promise;
 mod reference;
 mod returns;
@@ -61,6 +61,7 @@ mod wait;
 pub use alarm::Alarm;
 pub use args::{Args, Arguments};
 pub use clock::{Moment, Time, incarnation, kernel_may_have_lost_state, now, random};
+pub use data::Data;
 pub use error::{Error, Result};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};
@@ -69,7 +70,7 @@ pub use reference::{Any, Expiring, OneWay, Ref, Target};
 pub use serde;
 /// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
 pub use serde_bytes::ByteBuf as Bytes;
-pub use stored::{Data, Object, Stored};
+pub use stored::{Object, Stored};
 pub use vat::{Cancelled, Reply, Restart, SendFailure, TakeOver, Vat};
 pub use vatkeep_abi::{self as abi, Code, Effect};
 pub use vatkeep_sdk_macros::{methods, object, record, tail, tails};
@@ -90,22 +91,17 @@ pub mod prelude {
 /// What the macros expand to.
 #[doc(hidden)]
 pub mod __private {
-    pub use vatkeep_guest::{AnyHost, entry};
+    pub use vatkeep_guest::{AnyHost, entry, seal::Tracking};
     pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
-        cbor::{is_comparing, note_variant},
         crank::log,
+        data::{Claim, Codec, Judge, Judged},
         packed::{Packed, read_packed},
-        plain::{Answer, Asked, Claim, Plain, Whole},
         returns::{Kind, OtherKind, Returns},
-        schema::{
-            DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name,
-            is_probe,
-        },
+        schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
         stored::{migrate, unknown_version},
         tail::{Last, tail},
-        trail::{Capture, MayChange, TraceCapture, Unchanged},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };
 }

@@ -2,13 +2,15 @@
 
 use std::{borrow::Borrow, time::Duration};
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use vatkeep_abi::{Deadline, Settled};
 
 use crate::{
     Error, Moment, Ref, Result,
     buffer::{Draft, Room},
-    cbor, clock, crank, history,
+    cbor, clock, crank,
+    data::{AsData, Data},
+    history,
     reference::{handle_type, trace_use},
 };
 
@@ -107,8 +109,9 @@ impl<T> Resolver<T> {
     /// Returns false if it is too late: the promise has been resolved, or has expired.
     pub fn fulfil(self, value: impl Borrow<T>) -> bool
     where
-        T: Serialize,
+        T: Data,
     {
+        AsData.assert_arrives::<T>(value.borrow());
         let value = cbor::encode(value.borrow());
         history::trace(|trail| _ = trail.handles(&[self.0]).value(value.as_value()));
         let fulfilled =

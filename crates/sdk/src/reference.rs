@@ -150,11 +150,14 @@ impl<T: Object> Ref<T> {
     pub fn read<R: Data>(self, look: impl Fn(&T) -> R + Sync) -> R {
         let at = Location::caller();
         trace_use(self.0, place(at));
-        history::value_step(|| stored::fetch::<T, R>(self.0, at, |record| stored::read(self.0, record, look)))
+        history::value_step(at, || {
+            stored::fetch::<T, R>(self.0, at, |record| stored::read(self.0, record, &look))
+        })
     }
 
     /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
-    /// that is why it cannot change the method's own variables, even through a `Cell`:
+    /// that is why it cannot change the method's own variables. Doing so through an atomic or a lock traps, and through a
+    /// `Cell` does not compile:
     ///
     /// ```compile_fail,E0277
     /// # fn step<T: vatkeep_sdk::Object>(this: vatkeep_sdk::Ref<T>) {
@@ -166,8 +169,8 @@ impl<T: Object> Ref<T> {
     pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R + Sync) -> R {
         let at = Location::caller();
         trace_use(self.0, place(at));
-        history::value_step(|| {
-            stored::fetch::<T, R>(self.0, at, |record| stored::update(self.0, record, change))
+        history::value_step(at, || {
+            stored::fetch::<T, R>(self.0, at, |record| stored::update(self.0, record, &change))
         })
     }
 

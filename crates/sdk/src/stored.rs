@@ -9,7 +9,6 @@ use std::{
     panic::Location,
 };
 
-use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, Value, ValueBuf};
 
 use crate::{
@@ -20,27 +19,16 @@ use crate::{
         merge::{self, Original},
     },
     crank,
+    data::{Claim, Data},
     lending::lend,
-    plain::{Claim, Plain},
     schema::{Described, MapField},
 };
-
-/// Anything that can be an argument, a result or a field.
-pub trait Data: Serialize + DeserializeOwned {}
-
-impl<T: Serialize + DeserializeOwned> Data for T {}
 
 /// What can be an object's record or a map's value. `#[record]` and `#[object]` implement it; for any other
 /// [`Data`], an empty `impl` will do.
 pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
-
-    /// See [`crate::plain::Plain`].
-    #[doc(hidden)]
-    fn is_shown(&self, _claim: Claim) -> bool {
-        false
-    }
 
     /// Tells an object's maps whose they are.
     #[doc(hidden)]
@@ -67,11 +55,7 @@ pub trait Stored: Data {
 }
 
 macro_rules! stored {
-    ($($plain:ty),+) => { $(impl Stored for $plain {
-        fn is_shown(&self, claim: Claim) -> bool {
-            self.proves(claim)
-        }
-    })+ };
+    ($($plain:ty),+) => { $(impl Stored for $plain {})+ };
 }
 stored!((), bool, u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f64, String, Bytes, Time, Moment);
 impl<T: Data> Stored for Option<T> {}
@@ -189,8 +173,8 @@ pub(crate) fn store<T: Stored, R>(
     // too, since the value may have.
     let kept = keep(encoder.as_value());
     let claim = if encoder.as_value().body.len() > SHORT_BYTES { Claim::Plain } else { Claim::ReadsBack };
-    if !is_old_code() && !state.is_shown(claim) {
-        crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
+    if !is_old_code() && !state.proves(claim) {
+        cbor::assert_reads_back(split_version(encoder.as_value()).1, &|copy| state.is_same(copy));
     }
     kept
 }
@@ -199,7 +183,7 @@ pub(crate) fn store<T: Stored, R>(
 #[inline(never)]
 fn write_as_old_code<T: Stored>(encoder: &mut Encoder<'_>, state: &T, replaces: Option<Value<'_>>) {
     let record = cbor::encode_as(Form::Exact, state);
-    crank::discard(cbor::read_back::<T>(state, record.as_value()));
+    cbor::assert_reads_back(record.as_value(), &|copy| state.is_same(copy));
     let record = keep_new_fields(record, replaces.and_then(original::<T>));
     // A field that was kept may be one that this code knows by an alias, and has now written twice.
     decode::<T>(record.as_value());
@@ -283,7 +267,7 @@ pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl F
             encoder.write_leniently(&state);
             encoder.into_value()
         };
-        let before = (!state.is_shown(Claim::Plain)).then(written);
+        let before = (!state.proves(Claim::Plain)).then(written);
         let result = look(&state);
         assert!(
             before.is_none_or(|before| before == written()),

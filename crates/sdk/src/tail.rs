@@ -18,9 +18,9 @@ use std::{any::type_name, cell::Cell, future::Pending};
 use vatkeep_abi::{Handle, ValueBuf};
 
 use crate::{
-    Arguments, Data, Object, Ref,
+    Arguments, Object, Ref,
     cbor::{self, Form},
-    crank,
+    data::Codec,
     history::{self, Stop},
     stored,
 };
@@ -67,15 +67,16 @@ impl Last {
 }
 
 /// Never finishes: the caller's future is dropped, and the method takes its place. It reads `args` as an `A`.
-pub fn tail<T: Object, A: Data, R>(
+pub fn tail<T: Object, A: Codec, R>(
     this: Ref<T>,
     method: &'static str,
     are_plain: bool,
+    are_same: impl Fn(&A) -> bool,
     args: impl Arguments,
 ) -> Pending<R> {
     let written = cbor::encode_as(Form::Exact, args.as_list());
     if !are_plain {
-        crank::discard(cbor::read_back::<A>(args.as_list(), written.as_value()));
+        cbor::assert_reads_back(written.as_value(), &are_same);
     }
     stop(this.handle(), T::CLASS, method, written);
     std::future::pending()

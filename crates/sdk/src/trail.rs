@@ -11,125 +11,7 @@
 //! struct Prices(std::collections::HashMap<String, u64>);
 //! ```
 
-use std::{hash::Hasher, sync::Arc};
-
-use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
-
-use crate::{
-    buffer::Room,
-    cbor::{Encoder, Form},
-    history,
-    plain::{Claim, Whole},
-};
-
-/// A variable that a step's closure captures. It counts if it is data, or shares some; method lookup chooses.
-pub struct Capture<'a, T: ?Sized>(pub &'a T);
-
-pub trait TraceCapture {
-    fn add_to(&self, _trail: &mut Trail) {}
-
-    fn trace(&self) {
-        history::trace(|trail| self.add_to(trail));
-    }
-}
-
-impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
-
-impl<T: Sharing + ?Sized> TraceCapture for &Capture<'_, T> {
-    fn add_to(&self, trail: &mut Trail) {
-        self.0.add_shared(trail);
-    }
-}
-
-/// An `Arc` of data, which serde does not write, or what holds some.
-pub trait Sharing {
-    fn add_shared(&self, trail: &mut Trail);
-}
-
-impl<T: Serialize + ?Sized> Sharing for Arc<T> {
-    fn add_shared(&self, trail: &mut Trail) {
-        TraceCapture::add_to(&&&Capture(&**self), trail);
-    }
-}
-
-impl<T: Sharing> Sharing for [T] {
-    fn add_shared(&self, trail: &mut Trail) {
-        self.iter().for_each(|item| item.add_shared(trail));
-    }
-}
-
-macro_rules! sharing {
-    ($($holder:ty $(where T: ?$sized:ident)? => |$own:ident| $held:expr;)+) => {$(
-        impl<T: Sharing $(+ ?$sized)?> Sharing for $holder {
-            fn add_shared(&self, trail: &mut Trail) {
-                let $own = self;
-                $held.add_shared(trail);
-            }
-        }
-    )+};
-}
-
-sharing! {
-    &T where T: ?Sized => |own| **own;
-    &mut T where T: ?Sized => |own| **own;
-    Option<T> => |own| own.as_slice();
-    Vec<T> => |own| own.as_slice();
-}
-
-impl<T: Serialize + ?Sized> TraceCapture for &&Capture<'_, T> {
-    fn add_to(&self, trail: &mut Trail) {
-        let mut room = Room::new();
-        let mut encoder = Encoder::within(&mut room, Form::Exact);
-        encoder.write_leniently(self.0);
-        trail.value(encoder.as_value());
-    }
-}
-
-pub trait MayChange {
-    fn may_change(&self) -> bool {
-        true
-    }
-}
-
-impl<T: ?Sized> MayChange for Capture<'_, T> {}
-
-impl<T: Whole> MayChange for &Capture<'_, T> {
-    fn may_change(&self) -> bool {
-        !self.0.proves(Claim::Plain)
-    }
-}
-
-/// Lasts as long as a step's closure runs, and traps if that changes what it captures, as it can an atomic or a `Mutex`.
-/// The replay would not see the change.
-pub struct Unchanged<F: Fn(&mut Trail)> {
-    add_captures: F,
-    before: u64,
-}
-
-impl<F: Fn(&mut Trail)> Unchanged<F> {
-    pub fn new(add_captures: F) -> Self {
-        Self { before: Self::digest(&add_captures), add_captures }
-    }
-
-    fn digest(add_captures: &F) -> u64 {
-        let mut trail = Trail::EMPTY;
-        // Only an `async` call has met its target, and no other is replayed.
-        if history::with(|history| history.trail.met != 0) {
-            add_captures(&mut trail);
-        }
-        trail.digest
-    }
-}
-
-impl<F: Fn(&mut Trail)> Drop for Unchanged<F> {
-    fn drop(&mut self) {
-        assert!(
-            std::thread::panicking() || Self::digest(&self.add_captures) == self.before,
-            "a `read` or `update` closure changed a variable of its method; return what the method needs"
-        );
-    }
-}
 
 /// Most cranks have no more handles than this.
 const FIRST_HANDLES: usize = 16;
@@ -214,16 +96,6 @@ impl Trail {
 
     pub fn digest(&self) -> u32 {
         (self.digest >> 32) as u32
-    }
-}
-
-impl Hasher for Trail {
-    fn write(&mut self, bytes: &[u8]) {
-        self.bytes(bytes);
-    }
-
-    fn finish(&self) -> u64 {
-        self.digest
     }
 }
 

@@ -10,7 +10,10 @@ use std::{
 
 use serde::Serialize;
 use vatkeep_abi::{Delivery, End, Handle, Value, ValueBuf};
-use vatkeep_guest::AnyHost;
+use vatkeep_guest::{
+    AnyHost,
+    seal::{self, Extent},
+};
 
 use crate::{
     Args, Arguments, Error, Object, Ref, Result, cbor, crank,
@@ -127,8 +130,9 @@ impl<'a> Call<'a> {
     /// The arguments of an `async` method. Its history begins first, since reading them may use the SDK.
     pub fn begin(&self) -> Result<Args<'a>> {
         crank::with(|crank| {
-            crank.recording.set(true);
+            seal::begin(Extent::of(crank));
             crank.history.borrow_mut().begin(&self.head);
+            crank.set_recording(true);
         });
         self.args()
     }
@@ -212,8 +216,9 @@ pub fn reply<T: Serialize>(value: &T) -> Flow {
 
 /// Runs an `async` method up to its first wait that is not in the history.
 pub fn drive<T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
-    let polled = pin!(method).poll(&mut Context::from_waker(Waker::noop()));
-    crank::with(|crank| crank.recording.set(false));
+    let mut polled = Poll::Pending;
+    seal::run_method(pin!(method), |method| polled = method.poll(&mut Context::from_waker(Waker::noop())));
+    crank::with(|crank| crank.set_recording(false));
     match polled {
         Poll::Ready(result) => {
             assert!(history::with(|history| history.timed_out.is_none()), "{}", history::DIVERGED);
@@ -295,6 +300,8 @@ fn suspended<'a>(head: &Head<'a>) -> Result<Cancelled<'a>> {
 #[inline(never)]
 fn take_over(offer: TakeOver, state: Value<'_>) -> End {
     let (head, _) = history::open(state);
+    // A replay will not begin with the offer, so the method must not see its statics.
+    seal::begin(crank::with(Extent::of));
     match suspended(&head).and_then(offer) {
         Ok(Some(Restart { method, args })) => {
             call(&Call { head: Head { method, args: args.as_value(), ..head }, record: None })

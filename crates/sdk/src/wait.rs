@@ -81,7 +81,7 @@ struct Asked<'a> {
 
 #[inline(never)]
 fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
-    assert!(crank::with(|crank| crank.recording.get()), "only an `async` method can await");
+    assert!(crank::with(|crank| crank.is_recording()), "only an `async` method can await");
     let (replayed, timed_out) = history::with(|history| {
         history.count_await();
         let limit_ms = match limit {

@@ -8,7 +8,7 @@ use vatkeep_kernel::{
     Busy, ClientValue, Refusal, Reply, Request, RequestId, Shortage,
     admin::{Answer, Command},
 };
-use vatkeep_sdk::{Arguments, Data, Error, Promise, Ref, Target, cbor};
+use vatkeep_sdk::{__private::Codec, Arguments, Error, Promise, Ref, Target, cbor};
 use vatkeep_wire::Token;
 
 use crate::{Kernel, World};
@@ -33,7 +33,7 @@ impl Urls {
 }
 
 impl World {
-    fn url(&self, reference: &impl Data) -> (Kernel, Token) {
+    fn url(&self, reference: &impl Codec) -> (Kernel, Token) {
         self.urls.borrow().given[cbor::encode(reference).refs[0].0 as usize]
     }
 
@@ -127,7 +127,7 @@ pub struct Pending<'w, R> {
     result: PhantomData<fn() -> R>,
 }
 
-impl<R: Data> Pending<'_, R> {
+impl<R: Codec> Pending<'_, R> {
     /// The outcome, if it has come. Nothing runs.
     #[track_caller]
     pub fn poll(&self) -> Option<Result<R, Error>> {

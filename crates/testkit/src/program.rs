@@ -1,6 +1,7 @@
 //! Vats' code, run natively. The kernel stores a short stand-in for the module, and a panic ends a crank as a trap.
 
 use std::{
+    alloc::System,
     any::TypeId,
     cell::RefCell,
     collections::BTreeMap,
@@ -10,6 +11,11 @@ use std::{
 };
 
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
+use vatkeep_sdk::__private::Tracking;
+
+/// With it, as in a module, a closure that changes its method's part of the heap traps.
+#[global_allocator]
+static ALLOCATOR: Tracking<System> = Tracking(System);
 
 type Native = Rc<dyn Fn(Delivery<'_>, &mut dyn Host) -> End>;
 type MakeVm = Rc<dyn Fn() -> Box<dyn Vm>>;
@@ -26,6 +32,8 @@ pub trait Program {
 
 impl<F: Fn(Delivery<'_>, &mut dyn Host) -> End + 'static> Program for F {
     fn module(self, programs: &Programs) -> Vec<u8> {
+        // The buffer of a test's output must exist before a method prints, or it would be that method's.
+        print!("\r");
         let mut natives = programs.natives.borrow_mut();
         // A function's type is its own, unless it is a pointer or a closure with captures.
         let known = natives.iter().position(|(kind, _)| size_of::<F>() == 0 && *kind == TypeId::of::<F>());

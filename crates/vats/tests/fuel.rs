@@ -42,7 +42,8 @@ fn an_open_call_changes_a_large_object_after_an_upgrade() {
 
 #[test]
 fn reading_writes_back_leaves_room_for_as_many_as_there_would_be_without() {
-    let world = world();
+    // The endless loop must end for want of fuel.
+    let world = world_with(Limits { crank_bytes: 256 << 20, ..Limits::default() });
     let [kernel] = world.kernels();
     let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
     let put = |times: u32| probe.call::<()>("put_texts_often", (vec!["ab"; 100], times)).wait();

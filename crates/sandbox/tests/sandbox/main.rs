@@ -5,5 +5,6 @@ mod limits;
 mod replies;
 mod reset;
 mod rewriting;
+mod seals;
 mod support;
 mod wrong_modules;

@@ -9,6 +9,8 @@ pub fn module(fields: &str, body: &str) -> Vec<u8> {
     wat::parse_str(format!(
         r#"(module
             (import "vatkeep" "take" (func $take (param i32)))
+            (import "vatkeep" "seal" (func $seal (param i32 i32 i32 i32)))
+            (import "vatkeep" "unseal" (func $unseal (param i32) (result i32)))
             (import "vatkeep" "now" (func $now (result i64)))
             (import "vatkeep" "read" (func $read (param i32 i32 i32) (result i32)))
             (import "vatkeep" "write" (func $write (param i32 i32)))

@@ -1,7 +1,7 @@
 //! Writes CBOR in its shortest form, so equal values have equal bytes. It refuses what is too deep to be read.
 //! Only what would be taken for a reference, or for a promise to follow, is written longer.
 
-use std::{any::type_name, mem::MaybeUninit};
+use std::mem::MaybeUninit;
 
 use serde::{Serialize, ser};
 use vatkeep_abi::ValueBuf;
@@ -23,9 +23,6 @@ pub(crate) enum Form {
     Plain,
     /// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
     Exact,
-    /// As exact, but even compact structs have their fields' names. It is for comparing values, so a hash
-    /// table's items are the keys of a map, whose order does not count.
-    Named,
 }
 
 /// Writes a head that is followed by a number of 24 or more, and returns its length.
@@ -36,15 +33,6 @@ fn long_head(room: &mut [MaybeUninit<u8>; 9], major: u8, number: u64) -> usize {
     room[0].write(major | 24 | size as u8);
     room[1..].write_copy_of_slice(&number.wrapping_shl(64_u32.wrapping_sub(8 << size)).to_be_bytes());
     (1_usize << size).wrapping_add(1)
-}
-
-/// Whether a collection or iterator of this type may be in a hash table's order. Serde's buffer hides where it came from.
-#[cold]
-#[inline(never)]
-fn may_be_hashed(type_name: &str) -> bool {
-    let mut paths = type_name.split('<').filter(|path| !path.contains("core::iter::"));
-    paths.next().is_some_and(|source| source.contains("hash") || source.contains("Hash"))
-        || type_name.contains("::ser::content::Content")
 }
 
 impl<'room> Encoder<'room> {
@@ -373,19 +361,6 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     #[inline(always)]
     fn serialize_seq(self, len: Option<usize>) -> Result<Items<'a, 'room>, Error> {
         self.open(LIST, len)
-    }
-
-    #[inline]
-    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<(), Error> {
-        let is_set = self.form == Form::Named && may_be_hashed(type_name::<I>());
-        let mut items = items.into_iter();
-        let (least, most) = items.size_hint();
-        let mut list = self.open(if is_set { MAP } else { LIST }, most.filter(|most| *most == least))?;
-        items.try_for_each(|item| {
-            list.item(&item)?;
-            if is_set { list.item(&()) } else { Ok(()) }
-        })?;
-        list.close()
     }
 
     #[inline(always)]

@@ -106,22 +106,6 @@ impl<'a> Tree<'a> {
         self.is_unknown() || self.children().iter().any(Self::has_unknown)
     }
 
-    fn digest_in_any_order(&self) -> u64 {
-        let in_order = |trees: &[Self]| {
-            let mut trail = Trail::EMPTY;
-            trees.iter().for_each(|tree| _ = trail.number(tree.digest_in_any_order()));
-            u64::from(trail.digest())
-        };
-        let mut trail = Trail::EMPTY;
-        match self {
-            Self::Atom(bytes) => trail.bytes(bytes),
-            Self::Reference(handle) => trail.number(handle.0.into()),
-            Self::Map(entries) => trail.number(entries.chunks(2).map(in_order).sum()).number(MAP.into()),
-            _ => trail.number(in_order(self.children())).number(LIST.into()),
-        };
-        trail.digest().into()
-    }
-
     /// An absent field reads as `None`, so a `null` is no loss.
     fn has_new_data(&self) -> bool {
         match self {
@@ -349,9 +333,4 @@ impl Original {
 /// Old code stores a record where there was none.
 pub(crate) fn add(record: Value<'_>, moves: &mut Moves) {
     moves.note_written(&Tree::of(record, &[]));
-}
-
-/// A digest of a value that does not depend on the order of any map in it.
-pub(super) fn digest_in_any_order(value: Value<'_>) -> u64 {
-    Tree::of(value, &[]).digest_in_any_order()
 }

@@ -10,8 +10,8 @@ use super::{
     sdk4,
 };
 use crate::{
-    Data,
     cbor::{self, Form},
+    data::Codec,
     history,
 };
 
@@ -37,18 +37,20 @@ pub trait Fill<T> {
 
 impl<T> Fill<T> for Filled<T> {}
 
-impl<T: Data> Fill<T> for &Filled<T> {
+impl<T: Codec> Fill<T> for &Filled<T> {
     #[inline(never)]
     fn fill(&self, function: &str, default: fn() -> T, earlier: &[u8]) -> Vec<u8> {
         // One such as `now` has no one value.
         let Some(default) = history::without_steps(default) else { return by_name(function) };
+        let written = |value: &T| {
+            let mut encoder = cbor::Encoder::new(Form::Exact);
+            encoder.write_leniently(value);
+            encoder.into_value().body
+        };
+        let own = written(&default);
         match cbor::take_carefully::<T>(&mut &*earlier, &[], 0) {
-            Ok(read) if cbor::are_equal(&read, &default) => earlier.to_vec(),
-            _ => {
-                let mut encoder = cbor::Encoder::new(Form::Exact);
-                encoder.write_leniently(&default);
-                encoder.into_value().body
-            }
+            Ok(read) if written(&read) == own => earlier.to_vec(),
+            _ => own,
         }
     }
 }

@@ -8,7 +8,6 @@ mod compare;
 mod defaults;
 mod names;
 mod places;
-mod probe;
 mod renames;
 mod sdk4;
 mod shape;
@@ -16,7 +15,6 @@ mod shape;
 use compare::{Complaint, Index};
 pub use defaults::{Fill, Filled, by_name};
 use places::Place;
-pub use probe::is_probe;
 pub use shape::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage};
 use vatkeep_abi::{Handle, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
 

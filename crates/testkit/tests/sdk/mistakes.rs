@@ -176,15 +176,9 @@ impl Wallet {
         sleep(Duration::ZERO).await;
     }
 
-    /// Its closure names a variable that has been moved only where that is no use of it.
-    pub async fn reuse_names(this: Ref<Self>, name: String) -> bool {
-        let (pair, len) = ((String::new(), name.len()), name.into_bytes().len());
-        drop(pair.0);
-        this.read(|wallet| {
-            let is_some = matches!(Some(pair.1), Some(name) if name == len && pair.1 == len);
-            let name = wallet.cash;
-            is_some && name == 0
-        })
+    pub async fn print(this: Ref<Self>) {
+        println!("in the method");
+        this.read(|_| println!("in its closure"));
     }
 
     fn add_shared(this: Ref<Self>, shared: &Arc<Mutex<u64>>) {
@@ -341,14 +335,18 @@ fn a_closure_cannot_change_its_methods_variables() {
         assert_trapped(wallet.leak_quietly(how).wait(), "changed a variable of its method");
     }
     assert_eq!(wallet.raise_with_no_replay().wait(), Ok(true));
-    assert_eq!(wallet.reuse_names("Ann").wait(), Ok(true));
 }
 
 #[test]
-#[should_panic = "the replay saw the flag clear"]
-fn known_issue_a_closure_that_no_macro_sees_changes_an_atomic() {
+fn nor_can_a_closure_that_no_macro_sees() {
     let world = World::new();
-    assert_ne!(wallet(&world).stays_raised().wait(), Ok(false), "the replay saw the flag clear");
+    assert_trapped(wallet(&world).stays_raised().wait(), "changed a variable of its method");
+}
+
+#[test]
+fn a_method_and_its_closure_may_both_print() {
+    let world = World::new();
+    wallet(&world).print().wait().unwrap();
 }
 
 #[test]

@@ -3,9 +3,8 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use vatkeep_sdk::{
-    __private::{Claim, Plain},
     prelude::*,
-    serde::{Deserialize, Deserializer, Serialize, Serializer},
+    serde::{Deserialize, Deserializer, Serialize},
 };
 use vatkeep_testkit::World;
 
@@ -28,7 +27,7 @@ pub enum Switch {
 }
 
 /// It reads as an even number.
-#[derive(Serialize)]
+#[derive(Serialize, PartialEq)]
 #[serde(crate = "vatkeep_sdk::serde")]
 pub struct Even(u8);
 
@@ -87,26 +86,6 @@ fn count_read() {
     READS.fetch_add(1, Relaxed);
 }
 
-static WRITES: AtomicU32 = AtomicU32::new(0);
-
-/// It passes for plain, and counts how often it is written.
-#[derive(Deserialize)]
-#[serde(crate = "vatkeep_sdk::serde")]
-pub struct Counted(u8);
-
-impl Serialize for Counted {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        WRITES.fetch_add(1, Relaxed);
-        self.0.serialize(to)
-    }
-}
-
-impl Plain for Counted {
-    fn proves(&self, _: Claim) -> bool {
-        true
-    }
-}
-
 #[record]
 pub struct Hall {
     seats: Vec<Option<Entry>>,
@@ -144,14 +123,6 @@ impl Shelf {
         self.halls.insert(&0, &Hall { seats });
     }
 
-    pub async fn step_through(this: Ref<Self>, items: Vec<Counted>) -> u32 {
-        let before = WRITES.load(Relaxed);
-        for nth in 0..items.len() {
-            this.read(|_| items.get(nth).map(|item| item.0));
-        }
-        WRITES.load(Relaxed) - before
-    }
-
     pub fn enter(&mut self, count: u8) {
         self.entries.insert(&0, &Entry { name: "Ann".to_owned(), count, _read: () });
     }
@@ -177,12 +148,5 @@ fn only_a_value_that_is_shown_to_come_back_is_spared_the_reading() {
     // Its reader may need more memory than its writer.
     shelf.lay_out(100_000).wait().unwrap();
     assert_ne!(READS.load(Relaxed), 0);
-}
-
-#[test]
-fn a_step_does_not_pay_for_a_plain_argument_that_it_names() {
-    let world = World::new();
-    let [kernel] = world.kernels();
-    let shelf = world.deploy::<Shelf>(kernel, "shelf", run, ());
-    assert_eq!(shelf.step_through((0..10).map(Counted).collect::<Vec<_>>()).wait(), Ok(0));
+    assert!(shelf.enter(3).wait().unwrap_err().message().contains("would be read as another value"));
 }

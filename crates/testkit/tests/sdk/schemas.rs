@@ -349,7 +349,7 @@ macro_rules! vat_around {
             #[record] #[serde(tag = "kind")] pub enum Tagged { One(Part) },
             #[record] #[derive(Default)] pub struct Part { $($part)* },
             #[record] #[derive(Default)] pub struct Flat { $($flat)* },
-            #[derive(Serialize, Deserialize)] #[serde(crate = "vatkeep_sdk::serde")] pub struct Plain { $($plain)* }
+            #[derive(Serialize, Deserialize, PartialEq)] #[serde(crate = "vatkeep_sdk::serde")] pub struct Plain { $($plain)* }
         );
     };
 }

@@ -115,12 +115,32 @@ pub enum Amount<Sum, Unit, Note, Ids: Iterator, Other> {
 #[derive(Default)]
 pub struct NoData;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Clone, Copy, PartialEq, Debug)]
 #[serde(crate = "vatkeep_sdk::serde", untagged)]
 pub enum NoRecord {
     Euros(u64),
     Cents(u64),
 }
+
+impl vatkeep_sdk::Data for NoRecord {
+    fn is_same(&self, copy: &Self) -> bool {
+        self == copy
+    }
+}
+
+#[derive(Serialize, Deserialize, PartialEq)]
+#[serde(crate = "vatkeep_sdk::serde", tag = "kind")]
+pub enum Foreign {
+    Tagged {
+        sum: NoRecord,
+    },
+    Flat {
+        #[serde(flatten)]
+        sums: BTreeMap<String, NoRecord>,
+    },
+}
+
+type Takings = Vec<(Ref<Safe>, NoRecord)>;
 
 #[record]
 pub struct Spread {
@@ -293,6 +313,8 @@ pub struct Safe {
     bills: Map<u64, Bill<u64>>,
     amount: Option<Amount<u64, NoData, NoData, Empty<u8>, u8>>,
     spread: Option<Spread>,
+    foreign: Option<Foreign>,
+    takings: Takings,
 }
 
 impl Vat for Safe {
@@ -392,8 +414,31 @@ impl Safe {
         self.amount = Some(if in_cents { Amount::Cents(5) } else { Amount::Euros(5) });
     }
 
-    pub async fn cents_in_no_record(this: Ref<Self>) -> bool {
-        matches!(this.read(|_| NoRecord::Cents(5)), NoRecord::Cents(_))
+    pub async fn keep_sum(this: Ref<Self>, place: String, in_cents: bool) -> NoRecord {
+        let sum = if in_cents { NoRecord::Cents(5) } else { NoRecord::Euros(5) };
+        let price = if in_cents { Price::Cents(Either::Left(5)) } else { Price::Euros(5) };
+        match place.as_str() {
+            "step" => _ = this.read(|_| sum),
+            "tail call" => tail!(Self::take_sum(this, sum, Vec::new())),
+            "tagged" => this.update(|safe| safe.foreign = Some(Foreign::Tagged { sum })),
+            "flattened" => {
+                this.update(|safe| safe.foreign = Some(Foreign::Flat { sums: [("a".into(), sum)].into() }))
+            }
+            "after a reference" => this.update(|safe| safe.takings.push((this, sum))),
+            "argument" => _ = this.take_sum(sum, Vec::new()),
+            "record in an argument" => _ = this.take_sum(NoRecord::Euros(5), vec![Node::Price(price)]),
+            "resolver" => _ = Promise::<NoRecord>::open().1.fulfil(sum),
+            _ => return sum,
+        }
+        NoRecord::Euros(5)
+    }
+
+    pub async fn take_sum(_this: Ref<Self>, sum: NoRecord, _nodes: Vec<Node>) -> NoRecord {
+        sum
+    }
+
+    pub fn payee(&self, name: String) -> (Payee, Price) {
+        (Payee { name }, Price::Free)
     }
 
     pub fn queue(&mut self, ends: [u64; 2], as_pair: bool) {
@@ -489,10 +534,20 @@ fn a_generic_untagged_record_keeps_its_variant_whatever_its_bounds() {
 }
 
 #[test]
-#[should_panic = "cents were kept as euros"]
-fn known_issue_an_untagged_enum_that_is_no_record_changes_its_variant_in_a_steps_result() {
+fn an_untagged_variant_never_becomes_another() {
     let world = World::new();
-    assert_ne!(safe(&world).cents_in_no_record().wait(), Ok(false), "cents were kept as euros");
+    let safe = safe(&world);
+    let kept = ["step", "tail call", "tagged", "flattened", "after a reference"];
+    for place in kept.into_iter().chain(["argument", "record in an argument", "resolver", "result"]) {
+        assert_eq!(safe.keep_sum(place, false).wait(), Ok(NoRecord::Euros(5)), "{place}");
+        assert!(is_refusal(&safe.keep_sum(place, true).wait().expect_err(place)), "{place}");
+    }
+}
+
+#[test]
+fn a_message_may_change_in_other_ways_as_its_type_chooses() {
+    let world = World::new();
+    assert_eq!(safe(&world).payee("Zoé").wait().unwrap().0.name, "Zoe");
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! The vat that the clients' tests call. Each method does one thing that a client can see.
 
+mod replays;
+
 use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-vat!(Probe);
+vat!(Probe, replays::Replays);
 export!(run);
 
 const TROUBLE: Alarm = Alarm::new("trouble", "The probe was asked to raise this.");
@@ -169,5 +171,9 @@ impl Probe {
     /// Returns whether anything was held.
     pub fn release(&mut self, value: String) -> bool {
         self.resolver.take().is_some_and(|resolver| resolver.fulfil(value))
+    }
+
+    pub fn replays(&self) -> Ref {
+        Ref::new(replays::Replays { sum: 0 }).cast()
     }
 }

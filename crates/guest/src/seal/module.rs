@@ -1,0 +1,88 @@
+//! A seal in a module. The sandbox copies and compares, for far less than it would cost here.
+
+use super::{Extent, METHOD, with_blocks};
+use crate::{
+    heap,
+    imports::{self, span},
+    layout::GRAIN_BYTES,
+};
+
+unsafe extern "C" {
+    // The linker puts the statics between the first two, and the heap after the third.
+    static __global_base: u8;
+    static __data_end: u8;
+    static __heap_base: u8;
+}
+
+/// A bit for each grain of the heap. Blocks begin at grains.
+pub struct Blocks(Vec<u64>);
+
+/// The first grain, and how many there are.
+#[inline(always)]
+fn grains(Extent(at, bytes): Extent) -> (usize, usize) {
+    (at.wrapping_sub(&raw const __heap_base as usize) / GRAIN_BYTES, bytes.div_ceil(GRAIN_BYTES))
+}
+
+impl Blocks {
+    pub const NONE: Self = Self(Vec::new());
+
+    #[inline(always)]
+    fn flip(&mut self, (mut first, mut count): (usize, usize)) {
+        while count != 0 {
+            let bits = count.min(64 - first % 64);
+            self.0[first / 64] ^= u64::MAX.wrapping_shr((bits as u32).wrapping_neg()) << (first % 64);
+            (first, count) = (first.wrapping_add(bits), count.wrapping_sub(bits));
+        }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, block: Extent) {
+        let (first, count) = grains(block);
+        let last_word = first.wrapping_add(count) / 64;
+        if last_word >= self.0.len() {
+            self.0.resize(last_word + 8, 0);
+        }
+        self.flip((first, count));
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, block: Extent) -> bool {
+        let (first, count) = grains(block);
+        let is_owned = self.0.get(first / 64).is_some_and(|word| word >> (first % 64) & 1 == 1);
+        if is_owned {
+            self.flip((first, count));
+        }
+        is_owned
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+fn seal(frames: &[Extent; 2]) {
+    let (start, end) = (&raw const __global_base as usize, &raw const __data_end as usize);
+    let heap = &raw const __heap_base as usize;
+    with_blocks(|blocks| imports::seal(&Extent(start, end - start), frames, heap, &span(&blocks.0)));
+}
+
+fn unseal(kept: Extent) -> bool {
+    let kept = [kept, METHOD.with(Extent::of), Extent::of(&heap::HEAP)];
+    // SAFETY: the statics become what they were at the seal, when the same frames ran. Any block that they then pointed
+    // to was a method's, so if one has been freed or changed, the caller is told, and traps.
+    unsafe { imports::unseal(&kept) == 1 }
+}
+
+pub fn begin(is_first: bool, kept: Extent) {
+    if !is_first {
+        unseal(kept);
+    }
+    seal(&[Extent(0, 0); 2]);
+}
+
+#[inline(always)]
+pub fn sealed<R>(frames: &[Extent; 2], kept: Extent, step: &dyn Fn() -> R) -> Option<R> {
+    seal(frames);
+    let result = step();
+    unseal(kept).then_some(result)
+}

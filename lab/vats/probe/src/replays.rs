@@ -1,0 +1,61 @@
+//! Closures that reach for what their methods will see again on replay.
+
+use std::sync::{
+    Arc, LazyLock, Mutex,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use vatkeep_sdk::prelude::*;
+
+static COUNT: AtomicU64 = AtomicU64::new(7);
+static TABLE: LazyLock<Vec<u64>> = LazyLock::new(|| (0..100).collect());
+static NOTES: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+
+#[object]
+pub struct Replays {
+    pub sum: u64,
+}
+
+fn in_a_step(this: Ref<Replays>, act: impl Fn() + Sync) {
+    this.update(|_| act());
+}
+
+#[methods]
+impl Replays {
+    pub async fn change(this: Ref<Self>, what: String) {
+        let (count, shared) = (AtomicU64::new(0), Arc::new(Mutex::new(0_u64)));
+        let counts: Vec<_> = this.read(|_| vec![0; 5000]).into_iter().map(AtomicU64::new).collect();
+        NOTES.lock().unwrap().push(0);
+        let failed = this.call::<()>("no such method", ());
+        _ = failed.await;
+        in_a_step(this, || assert!(failed.settled().is_some_and(|outcome| outcome.is_err())));
+        match what.as_str() {
+            "variable" => in_a_step(this, || count.store(1, Relaxed)),
+            "lock" => in_a_step(this, || *shared.lock().unwrap() += 1),
+            "last item" => in_a_step(this, || counts[4999].store(1, Relaxed)),
+            "static's list" => in_a_step(this, || *NOTES.lock().unwrap() = Vec::new()),
+            _ => in_a_step(this, || assert_eq!(*shared.clone().lock().unwrap(), count.load(Relaxed))),
+        }
+        std::hint::black_box((&count, &shared, &counts));
+    }
+
+    /// What the first run and the replay each saw of the statics, after a tail call.
+    pub async fn statics(this: Ref<Self>, is_tail_call: bool) -> (u64, u64) {
+        COUNT.fetch_add(1, Relaxed);
+        if !is_tail_call {
+            tail!(Self::statics(this, true));
+        }
+        in_a_step(this, || _ = COUNT.fetch_add(TABLE[50], Relaxed));
+        let seen = COUNT.load(Relaxed) + TABLE[10];
+        let first_seen = this.read(|_| seen + TABLE[0]);
+        sleep(Duration::ZERO).await;
+        (first_seen, seen)
+    }
+
+    pub async fn add_each(this: Ref<Self>, payments: Vec<(String, u64)>) -> u64 {
+        for (_, amount) in &payments {
+            this.update(|replays| replays.sum += amount);
+        }
+        this.read(|replays| replays.sum)
+    }
+}
