@@ -95,8 +95,8 @@ pub async fn connect_all(client: &Client, escrow: Ref, ledgers: &[(String, Ref)]
     let mut left = ledgers.to_vec();
     loop {
         let failures: Vec<Unconnected> = match client.call(escrow, "connect_all", &(&left,)).await {
-            // The module of an earlier release, with which this one is being compared.
-            Err(Error { code: Code::NoSuchMethod, .. }) => break,
+            // The module of an earlier release, with which this one is being compared, needs none.
+            Err(Error { code: Code::NoSuchMethod, .. }) => return Ok(()),
             answer => answer?,
         };
         if let Some(Unconnected { ledger, error }) = failures.iter().find(|it| !is_backpressure(&it.error)) {
@@ -108,10 +108,6 @@ pub async fn connect_all(client: &Client, escrow: Ref, ledgers: &[(String, Ref)]
         }
         sleep(POLL).await;
     }
-    for ledger in ledgers {
-        client.call::<Ref>(escrow, "connect", ledger).await?;
-    }
-    Ok(())
 }
 
 /// A call that may be repeated freely. It has no key, so the kernel does not keep its answer.

@@ -252,7 +252,7 @@ impl Backlog<'_> {
         let senders = if self.args.inbound { piles.len() } else { 1 };
         together(4 * senders, jobs).await?;
         for pile in piles.iter().filter(|_| load == Load::Refunds) {
-            until("the settlements have timed out", async || pile.is_decided().await).await?;
+            until("the settlements have timed out", async || pile.has_timed_out().await).await?;
         }
         Ok(())
     }
@@ -312,7 +312,7 @@ async fn tallies(piles: &[Pile]) -> Result<Vec<Tally>> {
 }
 
 async fn all_decided(piles: &[Pile]) -> Result<bool> {
-    let asks = piles.iter().cloned().map(|pile| async move { pile.is_decided().await });
+    let asks = piles.iter().cloned().map(|pile| async move { pile.has_timed_out().await });
     Ok(together(64, asks).await?.into_iter().all(|decided| decided))
 }
 

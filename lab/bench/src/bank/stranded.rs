@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::FutureExt;
@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use tokio::task::unconstrained;
 use tokio::time::sleep;
 use vatkeep_client::{Client, Code};
-use vatkeep_rig::examples::{Decision, Status, for_each_row};
+use vatkeep_rig::examples::{Decision, Status, Summary, for_each_row};
 
 use super::{Bank, Deal};
 use crate::flow::Tally;
@@ -35,6 +35,7 @@ struct Book {
     /// Settlements that were refunded at once, and so wait for nothing.
     declined: u64,
     waited: u64,
+    newest: Option<Instant>,
     /// The last settlement of each batch that waits, and how many waited up to it.
     marks: Vec<(String, u64)>,
 }
@@ -112,6 +113,7 @@ impl Stranded {
             if let Some((_, id)) = waiting.last() {
                 let book = &mut *self.book();
                 book.waited += waiting.len() as u64;
+                book.newest = Some(Instant::now());
                 book.marks.push((id.clone(), book.waited));
             }
             swaps = again;
@@ -122,10 +124,12 @@ impl Stranded {
         Ok(())
     }
 
-    /// Whether the newest settlement has been decided.
-    pub async fn is_decided(&self) -> Result<bool> {
-        let Some((last, _)) = self.book().marks.last().cloned() else { return Ok(true) };
-        Ok(self.status(&last).await?.is_some_and(|status| status.outcome != Decision::Pending))
+    /// Whether all have timed out, and freed their holds at the ledger that is in reach. One whose payer is cut off has no
+    /// outcome until the heal.
+    pub async fn has_timed_out(&self) -> Result<bool> {
+        let Some((newest, timeout)) = self.book().newest.zip(self.timeout) else { return Ok(true) };
+        let is_due = newest.elapsed() >= timeout;
+        Ok(is_due && self.bank.ledgers[1].object.ask::<Summary>("summary", ()).await?.open_holds == 0)
     }
 
     /// Settlements end roughly in order, so a few of them show how many have.

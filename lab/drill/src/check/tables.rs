@@ -23,6 +23,13 @@ pub fn check(run: &Run, findings: &mut Findings) {
     if run.is_unbroken() {
         stocked(run, &standing, findings);
     }
+    // By ledger kernel and escrow kernel: each ledger keeps a reference to each escrow that has reserved in it.
+    let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
+    for op in run.tracks.iter().map(|track| &track.op).filter(|op| op.kind.is_settlement()) {
+        for leg in &op.legs {
+            escrows_known.entry((leg.kernel, op.origin)).or_default().insert(op.escrow);
+        }
+    }
     for kernel in 0..workload.kernels {
         let Some(tables) = run.tables.get(&kernel) else {
             let vanished = !run.vanished.is_empty() && run.faults.may_differ(kernel);
@@ -51,13 +58,13 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 // A linked peer's clients hold each ledger and its program.
                 let by_clients =
                     u64::from(workload.peers[kernel].contains_key(&peer)) * 2 * workload.ledgers() as u64;
-                // Each ledger keeps a reference to each escrow that has connected it.
-                let due = by_clients
-                    + standing.get(&(kernel, peer)).unwrap_or(&0)
-                    + u64::from(workload.settles_at(peer, kernel)) * workload.escrows() as u64;
-                let example = || format!("kernel {kernel} imports {} from {peer}, not {due}", ours.imports);
-                findings.require(ours.imports >= due, 5, "an import in use is missing", example);
-                findings.require(ours.imports <= due, 5, "an import is garbage, or has two IDs", example);
+                let least = by_clients + standing.get(&(kernel, peer)).unwrap_or(&0);
+                let most =
+                    least + escrows_known.get(&(kernel, peer)).map_or(0, |escrows| escrows.len() as u64);
+                let example =
+                    || format!("kernel {kernel} imports {} from {peer}, not {least} to {most}", ours.imports);
+                findings.require(ours.imports >= least, 5, "an import in use is missing", example);
+                findings.require(ours.imports <= most, 5, "an import is garbage, or has two IDs", example);
             }
         }
         let example = || format!("kernel {kernel} compared {} of {:?}", tables.compared, tables.rows);

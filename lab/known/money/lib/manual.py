@@ -11,7 +11,8 @@ class Vat:
         self.kernel, self.kind, self.name, self.root = kernel, kind, name, kernel.deploy(name, module)
         self.feed = Feed(kernel, self.root, name, "outcomes" if kind == "escrow" else "statement")
         self.tellers, self.was_restored = {}, False
-        self.id = kind == "escrow" and self.read("name")
+        self.id = self.lost_id = kind == "escrow" and self.read("name")
+        self.ids = [self.id]  # With those of the escrows that it has replaced
 
     def upgrade(self):
         self.kernel.cli("vat", "upgrade", self.name, f"example:{self.kind}")
@@ -20,7 +21,8 @@ class Vat:
         """At a kernel that has been emptied. Its back office keeps its database."""
         self.feed.process.kill(), self.feed.process.wait()
         self.root, self.tellers = self.kernel.deploy(self.name, f"example:{self.kind}"), {}
-        self.id and self.call("replace", self.id)
+        self.id = self.id and self.read("name")
+        self.ids.append(self.id)
         self.feed = Feed(self.kernel, self.root, self.name, self.feed.listing)
 
     def call(self, method, *args):
@@ -63,12 +65,12 @@ class Stuck(Exception):
 def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda step: None):
     """`kernels` were restored. `ask_client(escrow, id)` gives a settlement's legs as (ledger's name, account, amount)."""
     counts = collections.Counter() if counts is None else counts
-    closed, by_id, by_name = [it for it in ledgers if it.kernel in kernels], {it.id: it for it in escrows}, {it.name: it for it in ledgers}
+    closed, by_id, by_name = [it for it in ledgers if it.kernel in kernels], {id: it for it in escrows for id in it.ids}, {it.name: it for it in ledgers}
 
     def look():
         for vat in escrows + ledgers:
             vat.kernel in kernels and vat.feed.catch_up()
-        lost = {(it.id, row["id"]): row for it in escrows for row in it.feed.stored("lost") if row["outcome"] == "committed"}
+        lost = {(it.lost_id, row["id"]): row for it in escrows for row in it.feed.stored("lost") if row["outcome"] == "committed" and row["legs"]}
         lost_lines = collections.defaultdict(list)
         for row in (row | {"ledger": it.name} for it in ledgers for row in it.feed.stored("lost") if row["id"] is not None):
             lost_lines[row["escrow"], row["id"]].append(row)
@@ -94,7 +96,8 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
     def step_3():
         """Returns whether it had to stop."""
         listed, stopped = [(ledger, hold) for ledger in ledgers for hold in ledger.rows("in_doubt")], False
-        statuses = {(hold["escrow"], hold["id"]): by_id[hold["escrow"]].read("status", hold["id"]) or {} for _, hold in listed}
+        names = {(hold["escrow"], hold["id"]) for _, hold in listed}
+        statuses = {(escrow, id): by_id[escrow].id == escrow and by_id[escrow].read("status", id) or {} for escrow, id in names}
         (lines, lost, lost_lines), outcomes = look(), {(it.id, row["id"]): row for it in escrows for row in it.history()}
         for ledger, hold in listed:
             name = hold["escrow"], hold["id"]
@@ -124,7 +127,7 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
         while True:
             left = []
             for ledger, escrow, id, place, account, amount, count, *_ in todo:
-                answer = attempt(ledger.call, "adjust", id, place, account, amount, "lost", escrow.id, escrow.name, count)
+                answer = attempt(ledger.call, "adjust", id, place, account, amount, "lost", escrow, by_id[escrow].name, count)
                 counts["adjust"] += 1
                 isinstance(answer, Error) and left.append((ledger, escrow, id, place, account, amount, count, str(answer)))
             if len(left) in (0, len(todo)):
@@ -138,12 +141,12 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
                 has = {(it["ledger"], it["leg"], it["account"], it["amount"]) for it in lines[escrow.id, row["id"]]}
                 for it in (it for it in row["legs"] if by_name[it["ledger"]] in closed):
                     if (it["ledger"], it["leg"], it["account"], it["amount"]) not in has or random.random() < 0.02:  # The rest would change nothing.
-                        todo.append((by_name[it["ledger"]], escrow, row["id"], it["leg"], it["account"], it["amount"], row.get("leg_count", len(row["legs"]))))
+                        todo.append((by_name[it["ledger"]], escrow.id, row["id"], it["leg"], it["account"], it["amount"], row.get("leg_count", len(row["legs"]))))
         return adjust(todo)
 
     def missing(escrow):
         [ledger.feed.catch_up() if ledger in closed else time.sleep(0.1) for ledger in ledgers]
-        words = [*sample("missing.py"), escrow.id, escrow.feed.url(), *(it.feed.path for it in ledgers)]
+        words = [*sample("missing.py"), escrow, by_id[escrow].feed.url(), *(it.feed.path for it in ledgers)]
         done = subprocess.run(words, capture_output=True, text=True)
         if done.stderr:
             raise Stuck(f"missing.py: {done.stderr[-400:]}")
@@ -152,16 +155,16 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
     def step_5(left):
         checked = set()
         for _ in range(25):
-            todo, doubted = [], [it for it in escrows if it.was_restored]
+            todo, doubted = [], [id for id, it in by_id.items() if it.was_restored]
             listed = {escrow: (first := missing(escrow)) and (first & missing(escrow)) - checked for escrow in doubted}
             lines = lines_by_id(ledgers)
             for escrow, id in ((escrow, id) for escrow in doubted for id in listed[escrow]):
-                legs, has = ask_client(escrow, id), {it["leg"] for it in lines[escrow.id, id]}
+                legs, has = ask_client(by_id[escrow], id), {it["leg"] for it in lines[escrow, id]}
                 todo += [(by_name[name], escrow, id, n, *rest, len(legs)) for n, (name, *rest) in enumerate(legs) if n not in has]
                 counts["listed by missing.py"] += 1
                 if len(has) == len(legs):  # Its lines state no `legs`, so its client repeats it.
                     checked.add(id)
-                    attempt(escrow.call, "settle", {"id": id, "legs": [leg(escrow.tellers[name], *rest) for name, *rest in legs]})
+                    attempt(by_id[escrow].call, "settle", {"id": id, "legs": [leg(by_id[escrow].tellers[name], *rest) for name, *rest in legs]})
             if not left and not any(listed.values()):
                 return
             if left := adjust(left + todo):
@@ -169,18 +172,18 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
                 short = {(it[0].name, it[4]) for it in left if "insufficient" in it[-1]}
                 left = adjust(left)
                 left and short and find_funds(short)
-        raise Stuck(f"step 5: {[(it[0].name, it[1].name, *it[2:]) for it in left[:3]]}, listed {[list(it)[:3] for it in listed.values()]}")
+        raise Stuck(f"step 5: {[(it[0].name, *it[1:]) for it in left[:3]]}, listed {[list(it)[:3] for it in listed.values()]}")
 
     def find_funds(short):
         """The account's owner knows which settlements it was paid by."""
         lines = lines_by_id(ledgers)
         for escrow, id in ask_client(None, None):
             legs = ask_client(escrow, id)
-            if not lines[escrow.id, id] and any(sum(it[2] for it in legs if it[:2] == account) > 0 for account in short) and not (escrow.read("status", id) or {}).get("applied"):
+            if not any(lines[it, id] for it in escrow.ids) and any(sum(it[2] for it in legs if it[:2] == account) > 0 for account in short) and not (escrow.read("status", id) or {}).get("applied"):
                 counts["found with the account's owner"] += 1
                 for ledger, hold in ((it, hold) for it in ledgers for hold in it.rows("in_doubt") if hold["id"] == id):
                     end(ledger, hold, "commit", "funded another")
-                adjust([(by_name[name], escrow, id, n, *rest, len(legs)) for n, (name, *rest) in enumerate(legs)])
+                adjust([(by_name[name], escrow.lost_id, id, n, *rest, len(legs)) for n, (name, *rest) in enumerate(legs)])
 
     def step_6():
         step_2()
@@ -196,6 +199,7 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
             raise Stuck(f"step 6: {refusals[:2]}")
         [ledger.call("reopen") for ledger in closed]
         for vat in escrows + ledgers:
+            vat.lost_id = vat.id
             with sqlite3.connect(vat.feed.path, timeout=30) as db:
                 db.execute("DELETE FROM lost")
 

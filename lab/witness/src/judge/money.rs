@@ -10,6 +10,8 @@ use crate::{
     },
 };
 
+const UNCONFIRMED: &str = "the payer's ledger has not confirmed a refund";
+
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
 #[derive(Default)]
 struct Legs<'a> {
@@ -145,6 +147,11 @@ fn settlement<'a>(
             .next()
             .is_some()
     };
+    // A try that has timed out is dropped too, if a ledger then says that it is closed.
+    let met_a_closed_ledger = asked.iter().any(is_closed)
+        && ["has not called `reopen`", "has not been connected again", "timed out; this try moved nothing"]
+            .into_iter()
+            .any(said);
     // What a restored escrow lists with no decision, the operator releases.
     let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
         && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());
@@ -153,25 +160,30 @@ fn settlement<'a>(
         let is_released = kept.is_some_and(|kept| {
             (&*kept.outcome, kept.reason.as_deref(), kept.in_doubt.len()) == ("refunded", Some(BY_HAND), 0)
         });
+        // A try whose payer holds nothing is dropped, and so leaves no record.
+        let is_released = is_released || kept.is_none();
         verdict.require(
             Money,
             "a ruling ends what a restored escrow lists",
             is_released || escrow_lost,
             example,
         );
-    } else if is_restored && said("has not been connected again")
-        || has_been_restored && said("may have forgotten")
-    {
+    } else if is_restored && said("has not been connected again") {
         verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
-    } else if (said("has not called `reopen`") || said("has not been connected again"))
-        && asked.iter().any(is_closed)
-    {
+    } else if met_a_closed_ledger {
         verdict.require(
             Money,
             "a settlement that meets a closed ledger leaves nothing",
             kept.is_none(),
             example,
         );
+    } else if said(UNCONFIRMED) {
+        let cannot_answer = |leg: &Leg| {
+            let kernel = record.lives[(leg.account / ACCOUNTS) as usize].kernel;
+            is_lost(leg) || record.was_full(|it| it == kernel, request.began_ms(), answered_ms(request))
+        };
+        let is_right = kept.is_none() && asked.iter().any(|leg| leg.amount < 0 && cannot_answer(leg));
+        verdict.require(Money, "a try is dropped only if a payer's ledger cannot answer", is_right, example);
     } else if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
     } else if !escrow_lost {
@@ -181,9 +193,9 @@ fn settlement<'a>(
     // A lost escrow's books were read a moment before its last answers.
     let status = told.as_ref().or(kept);
     let refund = status.filter(|status| status.outcome == "refunded");
-    // A restored escrow gives the reason for which it would otherwise have refunded.
+    // A try that is dropped gives the reason for which it would otherwise have been refunded.
     let doubt = match answer {
-        Some(Answer::Error(error)) if said("may have forgotten") => Some(&*error.message),
+        Some(Answer::Error(error)) if said(UNCONFIRMED) && !met_a_closed_ledger => Some(&*error.message),
         _ => None,
     };
     if let Some(reason) = refund.map(|status| status.reason.as_deref().unwrap_or_default()).or(doubt) {
@@ -192,14 +204,14 @@ fn settlement<'a>(
         let declined =
             reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms(request));
         let called_for = reason == "timed out"
-            || doubt.is_some() && reason.contains("(timed out)")
+            || doubt.is_some() && reason.contains("timed out, and")
             || declined
             || is_listed
             || reason.contains("insufficient")
             || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
     }
-    let outcome = if is_listed { Some("refunded") } else { told.as_ref().map(|told| &*told.outcome) };
+    let outcome = if is_listed { kept.map(|_| "refunded") } else { told.as_ref().map(|told| &*told.outcome) };
     if let Some(outcome) = outcome.filter(|_| !escrow_lost) {
         // A pruned ID's status is its error's data.
         let again = request.repeat.as_ref().and_then(|answer| match answer {

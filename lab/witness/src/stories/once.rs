@@ -97,18 +97,22 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     stage.adjust_again(&market, "first").await?;
     stage.expect_paid(&market, "a pruned leg is not applied again", 20).await?;
 
-    let name: Value = stage.site.get(&market.escrow, "name", json!([])).await?;
     stage.site.wipe(A).await?;
-    let heir = stage.site.deploy_with(A, "escrow", vatkeep_vats::ESCROW, json!([name])).await?;
+    let heir = stage.site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
     let market = Market::join(&stage.site, heir, market.ledgers).await?;
     let got = market.pay(&stage.site, "first", 1, 10).await?;
     stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", String::new);
-    stage.expect_paid(&market, "an escrow that takes a lost one's name pays nothing twice", 20).await?;
+    stage.expect_paid(&market, "an escrow that takes a lost one's place pays nothing twice", 20).await?;
 
     let rival = stage.site.deploy(C, "escrow", vatkeep_vats::ESCROW).await?;
     let market = Market::join(&stage.site, rival, market.ledgers).await?;
-    market.pay(&stage.site, "first", 1, 10).await?;
-    stage.expect_paid(&market, "two escrows' equal IDs do not collide", 30).await
+    let got = market.pay(&stage.site, "first", 1, 10).await?;
+    stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", String::new);
+    stage.expect_paid(&market, "no other escrow pays an account's ID again", 20).await?;
+    market.pay(&stage.site, "first", 3, 10).await?;
+    let got = market.gains(&stage.site, 3).await?;
+    stage.expect(Money, "two payers' equal IDs do not collide", got, [-10, 10]);
+    Ok(())
 }
 
 /// The payment was made in the history that is lost, and its repeat times out behind two cuts.
@@ -148,11 +152,16 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
         let status: Value = stage.site.get(&market.desk, "status", json!(["new"])).await.ok()?;
         (status["outcome"] == "refunded").then_some(())
     };
-    until("one ledger's word to be enough for a refund", refunded).await?;
+    until("the payer's ledger's word to be enough for a refund", refunded).await?;
     market.wait_for_holds(&stage.site, PAYER, 0).await?;
     drop(from_payee);
     let got = (market.outcome(&stage.site, &new).await?, market.gains(&stage.site, 2).await?);
-    stage.expect(Money, "a restored escrow refunds on one ledger's word", got, ("refunded".into(), [0, 0]));
+    stage.expect(
+        Money,
+        "a restored escrow refunds on the payer's ledger's word",
+        got,
+        ("refunded".into(), [0, 0]),
+    );
     Ok(())
 }
 

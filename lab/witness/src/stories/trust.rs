@@ -107,9 +107,10 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
     let terms = json!({"debit": [[1, 2]], "credit": [[3, 3]], "limit": LIMIT});
     let mandate = stage.site.get_url(ledger, "mandate", json!([name, terms])).await?;
     let mandate = stage.site.introduce(&mandate, A).await?;
-    for (id, account, amount) in [("debit", 3, 5), ("credit", 2, -5)] {
+    // An escrow cannot use up the IDs of an account that it may not debit.
+    for (id, account, amount, wanted) in [("debit", 3, 5, "Threw"), ("credit", 2, -5, "refunded")] {
         let got = market.pay(&stage.site, id, account, amount).await?;
-        stage.expect(Authority, "a mandate reaches only the accounts in its scope", &*got, "refunded");
+        stage.expect(Authority, "a mandate reaches only the accounts in its scope", &*got, wanted);
     }
     let site = &stage.site;
     let crowd = try_join_all((0..40).map(async |id: u32| market.pay(site, &id.to_string(), 1, 30).await));
@@ -148,7 +149,7 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
         Authority,
         "a revoked mandate fails where it was imported",
         revoked,
-        (false, "refunded".into()),
+        (false, "Threw".into()),
     );
     stage.expect(Authority, "a revoked mandate's holds still end", &*open, "committed");
     stage.expect(Authority, "a new mandate of the same name does not revive it", revived, false);

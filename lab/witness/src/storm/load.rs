@@ -144,7 +144,11 @@ impl Client {
 pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
     let again = async |Asked { request, target, key, call, .. }: &mut Asked| {
         let has_status = request.outcome().is_some_and(|it| it.answer.result().is_some());
-        if matches!(request.ask, Ask::Settle { .. }) && has_status {
+        // The repeat of a try that its operator has dropped would be a new settlement.
+        if let Ask::Settle { id, .. } = &request.ask
+            && has_status
+            && !storm.site.get::<Value>(target, "status", json!([id])).await.is_ok_and(|it| it.is_null())
+        {
             request.repeat = storm.site.call(target, "settle", call["args"].take()).await.ok();
         }
         let reuse = request.outcome().map(|_| (Form::Reuse, target.call("other", json!([]), Some(key))));

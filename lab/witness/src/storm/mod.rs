@@ -189,13 +189,11 @@ impl Storm {
             lost: false.into(),
         });
         if life >= KERNELS {
-            let early = self.connect(&home, &home).await;
-            ensure!(
-                early.is_err_and(|it| it.to_string().contains("`replace`")),
-                "a lost escrow went unnoticed"
-            );
-            // It begins anew: no client repeats an ID of the lost one's here.
-            site.change(&home.escrow, "never_restored", json!([])).await?;
+            let noticed = || async {
+                let alarms = site.network.status(kernel).await.ok()?.alarms;
+                alarms.iter().any(|alarm| alarm.name == "unreconciled").then_some(())
+            };
+            until("an escrow to notice that it may replace a lost one", noticed).await?;
         }
         self.homes.lock().push(home.clone());
         let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
