@@ -27,7 +27,7 @@ async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is
     let peers = escrow.rows("peer list").await;
     assert_eq!(peers[0]["name"], "k2");
     assert!(peers[0]["streams"]["oldest_entry_ms"].as_u64() > Some(0) && peers[0]["round_trip_us"].is_null());
-    assert!(peers[1]["round_trip_us"].as_u64() > Some(0) && peers[1]["protocol"] == 2, "{peers:?}");
+    assert!(peers[1]["round_trip_us"].as_u64() > Some(0) && peers[1]["protocol"] == 3, "{peers:?}");
 
     let (all, first) = (escrow.rows("outbox show k2 --all").await, escrow.json("outbox show k2").await);
     assert_eq!(all.iter().filter(|entry| entry["method"] == "reserve").count(), 120);

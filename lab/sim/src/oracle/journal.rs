@@ -24,6 +24,7 @@ pub enum Fact {
     Resumed(u32),
     Wrote(Cell, Option<u32>),
     Ordered(Lane, Option<Id>),
+    Caused(Vat, super::causes::Source, Option<Id>),
 }
 
 #[derive(Default)]
@@ -143,6 +144,7 @@ impl Oracle {
             Fact::Wrote(cell, Some(version)) => drop(self.cells.insert(cell, version)),
             Fact::Wrote(cell, None) => drop(self.cells.remove(&cell)),
             Fact::Ordered(lane, Some(last)) => drop(self.lanes.insert(lane, last)),
+            Fact::Caused(vat, source, was) => self.undo_cause(vat, source, was),
             Fact::Ordered(lane, None) => drop(self.lanes.remove(&lane)),
         }
     }

@@ -4,6 +4,7 @@
 //! (references may break, and calls be in doubt), and a disk that went back in time (what the old disk had still to
 //! decide may be decided twice). A retirement loosens it for just what can have passed between those two kernels.
 
+mod causes;
 mod journal;
 mod model;
 mod outcome;
@@ -43,6 +44,7 @@ pub struct Oracle {
     cells: BTreeMap<Cell, u32>,
     /// The last call to run in each lane.
     lanes: foldhash::HashMap<Lane, Id>,
+    pasts: foldhash::HashMap<Vat, causes::Past>,
     /// Vats that an operator has asked to terminate, or whose disk was wiped.
     doomed: BTreeSet<Vat>,
     severance: Severance,
@@ -294,6 +296,7 @@ impl Oracle {
         let call = Call {
             sender,
             sent,
+            past: self.past_of(sender, target.id, target.kind),
             target,
             method,
             one_way,
@@ -350,6 +353,7 @@ impl Oracle {
         if !self.may_run_twice(id) {
             self.check_delivery(id, object, vat, committed);
             self.check_order(id, vat);
+            self.check_causal_order(id, vat);
         }
         let (stamp, at_us) = (self.note(vat.kernel, Fact::Delivered(id)), self.now_us);
         let call = self.call_mut(id);

@@ -110,6 +110,7 @@ pub struct Call {
     /// `None` is a client.
     pub sender: Option<Vat>,
     pub sent: Sent,
+    pub(super) past: Option<super::causes::Past>,
     pub target: Label,
     pub method: &'static str,
     pub one_way: bool,
