@@ -211,6 +211,10 @@ impl Dir {
         files::write_file(&self.marker_path(), text.as_bytes(), 0o600)
     }
 
+    pub fn may_have_run(&self) -> Result<bool> {
+        Ok(!files::exists(&self.first_run_path())?)
+    }
+
     /// Whether the next start may begin an incarnation.
     pub fn has_pending_incarnation(&self) -> Result<bool> {
         Ok(files::exists(&self.marker_path())? || files::exists(&self.first_run_path())?)

@@ -159,7 +159,7 @@ fn follow(path: &Path) -> Result<PathBuf> {
 }
 
 /// Waits for a lock, which lasts until the file is closed. Another user may have made the file.
-pub(crate) fn lock(path: &Path, take: fn(&File) -> std::io::Result<()>) -> Result<File> {
+pub fn lock(path: &Path, take: fn(&File) -> std::io::Result<()>) -> Result<File> {
     let create = |_| {
         File::create(path).and_then(|file| file.set_permissions(Permissions::from_mode(0o644)).map(|()| file))
     };

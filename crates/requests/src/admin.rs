@@ -68,6 +68,14 @@ pub enum Command {
     AdoptArguments { vat: String, args: ClientValue },
     /// [`Answer::Done`].
     SetOrigin { reference: String, origin: Origin },
+    /// [`Answer::Recorded`]: what `SetOrigin` last stored.
+    Recorded { reference: String },
+    /// [`Answer::Given`]: what `SetGiven` last stored.
+    Given,
+    /// [`Answer::Done`]: stores `apply`'s list of what it has given. The kernel does not read inside it.
+    SetGiven { text: String },
+    /// [`Answer::Object`], unless the URL has been revoked or is not an object's.
+    Identify { url: Token },
     /// [`Answer::Peers`].
     Peers,
     /// [`Answer::Done`]: parts with a peer for good.
@@ -108,6 +116,9 @@ pub enum Answer {
     Url(Token),
     Name(Name),
     Origin(Box<OriginInfo>),
+    Recorded(Box<Origin>),
+    Given(String),
+    Object(Option<ObjectInfo>),
     Status(Box<Status>),
     Vats(Vec<VatInfo>),
     Calls(Page<CallInfo>),
@@ -198,6 +209,14 @@ pub struct OriginInfo {
     pub object: Option<Result<Name, Code>>,
     /// An earlier release deployed the vat, and may have made the call without a record.
     pub is_vat_older: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct ObjectInfo {
+    pub id: u64,
+    pub is_broken: bool,
+    /// `None` if it is broken, or another kernel's.
+    pub vat: Option<String>,
 }
 
 /// The time spent in each kind of turn since boot. A crank counts for the source that caused it.

@@ -1,26 +1,29 @@
 //! `apply`: makes one kernel match its part of a network file.
 //!
 //! Every step first looks at what is there, so applying again changes nothing and an interrupted apply can be
-//! repeated. Nothing is ever deleted or upgraded: those need an operator who has read their consequences.
+//! repeated. It succeeds only if the kernel matches. It takes authority back, or undoes a change that was made by hand,
+//! only once the operator has agreed, and it never upgrades or terminates a vat.
 
 mod arguments;
+mod dropped;
 mod file;
+mod given;
 mod origin;
 mod part;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use file::{Kernel, NetworkFile};
 use part::Part;
 use serde::Serialize;
-use vatkeep_client::{Code, Trust};
+use vatkeep_client::Code;
+use vatkeep_kernel::admin::Command;
 use vatkeep_node::{Config, History, Member, Roster};
 
 use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
-use crate::output::printable;
+use crate::output::{Consent, printable};
 use crate::{Exit, vat};
 
 #[derive(clap::Args)]
@@ -41,6 +44,11 @@ pub struct Apply {
     /// Make this reference, though it may have been made before without a record, and revoked since
     #[arg(long, value_name = "NAME")]
     make: Vec<String>,
+    /// Leave this reference or vat in force though the file has dropped it, and stop tracking it
+    #[arg(long, value_name = "NAME")]
+    keep: Vec<String>,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 #[derive(Default, Serialize)]
@@ -51,6 +59,15 @@ struct Report {
 }
 
 impl Report {
+    /// What the operator does not agree to is waited for, and not asked again.
+    fn confirm(&mut self, consent: Consent, consequence: &str) -> bool {
+        let awaited = format!("{consequence}; to go ahead, apply with --yes.");
+        if self.waiting.contains(&awaited) {
+            return false;
+        }
+        consent.ask(printable(&format!("{consequence}."))).inspect_err(|_| self.waiting.push(awaited)).is_ok()
+    }
+
     fn lines(&self) -> Vec<String> {
         let waiting = self.waiting.iter().map(|what| format!("Waiting: {what}"));
         self.changed.iter().cloned().chain(waiting).map(|line| printable(&line)).collect()
@@ -72,22 +89,12 @@ impl Apply {
         let modules =
             own_vats.map(|it| Ok((it, vat::module(&it.module, base)?))).collect::<Result<Vec<_>>>()?;
 
+        let _one_at_a_time =
+            vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
         let mut report = Report::default();
         let applied = async {
             if self.write_files(operator, &file, kernel, &mut report).await? {
-                let exchange =
-                    self.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
-                let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-                let mut part = Part {
-                    operator,
-                    exchange,
-                    trust,
-                    adopt: self.adopt,
-                    to_make: &self.make,
-                    held: BTreeMap::new(),
-                    report: &mut report,
-                };
-                part.make(&file, &kernel.name, &modules).await?;
+                Part::new(operator, &self, &mut report).await?.follow(&file, &kernel.name, &modules).await?;
             }
             anyhow::Ok(())
         };
@@ -142,6 +149,11 @@ impl Apply {
 
         let (seen, mut roster) = (operator.history().ok(), file.roster());
         let changes = plan_roster(seen.as_ref(), &mut roster, self.adopt, report)?;
+        let losses = seen.as_ref().map(|seen| losses(&seen.in_force(), &roster)).unwrap_or_default();
+        let consequence = format!("the file drops {}, which will be unable to connect", losses.join(", "));
+        if !losses.is_empty() && !report.confirm(self.consent, &consequence) {
+            return Ok(false);
+        }
         let (has_new_roster, has_new_config) = (!changes.is_empty(), config != operator.config);
         let listening =
             |config: &Config| (config.peer_listen, config.client_listen, config.client_tls.clone());
@@ -165,29 +177,46 @@ impl Apply {
             report.waiting.extend(shortfall.map(|shortfall| format!("{shortfall}.")));
         }
 
-        let has_work = file.vats.iter().any(|it| it.kernel == kernel.name)
+        // What the file has dropped shows only in the store.
+        let has_work = operator.dir.may_have_run()?
+            || file.vats.iter().any(|it| it.kernel == kernel.name)
             || file.references.iter().any(|it| it.to.contains(&kernel.name));
         let wait = match operator.admin.info().await {
             Err(_) if !has_work => return Ok(false),
             Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
             Ok(info) if moved || info.client_address != config.client_url() => "restart the kernel".into(),
-            Ok(_) => match operator.admin.status().await {
+            Ok(_) => match operator.admin.kernel(Command::Given).await {
                 Ok(_) => return Ok(true),
+                Err(error) if error.code == Code::BadRequest => "restart the kernel with this program".into(),
                 Err(error) if error.code == Code::NotLeader => {
-                    eprintln!("Vats and references are applied at the copy that leads: {}", error.message);
-                    return Ok(false);
+                    format!(
+                        "go to the copy that leads, which alone can check vats and references ({})",
+                        error.message
+                    )
                 }
                 // Copies have no leader until all three have started, nor just after one has become three.
-                Err(error) if matches!(error.code, Code::Unavailable | Code::Interrupted) => match has_work {
-                    true => format!("let the kernel come into service ({})", error.message),
-                    false => return Ok(false),
-                },
+                Err(error)
+                    if matches!(error.code, Code::Unavailable | Code::Interrupted | Code::AdminRefused) =>
+                {
+                    format!("let the kernel come into service ({})", error.message)
+                }
                 Err(error) => return Err(error.into()),
             },
         };
         report.waiting.push(format!("{wait}, then apply again."));
         Ok(false)
     }
+}
+
+fn losses(before: &Roster, after: &Roster) -> Vec<String> {
+    let of = |was: &Member| match after.member(was.id) {
+        None => vec![format!("the member {}", was.name)],
+        Some(member) => {
+            let withdrawn = was.keys.iter().filter(|key| !member.keys.contains(key));
+            withdrawn.map(|key| format!("{}'s key {key}", was.name)).collect()
+        }
+    };
+    before.members.iter().flat_map(of).collect()
 }
 
 /// Leaves out of `roster` the keys that no file can give. Returns what saving it would change, in words.

@@ -2,25 +2,33 @@
 //!
 //! The kernel records each call before it is made, so an apply that is cut short goes on under the same key.
 
-use std::time::Duration;
-
 use anyhow::Result;
-use serde::de::IgnoredAny;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use vatkeep_abi::Code;
 use vatkeep_client::{
     Admin, Client,
-    Code::{TimedOut, UrlRevoked},
-    Effect, Options, Ref, Trust, new_key,
+    Code::{NoSuchMethod, TimedOut, UrlRevoked},
+    Effect, Ref, new_key,
 };
 use vatkeep_kernel::admin::{Command, Origin, OriginInfo};
 use vatkeep_wire::Name;
 
 use super::file::Reference;
+use super::part::Part;
 use crate::operator::{Operator, ask};
 
-/// A call may wait for a peer that is away.
-const CALL_PATIENCE: Duration = Duration::from_secs(20);
+/// How a vat says that a reference is no longer what its call gave.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Drift {
+    /// By someone's choice, which to call again would undo.
+    Changed(String),
+    /// By no one's, as in a restore.
+    Lapsed(String),
+    /// To call again would not help.
+    Blocked(String),
+}
 
 pub enum Standing {
     /// By the call that the file gives.
@@ -65,14 +73,27 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// For one that is [`Standing::Made`]. A vat with no method to say so is taken to have left it as it was.
+    pub async fn drift(&self, client: &Client) -> Result<Option<Drift>> {
+        let (Some(method), Some(url)) = (&self.reference.method, self.info.origin.url) else {
+            return Ok(None);
+        };
+        let given = json!(Ref(url));
+        let args = Vec::from_iter([&given].into_iter().chain(self.args.as_array().into_iter().flatten()));
+        match client.read(self.root, &format!("drift_of_{method}"), &args).await {
+            Err(error) if error.code == NoSuchMethod => Ok(None),
+            drift => Ok(drift?),
+        }
+    }
+
     pub fn is_vat_older(&self) -> bool {
         self.info.is_vat_older
     }
 
     /// Gives `None` if the last call's URL has been revoked, so that its end cannot be seen, unless the operator insists.
-    pub async fn make(&mut self, trust: Option<Trust>, insists: bool) -> Result<Option<Name>> {
+    pub async fn make(&mut self, part: &mut Part<'_>, insists: bool) -> Result<Option<Name>> {
         let target = match &self.reference.method {
-            Some(method) => match self.call(method, trust, insists).await? {
+            Some(method) => match self.call(method, part, insists).await? {
                 Some(target) => target,
                 None => return Ok(None),
             },
@@ -92,15 +113,15 @@ impl<'a> Source<'a> {
         self.save(Origin { url: Some(target.0), made_by: Some(self.info.call), calling: None }).await
     }
 
-    async fn call(&mut self, method: &str, trust: Option<Trust>, insists: bool) -> Result<Option<Ref>> {
+    async fn call(&mut self, method: &str, part: &mut Part<'_>, insists: bool) -> Result<Option<Ref>> {
         let Origin { url, made_by, calling } = self.info.origin.clone();
-        let address = self.admin.info().await?.client_address.parse()?;
-        let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
+        let client = part.client.clone();
         let (key, made_by) = match calling {
             Some((call, at, key)) if call == self.info.call && at == self.root.0 => (key, made_by),
             Some((call, ..)) if call == self.info.call && !insists => return Ok(None),
             // If it ended after the new one, it would undo that.
-            Some((_, at, key)) => match client.await_outcome::<IgnoredAny>(Ref(at), &key).await {
+            Some((_, at, key)) => match client.await_outcome(Ref(at), &key).await {
+                Ok(late) => part.note_late(&self.reference.name, late).await.map(|()| (new_key(), None))?,
                 Err(error) if error.code == UrlRevoked && !insists => return Ok(None),
                 Err(error) if error.code == TimedOut || error.retry && !error.is_backpressure() => {
                     return Err(error.into());

@@ -1,36 +1,84 @@
 //! One kernel's vats and references.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_client::{Admin, Code, Error, Ref, Trust};
+use vatkeep_client::{Admin, Client, Code, Error, Options, Ref, Trust};
 use vatkeep_kernel::admin::Command;
 use vatkeep_wire::Name;
 
-use super::Report;
+use super::dropped::Wanted;
 use super::file::{self, NetworkFile, Reference};
-use super::origin::{Source, Standing};
+use super::given::Given;
+use super::origin::{Drift, Source, Standing};
+use super::{Apply, Report};
 use crate::files;
 use crate::operator::Operator;
 
 const MAKE_ANOTHER: &str = "remove it from the file, or rename it to make another";
+const MOST_ROUNDS: usize = 8;
+/// A call may wait for a peer that is away.
+const CALL_PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Part<'a> {
     pub operator: &'a Operator,
-    pub exchange: PathBuf,
-    pub trust: Option<Trust>,
-    pub adopt: bool,
-    pub to_make: &'a [String],
-    /// Vats' roots and references, by name, as they are made.
-    pub held: BTreeMap<&'a str, Ref>,
+    pub apply: &'a Apply,
+    pub client: Client,
+    pub given: Given,
     pub report: &'a mut Report,
+    exchange: PathBuf,
+    /// Vats' roots and references, by name, as they are made.
+    held: BTreeMap<&'a str, Ref>,
+    /// The references that have been made again for their drift.
+    mended: BTreeSet<&'a str>,
 }
 
 impl<'a> Part<'a> {
-    pub async fn make(
+    pub async fn new(operator: &'a Operator, apply: &'a Apply, report: &'a mut Report) -> Result<Self> {
+        let exchange = apply.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
+        let trust = apply.ca.as_deref().map(Trust::from_pem_file).transpose()?;
+        let address = operator.admin.info().await?.client_address.parse()?;
+        let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
+        let given = Given::load(operator, &exchange).await?;
+        Ok(Self {
+            operator,
+            apply,
+            client,
+            given,
+            report,
+            exchange,
+            held: BTreeMap::new(),
+            mended: BTreeSet::new(),
+        })
+    }
+
+    /// It ends with a round that changes nothing, since one change may have undone another.
+    pub async fn follow(
+        &mut self,
+        file: &'a NetworkFile,
+        kernel: &String,
+        vats: &[(&'a file::Vat, Vec<u8>)],
+    ) -> Result<()> {
+        let wanted = Wanted::new(file, kernel);
+        self.announce(&wanted).await?;
+        for _ in 0..MOST_ROUNDS {
+            let before = self.report.changed.len();
+            self.held.clear();
+            self.make(file, kernel, vats).await?;
+            self.take_back(&wanted).await?;
+            if self.report.changed.len() == before {
+                return Ok(());
+            }
+        }
+        self.wait("the kernel kept changing while this ran; apply again.".into());
+        Ok(())
+    }
+
+    async fn make(
         &mut self,
         file: &'a NetworkFile,
         kernel: &String,
@@ -48,7 +96,7 @@ impl<'a> Part<'a> {
                     continue;
                 };
                 let existing = running.iter().find(|it| it.name == name);
-                if self.adopt && existing.is_some() {
+                if self.apply.adopt && existing.is_some() {
                     let command =
                         Command::AdoptArguments { vat: name.into(), args: Admin::arguments(&args)? };
                     self.operator.admin.kernel(command).await?;
@@ -82,7 +130,7 @@ impl<'a> Part<'a> {
         }
         for (vat, _) in vats {
             if let Err(name) = vat.args.resolve(&self.held) {
-                self.report.waiting.push(format!("the vat {} needs {name}.", vat.name));
+                self.wait(format!("the vat {} needs {name}.", vat.name));
             }
         }
         Ok(())
@@ -101,9 +149,7 @@ impl<'a> Part<'a> {
     async fn take(&mut self, file: &NetworkFile, reference: &'a Reference) -> Result<()> {
         let (path, home) = (self.path(reference), &reference.kernel);
         let Some(name) = self.read(reference)? else {
-            self.report
-                .waiting
-                .push(format!("ask {home}'s operator for {}, then apply again.", path.display()));
+            self.wait(format!("ask {home}'s operator for {}, then apply again.", path.display()));
             return Ok(());
         };
         let is_home = file.kernels.iter().any(|it| it.name == *home && it.id == name.home);
@@ -122,8 +168,9 @@ impl<'a> Part<'a> {
             imported => imported?,
         };
         self.held.insert(&reference.name, imported);
-        if admin.status().await?.rows.imports > before {
-            self.report.changed.push(format!("Imported {} from {home}.", reference.name));
+        let line = format!("Imported {} from {home}.", reference.name);
+        if admin.status().await?.rows.imports > before && !self.report.changed.contains(&line) {
+            self.report.changed.push(line);
         }
         Ok(())
     }
@@ -143,14 +190,18 @@ impl<'a> Part<'a> {
         let mut source = Source::find(self.operator, reference, root, args).await?;
         let (label, path) = (&reference.name, self.path(reference));
         let may_exist = source.is_vat_older() || (written.is_some() && !self.has_deployed(&reference.vat));
-        let name = match (source.standing(), &reference.method) {
+        let standing = match source.standing() {
+            Standing::Made(_) if self.is_to_be_mended(reference, &source).await? => Standing::Stale,
+            standing => standing,
+        };
+        let name = match (standing, &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
                 self.wait(format!("{label} has been revoked; {MAKE_ANOTHER}."));
                 return Ok(());
             }
             // To call again could undo a revocation, or a change that was made by hand.
-            (Standing::Unknown, Some(method)) if may_exist && !self.to_make.contains(label) => {
+            (Standing::Unknown, Some(method)) if may_exist && !self.apply.make.contains(label) => {
                 let imported = match current {
                     Some(name) => Some((name, admin.import(name).await)),
                     None => None,
@@ -161,7 +212,7 @@ impl<'a> Part<'a> {
                         self.wait(format!("{label} no longer works ({why}); {MAKE_ANOTHER}."));
                         return Ok(());
                     }
-                    Some((name, imported)) if self.adopt => {
+                    Some((name, imported)) if self.apply.adopt => {
                         source.adopt(imported?).await?;
                         self.report.changed.push(format!("Adopted {label}."));
                         name
@@ -192,10 +243,8 @@ impl<'a> Part<'a> {
                 if self.report.waiting.contains(&pending) {
                     return Ok(());
                 }
-                let made = match source.make(self.trust.clone(), self.to_make.contains(label)).await {
-                    Err(error)
-                        if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::TimedOut) =>
-                    {
+                let made = match source.make(self, self.apply.make.contains(label)).await {
+                    Err(error) if has_timed_out(&error) => {
                         self.wait(pending);
                         return Ok(());
                     }
@@ -222,24 +271,58 @@ impl<'a> Part<'a> {
             if !reference.to.is_empty() {
                 line += &format!(" Send it privately to {}.", reference.to.join(", "));
             }
-            if current.is_some() {
-                line += " Whoever has the earlier one can use it until its vat revokes it.";
-            }
             self.report.changed.push(line);
         }
         self.held.insert(label, admin.import(name).await?);
         Ok(())
     }
 
+    async fn is_to_be_mended(&mut self, reference: &'a Reference, source: &Source<'_>) -> Result<bool> {
+        let Reference { name, vat, .. } = reference;
+        let silent = format!("the vat {vat} does not answer; see `vatkeep status`, then apply again.");
+        if self.report.waiting.contains(&silent) {
+            return Ok(false);
+        }
+        let is_due = match source.drift(&self.client).await {
+            Ok(None) => false,
+            Ok(Some(Drift::Changed(how) | Drift::Lapsed(how))) if self.mended.contains(&**name) => {
+                self.wait(format!("{name} differs from the file again ({how}); another entry may undo it."));
+                false
+            }
+            Ok(Some(Drift::Blocked(why))) => {
+                self.wait(format!("{name} does not work, since {why}."));
+                false
+            }
+            Ok(Some(Drift::Lapsed(_))) => true,
+            Ok(Some(Drift::Changed(how))) => {
+                self.confirm(&format!("{name} differs from the file: {how}. Making it again undoes that"))
+            }
+            Err(error) if has_timed_out(&error) => {
+                self.wait(silent);
+                false
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(is_due && self.mended.insert(name))
+    }
+
+    pub fn confirm(&mut self, consequence: &str) -> bool {
+        self.report.confirm(self.apply.consent, consequence)
+    }
+
     fn has_deployed(&self, vat: &str) -> bool {
         self.report.changed.contains(&deployed(vat))
     }
 
-    fn wait(&mut self, what: String) {
+    pub fn wait(&mut self, what: String) {
         if !self.report.waiting.contains(&what) {
             self.report.waiting.push(what);
         }
     }
+}
+
+fn has_timed_out(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &Error| it.code == Code::TimedOut)
 }
 
 fn deployed(vat: &str) -> String {

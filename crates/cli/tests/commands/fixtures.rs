@@ -166,11 +166,22 @@ async fn what_a_stored_vat_was_given_is_not_guessed_at() {
     );
     let kernel = entry(&at, &format!("machines = ['box']\nport = {port}")).await;
     at.put("network.toml", format!("version = 1\n{parts}\n[machines]\nbox = '127.0.0.1'\n{kernel}"));
-    let mandates = at.call("ledger mandates").await;
+    // Their sums move as the stored settlement ends.
+    let terms = async || {
+        let mandates = at.call("ledger mandates").await;
+        Vec::from_iter(
+            mandates["rows"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|it| ["name", "terms", "revoked"].map(|key| it[key].clone())),
+        )
+    };
+    let mandates = terms().await;
     let ran = at.run("apply network.toml").await;
     assert!(ran.out.contains("did not record its arguments") && ran.out.contains("--make north"), "{ran:?}");
     assert_eq!(at.run("apply network.toml --adopt").await.code, Some(3));
-    assert_eq!(at.call("ledger mandates").await, mandates);
+    assert_eq!(terms().await, mandates);
     assert!(at.ok("apply network.toml --make north").await.contains("Called ledger.mandate"));
     assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
     at.refuses(r#"vat deploy ledger example:ledger '"JPY"'"#, "deployed with other arguments").await;

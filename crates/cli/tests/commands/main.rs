@@ -9,6 +9,7 @@ mod bad_input;
 mod copies;
 mod disks;
 mod docs;
+mod dropped;
 mod fixtures;
 mod lives;
 mod local;

@@ -148,8 +148,13 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     };
     first.until("status", "3 of 3 are sound").await;
     let old = leader(&copies).await;
-    for copy in &copies {
-        copy.ok("apply network.toml").await;
+    for (index, copy) in copies.iter().enumerate() {
+        let ran = copy.run("apply network.toml").await;
+        assert_eq!(
+            (ran.code, ran.out.contains("the copy that leads")),
+            if index == old { (Some(0), false) } else { (Some(3), true) },
+            "{ran:?}"
+        );
     }
     copies[old].ok("call ledger open_accounts 1 1 500").await;
 

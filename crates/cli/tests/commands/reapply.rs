@@ -11,9 +11,9 @@ use vatkeep_node::Dir;
 use crate::harness::{At, Workshop};
 use crate::network_file::{PARTS, entry};
 
-const APPLY: &str = "apply network.toml";
-const MANDATE: &str = "references/beta-mandate.ref";
-const TELLER: &str = r#"
+pub const APPLY: &str = "apply network.toml";
+pub const MANDATE: &str = "references/beta-mandate.ref";
+pub const TELLER: &str = r#"
 [[reference]]
 name = "beta-teller"
 kernel = "alpha"
@@ -23,16 +23,16 @@ args = ["beta", { "$ref" = "beta-mandate" }]
 "#;
 
 /// Both kernels run, with their rosters and no vats.
-struct Pair {
-    shop: Workshop,
-    alpha: At,
-    beta: At,
-    file: String,
-    running: Vec<Process>,
+pub struct Pair {
+    pub shop: Workshop,
+    pub alpha: At,
+    pub beta: At,
+    pub file: String,
+    pub running: Vec<Process>,
 }
 
 impl Pair {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let mut shop = Workshop::new();
         let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
         let mut file = "version = 1\n[machines]\nbox = \"127.0.0.1\"\n".to_owned();
@@ -50,15 +50,15 @@ impl Pair {
     }
 
     /// Gives beta the first file, with one change.
-    fn edit(&self, from: &str, to: &str) {
+    pub fn edit(&self, from: &str, to: &str) {
         self.beta.put("network.toml", self.file.replace(from, to));
     }
 
-    async fn join(&self) {
+    pub async fn join(&self) {
         self.beta.ok(APPLY).await;
         fs::create_dir_all(self.alpha.0.join("references")).unwrap();
         fs::copy(self.beta.0.join(MANDATE), self.alpha.0.join(MANDATE)).unwrap();
-        self.alpha.ok(APPLY).await;
+        self.alpha.ok(format_args!("{APPLY} --yes")).await;
     }
 
     async fn renew_beta(&mut self) {
@@ -68,11 +68,11 @@ impl Pair {
         self.alpha.until("broken list", "import").await;
     }
 
-    async fn mandate(&self) -> Value {
+    pub async fn mandate(&self) -> Value {
         self.beta.call("ledger mandates").await["rows"][0].take()
     }
 
-    async fn limit(&self) -> Value {
+    pub async fn limit(&self) -> Value {
         let mut mandate = self.mandate().await;
         mandate["terms"]["limit"].take()
     }
@@ -92,7 +92,8 @@ async fn a_reference_follows_the_file_through_mistakes_and_changes_and_is_otherw
     pair.beta.call(r#"ledger mandate '"alpha"' '{"debit": [[1, 1]], "limit": 3}'"#).await;
     pair.edit("limit", "limt");
     pair.beta.refuses(APPLY, "BadArguments").await;
-    pair.edit("", "");
+    pair.edit("limit = 500", "limit = 3");
+    pair.beta.ok(APPLY).await;
     assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
     // As at a copy that has never led.
     let name = fs::read(pair.beta.0.join(MANDATE)).unwrap();
@@ -155,7 +156,8 @@ async fn what_an_earlier_release_made_is_named_and_neither_blocks_the_rest_nor_i
     assert!(ran.code == Some(3) && ran.out.contains("other code") && ran.out.contains("--adopt"), "{ran:?}");
     assert!(pair.beta.run(format_args!("{APPLY} --adopt")).await.out.contains("Adopted beta-mandate"));
     pair.beta.ok("vat upgrade ledger example:ledger").await;
-    assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
+    let ran = pair.beta.run(APPLY).await;
+    assert!(ran.code == Some(3) && ran.out.contains("a limit of 3"), "{ran:?}");
     assert_eq!(pair.limit().await, 3);
 }
 
@@ -250,9 +252,9 @@ async fn a_file_that_leaves_a_member_with_no_key_is_not_complete() {
     let pair = Pair::new().await;
     let (old, new) = (pair.alpha.ok("key show").await, pair.alpha.ok("key prepare").await);
     pair.edit(&old, &new);
-    pair.beta.ok(APPLY).await;
+    pair.beta.ok(format_args!("{APPLY} --yes")).await;
     pair.edit("", "");
-    let ran = pair.beta.run(APPLY).await;
+    let ran = pair.beta.run(format_args!("{APPLY} --yes")).await;
     assert!(ran.code == Some(3) && ran.out.contains("has been withdrawn"), "{ran:?}");
 }
 

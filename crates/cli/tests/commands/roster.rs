@@ -134,7 +134,7 @@ async fn apply_names_what_it_changes_and_an_old_network_file_does_not_bring_back
                 .map(|key| kernel("south", &south["id"], key, "machines = ['a']\ncopies = 1\nport = 7500")),
         );
         north.put("network.toml", text);
-        let ran = north.run("apply network.toml --copy 1").await;
+        let ran = north.run("apply network.toml --copy 1 --yes").await;
         assert_eq!(ran.code, Some(code), "{ran:#?}");
         ran
     };

@@ -182,6 +182,13 @@ impl Kernel {
                 self.set_origin(reference, origin.clone());
                 Answer::Done
             }
+            Command::Recorded { ref reference } => Answer::Recorded(self.recorded(reference).into()),
+            Command::Given => Answer::Given(self.given()),
+            Command::SetGiven { ref text } => {
+                self.set_given(text);
+                Answer::Done
+            }
+            Command::Identify { url } => Answer::Object(self.identify(url)),
             _ => unreachable!("the rest only read"),
         };
         Ok(Some(answer))

@@ -5,11 +5,14 @@ use vatkeep_wire::{Name, Token};
 use super::refuse;
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, Origin, OriginInfo},
+    admin::{AdminError, ObjectInfo, Origin, OriginInfo},
     clients::ClientStep,
     graph::broken,
     state::{Kind, ObjectId, Slot},
 };
+
+/// Where the roster's table has what `apply` has given.
+const GIVEN: u8 = 1;
 
 fn origin_key(reference: &str) -> [u8; 32] {
     blake3::hash(reference.as_bytes()).into()
@@ -48,7 +51,7 @@ impl Kernel {
     ) -> Result<OriginInfo, AdminError> {
         let is_vat_older = self.is_of_an_earlier_release(self.vat_named(vat)?);
         let call = self.hash_arguments(call)?;
-        let origin = self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default();
+        let origin = self.recorded(reference);
         let object = match origin.url.map(|url| ClientStep::of(self).url(url)) {
             Some(Ok(Slot::Object(id))) => {
                 Some(self.breakage(id).map_or_else(|| Ok(self.shared_name(id)), Err))
@@ -56,6 +59,28 @@ impl Kernel {
             _ => None,
         };
         Ok(OriginInfo { origin, call, object, is_vat_older })
+    }
+
+    pub(super) fn recorded(&mut self, reference: &str) -> Origin {
+        self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn given(&mut self) -> String {
+        self.db.roster.get(&GIVEN).map(|text| String::from_utf8_lossy(text).into()).unwrap_or_default()
+    }
+
+    pub(super) fn set_given(&mut self, text: &str) {
+        self.db.roster.put(GIVEN, text.as_bytes().to_vec().into());
+    }
+
+    pub(super) fn identify(&mut self, url: Token) -> Option<ObjectInfo> {
+        let Ok(Slot::Object(id)) = ClientStep::of(self).url(url) else { return None };
+        let is_broken = self.breakage(id).is_some();
+        let vat = match &self.graph.object(id).kind {
+            Kind::Local(local) if !is_broken => Some(self.vats[local.vat].row.name.clone()),
+            _ => None,
+        };
+        Some(ObjectInfo { id: id.0, is_broken, vat })
     }
 
     pub(super) fn set_origin(&mut self, reference: &str, origin: Origin) {

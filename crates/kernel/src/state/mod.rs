@@ -225,7 +225,8 @@ tables! {
     45 met: KernelId => vatkeep_abi::Moment, ordered false;
     /// At 0, the latest incarnation of this kernel that a peer has shown it.
     46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
-    /// At 0, the changes to the roster that the kernel's copies share. Only the node reads inside it.
+    /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given. The kernel reads
+    /// inside neither.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
