@@ -194,7 +194,7 @@ impl Part<'_> {
             _ => {}
         }
         if self.is_broken(gift).await? {
-            self.report.changed.push(format!("Revoked {label}, since {what}."));
+            self.report.changed.push(format!("Revoked an object: {what}."));
             return Ok(true);
         }
         for (name, origin) in origins {

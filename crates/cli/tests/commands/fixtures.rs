@@ -178,7 +178,7 @@ async fn what_a_stored_vat_was_given_is_not_guessed_at() {
         )
     };
     let mandates = terms().await;
-    let ran = at.run("apply network.toml").await;
+    let ran = at.run("apply network.toml --yes").await;
     assert!(ran.out.contains("did not record its arguments") && ran.out.contains("--make north"), "{ran:?}");
     assert_eq!(at.run("apply network.toml --adopt").await.code, Some(3));
     assert_eq!(terms().await, mandates);

@@ -44,9 +44,10 @@ class Member(Kernel):
                       f'machines = {json.dumps(["m"] * copies)}\ncopies = {copies}\nport = {port}\n')
 
     def apply(self, *more):
-        """At each copy, as the manual says. Returns each one's exit code and words."""
+        """At each copy, as the manual says. Returns the exit code and words of each that does not refer to its leader."""
         copy = lambda node: ["--copy", node.number] * (len(self.nodes) > 1)
-        return [node.cli("apply", FILE, *copy(node), *more, must=False, timeout=60) for node in self.nodes]
+        said = [node.cli("apply", FILE, *copy(node), *more, must=False, timeout=60) for node in self.nodes]
+        return [it for it in said if "go to the copy that leads" not in it[1]]
 
     def root(self, vat):
         return token(self.cli("vat", "url", vat))
