@@ -114,3 +114,16 @@ fn check_note(note: &str) -> Result<()> {
     );
     Ok(())
 }
+
+/// How a reference differs from the call that gave it, as `vatkeep apply` asks.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Drift {
+    /// By an operator's choice, which to call again would undo.
+    Changed(String),
+    /// By a restore, after which the call is to be repeated.
+    Lapsed(String),
+    /// To call again would not help.
+    Blocked(String),
+}

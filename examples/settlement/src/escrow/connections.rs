@@ -4,7 +4,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Label, Record, Teller};
-use crate::{Mandate, MandateCalls, check_name};
+use crate::{Drift, Mandate, MandateCalls, check_name};
 
 const MOST_AT_ONCE: usize = 1000;
 
@@ -196,6 +196,23 @@ impl Escrow {
 
     pub(super) fn is_former(&self, number: u64, ledger: &Label) -> bool {
         matches!(ledger, Label::Connected(name) if self.former.get(name).is_some_and(|last| number <= last))
+    }
+
+    pub(super) fn connection_drift(&self, name: &str, mandate: Option<Ref<Mandate>>) -> Option<Drift> {
+        let Some(connected) = self.ledgers.get(name) else {
+            return Some(Drift::Changed(format!("the ledger `{name}` has been disconnected")));
+        };
+        if mandate.is_some_and(|mandate| mandate != connected.mandate) {
+            return Some(Drift::Changed(format!("the ledger `{name}` is connected with another mandate")));
+        }
+        let has_lapsed = connected.incarnation != incarnation();
+        has_lapsed.then(|| Drift::Lapsed(format!("the ledger `{name}` has not been connected again")))
+    }
+
+    /// The ledger whose `connect` returned this teller, which may have been revoked since.
+    pub(super) fn connected_for(&self, this: Ref<Self>, teller: Ref<Teller>) -> Option<String> {
+        let name = Self::name_of(this, teller).or_else(|| self.names.get(&teller.fingerprint()))?;
+        (self.ledgers.get(&name)?.teller == teller).then_some(name)
     }
 
     pub(super) fn connected(&self, name: &str) -> Result<Connected> {

@@ -43,8 +43,8 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_note, feed::Feed,
-    id::IdKey, is_default,
+    Accounts, Cursor, Decision, Drift, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_note,
+    feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
@@ -317,6 +317,32 @@ impl Escrow {
         }
         if teller.is_own() {
             teller.revoke();
+        }
+    }
+
+    /// For `vatkeep apply`: whether the ledger is connected otherwise, or not at all.
+    pub fn drift_of_connect(&self, _given: Ref, ledger: String, mandate: Ref<Mandate>) -> Option<Drift> {
+        self.connection_drift(&ledger, Some(mandate))
+    }
+
+    /// For `vatkeep apply`: whether the teller leads nowhere.
+    pub fn drift_of_teller(&self, _given: Ref, ledger: String, _debit: Accounts) -> Option<Drift> {
+        let (Drift::Changed(how) | Drift::Lapsed(how) | Drift::Blocked(how)) =
+            self.connection_drift(&ledger, None)?;
+        Some(Drift::Blocked(how))
+    }
+
+    /// For `vatkeep apply`: revokes a desk, a reader or a teller. One that `connect` gave takes its connection with it.
+    pub fn revoke_given(&mut self, this: Ref<Self>, given: Ref) {
+        if let Some(ledger) = self.connected_for(this, given.cast()) {
+            self.disconnect(ledger);
+        }
+        self.revoke_teller(this, given.cast());
+        let (desk, reader) = (given.cast::<Desk>(), given.cast::<EscrowReader>());
+        if desk.is_own() {
+            desk.revoke();
+        } else if reader.is_own() {
+            reader.revoke();
         }
     }
 

@@ -6,7 +6,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Hold, Ledger, Recalled, Request};
-use crate::{Accounts, Decision, Page, check_name, is_default};
+use crate::{Accounts, Decision, Drift, Page, check_name, is_default};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
@@ -46,6 +46,9 @@ pub(super) struct Grant {
     revoked: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     mandate: Option<Ref<Mandate>>,
+    /// It is revoked only because a network file dropped it, so a later file may give it again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    may_return: bool,
 }
 
 /// Every leg changes these twice, so they are apart from the terms. A mandate has none until they first change.
@@ -59,7 +62,7 @@ pub(super) struct Sums {
 
 impl Grant {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, revoked: false, mandate: None }
+        Self { terms, revoked: false, mandate: None, may_return: false }
     }
 }
 
@@ -138,10 +141,10 @@ impl Ledger {
         terms.credit.iter().chain([&terms.debit]).try_for_each(Accounts::check)?;
         let mut grant = self.mandates.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
         ensure!(
-            !grant.revoked,
+            !grant.revoked || grant.may_return,
             "the mandate `{name}` has been revoked; only `renew_mandate` takes that back"
         );
-        grant.terms = terms;
+        (grant.terms, grant.revoked, grant.may_return) = (terms, false, false);
         let new = || Ref::new(Mandate { ledger: this, name: Some(name.clone()) });
         let mandate = *grant.mandate.get_or_insert_with(new);
         self.mandates.insert(&name, &grant);
@@ -155,14 +158,27 @@ impl Ledger {
         self.give_mandate(this, name, grant.terms)
     }
 
-    pub(super) fn take_mandate(&mut self, name: &str) -> Result<Position> {
+    pub(super) fn take_mandate(&mut self, name: &str, may_return: bool) -> Result<Position> {
         let mut grant = self.grant(name)?;
-        grant.revoked = true;
+        (grant.revoked, grant.may_return) = (true, may_return);
         if let Some(mandate) = grant.mandate.take() {
             mandate.revoke();
         }
         self.mandates.insert(name, &grant);
         Ok(self.show_mandate(name, grant))
+    }
+
+    pub(super) fn mandate_drift(&self, name: &str, terms: &Terms) -> Result<Option<Drift>> {
+        let present = self.grant(name)?.terms;
+        let Terms { debit, credit, limit } = &present;
+        let credit = credit.as_ref().map(|credit| format!(" and credit {:?}", credit.0)).unwrap_or_default();
+        let how = format!("the mandate `{name}` may debit {:?}{credit}, with a limit of {limit}", debit.0);
+        Ok((present != *terms).then_some(Drift::Changed(how)))
+    }
+
+    pub(super) fn drop_mandate(&mut self, mandate: Ref<Mandate>) -> Result<()> {
+        let name = mandate.is_own().then(|| mandate.read(|mandate| mandate.name.clone())).flatten();
+        name.map_or(Ok(()), |name| self.take_mandate(&name, true).map(drop))
     }
 
     pub(super) fn shift_net(&mut self, name: &str, amount: i64) -> Result<Position> {

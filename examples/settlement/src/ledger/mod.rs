@@ -237,7 +237,21 @@ impl Ledger {
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
     pub fn revoke_mandate(&mut self, name: String) -> Result<Position> {
-        self.take_mandate(&name)
+        self.take_mandate(&name, false)
+    }
+
+    /// For `vatkeep apply`: whether the mandate has other terms than these.
+    pub fn drift_of_mandate(&self, _given: Ref, name: String, terms: Terms) -> Result<Option<crate::Drift>> {
+        self.mandate_drift(&name, &terms)
+    }
+
+    /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
+    pub fn revoke_given(&mut self, given: Ref) -> Result<()> {
+        let reader = given.cast::<LedgerReader>();
+        if reader.is_own() {
+            reader.revoke();
+        }
+        self.drop_mandate(given.cast())
     }
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.

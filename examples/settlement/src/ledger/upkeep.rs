@@ -42,7 +42,7 @@ impl Ledger {
             }
             // Whoever has a teller of version 0.3 could otherwise move any money.
             if ledger.mandates.contains(OLD_TELLERS) {
-                ledger.take_mandate(OLD_TELLERS)?;
+                ledger.take_mandate(OLD_TELLERS, false)?;
             }
             ledger.await_every_escrow();
             ledger.begin_keys();
