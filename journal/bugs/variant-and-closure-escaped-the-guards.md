@@ -5,5 +5,5 @@
 - **Cause:** The guards went by what serde and the macros could see.
 - **Fix:** Values are compared by their types, and a step is checked by its method's memory. See [the decision](../same-values.md).
 - **Test:** `an_untagged_variant_never_becomes_another` in crates/testkit/tests/sdk/values.rs, `nor_can_a_closure_that_no_macro_sees` in mistakes.rs beside it,
-  and `a_closure_leaves_no_trace_in_its_method` in crates/vats/tests/replays.rs.
+  and `a_closure_leaves_no_trace_in_its_method` in crates/vats/tests/modules.rs.
 - **Cost:** 3% more fuel for a swap. A type that is no record needs `PartialEq`.

@@ -136,6 +136,9 @@ pub trait Host {
     /// Asks for one [`crate::Delivery::Broken`] to `watcher`, an object of this vat, when `target` breaks. The
     /// watch keeps the watcher alive but not the target, and ends when this kernel no longer holds the target.
     fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault>;
+    /// Asks for a [`crate::Delivery::GroupEnd`] to an object of this vat, just before this crank's commit group is synced or
+    /// as soon after as the vat can run. Requests that have yet to be served share one.
+    fn wake_at_group_end(&mut self, object: Handle) -> Result<(), Fault>;
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
     /// Sets an entry, or with `None` removes it.

@@ -123,6 +123,9 @@ pub enum Delivery<'a> {
     /// Offers the current code a call that is suspended on other code. [`End::NoSuchMethod`] leaves the call as it is;
     /// otherwise this crank takes the place of its next.
     TakeOver { state: Value<'a> },
+    /// An object was given to [`Host::wake_at_group_end`]. This is like a one-way call that its own vat sent, but if
+    /// this crank fails it is delivered again.
+    GroupEnd { target: Handle, class: u32, state: Value<'a> },
 }
 
 /// When a suspended call wakes.

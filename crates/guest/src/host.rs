@@ -163,6 +163,12 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn wake_at_group_end(&mut self, object: Handle) -> Result<(), Fault> {
+        imports::wake_at_group_end(object);
+        Ok(())
+    }
+
+    #[inline]
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = self.reply.ask(|at, room| unsafe { imports::map_get(&raw_key(map, key), at, room) });

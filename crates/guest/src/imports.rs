@@ -64,6 +64,7 @@ unsafe extern "C" {
     pub safe fn write(object: Handle, state: &RawValue<'_>);
     pub safe fn revoke(object: Handle);
     pub safe fn watch(target: Handle, watcher: Handle);
+    pub safe fn wake_at_group_end(object: Handle);
 
     pub unsafe fn map_get(key: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
     pub safe fn map_set(key: &RawKey<'_>, value: &RawValue<'_>);

@@ -67,6 +67,7 @@ mod tag {
     pub const UPGRADE: u32 = 5;
     pub const CANCEL: u32 = 6;
     pub const TAKE_OVER: u32 = 7;
+    pub const GROUP_END: u32 = 8;
 }
 
 /// The place of `item` in one of the lists above.
@@ -211,6 +212,9 @@ impl<S: Sink> Writer<S> {
             Delivery::Upgrade { root, args } => self.word(tag::UPGRADE).word(root.0).value(args),
             Delivery::Cancel { root, state } => self.word(tag::CANCEL).word(root.0).value(state),
             Delivery::TakeOver { state } => self.word(tag::TAKE_OVER).value(state),
+            Delivery::GroupEnd { target, class, state } => {
+                self.word(tag::GROUP_END).word(target.0).word(class).value(state)
+            }
         }
     }
 }
@@ -317,6 +321,9 @@ impl<'a> Reader<'a> {
             tag::UPGRADE => Delivery::Upgrade { root: self.handle(), args: self.value() },
             tag::CANCEL => Delivery::Cancel { root: self.handle(), state: self.value() },
             tag::TAKE_OVER => Delivery::TakeOver { state: self.value() },
+            tag::GROUP_END => {
+                Delivery::GroupEnd { target: self.handle(), class: self.word(), state: self.value() }
+            }
             _ => unreachable!("an unknown kind of delivery"),
         }
     }
@@ -349,6 +356,7 @@ mod tests {
             Delivery::Upgrade { root, args: VALUE },
             Delivery::Cancel { root, state: VALUE },
             Delivery::TakeOver { state: VALUE },
+            Delivery::GroupEnd { target: root, class: 9, state: VALUE },
         ] {
             let words = written(delivery);
             assert_eq!(format!("{:?}", Reader(&words).delivery(&mut None)), format!("{delivery:?}"));

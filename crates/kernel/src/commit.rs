@@ -233,6 +233,9 @@ impl Log {
 impl Kernel {
     /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
     pub fn seal(&mut self) -> Sealed {
+        if self.vats.has_wake_ups() {
+            self.end_group();
+        }
         if self.log.last_cranks.0 != self.counters.cranks {
             self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
             self.log.epoch_ended_idle = false;

@@ -100,6 +100,11 @@ impl Limits {
 pub(crate) const STEPS_PER_EPOCH: u64 = 4;
 pub(crate) const STEP_BYTES: (u64, u64) = (2 << 10, 4 << 20);
 pub(crate) const FULL_STEPS_PER_BATCH: u64 = 8;
+/// As a batch ends, wake-ups may set off others for this many rounds. None begins after this long.
+pub(crate) const GROUP_END_ROUNDS: usize = 4;
+pub(crate) const GROUP_END_NS: u64 = 4_000_000;
+/// After each round, a kernel that had nothing else to do works for this long on what they have set off.
+pub(crate) const GROUP_END_WORK_US: u64 = 250;
 /// How many epochs' volume may wait for a checkpoint.
 pub(crate) const STALL_EPOCHS: usize = 5;
 pub(crate) const BEHIND_EPOCHS: usize = 2;

@@ -175,6 +175,7 @@ impl Kernel {
                     vats.reject(promise, error);
                 }),
                 Timer::Alarm(key) => self.with_vats(|vats| vats.alarm_is_due(key)),
+                Timer::GroupEnd(vat, object) => self.with_vats(|vats| vats.retry_wake_up(vat, object)),
                 Timer::Release(promise) => self.graph.release(promise, By::Root),
                 Timer::Lease(token) => ClientStep::of(self).end_lease(token),
                 Timer::Kept(expired) => ClientStep::of(self).forget_outcomes(expired),
@@ -206,6 +207,7 @@ impl Kernel {
             Timer::Overdue(promise) => VatStep::of(self).need_to_settle(promise, &[]),
             Timer::Alarm(ref key) => VatStep::of(self).need_alarm(key),
             Timer::Lease(token) => ClientStep::of(self).need_to_end_url(token),
+            Timer::GroupEnd(_, object) => self.graph.need(object),
             Timer::Release(promise) => self.graph.need(promise),
             Timer::Kept(ref kept) => {
                 kept.iter().for_each(|kept| _ = self.graph.need_loan(Borrower::Key(kept.key)))

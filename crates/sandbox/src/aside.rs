@@ -298,6 +298,7 @@ impl Host for Asker {
         fingerprint(handle: Handle) -> u64;
         write(object: Handle, state: Value<'_>) -> ();
         watch(target: Handle, watcher: Handle) -> ();
+        wake_at_group_end(object: Handle) -> ();
         call(target: Handle, method: &str, args: Value<'_>) -> Handle;
         call_expiring(target: Handle, method: &str, args: Value<'_>, span_ms: u64) -> Handle;
         notify(target: Handle, method: &str, args: Value<'_>, label: u64) -> Option<Code>;

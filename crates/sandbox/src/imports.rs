@@ -328,6 +328,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         write(object: u32, state: u32) => act(|args, host| host.write(Handle(object), args.value(state)?));
         revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
         watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
+        wake_at_group_end(object: u32) => act(|_, host| host.wake_at_group_end(Handle(object)));
 
         map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;

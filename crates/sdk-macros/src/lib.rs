@@ -44,7 +44,8 @@ pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
 ///
 /// A plain method takes `&self` or `&mut self`, then optionally `this: Ref<Self>`, and is one crank. An `async`
 /// method takes `this: Ref<Self>` instead of `self`. One plain method may be marked `#[on_broken]`; it takes the
-/// broken `Ref` and an `Error`. Functions that take neither `self` nor `this` are left alone.
+/// broken `Ref` and an `Error`. One method of either kind may be marked `#[on_group_end]`; it takes no arguments.
+/// Functions that take neither `self` nor `this` are left alone.
 ///
 /// `HashMap` and `HashSet` are refused in an `async` method, since their order would differ on replay.
 #[proc_macro_attribute]

@@ -22,6 +22,7 @@ const TAKEN: &[&str] = &[
     "revoke",
     "settled",
     "update",
+    "wake_at_group_end",
     "watch",
 ];
 
@@ -291,16 +292,27 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
     let mut functions = Vec::new();
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
-        let hook =
-            function.attrs.extract_if(.., |attribute| attribute.path().is_ident("on_broken")).count() > 0;
-        functions.push((function.clone(), hook));
+        let [hook, ends_group] = ["on_broken", "on_group_end"].map(|mark| {
+            function.attrs.extract_if(.., |attribute| attribute.path().is_ident(mark)).count() > 0
+        });
+        functions.push((function.clone(), hook, ends_group));
         if function.sig.asyncness.is_some() {
             crate::tails::mark(&mut function.block);
         }
     }
-    let (mut methods, mut broken) = (Vec::new(), Vec::new());
-    for (function, hook) in &functions {
-        match Method::parse(function, *hook)? {
+    let (mut methods, mut broken, mut group_end) = (Vec::new(), Vec::new(), Vec::new());
+    for (function, hook, ends_group) in &functions {
+        match Method::parse(function, *hook || *ends_group)? {
+            Some(method) if *ends_group && !hook && method.names.is_empty() && group_end.is_empty() => {
+                group_end.push(method.text());
+                methods.push(method);
+            }
+            _ if *ends_group => {
+                return Err(Error::new_spanned(
+                    &function.sig,
+                    "#[on_group_end] marks one method, which has no arguments",
+                ));
+            }
             Some(method) if !hook => methods.push(method),
             Some(method) if !matches!(method.kind, Kind::Async) => broken.push(method.broken()),
             _ if *hook => return Err(Error::new_spanned(&function.sig, "#[on_broken] marks a plain method")),
@@ -327,6 +339,7 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
 
         impl ::vatkeep_sdk::__private::Methods for #object {
             const NAMES: &'static str = #names;
+            #(const GROUP_END: ::core::option::Option<&'static str> = ::core::option::Option::Some(#group_end);)*
 
             fn dispatch(call: &::vatkeep_sdk::__private::Call<'_>) -> ::vatkeep_sdk::Result<::vatkeep_sdk::__private::Flow> {
                 match call.method() {

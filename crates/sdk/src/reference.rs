@@ -12,6 +12,7 @@ use crate::{
     Arguments, Data, Error, Object, Promise, Result,
     cbor::{self, Form},
     clock, crank, history, lending, stored,
+    vat::Methods,
 };
 
 /// The type of an object or value that this vat knows nothing about. It reads as any value, and writes as `null`.
@@ -172,6 +173,17 @@ impl<T: Object> Ref<T> {
         history::value_step(at, || {
             stored::fetch::<T, R>(self.0, at, |record| stored::update(self.0, record, &change))
         })
+    }
+
+    /// Has the `#[on_group_end]` method of this object, which is of this vat, run once the other cranks that share this one's
+    /// sync have. However many of them ask, it runs once, so it can send one message for them all.
+    pub fn wake_at_group_end(self)
+    where
+        T: Methods,
+    {
+        const { assert!(T::GROUP_END.is_some(), "this object has no #[on_group_end] method") };
+        trace_use(self.0, T::CLASS);
+        history::unit_step(|| crank::host(|host| host.wake_at_group_end(self.0)));
     }
 
     /// Deletes an object of this vat, with its maps. Calls to it are rejected as `Revoked` from now on. Traps unless

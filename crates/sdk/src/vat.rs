@@ -105,8 +105,9 @@ impl Reply {
 /// A call on its way to a method.
 pub struct Call<'a> {
     head: Head<'a>,
-    /// The target's record, if the call is a message.
+    /// The target's record, if that came with the delivery.
     record: Option<Value<'a>>,
+    is_message: bool,
 }
 
 impl<'a> Call<'a> {
@@ -115,7 +116,7 @@ impl<'a> Call<'a> {
     }
 
     pub fn is_message(&self) -> bool {
-        self.record.is_some()
+        self.is_message
     }
 
     pub fn this<T>(&self) -> Ref<T> {
@@ -138,7 +139,7 @@ impl<'a> Call<'a> {
     }
 
     fn record(&self) -> Value<'a> {
-        self.record.expect("only messages reach plain methods")
+        self.record.expect("no tail call reaches a plain method")
     }
 
     pub fn read<T: Object, R>(&self, look: impl FnOnce(&T) -> R) -> R {
@@ -161,6 +162,8 @@ pub enum Flow {
 pub trait Methods: Object {
     /// The `pub` methods, for the message that an unknown one gets.
     const NAMES: &'static str;
+    /// The one that is marked `#[on_group_end]`.
+    const GROUP_END: Option<&'static str> = None;
 
     fn dispatch(call: &Call<'_>) -> Result<Flow>;
 
@@ -177,6 +180,7 @@ pub struct Class {
     pub(crate) shape: Type,
     pub(crate) maps: &'static [MapField],
     methods: &'static str,
+    group_end: Option<&'static str>,
     dispatch: fn(&Call<'_>) -> Result<Flow>,
     broken: fn(Handle, Ref, Error) -> Result<()>,
 }
@@ -190,6 +194,7 @@ impl Class {
             shape: T::shape,
             maps: T::MAPS,
             methods: T::NAMES,
+            group_end: T::GROUP_END,
             dispatch: T::dispatch,
             broken: |this, target, error| T::broken(Ref::from_handle(this), target, error),
         }
@@ -258,8 +263,11 @@ fn call(first: &Call<'_>) -> End {
             }
             Stop::Tail { class, target, method, args } => {
                 tail_args = args;
-                next =
-                    Call { head: Head { class, target, method, args: tail_args.as_value() }, record: None };
+                next = Call {
+                    head: Head { class, target, method, args: tail_args.as_value() },
+                    record: None,
+                    is_message: false,
+                };
                 call = &next;
             }
         }
@@ -278,13 +286,19 @@ pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut
     crank::enter(host, classes, old_code, || {
         call(&match delivery {
             Delivery::Call { target, class, state, method, args } => {
-                Call { head: Head { class, target, method, args }, record: Some(state) }
+                Call { head: Head { class, target, method, args }, record: Some(state), is_message: true }
+            }
+            Delivery::GroupEnd { target, class, state }
+                if let Some(method) = find(class).and_then(|it| it.group_end) =>
+            {
+                let args = Value { body: &[], refs: &[] };
+                Call { head: Head { class, target, method, args }, record: Some(state), is_message: false }
             }
             Delivery::Resume { state, timed_out, .. } => {
                 let (head, rest) = history::open(state);
                 // SAFETY: the delivery outlasts `enter`, and the history does not.
                 history::with(|history| unsafe { history.resume(rest, timed_out) });
-                Call { head, record: None }
+                Call { head, record: None, is_message: false }
             }
             Delivery::TakeOver { state } if let Some(offer) = V::TAKE_OVER => return take_over(offer, state),
             _ => return hook::<V>(delivery).map_or_else(Error::into_end, End::Return),
@@ -303,9 +317,11 @@ fn take_over(offer: TakeOver, state: Value<'_>) -> End {
     // A replay will not begin with the offer, so the method must not see its statics.
     seal::begin(crank::with(Extent::of));
     match suspended(&head).and_then(offer) {
-        Ok(Some(Restart { method, args })) => {
-            call(&Call { head: Head { method, args: args.as_value(), ..head }, record: None })
-        }
+        Ok(Some(Restart { method, args })) => call(&Call {
+            head: Head { method, args: args.as_value(), ..head },
+            record: None,
+            is_message: false,
+        }),
         Ok(None) => End::NoSuchMethod(String::new()),
         Err(error) => End::Trap(format!("`{}` could not be taken over: {error}", head.method)),
     }
@@ -318,6 +334,12 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
     match delivery {
         Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
         Delivery::TakeOver { .. } => unreachable!("this code did not ask for it"),
+        Delivery::GroupEnd { .. } => {
+            crate::warn!(
+                "an object asked to be woken, but an upgrade has removed its #[on_group_end] method"
+            );
+            Ok(null(()))
+        }
         Delivery::Start { args } => {
             let root = Args::for_hook(args, V::start)?;
             schema::adopt(root, false).map(|()| ValueBuf::reference(root.handle()))

@@ -38,6 +38,7 @@ impl Kernel {
     /// Fixes the moment, and shows the holds that are only in memory.
     pub(super) fn begin_walk(&mut self, see: &mut dyn FnMut(Sight)) {
         self.vats.save();
+        self.vats.wake_ups().for_each(|(vat, object)| see(Sight::Hold(Holder::Queue(vat), object.into())));
         for id in self.vats.by_name.values() {
             see(Sight::Hold(Holder::Vat(*id), self.vats[*id].row.root.into()));
         }
@@ -115,10 +116,10 @@ impl Kernel {
             || self.vats.rows().watches.read_frozen(limit, |(target, watcher), ()| {
                 hold(Holder::Watch(*target), &[(*watcher).into()])
             })
-            || self.timers.on(Dial::Uptime).read_frozen(limit, |_, timer| {
-                if let Timer::Release(promise) = timer {
-                    hold(Holder::Job, &[(*promise).into()]);
-                }
+            || self.timers.on(Dial::Uptime).read_frozen(limit, |_, timer| match *timer {
+                Timer::Release(promise) => hold(Holder::Job, &[promise.into()]),
+                Timer::GroupEnd(vat, object) => hold(Holder::Queue(vat), &[object.into()]),
+                _ => {}
             })
             || self.clients.rows().urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
             || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))

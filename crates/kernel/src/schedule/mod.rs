@@ -17,6 +17,7 @@ use lanes::{Demand, Lane, Lanes, TURN_NS, Turn};
 use crate::{
     Kernel,
     admin::TimeSpent,
+    limits::{GROUP_END_NS, GROUP_END_ROUNDS, GROUP_END_WORK_US},
     state::{PairId, VatId},
     waits::{Reason, Step},
 };
@@ -115,6 +116,39 @@ impl Kernel {
             }
         }
         self.is_ready() || self.eviction_is_due()
+    }
+
+    /// Wakes the objects that asked for the end of this batch, and queues any that there is no time or room for.
+    pub(crate) fn end_group(&mut self) {
+        self.stopwatch.lap_ns();
+        let until_ns = self.stopwatch.clock_ns + GROUP_END_NS;
+        let may_go_on = |kernel: &Self| {
+            kernel.stopwatch.clock_ns < until_ns
+                && kernel.is_running()
+                && !(kernel.is_stalled() || kernel.log.is_batch_full() || kernel.vats.has_put_off())
+        };
+        for _ in 0..GROUP_END_ROUNDS {
+            let (due, was_idle) = (self.vats.due_wake_ups(), self.is_idle());
+            for object in due {
+                if !may_go_on(self) {
+                    break;
+                }
+                let began_ns = self.stopwatch.clock_ns;
+                self.vats.forget_queued();
+                self.with_vats(|vats| vats.wake_at_group_end(object));
+                self.vats.note_woken(object);
+                self.pay_for_queued();
+                self.log.footprints().end_step();
+                self.stopwatch.lap_ns();
+                self.scheduler.time.vats_ns += self.stopwatch.clock_ns - began_ns;
+                self.scheduler.since_eviction_ns += self.stopwatch.clock_ns - began_ns;
+            }
+            self.line_up();
+            if was_idle && !self.is_idle() && may_go_on(self) {
+                self.work(GROUP_END_WORK_US);
+            }
+        }
+        self.with_vats(|vats| vats.queue_wake_ups());
     }
 
     /// Carries out what was put off. Returns whether other steps may follow now.

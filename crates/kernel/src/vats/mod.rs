@@ -7,6 +7,7 @@ mod alarms;
 mod consequences;
 mod crank;
 mod garbage;
+mod group_end;
 mod holds;
 mod needs;
 mod objects;

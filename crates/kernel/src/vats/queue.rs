@@ -15,8 +15,8 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::Token;
 
 use super::{
-    VatPart, VatStep, crank::Rehearsals, overtaking::Overtaking, sent_method, shedding::Shedding,
-    withheld::Withheld,
+    VatPart, VatStep, crank::Rehearsals, group_end::GroupEnd, overtaking::Overtaking, sent_method,
+    shedding::Shedding, withheld::Withheld,
 };
 use crate::{
     graph::{By, Way, undeliverable},
@@ -145,6 +145,7 @@ pub(crate) struct Vats {
     pub open_promises: u64,
     pub trapped_calls: u64,
     pub(super) withheld: Withheld,
+    pub(super) group_end: GroupEnd,
     /// A call that has woken waits for room in the store.
     pub withholds_for_store: bool,
 }
@@ -177,6 +178,7 @@ impl Task {
             Self::Broken { watcher, target, .. } => {
                 [watcher, target].into_iter().for_each(|id| visit((*id).into()))
             }
+            Self::GroupEnd(object) => visit((*object).into()),
             Self::Resume(_) | Self::Offer(_) | Self::SendFailed { .. } | Self::Ran => {}
         }
     }

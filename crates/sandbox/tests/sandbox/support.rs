@@ -117,6 +117,7 @@ impl Host for OneObject {
     fn fingerprint(&mut self, _: Handle) -> Result<u64, Fault> { refused() }
     fn revoke(&mut self, _: Handle) -> Result<(), Fault> { refused() }
     fn watch(&mut self, _: Handle, _: Handle) -> Result<(), Fault> { refused() }
+    fn wake_at_group_end(&mut self, _: Handle) -> Result<(), Fault> { refused() }
     fn map_get(&mut self, _: MapId, _: Key<'_>) -> Result<Option<Value<'_>>, Fault> { refused() }
     fn map_set(&mut self, _: MapId, _: Key<'_>, _: Option<Value<'_>>) -> Result<(), Fault> { refused() }
     fn map_next(&mut self, _: MapId, _: Key<'_>, _: bool) -> Result<Option<MapEntry<'_>>, Fault> { refused() }

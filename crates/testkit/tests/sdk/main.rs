@@ -4,6 +4,7 @@ mod alarms;
 mod clocks;
 mod expiry;
 mod fingerprints;
+mod group_end;
 mod histories;
 mod mistakes;
 mod new_fields;

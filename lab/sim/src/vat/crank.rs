@@ -252,6 +252,11 @@ impl<'a> Crank<'a> {
         self.stage.oracle.revoke(object.id());
     }
 
+    pub fn wake_at_group_end(&mut self, object: Ref) {
+        self.stage.say(format_args!("  asks to wake {object:?}"));
+        sure(self.host.wake_at_group_end(object.handle));
+    }
+
     /// Has a new object watch `target`.
     pub fn watch(&mut self, target: Ref) {
         let watcher = self.create_with(Task::About(target.id()), &[]);

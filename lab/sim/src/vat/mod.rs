@@ -169,6 +169,10 @@ impl NativeVm {
             Delivery::Broken { watcher, target, error, .. } => {
                 crank.hear_of_break(watcher, target, error.code)
             }
+            Delivery::GroupEnd { target, class, state } => {
+                crank.enter(target, Id(class), state);
+                crank.end_group(savepoint)
+            }
             Delivery::Upgrade { .. } => nothing(),
             Delivery::TakeOver { .. } => unreachable!("this vat asks for none"),
         };
@@ -197,6 +201,18 @@ impl NativeVm {
             return (End::OutOfFuel, fuel);
         }
         (end, used)
+    }
+}
+
+fn failure(code: Code) -> End {
+    match code {
+        Code::Threw => End::Throw { message: "as planned".into(), data: vec![] },
+        Code::NoSuchMethod => End::NoSuchMethod("as planned".into()),
+        Code::BadArguments => End::BadArguments("as planned".into()),
+        Code::Trapped => End::Trap("as planned".into()),
+        Code::OutOfFuel => End::OutOfFuel,
+        Code::OutOfMemory => End::OutOfMemory,
+        _ => panic!("a program cannot fail as {code:?}"),
     }
 }
 
@@ -314,6 +330,16 @@ impl Crank<'_> {
         self.take_notice(watcher)
     }
 
+    fn end_group(&mut self, savepoint: usize) -> End {
+        self.stage.say(format_args!("{:?} is woken as its group ends", self.this));
+        let Finish::Fail(code) = self.perform(self.stage.on_notice.map_or(Task::Nothing, |(_, task)| task))
+        else {
+            return nothing();
+        };
+        self.stage.oracle.abort(self.kernel, savepoint);
+        failure(code)
+    }
+
     fn take_notice(&mut self, object: Handle) -> End {
         if let Some((vat, task)) = self.stage.on_notice {
             let record = crank::sure(self.host.read(object)).to_buf();
@@ -359,15 +385,7 @@ impl Crank<'_> {
             Finish::Fail(code) => {
                 self.stage.say(format_args!("  fails as {code:?}, and is rolled back"));
                 self.stage.oracle.finish(self.kernel, call, Decision::Rejected(code));
-                match code {
-                    Code::Threw => End::Throw { message: "as planned".into(), data: vec![] },
-                    Code::NoSuchMethod => End::NoSuchMethod("as planned".into()),
-                    Code::BadArguments => End::BadArguments("as planned".into()),
-                    Code::Trapped => End::Trap("as planned".into()),
-                    Code::OutOfFuel => End::OutOfFuel,
-                    Code::OutOfMemory => End::OutOfMemory,
-                    _ => panic!("a program cannot fail as {code:?}"),
-                }
+                failure(code)
             }
         }
     }

@@ -43,7 +43,7 @@ impl World {
         self.stage.borrow_mut().add_script(script)
     }
 
-    /// What the vat does from now on when it is told of a break, or of a send that failed. No other may be told of any.
+    /// What the vat does from now on when it is told of a break, a send that failed or a group's end. No other may be told of any.
     pub fn on_notice(&mut self, vat: Vat, task: Task) {
         self.stage.borrow_mut().on_notice = Some((vat, task));
     }

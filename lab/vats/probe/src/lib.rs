@@ -1,12 +1,13 @@
 //! The vat that the clients' tests call. Each method does one thing that a client can see.
 
+mod batches;
 mod replays;
 
 use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-vat!(Probe, replays::Replays);
+vat!(Probe, replays::Replays, batches::Batcher);
 export!(run);
 
 const TROUBLE: Alarm = Alarm::new("trouble", "The probe was asked to raise this.");
@@ -171,6 +172,10 @@ impl Probe {
     /// Returns whether anything was held.
     pub fn release(&mut self, value: String) -> bool {
         self.resolver.take().is_some_and(|resolver| resolver.fulfil(value))
+    }
+
+    pub fn batcher(&self, target: Ref<Probe>) -> Ref {
+        Ref::new(batches::Batcher { target, waiting: Vec::new() }).cast()
     }
 
     pub fn replays(&self) -> Ref {

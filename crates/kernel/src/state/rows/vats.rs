@@ -82,6 +82,8 @@ pub(crate) enum Task {
     Offer(CallId),
     /// The place of a task that has overtaken those ahead of it.
     Ran,
+    /// A wake-up that could not run as its batch ended.
+    GroupEnd(ObjectId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +118,8 @@ pub(crate) enum Timer {
     Outcomes(Box<[OutcomeKey]>),
     Alarm(AlarmKey),
     Kept(Vec<Kept>),
+    /// Repeats a wake-up that failed.
+    GroupEnd(VatId, ObjectId),
 }
 
 /// The alarms of one vat that share a name.

@@ -214,6 +214,7 @@ impl VatStep<'_> {
             Act::Finish(finish) => self.finish(*finish),
             Act::Resolve(promise, outcome) => self.resolve(promise, outcome),
             Act::Watch { target, watcher } => self.watch(target, watcher),
+            Act::WakeAtGroupEnd(vat, object) => self.ask_to_wake(vat, object),
             Act::Alarm(key, when) => self.set_alarm(key, when),
         }
     }

@@ -186,6 +186,14 @@ impl VatStep<'_> {
         Err(Obstacle::Aside)
     }
 
+    /// Whether such a crank would begin on the kernel's thread, and disturb none of the vat's that is aside.
+    pub(crate) fn runs_here(&self, vat: VatId, method: &str) -> bool {
+        let asides = &self.runner.asides;
+        !asides.runs.contains_key(&vat)
+            && !asides.given_up.contains_key(&vat)
+            && !matches!(asides.venue(vat, method), Venue::Aside { .. })
+    }
+
     fn is_up_to_date(&mut self, draft: &Draft) -> bool {
         let is_old = |id: &&PromiseId| id.0 < draft.first_new_id;
         let mut resolved = draft.acts.iter().filter_map(|act| act.resolves()).filter(is_old);

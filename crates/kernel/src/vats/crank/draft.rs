@@ -67,6 +67,7 @@ pub(crate) enum Act {
         target: ObjectId,
         watcher: ObjectId,
     },
+    WakeAtGroupEnd(VatId, ObjectId),
     Alarm(AlarmKey, Raise),
     Revoke(ObjectId),
     Finish(Box<Finish>),

@@ -398,6 +398,13 @@ impl Host for Crank<'_, '_> {
         Ok(())
     }
 
+    fn wake_at_group_end(&mut self, object: Handle) -> Result<(), Fault> {
+        self.charge(0)?;
+        let act = Act::WakeAtGroupEnd(self.draft.vat, self.own(object)?.0);
+        self.draft.acts.push(act);
+        Ok(())
+    }
+
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         self.draft.questions += 1;
         let key = self.map_key(map, key)?;

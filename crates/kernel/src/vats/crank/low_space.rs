@@ -88,7 +88,7 @@ impl VatStep<'_> {
 
     fn adds_a_row(&mut self, act: &Act) -> bool {
         match act {
-            Act::Send { .. } => true,
+            Act::Send { .. } | Act::WakeAtGroupEnd(..) => true,
             Act::Watch { target, watcher } => self.db.watches.get(&(*target, *watcher)).is_none(),
             Act::Alarm(_, Raise::Never) | Act::Revoke(_) | Act::Finish(_) | Act::Resolve(..) => false,
             Act::Alarm(key, _) => {

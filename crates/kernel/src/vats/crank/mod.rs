@@ -28,7 +28,7 @@ use self::{
     parking::Parking,
     rehearsal::REHEARSAL_FUEL,
 };
-use super::{VatStep, sent_method, suspend::Joins};
+use super::{VatStep, group_end, sent_method, suspend::Joins};
 use crate::{
     Lookup, Output, clipped,
     graph::broken,
@@ -106,6 +106,7 @@ pub(crate) enum Cause<'a> {
     Upgrade { args: &'a Message },
     Cancel { state: &'a Message },
     TakeOver { state: &'a Message, label: &'a str },
+    GroupEnd { target: ObjectId },
 }
 
 impl<'a> Cause<'a> {
@@ -113,7 +114,7 @@ impl<'a> Cause<'a> {
         match self {
             Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
             Self::Resume { state, .. } | Self::Cancel { state } | Self::TakeOver { state, .. } => Some(state),
-            Self::SendFailed { .. } | Self::Broken { .. } => None,
+            Self::SendFailed { .. } | Self::Broken { .. } | Self::GroupEnd { .. } => None,
         }
     }
 
@@ -123,6 +124,7 @@ impl<'a> Cause<'a> {
             Self::Call { method, .. }
             | Self::Resume { label: method, .. }
             | Self::TakeOver { label: method, .. } => method,
+            Self::GroupEnd { .. } => group_end::METHOD,
             _ => "",
         }
     }
@@ -177,6 +179,7 @@ impl VatStep<'_> {
                 self.note_resumed(id);
             }
             Task::Ran => {}
+            Task::GroupEnd(object) => self.try_queued_wake_up(vat, object)?,
             _ if terminated => {}
             Task::Offer(id) => self.offer_in_turn(id, vat)?,
             // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.
@@ -303,7 +306,7 @@ impl VatStep<'_> {
                 self.policy().want_of_room(bulk).map(Obstacle::NoRoom)
             }
             // Its whole vat waits with a notice, so that never waits for a peer.
-            (_, Some(bulk), Cause::SendFailed { .. } | Cause::Broken { .. }) => {
+            (_, Some(bulk), Cause::SendFailed { .. } | Cause::Broken { .. } | Cause::GroupEnd { .. }) => {
                 self.policy().want_of_store(bulk).map(Obstacle::NoRoom)
             }
             _ => None,
@@ -394,7 +397,10 @@ impl VatStep<'_> {
         let mut lent = std::mem::take(&mut self.runner.lent);
         let Lent { record, handles } = &mut lent;
         let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
-        if let Cause::Call { target: object, .. } | Cause::Broken { watcher: object, .. } = cause {
+        if let Cause::Call { target: object, .. }
+        | Cause::Broken { watcher: object, .. }
+        | Cause::GroupEnd { target: object } = cause
+        {
             let Kind::Local(local) = &self.graph.object(object).kind else {
                 unreachable!("the caller checked it")
             };
@@ -429,6 +435,11 @@ impl VatStep<'_> {
             Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
             Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
             Cause::TakeOver { .. } => Delivery::TakeOver { state: value },
+            Cause::GroupEnd { target } => Delivery::GroupEnd {
+                target: handle(target),
+                class,
+                state: Value { body: record, refs: record_refs },
+            },
         };
         (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
         let fuel = self.fuel_for(bytes);

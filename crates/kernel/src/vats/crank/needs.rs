@@ -130,6 +130,7 @@ impl VatStep<'_> {
                 self.db.watches.get(&(target, watcher));
             }
             Act::Revoke(_) | Act::Finish(_) => {}
+            Act::WakeAtGroupEnd(_, object) => self.graph.need_all(&draft.old(&[object.into()])),
             Act::Alarm(ref key, _) => self.need_alarm(key),
         }
     }

@@ -1,14 +1,18 @@
-//! In a built module, a method's first run sees nothing that its replay will not.
+//! What the SDK needs the sandbox for.
 
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::prelude::*;
 use vatkeep_testkit::World;
 use vatkeep_vats::PROBE;
 
+fn world() -> World {
+    let compiler = Compiler::new(None).unwrap();
+    World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())))
+}
+
 #[test]
 fn a_closure_leaves_no_trace_in_its_method() {
-    let compiler = Compiler::new(None).unwrap();
-    let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
+    let world = world();
     let [kernel] = world.kernels();
     let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
     let replays = world.remote(probe.call::<Ref>("replays", ()).wait().unwrap());
@@ -21,4 +25,19 @@ fn a_closure_leaves_no_trace_in_its_method() {
 
     let payments = vec![("a payment's reference", 1); 5000];
     assert_eq!(replays.call("add_each", (payments,)).wait(), Ok(5000), "there is fuel to check each step");
+}
+
+#[test]
+fn the_calls_of_a_commit_group_share_one_message() {
+    let world = world();
+    let [here, there] = world.kernels();
+    let [near, far] = [here, there].map(|kernel| world.deploy::<Any>(kernel, "probe", PROBE, ()));
+    let batcher = world.remote(near.call::<Ref>("batcher", (far.reference(),)).wait().unwrap());
+    for count in [1, 20] {
+        let before = world.status(there).counters.cranks;
+        let calls: Vec<_> = (0..count).map(|_| batcher.call::<usize>("add_one", ())).collect();
+        calls.into_iter().for_each(|call| assert_eq!(call.wait(), Ok(count)));
+        assert_eq!(world.status(there).counters.cranks - before, 1);
+    }
+    assert_eq!(far.call("add", (0,)).wait(), Ok(21));
 }

@@ -1,0 +1,27 @@
+# Waking a vat at the end of a commit group
+
+A swap cost nine cranks because each leg had messages of its own. An escrow can send one message for many tries only if it
+knows when no more are coming in time to share the sync. Only the kernel knows that.
+
+| Option | Verdict |
+|---|---|
+| A call to itself | Runs at once, since whoever queues a task pays for running it. Every batch has one item. |
+| A sleep of 1 ms, as the first probe had | A lone request waits for company that never comes, and for a second sync |
+| A new kind of wait, `group_end().await` | Durable for nothing, but the vat needs a flag to say that a call is waiting. If that call traps or is cancelled, the flag stays set and nothing is sent again. After an upgrade it runs old code. |
+| An object asks, and the kernel merges the requests | Chosen. The vat keeps no flag, and any later request also serves the earlier ones. |
+
+Only the last was built.
+
+**No table.** A request lives in memory until its batch is sealed, and nearly always its crank has run by then, so nothing is logged
+for it. Otherwise it becomes a task in its vat's queue, which the same record logs. That queue already outlasts crashes, cold rows,
+throttles and full disks. A kernel whose vats never ask tests one empty map at each seal.
+
+**Ahead of the queue.** A busy vat's queue is seldom empty at a seal. A wake-up at its back would miss the sync, so it is tried
+first, and queued only if it meets an obstacle.
+
+**What it sets off.** A wake-up that calls a vat of the same kernel would leave that call for the next sync, where a direct call shares
+the first. So it pays for two tasks, as a peer's call does, and a kernel that was otherwise idle works on for up to 250 µs. What
+those cranks ask for makes another round. There are at most four, none begun after 4 ms, and an object's request for itself is not among them.
+
+**Failure.** `send_failed` and `on_broken` are only logged if they fail. A lost wake-up would strand all that its vat had gathered, and
+its likeliest failure is backpressure, which passes. So it is repeated each second, by a timer, on whatever code the vat has then.
