@@ -34,6 +34,8 @@ const PROBE_GAP: Duration = Duration::from_millis(25);
 const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
 /// How long to leave a copy that is down, or will not have a standby.
 const STANDBY_GAP: Duration = Duration::from_millis(200);
+/// A relay that is no longer needed has this long to bring its last answers.
+const RELAY_GRACE: Duration = Duration::from_secs(2);
 /// Addresses learned from redirects are added up to this many in all.
 const MAX_ADDRESSES: usize = 16;
 
@@ -113,10 +115,16 @@ impl Leader {
         if let Some(current) = self.current().filter(is_as_good) {
             return current;
         }
-        if let Some(old) = self.current.send_replace(Some(connection.clone())) {
-            old.close("another copy has taken over");
-        }
         *standbys = JoinSet::new();
+        match self.current.send_replace(Some(connection.clone())) {
+            Some(relay) if relay.is_relayed() && relay.term() == connection.term() && !relay.is_silent() => {
+                standbys.spawn(async move {
+                    sleep(RELAY_GRACE).await;
+                    relay.close("the leader can be reached directly again");
+                });
+            }
+            old => old.iter().for_each(|old| old.close("another copy has taken over")),
+        }
         // A relay makes way for a direct stream in the same term.
         let after = connection.term().unwrap_or(0).saturating_sub(connection.is_relayed().into());
         for address in
