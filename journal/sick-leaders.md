@@ -50,3 +50,5 @@ unless it is still slow ten seconds later, which shows that the trouble was its 
 Every `tracing` call wrote to standard error on the caller's thread, some under the alarms' lock. One thread now does,
 behind a bounded queue. The relatives that we found were the panic message, which would have blocked the abort, and the
 status, hand-over and append calls that took the copy's lock from the kernel's thread.
+
+The comparison of slow leaders has since become part of one rule for all hand-overs: see [half failures](half-failures.md).

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store};
 
 use crate::{
-    Config, Output, Status, Trouble,
+    Config, Output, Packets, Status, Trouble,
     leaving::Leaving,
     measures::Times,
     message::Pledge,
@@ -248,6 +248,11 @@ impl Core {
     /// Call it before each tick.
     pub fn watch_kernel(&mut self, in_hand: InHand) {
         self.context.in_hand = in_hand;
+    }
+
+    /// What has been sent to a copy since the last call.
+    pub fn count_packets(&mut self, to: u64, packets: Packets) {
+        self.running.iter_mut().for_each(|running| running.count_packets(&self.context, to, packets));
     }
 
     /// No client could use this copy then, so it leaves the lead to another.

@@ -28,6 +28,7 @@ use vatkeep_store::Store;
 
 pub use crate::{
     core::{Core, Done, InHand, Job, Lane},
+    measures::Packets,
     runtime::{Copies, Post},
     status::{CopyStatus, Role, Status, Trouble},
 };

@@ -10,7 +10,7 @@ use vatkeep_store::Position;
 use crate::{
     Trouble,
     core::BEATS_PER_TICK,
-    measures::{Delays, Times},
+    measures::{Delays, Losses, Times},
     message::{Body, Envelope, Lineage, Outlook, Pledge, Report, Stamp, Standing, VERSION, Vitals},
     service::Service,
 };
@@ -44,6 +44,7 @@ pub(crate) struct Link {
     pub clocks_us: Option<(u64, u64)>,
     pub round_trips: Times,
     pub delays: Delays,
+    pub losses: Losses,
     /// What its present session said as it stopped, and where our log had last changed the members by then.
     pub parting: Option<(Pledge, Position)>,
     /// The same from the session before. One that has met us may promise more, so no later one is given this.
@@ -110,8 +111,8 @@ impl Link {
 
     /// The service that it would give as the leader.
     pub fn offer(&self) -> Option<Service> {
-        let Outlook { distance_us, delay_us, .. } = self.outlook()?;
-        Some(Service { distance_us, commit_us: self.vitals()?.commit_us?, delay_us })
+        let Outlook { distance_us, delay_us, loss_ppm, .. } = self.outlook()?;
+        Some(Service { distance_us, commit_us: self.vitals()?.commit_us?, delay_us, loss_ppm })
     }
 
     pub fn is_preferred(&self) -> bool {

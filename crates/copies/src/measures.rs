@@ -1,6 +1,6 @@
 //! What a copy learns from experience: how long to wait for something, and how long it usually takes.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::AddAssign};
 
 /// A copy has caught up once it lacks nothing older than this, which allows for any supported round trip.
 pub(crate) const LAG_TICKS: u64 = 40;
@@ -18,6 +18,8 @@ const JITTER_FADE: u64 = 512;
 const SPAN_SAMPLES: u32 = 8;
 const USUAL_SPANS: usize = 5;
 const SPAN_LIFE_TICKS: u64 = 160;
+/// Packets are counted in spans as long. They are kept for longer, since a follower sends few.
+const LOSS_SPANS: u64 = 75;
 
 /// How many beats to wait before taking a delay for a failure. It outgrows each delay that ended by itself, so a false
 /// alarm is not repeated, and shrinks again over minutes.
@@ -143,5 +145,56 @@ impl Delays {
         let mut worst = Vec::from_iter(spans.take(of_latest).map(|span| span.most_us - span.least_us));
         worst.sort_unstable();
         worst.into_iter().nth_back(nth).unwrap_or(0)
+    }
+}
+
+/// As the system counts them.
+#[derive(Clone, Copy, Default)]
+pub struct Packets {
+    pub sent: u64,
+    pub lost: u64,
+}
+
+impl AddAssign for Packets {
+    fn add_assign(&mut self, more: Self) {
+        (self.sent, self.lost) = (self.sent + more.sent, self.lost + more.lost);
+    }
+}
+
+/// How many in a million of a link's packets are lost. A TCP relay hides that, and leaves only the [`Delays`].
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// By number, the latest first.
+    spans: VecDeque<(u64, Packets)>,
+}
+
+impl Losses {
+    pub fn add(&mut self, packets: Packets, tick: u64) {
+        let now = tick / u64::from(SPAN_SAMPLES);
+        match self.spans.front_mut().filter(|(number, _)| *number == now) {
+            Some((_, span)) => *span += packets,
+            None => self.spans.push_front((now, packets)),
+        }
+        self.spans.truncate(LOSS_SPANS as usize);
+    }
+
+    /// In most of the last two seconds' spans.
+    pub fn usual_ppm(&self, tick: u64) -> u64 {
+        let mut shares: [_; USUAL_SPANS] =
+            std::array::from_fn(|age| self.ppm(age as u64 + 1..age as u64 + 2, tick));
+        shares.sort_unstable();
+        shares[USUAL_SPANS / 2]
+    }
+
+    /// Over the last two seconds or the last thirty, whichever is worse.
+    pub fn bad_ppm(&self, tick: u64) -> u64 {
+        self.ppm(0..USUAL_SPANS as u64, tick).max(self.ppm(0..LOSS_SPANS, tick))
+    }
+
+    fn ppm(&self, ages: std::ops::Range<u64>, tick: u64) -> u64 {
+        let (now, mut all) = (tick / u64::from(SPAN_SAMPLES), Packets::default());
+        let recent = self.spans.iter().take_while(|(number, _)| now - number < ages.end);
+        recent.filter(|(number, _)| now - number >= ages.start).for_each(|&(_, packets)| all += packets);
+        1_000_000 * all.lost / all.sent.max(1)
     }
 }

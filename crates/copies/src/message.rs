@@ -166,6 +166,7 @@ pub(crate) struct Outlook {
     /// See [`crate::service::Service`].
     pub distance_us: u64,
     pub delay_us: u64,
+    pub loss_ppm: u64,
     pub is_preferred: bool,
     /// Nothing has come from the receiver for a while. See [`crate::Output::Redial`].
     pub hears_nothing: bool,

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, spawn};
 
-use crate::{Config, Core, InHand, Job, Lane, Output, Status, Trouble};
+use crate::{Config, Core, InHand, Job, Lane, Output, Packets, Status, Trouble};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a delay this many times as long as it took.
 const DELAY_PER_PIECE: u32 = 3;
@@ -40,6 +40,8 @@ pub trait Post: Send + Sync {
     fn flush(&self, to: u64);
     /// See [`Output::Redial`].
     fn redial(&self, to: u64);
+    /// See [`Core::count_packets`].
+    fn take_packets(&self) -> Vec<(u64, Packets)>;
     /// For the operator's log.
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
@@ -409,6 +411,7 @@ impl Shared {
             self.empty_inbox(core);
             core.watch_kernel(self.post.work_in_hand());
             core.watch_certificate(self.post.has_certificate_expired());
+            self.post.take_packets().into_iter().for_each(|(to, packets)| core.count_packets(to, packets));
             core.tick(self.now_us());
             let last_status = &mut *self.last_status.lock();
             if last_status.0.elapsed() >= STATUS_GAP {

@@ -10,6 +10,7 @@ use crate::Trouble;
 /// Far worse is this many times another's figure, and a margin more.
 const FACTOR: u64 = 3;
 pub(crate) const MARGIN_US: u64 = 10_000;
+pub(crate) const MARGIN_PPM: u64 = 10_000;
 const SLOWER_TICKS: u64 = 30;
 /// The wait for a preferred copy doubles each time that it has lately been given the lead, since it may fail again.
 const PREFERRED_TICKS: u64 = 200;
@@ -28,11 +29,14 @@ pub(crate) struct Service {
     /// See [`crate::measures::Delays`]. Two copies are compared by their links to the third, since the link between
     /// them cannot show which is at fault.
     pub delay_us: u64,
+    /// See [`crate::measures::Losses`]. It is that of the better link, since a site's loss shows on both.
+    pub loss_ppm: u64,
 }
 
 impl Service {
+    /// One packet in a hundred counts as 10 ms: a call crosses the site's links about five times, and may wait 200 ms.
     pub fn total_us(self) -> u64 {
-        self.commit_us + self.delay_us
+        self.commit_us + self.delay_us + self.loss_ppm
     }
 
     fn combine(self, other: Self, each: impl Fn(u64, u64) -> u64) -> Self {
@@ -40,13 +44,16 @@ impl Service {
             distance_us: each(self.distance_us, other.distance_us),
             commit_us: each(self.commit_us, other.commit_us),
             delay_us: each(self.delay_us, other.delay_us),
+            loss_ppm: each(self.loss_ppm, other.loss_ppm),
         }
     }
 
     /// The figures in which it is far worse, if there are any and it is worse on the whole.
     pub fn shortfall(self, other: Self, margin_us: u64) -> Option<Self> {
-        let worse =
-            self.combine(other, |ours, theirs| if ours > FACTOR * theirs + margin_us { ours } else { 0 });
+        let margins =
+            Self { distance_us: margin_us, commit_us: margin_us, delay_us: margin_us, loss_ppm: MARGIN_PPM };
+        let bounds = other.combine(margins, |theirs, margin| FACTOR * theirs + margin);
+        let worse = self.combine(bounds, |ours, bound| if ours > bound { ours } else { 0 });
         (worse != Self::default() && self.total_us() > other.total_us()).then_some(worse)
     }
 
@@ -73,6 +80,9 @@ impl fmt::Display for Reason {
             Self::Sick(trouble) => return write!(f, "this copy is not sound: {trouble}"),
             Self::Unwanted => return f.write_str("this copy is no longer on the list"),
             Self::Preferred => return f.write_str("that copy is preferred"),
+            Self::Slower { shortfall, .. } if shortfall.loss_ppm > 0 => {
+                return write!(f, "{}% of this copy's packets are lost", shortfall.loss_ppm / 10_000);
+            }
             Self::Slower { shortfall, theirs } if shortfall.distance_us > 0 => {
                 ("a round trip to the nearer copy takes", shortfall.distance_us, theirs.distance_us)
             }
@@ -83,7 +93,12 @@ impl fmt::Display for Reason {
                 ("messages are held up for", shortfall.delay_us, theirs.delay_us)
             }
         };
-        write!(f, "{what} {} ms here, and {} there", ours_us.div_ceil(1000), theirs_us.div_ceil(1000))
+        write!(
+            f,
+            "{what} {} ms here, and {} at another copy",
+            ours_us.div_ceil(1000),
+            theirs_us.div_ceil(1000)
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
-use vatkeep_copies::{Copies, InHand, Role};
+use vatkeep_copies::{Copies, InHand, Packets, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
 use vatkeep_wire::KernelId;
 
@@ -39,6 +39,10 @@ impl vatkeep_copies::Post for Post {
 
     fn redial(&self, to: u64) {
         self.shared.outlets.doubt(to);
+    }
+
+    fn take_packets(&self) -> Vec<(u64, Packets)> {
+        self.shared.outlets.take_packets()
     }
 
     fn note(&self, text: String) {

@@ -13,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use tokio::sync::Notify;
+use vatkeep_copies::Packets;
 
 use self::modules::{Backlog, keep_newest};
 use crate::{pipe::Pipe, shared::lock};
@@ -35,6 +36,7 @@ pub(crate) struct Outlet {
     queue: Mutex<Vec<(u8, Bytes)>>,
     /// Whoever lets go of it looks at the queue again.
     pipe: Mutex<Pipe>,
+    packets: Mutex<Packets>,
     modules: Backlog,
     /// Tells those who are waiting that nothing seems to get through.
     pub doubts: Notify,
@@ -57,6 +59,7 @@ impl Outlet {
             if !is_blocked && matches!(pipe.flush(), Poll::Ready(Err(_))) {
                 pipe.waker.wake_by_ref();
             }
+            *lock(&self.packets) += pipe.take_packets();
         }
     }
 
@@ -92,6 +95,7 @@ impl Outlets {
             queue: Mutex::default(),
             pipe: Mutex::new(pipe),
             modules: Backlog::new(modules.clone()),
+            packets: Mutex::default(),
             doubts: Notify::new(),
         });
         lock(&self.by_number).insert(to, outlet.clone());
@@ -104,6 +108,13 @@ impl Outlets {
 
     pub fn doubt(&self, to: u64) {
         lock(&self.by_number).get(&to).inspect(|outlet| outlet.doubts.notify_waiters());
+    }
+
+    pub fn take_packets(&self) -> Vec<(u64, Packets)> {
+        lock(&self.by_number)
+            .iter()
+            .map(|(&to, outlet)| (to, std::mem::take(&mut *lock(&outlet.packets))))
+            .collect()
     }
 
     pub fn close_all(&self) {

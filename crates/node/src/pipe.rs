@@ -1,11 +1,14 @@
 //! A TLS stream with a queue of bytes in front of it, which any thread may write out without blocking. Bytes leave
 //! in the order queued, whichever thread writes them.
 
+mod congestion;
+
 use std::{
     io::{self, ErrorKind},
     os::fd::AsFd,
     pin::Pin,
     task::{Context, Poll, Waker, ready},
+    time::Instant,
 };
 
 use tokio::{
@@ -13,7 +16,9 @@ use tokio::{
     net::TcpStream,
     runtime::Handle,
 };
+use vatkeep_copies::Packets;
 
+use self::congestion::Congestion;
 use crate::connect::Stream;
 
 const KEPT_BUFFER_BYTES: usize = 32 << 10;
@@ -24,6 +29,7 @@ pub(crate) struct Pipe {
     written_bytes: usize,
     /// The queue, or TLS behind it, holds bytes that the socket has not taken.
     is_pending: bool,
+    congestion: Congestion,
     /// Hears when a blocked write can go on, or there is something to read.
     pub waker: Waker,
 }
@@ -37,7 +43,14 @@ pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<(
 
 impl Pipe {
     pub fn new(stream: Box<Stream>, waker: Waker) -> Self {
-        Self { stream, queued: Vec::new(), written_bytes: 0, is_pending: false, waker }
+        Self {
+            stream,
+            queued: Vec::new(),
+            written_bytes: 0,
+            is_pending: false,
+            congestion: Congestion::default(),
+            waker,
+        }
     }
 
     /// Has this runtime watch the socket from now on, and tell `waker`.
@@ -60,7 +73,14 @@ impl Pipe {
         self.is_pending
     }
 
+    /// Those since the last call.
+    pub fn take_packets(&mut self) -> Packets {
+        std::mem::take(&mut self.congestion.packets)
+    }
+
     pub fn flush(&mut self) -> Poll<io::Result<()>> {
+        // Without it the connection is only slower at times.
+        let _ = self.congestion.review(self.stream.get_ref().0.get_ref().as_fd(), Instant::now());
         let mut context = Context::from_waker(&self.waker);
         while !self.queued.is_empty() {
             let rest = &self.queued[self.written_bytes..];

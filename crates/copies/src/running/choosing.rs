@@ -8,11 +8,20 @@ use super::Running;
 use crate::{
     core::Context,
     link::Link,
-    measures::{Delays, Times},
-    service::{MARGIN_US, Reason, Service},
+    measures::{Delays, Losses, Packets, Times},
+    service::{MARGIN_PPM, MARGIN_US, Reason, Service},
 };
 
+/// How to read a link's record, at a tick.
+type Reading = (fn(&Delays, u64) -> u64, fn(&Losses, u64) -> u64);
+const USUAL: Reading = (Delays::usual_us, Losses::usual_ppm);
+const BAD: Reading = (Delays::bad_us, Losses::bad_ppm);
+
 impl Running {
+    pub fn count_packets(&mut self, context: &Context, to: u64, packets: Packets) {
+        self.links.entry(to).and_modify(|link| link.losses.add(packets, context.tick));
+    }
+
     fn reachable_voters(&self, context: &Context) -> impl Iterator<Item = (u64, &Link)> {
         let (links, tick) = (self.links.iter().map(|(&copy, link)| (copy, link)), context.tick);
         links
@@ -24,33 +33,43 @@ impl Running {
         self.reachable_voters(context).filter_map(|(_, link)| measure(&link.round_trips)).min()
     }
 
-    /// This copy's, to be set beside `rival`'s. The link to a copy that is being filled says nothing.
-    fn service(&self, context: &Context, rival: u64, measure: fn(&Delays, u64) -> u64) -> Option<Service> {
-        let thirds = self
-            .reachable_voters(context)
-            .filter(|(copy, link)| *copy != rival && link.is_sound(context.tick));
+    /// This copy's, to be set beside `rival`'s. The link to a third that is being filled, or loses packets, says nothing.
+    fn service(&self, context: &Context, rival: u64, (delay, loss): Reading) -> Option<Service> {
+        let is_witness = |link: &Link| {
+            link.is_sound(context.tick) && link.outlook().is_none_or(|it| it.loss_ppm <= MARGIN_PPM)
+        };
+        let thirds = self.reachable_voters(context).filter(|(copy, link)| *copy != rival && is_witness(link));
         Some(Service {
             distance_us: self.round_trip_us(context, Times::least_us)?,
             commit_us: self.round_trip_us(context, Times::usual_us)? + context.syncs.usual_us().unwrap_or(0),
-            delay_us: thirds.map(|(_, link)| measure(&link.delays, context.tick)).max().unwrap_or(0),
+            delay_us: thirds.map(|(_, link)| delay(&link.delays, context.tick)).max().unwrap_or(0),
+            loss_ppm: self.site_loss_ppm(context, loss),
         })
+    }
+
+    /// With only one link there is no telling which end loses them.
+    fn site_loss_ppm(&self, context: &Context, loss: fn(&Losses, u64) -> u64) -> u64 {
+        let shares =
+            Vec::from_iter(self.reachable_voters(context).map(|(_, link)| loss(&link.losses, context.tick)));
+        shares.iter().copied().min().filter(|_| shares.len() > 1).unwrap_or(0)
     }
 
     /// What this copy tells that one.
     pub(super) fn offer(&self, context: &Context, to: u64) -> Option<Service> {
-        Some(self.restraint.temper(self.service(context, to, Delays::bad_us)?))
+        Some(self.restraint.temper(self.service(context, to, BAD)?))
     }
 
     pub(super) fn is_preferred(&self, context: &Context) -> bool {
         context.config.is_preferred && self.yielded_in_term != Some(self.last_term_led)
     }
 
-    /// Of an heir. The greater is the better.
+    /// Of an heir. The greater is the better. Its distance counts once more, since that outlasts the rest.
     pub(super) fn merit(&self, copy: u64) -> impl Ord + use<> {
         let link = &self.links[&copy];
-        let grade = |offer: Service| offer.excused_if(link.is_preferred()).total_us() / MARGIN_US;
+        let offer = link.offer().map(|offer| offer.excused_if(link.is_preferred()));
+        let grade = offer.map_or(u64::MAX, |offer| (offer.total_us() + offer.distance_us) / MARGIN_US);
         let matched = self.node.raft.prs().get(copy).map(|it| it.matched);
-        (Reverse(link.offer().map_or(u64::MAX, grade)), link.is_preferred(), matched)
+        (Reverse(grade), link.is_preferred(), matched)
     }
 
     /// At each beat.
@@ -65,7 +84,7 @@ impl Running {
         } else if is_tick {
             let rival = self.rival(context);
             let mut restraint = std::mem::take(&mut self.restraint);
-            restraint.review(context.tick, || self.service(context, context.config.this, Delays::bad_us));
+            restraint.review(context.tick, || self.service(context, context.config.this, BAD));
             if restraint.weigh(rival.map(|(_, reason)| reason), context.tick)
                 && let Some((copy, reason)) = rival
             {
@@ -86,19 +105,26 @@ impl Running {
     /// The best of the copies that should lead rather than this one, if this one is serving.
     fn rival(&self, context: &Context) -> Option<(u64, Reason)> {
         self.tickets.as_ref().filter(|_| self.request.is_none())?;
-        let sound = self.heirs(context).filter(|&copy| self.answers_and_is_sound(context, copy));
-        let rivals = sound.filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
-        rivals.max_by_key(|&(copy, reason)| (matches!(reason, Reason::Slower { .. }), self.merit(copy)))
+        let sound = || self.heirs(context).filter(|&copy| self.answers_and_is_sound(context, copy));
+        let rivals = sound().filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
+        match rivals
+            .max_by_key(|&(copy, reason)| (matches!(reason, Reason::Slower { .. }), self.merit(copy)))?
+        {
+            (_, reason @ Reason::Slower { .. }) => {
+                Some((sound().max_by_key(|&copy| self.merit(copy))?, reason))
+            }
+            preferred => Some(preferred),
+        }
     }
 
     fn reason_for(&self, context: &Context, copy: u64) -> Option<Reason> {
         let (link, is_preferred) = (&self.links[&copy], self.is_preferred(context));
         let margin_us = MARGIN_US + 2 * self.successors_jitter_us(context);
-        let (ours, theirs) = (self.service(context, copy, Delays::usual_us)?, link.offer()?);
+        let (ours, theirs) = (self.service(context, copy, USUAL)?, link.offer()?);
         if let Some(shortfall) = ours.excused_if(is_preferred).shortfall(theirs, margin_us) {
             return Some(Reason::Slower { shortfall, theirs });
         }
-        let ours = self.service(context, copy, Delays::bad_us)?;
+        let ours = self.service(context, copy, BAD)?;
         let would_keep_it = theirs.excused_if(true).shortfall(ours, margin_us).is_none();
         (link.is_preferred() && !is_preferred && would_keep_it).then_some(Reason::Preferred)
     }

@@ -74,6 +74,7 @@ impl Running {
             outlook: Some(Outlook {
                 delay_us: offer.map_or(0, |offer| offer.delay_us),
                 distance_us: offer.map_or(0, |offer| offer.distance_us),
+                loss_ppm: offer.map_or(0, |offer| offer.loss_ppm),
                 is_preferred: self.is_preferred(context),
                 hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
             }),

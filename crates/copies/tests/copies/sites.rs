@@ -1,5 +1,7 @@
 //! Which copy leads, when copies 1 and 2 are near each other and copy 3 is far from both.
 
+use vatkeep_copies::Packets;
+
 use crate::world::World;
 
 /// Copy 1 leads.
@@ -45,6 +47,36 @@ fn loss_at_the_near_follower_leaves_the_lead_and_loss_at_the_far_one_or_everywhe
         lossy.iter().for_each(|&copy| world.machine(copy).loss_per_mille = 50);
         world.run_ms(60_000);
         assert!(term(&world) - before <= most_moves, "{lossy:?}: {:?}", world.notes);
+    }
+}
+
+/// The system counts losses on the links of these copies, though nothing is held up.
+fn count_losses(world: &mut World, lossy: &[u64], per_mille: u32, ms: u64) {
+    for _ in 0..ms / 50 {
+        for (from, to) in [(1, 2), (1, 3), (2, 1), (2, 3), (3, 1), (3, 2)] {
+            let sent = if [from, to].contains(&world.leader()) { 10 } else { 1 };
+            let is_lossy = lossy.contains(&from) || lossy.contains(&to);
+            let lost = (0..sent).filter(|_| is_lossy && world.rng.u32(..1000) < per_mille).count() as u64;
+            world.core(from).count_packets(to, Packets { sent, lost });
+        }
+        world.run_ms(50);
+    }
+}
+
+#[test]
+fn counted_losses_move_the_lead_only_if_they_last_and_are_the_leaders_own() {
+    for seed in 0..4 {
+        let mut world = sites(seed);
+        let before = term(&world);
+        count_losses(&mut world, &[1], 1000, 400);
+        count_losses(&mut world, &[], 0, 5000);
+        assert_eq!(term(&world), before);
+        count_losses(&mut world, &[1], 50, 4000);
+        assert_eq!(world.leader(), 2);
+        count_losses(&mut world, &[1], 50, 10_000);
+        count_losses(&mut world, &[3], 50, 10_000);
+        count_losses(&mut world, &[1, 2, 3], 20, 40_000);
+        assert_eq!(term(&world), before + 1, "{:?}", world.notes);
     }
 }
 

@@ -25,6 +25,10 @@ impl Post for Postbox {
 
     fn errand(&self, _: Bytes) {}
 
+    fn take_packets(&self) -> Vec<(u64, vatkeep_copies::Packets)> {
+        Vec::new()
+    }
+
     fn note(&self, _: String) {}
 
     fn notice(&self, _: Bytes) {}
