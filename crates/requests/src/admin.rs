@@ -311,6 +311,12 @@ pub struct Counters {
     pub cranks_run_aside: u64,
     pub records: u64,
     pub record_bytes: u64,
+    /// Rows that records have put or deleted.
+    #[serde(default)]
+    pub rows_logged: u64,
+    /// Searches of a table for one row, found or not.
+    #[serde(default)]
+    pub row_look_ups: u64,
     pub calls_sent: u64,
     pub resolutions_sent: u64,
     pub drops_sent: u64,

@@ -21,3 +21,5 @@ pub const BENCH: &[u8] = include_bytes!("../wasm/bench.wasm");
 pub const PROBE: &[u8] = include_bytes!("../wasm/probe.wasm");
 /// The vat of `vatkeep-lab drill`.
 pub const DRILL: &[u8] = include_bytes!("../wasm/drill.wasm");
+/// The escrow and ledger of `vatkeep-lab --hold-swaps`.
+pub const HOLDS: &[u8] = include_bytes!("../wasm/holds.wasm");

@@ -57,6 +57,7 @@ pub struct Bank {
     accounts: Zipf<f64>,
     memo: Option<Bytes>,
     ids: Arc<NewIds>,
+    has_receipts: bool,
 }
 
 impl Bank {
@@ -68,9 +69,11 @@ impl Bank {
         accounts_each: u64,
         memo_bytes: usize,
     ) -> Result<Arc<Self>> {
+        let hold_swaps = rig.programs.hold_swaps;
+        let module = |example| if hold_swaps { vatkeep_vats::HOLDS } else { example };
         let mut ledgers = Vec::new();
         for kernel in ledger_kernels {
-            let object = rig.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+            let object = rig.deploy(kernel, "ledger", module(vatkeep_vats::LEDGER)).await?;
             let changes = (0..accounts_each).map(|_| AtomicI64::new(0)).collect();
             ledgers.push(Ledger { object, changes, legs: AtomicU64::new(0) });
         }
@@ -81,7 +84,7 @@ impl Bank {
 
         let mut escrows = Vec::new();
         for kernel in escrow_kernels {
-            let object = rig.deploy(kernel, "escrow", vatkeep_vats::ESCROW).await?;
+            let object = rig.deploy(kernel, "escrow", module(vatkeep_vats::ESCROW)).await?;
             let mut escrow = Escrow { object, ledgers: Vec::new() };
             for (index, ledger) in ledgers.iter().enumerate().filter(|(_, l)| l.object.kernel != kernel) {
                 escrow.ledgers.push((index, rig.introduce(&ledger.object, kernel).await?));
@@ -98,6 +101,7 @@ impl Bank {
             accounts: Zipf::new(accounts_each as f64, 0.99)?,
             memo,
             ids: rig.ids.clone(),
+            has_receipts: hold_swaps,
         }))
     }
 
@@ -231,14 +235,18 @@ impl Bank {
     }
 
     /// Once every settlement has been answered: each account has moved by just what was committed, no hold is
-    /// open, and each leg has had one receipt.
+    /// open, and each leg has had one receipt if any are sent.
     pub async fn check(&self) -> Result<()> {
         for Ledger { object, changes, legs } in &self.ledgers {
             let legs = legs.load(Relaxed);
             let summary = async || object.ask::<Summary>("summary", ()).await;
-            until("every receipt has arrived", async || Ok(summary().await?.receipts >= legs)).await?;
+            let due = if self.has_receipts { legs } else { 0 };
+            until("every receipt has arrived", async || Ok(summary().await?.receipts >= due)).await?;
             let summary = summary().await?;
-            ensure!(summary.open_holds == 0 && summary.receipts == legs, "{legs} legs left {summary:?}");
+            ensure!(
+                summary.open_holds == 0 && (due..=legs).contains(&summary.receipts),
+                "{legs} legs left {summary:?}"
+            );
 
             let check = |row: Balance| {
                 let expected = OPENING_BALANCE + changes[row.account].load(Relaxed);

@@ -134,7 +134,7 @@ pub struct Rig {
     pub network: Network,
     pub proxy: Proxy,
     clients: Vec<Client>,
-    programs: Programs,
+    pub programs: Programs,
 }
 
 impl Rig {
@@ -236,6 +236,15 @@ impl Rig {
             elections += self.admin(kernel).await?.info().await?.copies.map_or(0, |copies| copies.term - 1);
         }
         Ok(elections)
+    }
+
+    /// Since the boot, at all kernels.
+    pub async fn cranks(&self) -> Result<u64> {
+        let mut cranks = 0;
+        for kernel in 0..self.network.kernels() {
+            cranks += self.status(kernel).await?.counters.cranks;
+        }
+        Ok(cranks)
     }
 
     /// Over every copy of these kernels.

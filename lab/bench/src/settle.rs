@@ -57,8 +57,14 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let accounts_each = args.accounts.div_ceil(args.kernels.into());
     let bank = Bank::open(&rig, all.clone(), all.clone(), accounts_each, args.memo_bytes).await?;
 
+    let cranks_before = rig.cranks().await?;
     let rate = saturate(args, &rig, &bank, report).await?;
     rig.quiet(all.clone()).await?;
+    report.at_most(
+        "cranks_per_swap",
+        (rig.cranks().await? - cranks_before) as f64 / bank.swaps() as f64,
+        2.0,
+    );
 
     let mut rng = SmallRng::seed_from_u64(0);
     let swap = || {

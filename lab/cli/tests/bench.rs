@@ -32,7 +32,13 @@ fn each_call_on_a_busy_pair_runs_once_with_three_copies() {
 #[test]
 fn every_balance_is_right_after_saturation_and_overload() {
     let args = "settle --accounts 300 --seconds 2 --window 32 --lone 25 --overload-s 0.5 --soak-s 0.5";
-    bench(args, "settlements_per_core_s floor_ratio overload_throughput_ratio");
+    bench(args, "settlements_per_core_s floor_ratio overload_throughput_ratio cranks_per_swap");
+}
+
+#[test]
+fn a_swap_with_hold_objects_stays_at_nine_cranks() {
+    let args = "settle --hold-swaps --accounts 300 --seconds 1 --window 32 --lone 5 --overload-s 0";
+    assert_eq!(bench(args, "cranks_per_swap")["cranks_per_swap"].as_f64(), Some(9.0));
 }
 
 #[test]

@@ -163,6 +163,9 @@ pub struct Start {
     /// How many kernels have machines of their own.
     #[serde(default)]
     pub alone: usize,
+    /// Swaps ran on the test vat, which sends a receipt for each committed leg.
+    #[serde(default)]
+    pub hold_swaps: bool,
     /// Tells one run's histories from another's.
     pub run: u64,
 }

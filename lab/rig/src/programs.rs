@@ -19,6 +19,9 @@ pub struct Programs {
     /// Deploy the modules in this directory (`escrow.wasm`, `ledger.wasm`, `bench.wasm`, `drill.wasm`).
     #[arg(long, global = true, value_name = "DIR")]
     modules: Option<PathBuf>,
+    /// Swap on a test vat, with the messages of 0.5: a hold object, a reserve, a commit and a receipt for each leg.
+    #[arg(long, global = true, conflicts_with = "modules")]
+    pub hold_swaps: bool,
 }
 
 fn kernels(text: &str) -> Result<RangeInclusive<usize>> {

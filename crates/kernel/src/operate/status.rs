@@ -66,7 +66,12 @@ impl Kernel {
             inbound_entries,
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
             jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),
-            counters: Counters { steps_put_off: self.waits.steps_put_off, ..self.counters },
+            counters: Counters {
+                steps_put_off: self.waits.steps_put_off,
+                rows_logged: self.log.backing().rows_logged.get(),
+                row_look_ups: self.log.backing().look_ups.get(),
+                ..self.counters
+            },
             alarms: [VatStep::of(self).describe_alarms(), self.alarms_for_old_code()].concat(),
             time: self.scheduler.time,
             late: self.scheduler.is_late(),

@@ -56,6 +56,8 @@ pub(crate) struct Backing {
     /// Roughly what has been written since the boot. A table counts each row that it will log again, at its last size.
     /// Whoever stores a new value that may be large counts that.
     pub written_bytes: Cell<u64>,
+    pub look_ups: Cell<u64>,
+    pub rows_logged: Cell<u64>,
     pub key_buffer: RefCell<Vec<u8>>,
     pub footprints: Footprints,
     pub misses: Misses,
@@ -74,6 +76,8 @@ impl Backing {
             loaded_bytes: Cell::default(),
             pinned_bytes: Cell::default(),
             written_bytes: Cell::default(),
+            look_ups: Cell::default(),
+            rows_logged: Cell::default(),
             key_buffer: RefCell::default(),
             footprints: Footprints::default(),
             misses: Misses::default(),
@@ -397,6 +401,7 @@ impl<K: Key, V: Row> Table<K, V> {
     /// Brings a row into memory, if there is one.
     #[inline]
     pub(super) fn locate(&mut self, key: &K) -> Option<Place> {
+        self.backing.look_ups.update(|count| count + 1);
         match self.cache.find(key) {
             Some(place) => {
                 self.cache.row_mut(place).used = true;
@@ -567,6 +572,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             }
             let Some((key, row)) = self.cache.at_mut(place).filter(|(_, row)| row.changed) else { continue };
             let bytes = record.put(row.unlogged, |out| tagged(key, out), &row.value);
+            self.backing.rows_logged.update(|count| count + 1);
             if row.written == epoch {
                 pinned = pinned.saturating_sub(row.weight as usize);
             }
@@ -576,6 +582,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         }
         self.tombstones.take_unlogged(|key, stored| {
             record.delete(|out| tagged(key, out));
+            self.backing.rows_logged.update(|count| count + 1);
             pinned += if stored { TOMBSTONE_BYTES } else { 0 };
         });
         self.changed.clear();

@@ -379,13 +379,4 @@ impl Escrow {
             self.forget(number, id);
         }
     }
-
-    /// Also sends receipts, if every leg was committed.
-    pub(super) fn close_with_receipts(&mut self, this: Ref<Self>, run: &Run) -> Status {
-        let status = self.close(run);
-        if status.applied && status.outcome == Outcome::Committed {
-            run.send_receipts(this);
-        }
-        status
-    }
 }

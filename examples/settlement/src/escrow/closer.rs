@@ -4,9 +4,9 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Attempt, Escrow, LegId, LegResolution, RefundKey, Run, Status,
-    room::{LONGEST_PAUSE_MS, has_room, is_backpressure, wait_for_room},
+    room::{LONGEST_PAUSE_MS, has_room, is_backpressure},
 };
-use crate::{Decision, Hold, Mandate, MandateCalls};
+use crate::{Decision, Hold};
 
 /// Only its escrow ever holds it.
 #[object(compact)]
@@ -48,19 +48,6 @@ impl Closer {
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
         Err(has_room())
-    }
-
-    pub async fn send_receipt(
-        this: Ref<Self>,
-        ledger: Ref<Mandate>,
-        id: String,
-        leg: u32,
-        note: Option<Bytes>,
-    ) {
-        wait_for_room(this.read(|closer| closer.escrow), ledger, ledger.cast()).await;
-        if ledger.notify().receipt(&id, leg, &note).is_err() {
-            tail!(Self::send_receipt(this, ledger, id, leg, note));
-        }
     }
 
     /// A ledger of version 0.5 has no keys, and so no `remind`.

@@ -5,14 +5,11 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow, Settlement, Status, WaitUntil,
     book::Verdict,
-    closer::{Closer, CloserCalls},
     known::Known,
     progress::Progress,
     room::{is_room, pause_if_refused},
 };
-use crate::{
-    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default, ledger::found_no_room,
-};
+use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default, ledger::found_no_room};
 
 /// The reason for a refund at [`Run::due`], and for no other.
 pub(super) const TIMED_OUT: &str = "timed out";
@@ -242,22 +239,8 @@ impl Run {
             let attempts: Vec<Attempt> = (0..).zip(commits).collect();
             tail!(Escrow::insist(this, self, Decision::Commit, attempts));
         }
-        this.update(|escrow| {
-            escrow.advance(self.number, Progress::Closed);
-            self.send_receipts(this);
-        });
+        this.update(|escrow| escrow.advance(self.number, Progress::Closed));
         Ok(Status::committed(self.id, true))
-    }
-
-    pub fn send_receipts(&self, this: Ref<Escrow>) {
-        for (place, leg) in (0..).zip(&self.legs) {
-            if leg.ledger.notify().receipt(&self.id, place, &self.note).is_err()
-                && let Err(refusal) =
-                    Closer::of(this).notify().send_receipt(leg.ledger, &self.id, place, &self.note)
-            {
-                warn!("no receipt for leg {place} of `{}`: {refusal}", self.id);
-            }
-        }
     }
 
     /// Decides, and sends the decision in the same crank, to each leg that is not among those `sent` it already.
@@ -311,7 +294,7 @@ impl Run {
             false
         };
         if is_confirmed || attempts.iter().all(is_done) {
-            return Ok(this.update(|escrow| escrow.close_with_receipts(this, &self)));
+            return Ok(this.update(|escrow| escrow.close(&self)));
         }
         tail!(Escrow::insist(this, self, decision, attempts))
     }

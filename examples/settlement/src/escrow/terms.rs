@@ -20,7 +20,7 @@ pub struct Settlement {
     /// Commit only if this is fulfilled, and count the timeout from then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when: Option<Promise>,
-    /// Travels with each commit, release and receipt.
+    /// Travels with each commit and release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Bytes>,
     #[serde(default, skip_serializing_if = "crate::is_default")]

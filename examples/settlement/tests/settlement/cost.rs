@@ -1,6 +1,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use vatkeep_sdk::abi::{CodeId, Delivery, End, Host, Vm};
+use vatkeep_testkit::admin::Counters;
 
 use super::*;
 
@@ -27,18 +28,42 @@ pub fn counted() -> (World, Counts) {
     (World::new().with_vm(move || Box::new(Counted(sandbox(), shared.clone()))), counts)
 }
 
+/// What a lone swap costs its three kernels. Counts do not depend on the machine. Lower them with each gain.
+const A_SWAP: [(&str, u64); 5] =
+    [("cranks", 7), ("fuel", 177_616), ("look-ups", 783), ("logged rows", 139), ("logged bytes", 7950)];
+
 #[test]
-fn a_swap_is_nine_cranks_and_under_250_000_fuel() {
+fn a_swap_costs_no_more_than_it_did() {
+    const SWAPS: u64 = 100;
     let (world, counts) = counted();
     let market = Market::built(&world);
-    for id in ["introduces the escrow", "is counted"] {
-        counts.take();
-        assert_eq!(market.settle(id, 300).wait().unwrap().outcome, Outcome::Committed);
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    let swap = |number: u64| {
+        let id = format!("{number:08x}{}", &UUID[8..]);
+        assert_eq!(desk.settle(market.swap(&id, 1)).wait().unwrap().outcome, Outcome::Committed);
         world.run();
+    };
+    let totals = || {
+        let kernels = [market.hub, market.banks[0], market.banks[1]].map(|it| world.status(it).counters);
+        let sum = |count: fn(&Counters) -> u64| kernels.iter().map(count).sum::<u64>();
+        [
+            sum(|it| it.cranks),
+            counts.get().1,
+            sum(|it| it.row_look_ups),
+            sum(|it| it.rows_logged),
+            sum(|it| it.record_bytes),
+        ]
+    };
+    swap(0);
+    let before = totals();
+    (1..=SWAPS).for_each(swap);
+    let costs: Vec<_> =
+        totals().into_iter().zip(before).map(|(after, before)| (after - before).div_ceil(SWAPS)).collect();
+    for ((name, known), cost) in A_SWAP.into_iter().zip(&costs) {
+        // Another compiler moves the fuel a little.
+        let slack = known * if name == "fuel" { 5 } else { 2 } / 100;
+        assert!(*cost <= known + slack, "{name} rose from {known} to {cost}; all are {costs:?}");
     }
-    let (cranks, fuel) = counts.get();
-    assert_eq!(cranks, 9);
-    assert!(fuel < 250_000, "{fuel}");
 }
 
 #[test]

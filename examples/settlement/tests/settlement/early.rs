@@ -39,7 +39,6 @@ fn a_commit_is_answered_before_it_is_applied_and_is_then_seen_through() {
     world.heal();
     market.assert_nothing_frozen();
     assert_eq!((market.state("x"), market.balances()), ((Outcome::Committed, true, vec![]), [750, 1250]));
-    assert_eq!(market.ledgers.map(|ledger| ledger.summary().wait().unwrap().receipts), [1, 1]);
 }
 
 #[test]

@@ -20,7 +20,6 @@ fn a_swap_moves_the_money_once_and_leaves_nothing_behind() {
     assert_eq!(market.escrow.status("rent").wait(), Ok(Some(status)));
 
     assert_eq!(market.balances(), [750, 1250]);
-    assert_eq!(market.ledgers[1].summary().wait().unwrap().receipts, 2);
     market.assert_nothing_frozen();
     world.advance(Duration::from_secs(60));
     assert_eq!([market.hub, market.banks[0], market.banks[1]].map(objects), before);

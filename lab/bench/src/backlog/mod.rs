@@ -252,7 +252,9 @@ impl Backlog<'_> {
         let senders = if self.args.inbound { piles.len() } else { 1 };
         together(4 * senders, jobs).await?;
         for pile in piles.iter().filter(|_| load == Load::Refunds) {
-            until("the settlements have timed out", async || pile.has_timed_out().await).await?;
+            if let Pile::Settlements(stranded) = pile {
+                until("the settlements have timed out", async || stranded.has_timed_out().await).await?;
+            }
         }
         Ok(())
     }
@@ -312,7 +314,7 @@ async fn tallies(piles: &[Pile]) -> Result<Vec<Tally>> {
 }
 
 async fn all_decided(piles: &[Pile]) -> Result<bool> {
-    let asks = piles.iter().cloned().map(|pile| async move { pile.has_timed_out().await });
+    let asks = piles.iter().cloned().map(|pile| async move { pile.is_decided().await });
     Ok(together(64, asks).await?.into_iter().all(|decided| decided))
 }
 

@@ -84,9 +84,9 @@ impl Pile {
         }
     }
 
-    /// For settlements, whether the newest has.
-    pub async fn has_timed_out(&self) -> Result<bool> {
-        if let Self::Settlements(stranded) = self { stranded.has_timed_out().await } else { Ok(true) }
+    /// For settlements, whether the newest has its outcome.
+    pub async fn is_decided(&self) -> Result<bool> {
+        if let Self::Settlements(stranded) = self { stranded.is_decided().await } else { Ok(true) }
     }
 
     pub async fn tally(&self) -> Result<Tally> {

@@ -124,6 +124,12 @@ impl Stranded {
         Ok(())
     }
 
+    /// Whether the newest settlement has been decided.
+    pub async fn is_decided(&self) -> Result<bool> {
+        let Some((last, _)) = self.book().marks.last().cloned() else { return Ok(true) };
+        Ok(self.status(&last).await?.is_some_and(|status| status.outcome != Decision::Pending))
+    }
+
     /// Whether all have timed out, and freed their holds at the ledger that is in reach. One whose payer is cut off has no
     /// outcome until the heal.
     pub async fn has_timed_out(&self) -> Result<bool> {

@@ -49,6 +49,18 @@ impl Doctor {
         records.into_iter().find(|it| (it.kernel, it.escrow) == (op.origin, op.escrow)).unwrap()
     }
 
+    /// As if its swaps had run on the test vat.
+    fn with_receipts(&mut self) -> &mut Self {
+        for event in &mut self.0 {
+            match event {
+                Event::Start(start) => start.hold_swaps = true,
+                Event::Ledger(ledger) => ledger.receipts = ledger.entries.len() as u64,
+                _ => {}
+            }
+        }
+        self
+    }
+
     fn tables(&mut self, kernel: usize) -> &mut Tables {
         let records =
             self.0.iter_mut().filter_map(|event| if let Event::Tables(it) = event { Some(it) } else { None });
@@ -153,8 +165,9 @@ fn money_that_moves_wrongly_is_caught() {
 
 #[test]
 fn a_message_that_is_lost_doubled_or_out_of_order_is_caught() {
-    catches("3: a receipt was lost", Kind::Swap, |it, op| it.ledger(op, 0).receipts -= 1);
-    catches("3: a receipt came twice", Kind::Swap, |it, op| it.ledger(op, 0).receipts += 1);
+    assert_eq!(judge(Kind::Swap, |it, _| _ = it.with_receipts()).violations, [""; 0]);
+    catches("3: a receipt was lost", Kind::Swap, |it, op| it.with_receipts().ledger(op, 0).receipts -= 1);
+    catches("3: a receipt came twice", Kind::Swap, |it, op| it.with_receipts().ledger(op, 0).receipts += 1);
     catches("3: a saved message was lost", Kind::Notice, |it, op| {
         it.ledger(op, 0).notices.retain(|it| it.0 != op.id)
     });

@@ -127,6 +127,16 @@ fn half_failures_of_distant_sites_break_no_invariant_and_a_stream_is_held_to_its
 }
 
 #[test]
+fn swaps_with_hold_objects_and_receipts_outlast_a_crash_and_a_cut() {
+    let (dir, faults) =
+        (TempDir::new().unwrap(), fault(0.5, "crash", 0, "for_s = 0.3") + &fault(1.5, "cut", 1, "for_s = 1"));
+    let (file, mix) = (dir.path().join("holds.toml"), "swap = 80, multi_party = 10, refund = 10");
+    fs::write(&file, workload("", &faults).replace(EVERY_OPERATION, mix)).unwrap();
+    let _turn = TURN.lock();
+    assert_sound(&report(&lab().arg("drill").arg(file).args(["--hold-swaps", "--json"]).output().unwrap()));
+}
+
+#[test]
 fn full_outboxes_refuse_new_work_and_lose_nothing() {
     let report = sound_drill(&workload("outbox_limit = 10", &fault(0.2, "cut", 0, "for_s = 2.5")));
     assert!(report["refused_pct"].as_f64() > Some(0.0));

@@ -62,7 +62,8 @@ pub fn check(run: &Run, findings: &mut Findings) {
     let mut receipts = HashMap::<_, u64>::default();
     for (track, seen) in run.tracks.iter().zip(&seen).filter(|(track, _)| track.op.kind.is_settlement()) {
         settlement(run, track, seen, &listed_in_doubt, findings);
-        if seen.decision == Some(Decision::Committed)
+        if run.has_receipts
+            && seen.decision == Some(Decision::Committed)
             && !track.op.kernels().any(|kernel| run.faults.excuses_message(track, kernel))
         {
             track.op.legs.iter().for_each(|leg| *receipts.entry((leg.kernel, leg.ledger)).or_default() += 1);

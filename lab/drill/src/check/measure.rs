@@ -30,13 +30,13 @@ fn percent(part: u64, whole: u64) -> Option<f64> {
 }
 
 /// The calls and resolutions between kernels that one operation takes when it ends as it should.
-fn messages(op: &Operation) -> (u64, u64) {
+fn messages(run: &Run, op: &Operation) -> (u64, u64) {
     let (legs, count) = (op.legs.len() as u64, u64::from(op.count.unwrap_or(0)));
     match op.kind {
-        Kind::Swap | Kind::MultiParty => (3 * legs, 2 * legs),
-        Kind::Pipelined => (6 + count, 4 + count),
-        Kind::LongHold => (7, 5),
-        Kind::Handoff => (10, 8),
+        Kind::Swap | Kind::MultiParty => ((2 + u64::from(run.has_receipts)) * legs, 2 * legs),
+        Kind::Pipelined => (4 + count, 4 + count),
+        Kind::LongHold => (5, 5),
+        Kind::Handoff => (8, 8),
         Kind::Refund | Kind::Churn => (3, 3),
         Kind::Throw => (4, 4),
         Kind::OpenPromise => (1, 1),
@@ -116,8 +116,8 @@ fn waits(run: &Run, report: &mut Report) -> Vec<StreamWaits> {
         report.refused += u64::from(is_refused(track));
         report.in_doubt += u64::from(matches!(track.answer(), Some(Answer::InDoubt { .. })));
         if ended_well(track) && ended.is_some_and(|ended| ended <= micros(run.load_s)) {
-            sends += messages(op).0;
-            resolutions += messages(op).1;
+            sends += messages(run, op).0;
+            resolutions += messages(run, op).1;
         }
         // Whoever was to see a notice arrive may have gone with its machine.
         let unseen =

@@ -126,6 +126,7 @@ impl Extend<Event> for Checker {
 
 /// A whole history, ready to be judged.
 struct Run {
+    has_receipts: bool,
     workload: Workload,
     /// By ID.
     tracks: Vec<Track>,
@@ -241,6 +242,7 @@ impl Checker {
         let faults = faults::Faults::new(&workload, &self.others, &vanished, placement, &tracks);
         let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
         let run = Run {
+            has_receipts: start.hold_swaps,
             load_s: stopped.map_or(workload.time.load_s, seconds),
             workload,
             tracks,

@@ -94,6 +94,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         machine: machine.place,
         machines: machine.placement.machines,
         alone: machine.placement.alone,
+        hold_swaps: options.programs.hold_swaps,
         run: machine.run,
     }));
     for limit in &options.waived {

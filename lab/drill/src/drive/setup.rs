@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
@@ -20,7 +20,11 @@ use vatkeep_rig::examples;
 use vatkeep_wire::Name;
 
 use super::site::Site;
-use crate::{check::is_backpressure, history::Event, workload::REFS_IN_A_BATCH};
+use crate::{
+    check::is_backpressure,
+    history::Event,
+    workload::{Kind, REFS_IN_A_BATCH},
+};
 
 const CALLS_AT_ONCE: usize = 4;
 const RETRY: Duration = Duration::from_millis(50);
@@ -46,6 +50,12 @@ pub struct Directory {
 }
 
 pub async fn run(site: &Arc<Site>) -> Result<()> {
+    let needs_examples =
+        [Kind::Pipelined, Kind::LongHold, Kind::Throw, Kind::Handoff].map(|it| site.workload.uses(it));
+    ensure!(
+        !(site.programs.hold_swaps && needs_examples.contains(&true)),
+        "--hold-swaps has no `pipelined`, `long_hold`, `throw` or `handoff`"
+    );
     site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
     site.network.start_all().await?;
     let mut kernels = JoinSet::new();
@@ -136,12 +146,13 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
     let (workload, client, generation) =
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
     let module = &site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?;
+    let told = |role: &str| format!("{role}{}", if site.programs.hold_swaps { " with holds" } else { "" });
     // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
-    let first = async || admin.deploy("escrow-0", module, &("escrow", kernel, 0)).await.map(drop);
+    let first = async || admin.deploy("escrow-0", module, &(told("escrow"), kernel, 0)).await.map(drop);
     site.compiled.get_or_try_init(first).await?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
-            let root = admin.deploy(&format!("{role}-{place}"), module, &(role, kernel, place)).await?;
+            let root = admin.deploy(&format!("{role}-{place}"), module, &(told(role), kernel, place)).await?;
             let (helper, example) = client.call(root, "parts", &()).await?;
             if role == "ledger" {
                 open_accounts(site, client, example, place).await?;

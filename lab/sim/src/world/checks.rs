@@ -60,7 +60,14 @@ impl World {
         let machine = self.machine_of(kernel);
         let look = |engine: &mut Engine| (engine.is_synced(), engine.waiting_for(0));
         let Some((is_synced, waiting)) = self.peek(machine, look) else { return false };
-        let counters = Counters { records: 0, record_bytes: 0, steps_put_off: 0, ..status.counters };
+        let counters = Counters {
+            records: 0,
+            record_bytes: 0,
+            rows_logged: 0,
+            row_look_ups: 0,
+            steps_put_off: 0,
+            ..status.counters
+        };
         let traffic = (self.requests_made(), counters, RowCounts { outcomes: 0, timers: 0, ..status.rows });
         let (leader, outcomes) = (self.leader(machine), status.rows.outcomes);
         let quiet = leader.quiet.filter(|quiet| quiet.traffic == traffic);

@@ -10,6 +10,7 @@ mod station;
 pub use origin::{Origin, OriginCalls};
 use parts::{Account, Step, Token};
 pub use station::{Station, StationCalls};
+use vatkeep_holds::{LegHold, Party};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
     Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness,
@@ -18,7 +19,7 @@ use vatkeep_settlement::{
 
 #[rustfmt::skip]
 vat!(
-    Program, Origin, Station, Account, Step, Token,
+    Program, Origin, Station, Account, Step, Token, Party, LegHold,
     Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader
 );
 export!(run);
@@ -47,7 +48,8 @@ impl Failure {
     }
 }
 
-/// The root. Deploy it with `["escrow", kernel, place]` or `["ledger", kernel, place]`.
+/// The root. Deploy it with `["escrow", kernel, place]` or `["ledger", kernel, place]`. A role that ends in
+/// ` with holds` has a [`Party`] in the example's place, with which its origin and station cannot settle.
 #[object]
 pub struct Program {
     /// The origin or station.
@@ -84,6 +86,14 @@ impl Vat for Program {
             (args.take("role")?, args.take("kernel")?, args.take("place")?);
         // A kernel that is wiped begins a new generation, which takes no lost escrow's or ledger's place.
         let (helper, example) = match role.as_str() {
+            "escrow with holds" => {
+                let party = Ref::new(Party::default());
+                (Origin::create(party.cast(), kernel, place).cast(), party.cast())
+            }
+            "ledger with holds" => {
+                let party = Ref::new(Party::default());
+                (Station::create(party.cast()).cast(), party.cast())
+            }
             "escrow" => {
                 let escrow = Escrow::create();
                 (Origin::create(escrow, kernel, place).cast(), escrow.cast())

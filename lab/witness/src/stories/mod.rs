@@ -112,6 +112,7 @@ const SHORT: &[Story] = stories![
     money::a_ledger_lost_before_the_decision,
     once::a_move_while_a_peer_is_wiped,
     once::a_leg_by_every_route,
+    once::a_ledger_replaced_at_another_kernel,
     once::a_restored_escrow_that_reaches_no_ledger,
     money::an_answer_at_the_decision,
     once::a_ledger_recovered_by_the_manual,

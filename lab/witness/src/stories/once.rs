@@ -10,7 +10,7 @@ use vatkeep_kernel::admin::Mode;
 
 use super::{
     A, B, C, Stage,
-    market::{ACCOUNTS, Condition, Market, OPENING, PAYEE, PAYER, leg, open_ledger, wide_terms},
+    market::{ACCOUNTS, Condition, Market, OPENING, PAYEE, PAYER, gist, leg, open_ledger, wide_terms},
 };
 use crate::{
     Promise::Money,
@@ -277,6 +277,30 @@ pub async fn a_move_while_a_peer_is_wiped(stage: &mut Stage) -> Result<()> {
     stage.expect(Money, "no leg is taken until both ledgers are put right", early, vec!["Threw".into(); 2]);
     stage.expect(Money, "the manual puts a wipe and a move right", after, ("committed".into(), [-50, 50]));
     Ok(())
+}
+
+/// The payer's kernel is gone, and its ledger is deployed again at one that knows of no loss.
+pub async fn a_ledger_replaced_at_another_kernel(stage: &mut Stage) -> Result<()> {
+    let site = &stage.site;
+    let market = Market::open(site).await?;
+    ensure!(market.pay(site, "everything", 1, OPENING).await? == "committed", "nothing was paid");
+    site.network.kill(B);
+    let heir = open_ledger(site, A, "heir", json!([])).await?;
+    let again =
+        json!([{"id": "again", "legs": [leg(&heir, 1, -OPENING), leg(&market.tellers[PAYEE], 1, OPENING)]}]);
+    let mut by_roots = again.clone();
+    by_roots[0]["legs"][1]["ledger"] = site.introduce(&market.ledgers[PAYEE], A).await?.argument();
+    let unconnected = gist(&site.call(&market.escrow, "settle", by_roots).await?);
+    site.change(&market.escrow, "connect", json!([B.to_string(), heir.argument()])).await?;
+    let connected = gist(&site.call(&market.escrow, "settle", again).await?);
+    site.restart(B).await?;
+    stage.expect(
+        Money,
+        "a replaced ledger takes no leg until it is put right",
+        [&*unconnected, &*connected],
+        ["Threw"; 2],
+    );
+    stage.expect_paid(&market, "a replaced ledger's money is not spent again", OPENING).await
 }
 
 /// "After an in-doubt settlement" in `docs/operations.md`, for one ledger.
