@@ -10,7 +10,7 @@ use crate::{
     },
 };
 
-const UNCONFIRMED: &str = "the payer's ledger has not confirmed a refund";
+const DROPPED: &str = "this try moved nothing, and may be repeated";
 
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
 #[derive(Default)]
@@ -177,7 +177,7 @@ fn settlement<'a>(
             kept.is_none(),
             example,
         );
-    } else if said(UNCONFIRMED) {
+    } else if said(DROPPED) {
         let cannot_answer = |leg: &Leg| {
             let kernel = record.lives[(leg.account / ACCOUNTS) as usize].kernel;
             is_lost(leg) || record.was_full(|it| it == kernel, request.began_ms(), answered_ms(request))
@@ -195,7 +195,7 @@ fn settlement<'a>(
     let refund = status.filter(|status| status.outcome == "refunded");
     // A try that is dropped gives the reason for which it would otherwise have been refunded.
     let doubt = match answer {
-        Some(Answer::Error(error)) if said(UNCONFIRMED) && !met_a_closed_ledger => Some(&*error.message),
+        Some(Answer::Error(error)) if said(DROPPED) && !met_a_closed_ledger => Some(&*error.message),
         _ => None,
     };
     if let Some(reason) = refund.map(|status| status.reason.as_deref().unwrap_or_default()).or(doubt) {

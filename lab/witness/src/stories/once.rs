@@ -215,7 +215,9 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
     let mut gains = BTreeMap::from([(1, OPENING)]);
     for (id, (outcome, account, amount)) in told.take() {
         let status: Value = site.get(&market.desk, "status", json!([id])).await?;
-        ensure!(status["outcome"] == outcome, "{id} was {outcome}, and is now {status}");
+        // A try is dropped if the restore took its payer's answer.
+        let is_dropped = outcome == "Threw" && status.is_null();
+        ensure!(status["outcome"] == outcome || is_dropped, "{id} was {outcome}, and is now {status}");
         *gains.entry(account).or_default() += if outcome == "committed" { amount } else { 0 };
     }
     let (doubts, positions): (Vec<Value>, Vec<Value>) =
