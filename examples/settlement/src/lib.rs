@@ -1,12 +1,14 @@
 //! Two vats that move money between kernels. A [`Ledger`] keeps accounts. An [`Escrow`] reserves every leg of a
 //! [`Settlement`] in its ledger, decides once, and then commits all the holds or releases them all.
 
+mod cause;
 pub mod escrow;
 mod feed;
 mod id;
 pub mod ledger;
 mod scope;
 
+pub use cause::{Cause, Refusal};
 pub use escrow::{
     Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
     Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Unconnected, Witness,

@@ -47,10 +47,10 @@ async fn story() {
         let legs = [leg(FULL, -1), leg(payee, 1)];
         let terms = json!({ "id": vatkeep_client::new_key(), "legs": legs, "timeout_ms": 600_000 });
         let client = client.clone();
-        async move { client.call::<Value>(escrow, "settle", &(terms,)).await.unwrap() }
+        async move { client.call::<Value>(escrow, "settle", &(terms,)).await }
     };
     let summary = async || network.client(FULL).call::<Value>(roots[FULL], "summary", &()).await.unwrap();
-    settle(SLOW).await;
+    settle(SLOW).await.unwrap();
 
     network.kill(SLOW);
     let begun = Vec::from_iter((0..BEGUN).map(|_| tokio::spawn(settle(SLOW))));
@@ -60,23 +60,24 @@ async fn story() {
     let disk = Control::new(network.dir(FULL));
     disk.set_room(Some(0)).await.unwrap();
     // Even declining these takes far more log than the store has.
-    let statuses: Vec<Value> =
+    let answers: Vec<_> =
         stream::iter(0..60_000).map(|_| settle(ESCROW)).buffer_unordered(64).collect().await;
-    let (committed, declined): (Vec<_>, Vec<_>) =
-        statuses.iter().partition(|status| status["outcome"] == "committed");
+    let (committed, declined): (Vec<_>, Vec<_>) = answers
+        .into_iter()
+        .partition(|answer| answer.as_ref().is_ok_and(|status| status["outcome"] == "committed"));
     assert!(declined.len() > 30_000, "only {} were declined", declined.len());
-    for status in declined {
-        assert!(status["applied"] == true && status["reason"].as_str().unwrap().contains("disk"), "{status}");
+    for refusal in declined.into_iter().map(Result::unwrap_err) {
+        assert!(refusal.message.contains("disk") && refusal.message.contains("moved nothing"), "{refusal}");
     }
 
     network.start(SLOW).unwrap();
     for settlement in begun {
-        let status = settlement.await.unwrap();
+        let status = settlement.await.unwrap().unwrap();
         assert!(status["outcome"] == "committed" && status["applied"] == true, "{status}");
     }
 
     disk.set_room(None).await.unwrap();
-    while settle(ESCROW).await["outcome"] != "committed" {}
+    while settle(ESCROW).await.is_err() {}
     let summary = summary().await;
     let paid = 1 + BEGUN + committed.len() + 1;
     assert_eq!((&summary["open_holds"], &summary["total"]), (&json!(0), &json!(1_000_000 - paid)));

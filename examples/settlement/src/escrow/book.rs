@@ -6,11 +6,11 @@
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
 use super::{
-    Doubt, Escrow, Label, Outcome, Posting, Run, Settlement, Status, progress::Progress, tellers::Route,
-    when::fingerprint,
+    Doubt, Escrow, Label, Outcome, Posting, Reason, Run, Settlement, Status, progress::Progress,
+    tellers::Route, when::fingerprint,
 };
 use crate::{
-    Decision, HoldCalls,
+    Cause, Decision, HoldCalls,
     id::{Id, IdKey},
 };
 
@@ -58,6 +58,8 @@ pub(super) struct Record {
     /// This try moves nothing, and says nothing of its ID. It is forgotten once no leg is in doubt.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub is_dropped: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    code: Option<Cause>,
 }
 
 /// A record in the form that calls of version 0.3 read and write.
@@ -92,6 +94,7 @@ impl EarlierRecord {
             when: None,
             settled_by: None,
             is_dropped: false,
+            code: None,
         }
     }
 
@@ -113,8 +116,8 @@ impl Record {
     pub fn status(self) -> Status {
         let applied = self.is_finished() && self.unconfirmed.is_empty() && !self.is_dropped;
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
-        let Self { id, outcome, reason, in_doubt, .. } = self;
-        Status { id: id.into(), outcome, applied, funded, reason, in_doubt, pruned: false }
+        let Self { id, outcome, code, reason, in_doubt, .. } = self;
+        Status { id: id.into(), outcome, applied, funded, code, reason, in_doubt, pruned: false }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -158,16 +161,16 @@ impl Record {
     /// Version 0.3's form of a record cannot say that, and its operator's release is a refund, as it was then.
     pub fn drop_try(&mut self) {
         if self.at.is_none() {
-            self.decide(Some("an operator ended the settlement"));
+            self.decide(Some(&Reason::new(Cause::ByOperator, "an operator ended the settlement")));
         }
         self.is_dropped = self.outcome == Outcome::Pending;
     }
 
     /// Commits unless there is a reason not to. The first decision stands.
-    pub fn decide(&mut self, objection: Option<&str>) {
+    pub fn decide(&mut self, objection: Option<&Reason>) {
         if self.decision().is_none() {
             self.outcome = if objection.is_none() { Outcome::Committed } else { Outcome::Refunded };
-            self.reason = objection.map(shorten);
+            (self.code, self.reason) = objection.map(|it| (it.code, shorten(&it.text))).unzip();
         }
     }
 }
@@ -191,7 +194,7 @@ impl Found {
 /// What the ledgers' answers allow.
 pub(super) enum Verdict {
     Commit,
-    Refund(String),
+    Refund(Reason),
     /// It cannot commit, but its ID may have been paid.
     Drop,
 }
@@ -298,6 +301,7 @@ impl Escrow {
             when: settlement.when.map(fingerprint),
             settled_by: None,
             is_dropped: false,
+            code: None,
         };
         let number = self.number_anew(key);
         self.records.insert(&number, &record);

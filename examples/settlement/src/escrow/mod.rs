@@ -12,6 +12,7 @@ mod known;
 mod names;
 mod outcomes;
 mod progress;
+mod reason;
 mod recall;
 mod refund;
 mod reminders;
@@ -32,6 +33,7 @@ use connections::Connected;
 pub use connections::{Connection, Unconnected};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use reason::Reason;
 use refund::Endings;
 use reminders::RefundKey;
 use restores::{Restores, Review};
@@ -43,8 +45,8 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Drift, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_note,
-    feed::Feed, id::IdKey, is_default,
+    Accounts, Cause, Cursor, Decision, Drift, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned,
+    check_note, feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
@@ -168,7 +170,7 @@ impl Escrow {
         run.decide(this, checked).await
     }
 
-    async fn give_up(this: Ref<Self>, run: Run, reason: String, endings: Endings) -> Result<Status> {
+    async fn give_up(this: Ref<Self>, run: Run, reason: Reason, endings: Endings) -> Result<Status> {
         run.give_up(this, reason, endings).await
     }
 
@@ -494,8 +496,11 @@ impl Vat for Escrow {
         let why = "an operator cancelled the settlement";
         this.update(|escrow| _ = escrow.waiting.remove(&run.number));
         Ok(Reply::new(&this.update(|escrow| {
-            let verdict =
-                if escrow.may_refund(&run) { Verdict::Refund(why.to_owned()) } else { Verdict::Drop };
+            let verdict = if escrow.may_refund(&run) {
+                Verdict::Refund(Reason::new(Cause::ByOperator, why))
+            } else {
+                Verdict::Drop
+            };
             let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
             let (mut doubts, submitted) = (Vec::new(), escrow.kept(run.number, &run.id).at);
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {

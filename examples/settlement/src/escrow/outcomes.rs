@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Label, Outcome, Status, book::Found};
 use crate::{
-    Cursor, Page, Pruned, SLICE_ROWS,
+    Cause, Cursor, Page, Pruned, SLICE_ROWS,
     feed::{self, Row, Stamp},
 };
 
@@ -33,6 +33,8 @@ pub struct Decided {
     pub submitted: Option<Time>,
     pub id: String,
     pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<Cause>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The name of another escrow that had committed it already. Only that one lists its legs.
@@ -97,13 +99,14 @@ impl Escrow {
                     legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
                 if filter.ledger.is_none() || !legs.is_empty() || !unplaced.is_empty() {
-                    let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
+                    let (submitted, Status { id, outcome, code, reason, .. }) = (record.at, record.status());
                     rows.push(Decided {
                         number,
                         at,
                         submitted,
                         id,
                         outcome,
+                        code,
                         reason,
                         settled_by,
                         legs,

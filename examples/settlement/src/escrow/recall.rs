@@ -105,6 +105,11 @@ impl Inquiry {
         &self.answers[..self.sources.iter().flatten().max().map_or(0, |last| last + 1)]
     }
 
+    /// The escrows that have the paying accounts' keys.
+    pub fn owners(&self) -> impl Iterator<Item = String> {
+        self.answers.iter().filter_map(|answer| answer.settled()?.ok()?.owner)
+    }
+
     pub fn first_leg_at(&self, source: usize) -> usize {
         self.sources.iter().position(|it| *it == Some(source)).expect("it is among the legs' own")
     }

@@ -6,12 +6,12 @@
 //!
 //! Otherwise the try is *dropped*: its holds are withdrawn with their keys, the escrow forgets it, and its client gets an
 //! error, or the outcome of the try that it [repeats](super::repeat). A ledger that is closed is no reason to use up an ID,
-//! so that drops a try too.
+//! so that drops a try too. So does a payer's that has no room, since a refund would need some.
 
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Attempt, Escrow, Run, Status,
+    Attempt, Escrow, Reason, Run, Status,
     book::Verdict,
     room::{is_room, pause_if_refused},
     run::Sent,
@@ -26,12 +26,12 @@ pub(super) type Endings = Vec<Option<Promise<()>>>;
 
 #[record]
 enum Step {
-    Refund,
-    Repeat,
-    /// With what a paying account's ledger has said, if that is why.
-    Drop(Option<String>),
+    /// Each of these two has what a ledger has said, if that is why.
+    Refund(Option<Reason>),
+    Drop(Option<Reason>),
     /// As that, but these legs may still be on hold.
     List(Vec<(u32, String)>),
+    Repeat,
     Wait {
         endings: Endings,
         open: Vec<Attempt>,
@@ -51,7 +51,7 @@ struct Heard {
 }
 
 fn has_met_it(refusal: &Error) -> bool {
-    refusal.data().is_some_and(|earlier: Earlier| earlier != Earlier::Never)
+    refusal.data().is_some_and(|earlier: Earlier| !earlier.is_decline())
 }
 
 impl Sent {
@@ -88,9 +88,13 @@ impl Heard {
 
     fn is_used_up(&self) -> bool {
         let says_so = |refusal: &Error| {
-            !self.is_stale && refusal.data() == Some(Earlier::Never) || self.end == Some(Ok(()))
+            !self.is_stale && refusal.data().is_some_and(Earlier::is_decline) || self.end == Some(Ok(()))
         };
         self.payer.is_some() && self.refusal().is_some_and(says_so)
+    }
+
+    fn is_put_off(&self) -> bool {
+        self.refusal().is_some_and(|it| is_closed(it) || self.payer.is_some() && it.is_backpressure())
     }
 
     fn allows_refund(&self) -> bool {
@@ -104,6 +108,10 @@ impl Heard {
         (!matches!(error.code(), Some(Code::PeerRestarted { .. } | Code::PeerRetired)))
             .then(|| error.to_string())
     }
+}
+
+fn first_reason<'a>(legs: &'a [Heard], said: impl Fn(&'a Heard) -> Option<&'a Error>) -> Option<Reason> {
+    legs.iter().enumerate().find_map(|(place, leg)| Some(Reason::of_leg(place, said(leg)?)))
 }
 
 impl Escrow {
@@ -127,16 +135,20 @@ impl Escrow {
     fn step_to_refund(&mut self, this: Ref<Self>, run: &Run, endings: &Endings) -> Step {
         let legs = self.hear(run, endings);
         let is_repeat = legs.iter().any(Heard::is_repeat);
-        let is_put_off =
-            legs.iter().filter_map(Heard::refusal).any(is_closed) && !legs.iter().any(Heard::is_used_up);
-        let withheld = (0..).zip(&legs).find_map(|(place, leg): (u32, _)| {
-            leg.failure().filter(|_| !leg.allows_refund()).map(|error| format!("leg {place}: {error}"))
-        });
+        let put_off = first_reason(&legs, |leg| leg.refusal().filter(|_| leg.is_put_off()));
+        let used_up =
+            first_reason(&legs, |leg| leg.refusal().filter(|_| put_off.is_some() && leg.is_used_up()));
+        let put_off = put_off.filter(|_| used_up.is_none());
         let is_restored = run.incarnation != incarnation();
-        if is_restored && !is_repeat || !is_put_off && legs.iter().all(Heard::allows_refund) {
-            return Step::Refund;
+        if is_restored && !is_repeat || put_off.is_none() && legs.iter().all(Heard::allows_refund) {
+            return Step::Refund(used_up);
         }
-        let is_dropped = is_repeat || is_put_off || withheld.is_some();
+        let withheld = put_off.or_else(|| {
+            let Reason { code, text } =
+                first_reason(&legs, |leg| leg.failure().filter(|_| !leg.allows_refund()))?;
+            Some(Reason::new(code, format!("the payer's ledger has not confirmed a refund ({text})")))
+        });
+        let is_dropped = is_repeat || withheld.is_some();
         let (mut endings, mut open, mut rooms) = (Endings::new(), Vec::new(), Vec::new());
         for (place, leg) in (0..).zip(&legs) {
             let Sent { ledger, hold, .. } = leg.sent;
@@ -177,22 +189,28 @@ impl Escrow {
 #[tails]
 impl Run {
     /// Ends a settlement that cannot commit, as soon as the ledgers' answers allow.
-    pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
+    pub async fn refund(self, this: Ref<Escrow>, reason: Reason) -> Result<Status> {
         self.give_up(this, reason, Endings::new()).await
     }
 
-    pub async fn give_up(self, this: Ref<Escrow>, reason: String, endings: Endings) -> Result<Status> {
+    pub async fn give_up(self, this: Ref<Escrow>, reason: Reason, endings: Endings) -> Result<Status> {
         match this.update(|escrow| escrow.step_to_refund(this, &self, &endings)) {
-            Step::Refund => self.conclude(this, Verdict::Refund(reason), &endings).await,
+            Step::Refund(said) => {
+                self.conclude(this, Verdict::Refund(said.unwrap_or(reason)), &endings).await
+            }
             Step::Repeat => tail!(Escrow::repeat(this, self, None::<String>)),
             Step::Drop(withheld) => {
-                let why = match withheld.filter(|said| *said != reason) {
-                    Some(said) => {
-                        format!("{reason}, and the payer's ledger has not confirmed a refund ({said})")
-                    }
-                    None => reason,
+                let Reason { code, text: said } = withheld.unwrap_or_else(|| reason.clone());
+                let text = if said.contains(&reason.text) {
+                    reason.text
+                } else {
+                    format!("{}, and {said}", reason.text)
                 };
-                self.refuse(this, format!("{why}; this try moved nothing, and may be repeated").into()).await
+                self.refuse(
+                    this,
+                    code.refusal(format!("{text}; this try moved nothing, and may be repeated")),
+                )
+                .await
             }
             Step::List(doubts) => Ok(this.update(|escrow| {
                 let decision = escrow.record(&self, &Verdict::Drop);

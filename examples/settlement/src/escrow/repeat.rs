@@ -10,6 +10,7 @@ use super::{
     recall::{Findings, Inquiry},
     room::{is_backpressure, wait_for_room},
 };
+use crate::Cause;
 
 #[tails]
 impl Run {
@@ -27,8 +28,7 @@ impl Run {
             wait_for_room(this, ledger, ledger.cast()).await;
             tail!(Escrow::repeat(this, self, owner));
         }
-        let other =
-            answers.into_iter().flatten().filter_map(|answer| answer.owner).find(|other| *other != name);
+        let other = inquiry.owners().find(|other| *other != name);
         if owner.is_none() && other.is_some() {
             tail!(Escrow::repeat(this, self, other));
         }
@@ -43,8 +43,17 @@ impl Escrow {
     fn adopt_repeat(&mut self, run: &Run, inquiry: &Inquiry, owner: &Option<String>) -> Result<Status> {
         let (id, record) = (&run.id, self.kept(run.number, &run.id));
         let found = inquiry.findings(&record.postings());
+        // The other try may have been withdrawn since it took the key.
+        let is_known = found.silence.is_none() && found.held == 0 && !found.may_have_lost;
+        let code = if is_known
+            && (found.applied > 0 || found.has_paid_others || inquiry.owners().next().is_some())
+        {
+            Cause::IdUsed
+        } else {
+            Cause::UnderWay
+        };
         let refusal = |why: &str| {
-            Error::new(format!("a ledger has met an earlier `{id}`, {why}; this try moved nothing"))
+            code.refusal(format!("a ledger has met an earlier `{id}`, {why}; this try moved nothing"))
         };
         let Some(places) = found.all_places().filter(|_| found.is_paid() && !found.has_others) else {
             return Err(refusal(&why_not_paid(&found)));

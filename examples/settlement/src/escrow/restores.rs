@@ -8,12 +8,12 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, LegId, Run, Status,
+    Escrow, LegId, Reason, Run, Status,
     book::Verdict,
     room::{is_backpressure, wait_for_room},
-    run::{Sent, TIMED_OUT},
+    run::Sent,
 };
-use crate::{HoldCalls, SLICE_ROWS, ledger::Standing};
+use crate::{Cause, HoldCalls, SLICE_ROWS, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
     "unreconciled",
@@ -145,7 +145,7 @@ impl Run {
                 tail!(Escrow::await_condition(this, self, when, timeout_ms));
             }
         }
-        self.refund(this, String::new()).await
+        self.refund(this, Reason::new(Cause::HoldLost, "the escrow was restored")).await
     }
 
     /// A leg whose question backpressure has refused, which says nothing of its hold.
@@ -160,7 +160,7 @@ impl Run {
             return self.conclude(this, Verdict::Commit, &[]).await;
         }
         if Moment::now() > self.due {
-            return self.refund(this, TIMED_OUT.to_owned()).await;
+            return self.refund(this, Reason::timed_out()).await;
         }
         let checked = this.read(Escrow::connections);
         let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
@@ -178,10 +178,10 @@ impl Run {
                 Some(Err(error)) if is_broken(&error) => format!("its hold was lost: {error}"),
                 _ => continue,
             };
-            return self.refund(this, format!("leg {leg}: {loss}")).await;
+            return self.refund(this, Reason::new(Cause::HoldLost, format!("leg {leg}: {loss}"))).await;
         }
         if is_unanswered && until == self.due {
-            return self.refund(this, TIMED_OUT.to_owned()).await;
+            return self.refund(this, Reason::timed_out()).await;
         }
         if let Some(leg) = self.first_refused(&answers).filter(|_| needs_all) {
             return self.decide_once_there_is_room(this, leg).await;

@@ -4,13 +4,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Doubt, Escrow, Label, LegId, LegResolution, PATIENCE, Record,
+    Doubt, Escrow, Label, LegId, LegResolution, PATIENCE, Reason, Record,
     book::{Found, IN_DOUBT},
     closer::{Closer, CloserCalls},
     recall::{Findings, Inquiry},
     room::is_backpressure,
 };
-use crate::{Decision, Hold, HoldCalls};
+use crate::{Cause, Decision, Hold, HoldCalls};
 
 #[tails]
 pub(super) async fn resolve(
@@ -129,7 +129,7 @@ impl Escrow {
             if is_dropped {
                 record.drop_try();
             }
-            record.decide((decision == Decision::Release).then_some(note));
+            record.decide((decision == Decision::Release).then_some(&Reason::new(Cause::ByOperator, note)));
         });
         self.forget_if_dropped(number, &id, &record);
         let note = note.to_owned();

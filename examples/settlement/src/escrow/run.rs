@@ -3,16 +3,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Settlement, Status, WaitUntil,
+    Escrow, Reason, Settlement, Status, WaitUntil,
     book::Verdict,
     known::Known,
     progress::Progress,
     room::{is_room, pause_if_refused},
 };
 use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default, ledger::found_no_room};
-
-/// The reason for a refund at [`Run::due`], and for no other.
-pub(super) const TIMED_OUT: &str = "timed out";
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
 #[record(compact)]
@@ -195,13 +192,10 @@ impl Run {
     pub async fn decide(self, this: Ref<Escrow>, checked: Option<u64>) -> Result<Status> {
         let reason = match timeout_at(self.due, try_join_all(&self.holds())).await {
             Ok(Ok(_)) => return self.commit(this, checked).await,
-            Ok(Err((leg, error))) if error.code() == Some(Code::BadArguments) => {
-                format!("leg {leg}: its ledger is older than 0.5, and must be upgraded ({error})")
-            }
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) || Moment::now() < self.due => {
-                format!("leg {leg}: {error}")
+                Reason::of_leg(leg, &error)
             }
-            _ => TIMED_OUT.to_owned(),
+            _ => Reason::timed_out(),
         };
         self.refund(this, reason).await
     }
@@ -212,7 +206,7 @@ impl Run {
         pause_if_refused(&[room]).await;
         _ = timeout_at(self.due, room).await;
         if Moment::now() >= self.due {
-            return self.refund(this, TIMED_OUT.to_owned()).await;
+            return self.refund(this, Reason::timed_out()).await;
         }
         tail!(Escrow::decide(this, self, None::<u64>))
     }

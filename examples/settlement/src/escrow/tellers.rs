@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Connected, Escrow, Leg};
-use crate::{Accounts, Mandate};
+use super::{Connected, Escrow, Leg, Reason};
+use crate::{Accounts, Cause, Mandate, Refusal};
 
 const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
 const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
@@ -32,7 +32,11 @@ impl Teller {
     fn admit(&self, escrow: Ref<Escrow>, leg: &Leg) -> Result<String> {
         ensure!(self.escrow == escrow, "{NO_TELLER}");
         let in_scope = leg.amount >= 0 || self.debit.as_ref().is_none_or(|it| it.contains(leg.account));
-        ensure!(in_scope, "this teller may not debit account {}", leg.account);
+        if !in_scope {
+            return Err(
+                Cause::NotAllowed.refusal(format!("this teller may not debit account {}", leg.account))
+            );
+        }
         Ok(self.ledger.clone())
     }
 }
@@ -64,7 +68,10 @@ impl Escrow {
                 Err(NO_TELLER.into())
             };
             let route = name.and_then(|name| self.route_to(name, leg));
-            routes.push(route.map_err(|error| format!("leg {place}: {error}"))?);
+            routes.push(route.map_err(|error| match error.data::<Refusal>() {
+                Some(_) => Reason::of_leg(place, &error).into_refusal(),
+                None => format!("leg {place}: {error}").into(),
+            })?);
         }
         let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
         for (leg, Route { currency, .. }) in legs.iter().zip(&routes) {
@@ -87,10 +94,12 @@ impl Escrow {
     fn route_to(&self, name: String, leg: &Leg) -> Result<Route> {
         let Connected { mandate, currency, incarnation: then, .. } = self.connected(&name)?;
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
-        ensure!(
-            then == incarnation(),
-            "the escrow or the ledger was restored or lost, and `{name}` has not been connected again"
-        );
+        if then != incarnation() {
+            let message = format!(
+                "the escrow or the ledger was restored or lost, and `{name}` has not been connected again"
+            );
+            return Err(Cause::LedgerUnavailable.refusal(message));
+        }
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }

@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::Teller;
-use crate::{Decision, check_name, id::check_id};
+use crate::{Cause, Decision, check_name, id::check_id};
 
 const MAX_LEGS: usize = 1000;
 const MAX_NOTE_BYTES: usize = 4096;
@@ -113,7 +113,9 @@ pub struct Status {
     /// Every leg is reserved, and the settlement waits only for its `when`.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub funded: bool,
-    /// Why it was refunded.
+    /// Why it was refunded. A refund from before version 0.6 has only the text.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "code")]
+    pub code: Option<Cause>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The legs that wait for an operator.
@@ -127,7 +129,16 @@ pub struct Status {
 impl Status {
     pub(super) fn committed(id: String, applied: bool) -> Self {
         let outcome = Outcome::Committed;
-        Self { id, outcome, applied, funded: false, reason: None, in_doubt: Vec::new(), pruned: false }
+        Self {
+            id,
+            outcome,
+            applied,
+            funded: false,
+            code: None,
+            reason: None,
+            in_doubt: Vec::new(),
+            pruned: false,
+        }
     }
 
     pub(super) fn pruned(id: String, outcome: Outcome, applied: bool) -> Self {

@@ -6,8 +6,8 @@ use vatkeep_sdk::{
     serde::{Deserialize, Deserializer, de},
 };
 
-use super::{Closer, Escrow, Run, Status, closer::CloserCalls};
-use crate::SLICE_ROWS;
+use super::{Closer, Escrow, Reason, Run, Status, closer::CloserCalls};
+use crate::{Cause, SLICE_ROWS};
 
 /// Each wake writes every leg again, so past this many answers another call waits for them all.
 const MOST_WAKES: usize = 8;
@@ -102,7 +102,14 @@ impl Run {
         }
         match verdict(when) {
             Some(Ok(())) => tail!(Escrow::decide(this, self.due_in(timeout_ms), None::<u64>)),
-            Some(Err(error)) => return self.refund(this, format!("the condition failed: {error}")).await,
+            Some(Err(error)) => {
+                return self
+                    .refund(
+                        this,
+                        Reason::new(Cause::ConditionFailed, format!("the condition failed: {error}")),
+                    )
+                    .await;
+            }
             None => {}
         }
         if open.len() > MOST_WAKES {
@@ -129,7 +136,7 @@ impl Run {
         if let Some(Ok(reason)) = woken.settled()
             && self.incarnation == incarnation()
         {
-            return self.refund(this, reason).await;
+            return self.refund(this, Reason::new(Cause::HoldLost, reason)).await;
         }
         tail!(Escrow::await_condition(this, self, when, timeout_ms))
     }

@@ -3,7 +3,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use crate::{Decision, is_default};
+use super::once::decline;
+use crate::{Cause, Decision, is_default};
 
 #[record(compact)]
 pub(super) struct Account {
@@ -37,11 +38,16 @@ impl Account {
     }
 
     pub fn reserve(&mut self, number: u64, amount: i64) -> Result<()> {
-        let overflow = || format!("the amount would overflow account {number}");
+        let overflow = || decline(Cause::Overflow, format!("the amount would overflow account {number}"));
         if amount < 0 {
             let held = self.held.checked_sub(amount).ok_or_else(overflow)?;
             let lowest = self.balance.checked_sub(held).ok_or_else(overflow)?;
-            ensure!(lowest >= 0 || self.unlimited, "insufficient funds in account {number}");
+            if lowest < 0 && !self.unlimited {
+                return Err(decline(
+                    Cause::InsufficientFunds,
+                    format!("insufficient funds in account {number}"),
+                ));
+            }
             self.held = held;
         } else {
             let incoming = self.incoming.checked_add(amount).ok_or_else(overflow)?;

@@ -3,9 +3,9 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, Claim, Earlier, EscrowNo, Ledger, LegName, Terms, UNNAMED, closure};
+use super::{Change, Claim, EscrowNo, Ledger, LegName, Terms, UNNAMED, closure, once::decline};
 use crate::{
-    Decision,
+    Cause, Decision,
     id::{Id, check_id},
     is_default,
 };
@@ -237,7 +237,6 @@ impl Ledger {
         let terms = mandate.map(|mandate| self.terms_for(mandate, payer)).transpose()?;
         let claim = payer.map(|account| self.claim(leg_name, account)).transpose()?;
         if let Err(refusal) = self.set_aside(account, amount, mandate.zip(terms)) {
-            let refusal = refusal.with_data(&Earlier::Never);
             let Some(Claim::Free) = claim else { return Err(refusal) };
             self.note_refunded(&id, account);
             // An error would take that back.
@@ -287,7 +286,8 @@ impl Ledger {
             Some((name, terms)) => Some((name, self.sums_with(name, terms, account, amount)?)),
             None => None,
         };
-        let mut funds = self.account(account)?;
+        let mut funds =
+            self.account(account).map_err(|error| decline(Cause::NoAccount, error.to_string()))?;
         funds.reserve(account, amount)?;
         if let Some((name, sums)) = position {
             self.positions.insert(name, &sums);

@@ -8,8 +8,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Earlier, EscrowNo, Ledger, LegName, Reserved, closure};
-use crate::id::{Id, IdKey};
+use super::{Earlier, EscrowNo, Ledger, LegName, Reserved, closure, once::decline};
+use crate::{
+    Cause,
+    id::{Id, IdKey},
+};
 
 pub(super) type KeyName = (IdKey, u64);
 
@@ -32,7 +35,7 @@ pub(super) enum Claim {
 }
 
 fn refunded(id: &Id, account: u64) -> Error {
-    Error::new(format!("`{id}` has been refunded to account {account}")).with_data(&Earlier::Never)
+    decline(Cause::RefundedBefore, format!("`{id}` has been refunded to account {account}"))
 }
 
 fn taken(id: &Id, account: u64) -> Error {

@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hold, Ledger, Recalled, Request};
-use crate::{Accounts, Decision, Drift, Page, check_name, is_default};
+use super::{Hold, Ledger, Recalled, Request, once::decline};
+use crate::{Accounts, Cause, Decision, Drift, Page, check_name, is_default};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
@@ -108,9 +108,13 @@ impl Ledger {
     /// The terms of a mandate that is in force, and may debit the `payer`. No other may use up that account's IDs.
     pub(super) fn terms_for(&self, name: &str, payer: Option<u64>) -> Result<Terms> {
         let Grant { terms, revoked, .. } = self.grant(name)?;
-        ensure!(!revoked, "the mandate `{name}` has been revoked");
-        if let Some(account) = payer {
-            ensure!(terms.debit.contains(account), "the mandate `{name}` may not debit account {account}");
+        if revoked {
+            return Err(Cause::NotAllowed.refusal(format!("the mandate `{name}` has been revoked")));
+        }
+        if let Some(account) = payer.filter(|&account| !terms.debit.contains(account)) {
+            return Err(
+                Cause::NotAllowed.refusal(format!("the mandate `{name}` may not debit account {account}"))
+            );
         }
         Ok(terms)
     }
@@ -122,12 +126,19 @@ impl Ledger {
             sums.held -= i128::from(amount);
             sums.held - sums.net <= i128::from(limit)
         } else {
-            let in_scope = credit.is_none_or(|credit| credit.contains(account));
-            ensure!(in_scope, "the mandate `{name}` may not credit account {account}");
+            if credit.is_some_and(|credit| !credit.contains(account)) {
+                let message = format!("the mandate `{name}` may not credit account {account}");
+                return Err(decline(Cause::NotAllowed, message));
+            }
             sums.incoming += i128::from(amount);
             sums.net + sums.incoming <= i128::from(limit)
         };
-        ensure!(within_limit, "the mandate `{name}` would pass its limit of {limit}");
+        if !within_limit {
+            return Err(decline(
+                Cause::OverLimit,
+                format!("the mandate `{name}` would pass its limit of {limit}"),
+            ));
+        }
         Ok(sums)
     }
 

@@ -14,7 +14,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Change, Ledger, Reserved, closure};
 use crate::{
-    check_name,
+    Cause, check_name,
     id::{Id, IdKey},
 };
 
@@ -46,8 +46,20 @@ pub enum Earlier {
     Held(u64),
     /// It has that settlement with another place, account or amount, or another try has the paying account's key.
     Other,
-    /// It has not applied it, and declines it for another reason. If the leg pays, its key is used up.
+    /// As the next, from a ledger of version 0.5.
     Never,
+    /// It has not applied it, and declines it for this reason. If the leg pays, its key is used up.
+    Declined(Cause),
+}
+
+impl Earlier {
+    pub(crate) fn is_decline(self) -> bool {
+        matches!(self, Self::Never | Self::Declined(_))
+    }
+}
+
+pub(super) fn decline(cause: Cause, message: String) -> Error {
+    Error::new(message).with_data(&Earlier::Declined(cause))
 }
 
 /// What a ledger has of one settlement.
@@ -98,7 +110,7 @@ impl Match {
         let what = match self.earlier {
             Earlier::Applied(entry) | Earlier::Pruned(entry) => format!("has been applied, as entry {entry}"),
             Earlier::Held(hold) => format!("is on hold, as hold {hold}"),
-            Earlier::Other | Earlier::Never => unreachable!("a match is an entry or a hold"),
+            _ => unreachable!("a match is an entry or a hold"),
         };
         if !self.same_terms {
             let message = format!("leg {leg} of `{id}` {what}, with another place, account or amount");

@@ -2,6 +2,7 @@ mod alarms;
 mod authority;
 mod back_office;
 mod closed;
+mod codes;
 mod conditions;
 mod connections;
 mod cost;
