@@ -38,7 +38,7 @@ pub use store::{Snapshot, Stats, Store};
 pub use tree::{Miss, Reader};
 
 /// The version of a store's files. Every earlier one is read too.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Error {

@@ -211,7 +211,7 @@ impl Store {
         self.sync_as(self.ballot().is_empty())
     }
 
-    /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, their count is synced too.
+    /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, a second record of them is synced too.
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
             if self.0.is_outdated.swap(false, Relaxed) {
