@@ -9,3 +9,4 @@
   a confirmed group leaves the same bytes as a group that was never confirmed. One of three learns from the others what it has lost.
 - **Test:** `a_log_that_has_lost_its_end_is_damaged_and_left_alone` in crates/store/tests/store/damage.rs.
 - **Cost:** One write of 16 bytes to the page cache for each sync. The format is the same: 0.4.0 ignores the count.
+- **Later:** a [second copy of the group](../one-sync.md) replaced the second sync.
