@@ -37,6 +37,8 @@ pub struct Made {
     has_long_message: bool,
     /// It returns a promise that may be open at its kernel, so its call is stored.
     may_follow: bool,
+    /// It asks for a wake-up, which may be stored as a send is.
+    pub asks_to_wake: bool,
 }
 
 fn size_bytes(value: &ValueBuf) -> usize {
@@ -92,7 +94,7 @@ impl Oracle {
             let growth = row_bytes + self.made.call_bytes as i64;
             let is_new_work = match removes {
                 true => growth > FINISHING_BYTES,
-                false => adds || self.made.may_follow || growth > FLAG_BYTES,
+                false => adds || self.made.may_follow || self.made.asks_to_wake || growth > FLAG_BYTES,
             };
             let may_not_fit = growth + self.made.answer_bytes as i64 > FINISHING_BYTES
                 && self.kernels[kernel]

@@ -254,6 +254,7 @@ impl<'a> Crank<'a> {
 
     pub fn wake_at_group_end(&mut self, object: Ref) {
         self.stage.say(format_args!("  asks to wake {object:?}"));
+        self.stage.oracle.made.asks_to_wake = true;
         sure(self.host.wake_at_group_end(object.handle));
     }
 
