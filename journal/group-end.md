@@ -25,3 +25,16 @@ those cranks ask for makes another round. There are at most four, none begun aft
 
 **Failure.** `send_failed` and `on_broken` are only logged if they fail. A lost wake-up would strand all that its vat had gathered, and
 its likeliest failure is backpressure, which passes. So it is repeated each second, by a timer, on whatever code the vat has then.
+
+## On real processes
+
+Two kernels, with the probe's `Batcher` at one, and threads of one Python process that each wait for their answer over HTTP. The machine was busy, so only counts are given.
+
+| Clients | Calls | Messages | Records at the sender |
+|---|---|---|---|
+| 1 | 200 | 200 | 401 |
+| 16 | 1,600 | 804 | 925 |
+| 128 | 3,840 | 1,789 | 2,088 |
+
+A lone call takes one record to send and one to answer, as it would with no wake-up. These clients could not keep the kernel busy, so its groups stayed small.
+A batch also ends after 1 to 2 ms while the log is busy, so a slow sync carries several groups, each with its own message.

@@ -1,6 +1,6 @@
 //! A record's `Data`: how it compares with its copy, and what its fields prove of it.
 
-use proc_macro2::TokenStream;
+use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote, quote_spanned};
 use serde_derive_internals::{
     ast::{Container, Data, Field, Style, Variant},
@@ -13,8 +13,20 @@ use syn::{
     visit_mut::{self, VisitMut},
 };
 
+fn borrows(of: TokenStream) -> bool {
+    of.into_iter().any(|tree| match tree {
+        TokenTree::Punct(mark) => mark.as_char() == '&',
+        TokenTree::Group(group) => borrows(group.stream()),
+        _ => false,
+    })
+}
+
 /// An expression with the methods `is_same`, `proves` and `assert_arrives`, for values of this type.
 pub fn judge(of: &impl ToTokens) -> TokenStream {
+    // Method lookup ignores lifetimes, and would take a `&str` for something that can be read back.
+    if borrows(of.to_token_stream()) {
+        return quote!(::vatkeep_sdk::__private::Unread);
+    }
     quote!(({
         use ::vatkeep_sdk::__private::Judge as _;
         (&&&&::vatkeep_sdk::__private::Judged::<#of>(::core::marker::PhantomData)).judge()

@@ -96,7 +96,7 @@ pub mod __private {
 
     pub use crate::{
         crank::log,
-        data::{Claim, Codec, Judge, Judged},
+        data::{Claim, Codec, Judge, Judged, Unread},
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},

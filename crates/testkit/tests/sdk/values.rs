@@ -437,6 +437,10 @@ impl Safe {
         sum
     }
 
+    pub fn currencies(&self) -> Result<Vec<&'static str>> {
+        Ok(vec!["EUR"])
+    }
+
     pub fn payee(&self, name: String) -> (Payee, Price) {
         (Payee { name }, Price::Free)
     }
@@ -542,6 +546,12 @@ fn an_untagged_variant_never_becomes_another() {
         assert_eq!(safe.keep_sum(place, false).wait(), Ok(NoRecord::Euros(5)), "{place}");
         assert!(is_refusal(&safe.keep_sum(place, true).wait().expect_err(place)), "{place}");
     }
+}
+
+#[test]
+fn a_result_may_borrow() {
+    let world = World::new();
+    assert_eq!(safe(&world).call::<Vec<String>>("currencies", ()).wait().unwrap(), ["EUR"]);
 }
 
 #[test]
