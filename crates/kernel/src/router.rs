@@ -48,23 +48,29 @@ impl Kernel {
             while let Some(mail) = self.mail.next_for_pairs() {
                 self.take_mail(mail);
             }
-            if let Some(mail) = self.mail.clients.pop_front() {
-                ClientStep::of(self).take_mail(mail);
-            } else if let Some(mail) = self.mail.kernel.pop_front() {
-                match mail {
-                    ToKernel::Job(work) => self.add_job(work),
-                    ToKernel::Waits(promise) => CollectorStep::of(self).note_new_wait(promise),
-                    ToKernel::Trace { pair, ahead, behind, trace } => {
-                        CollectorStep::of(self).take_trace(pair, &ahead, behind, trace)
-                    }
-                }
-            } else if self.vats.has_acts() {
-                VatStep::of(self).resume_acts();
-            } else if let Some(mail) = self.mail.vats.pop_front() {
-                VatStep::of(self).take_mail(mail);
-            } else {
+            if self.mail.is_empty() && !self.vats.has_acts() {
                 return;
             }
+            self.deliver_other();
+        }
+    }
+
+    #[inline(never)]
+    fn deliver_other(&mut self) {
+        if let Some(mail) = self.mail.clients.pop_front() {
+            ClientStep::of(self).take_mail(mail);
+        } else if let Some(mail) = self.mail.kernel.pop_front() {
+            match mail {
+                ToKernel::Job(work) => self.add_job(work),
+                ToKernel::Waits(promise) => CollectorStep::of(self).note_new_wait(promise),
+                ToKernel::Trace { pair, ahead, behind, trace } => {
+                    CollectorStep::of(self).take_trace(pair, &ahead, behind, trace)
+                }
+            }
+        } else if self.vats.has_acts() {
+            VatStep::of(self).resume_acts();
+        } else if let Some(mail) = self.mail.vats.pop_front() {
+            VatStep::of(self).take_mail(mail);
         }
     }
 

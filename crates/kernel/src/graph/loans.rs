@@ -30,7 +30,7 @@ impl Graph {
 
     #[inline]
     pub fn lends_to_keys(&mut self, id: PromiseId) -> bool {
-        self.db.body_keys.get(&id).is_some()
+        !self.db.body_keys.is_empty() && self.db.body_keys.get(&id).is_some()
     }
 
     /// The promise is about to be emptied or collected.

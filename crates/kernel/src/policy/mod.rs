@@ -155,12 +155,14 @@ impl Policy<'_> {
     }
 
     /// Whether a peer or client should run this vat in its own turn.
+    #[inline]
     pub fn is_brisk(&self, id: VatId) -> bool {
         self.waits.parked(id).is_none()
             && !self.vats[id].is_slow()
             && !self.vats[id].is_throttled(self.clock.now.steady_us)
     }
 
+    #[inline]
     pub fn runs_at_once(&self, way: Way) -> bool {
         matches!(way, Way::Vat(id, _) if self.vats[id].queue().entries == 0 && self.is_brisk(id))
     }

@@ -190,6 +190,12 @@ impl<K: Key, R> Cache<K, R> {
         self.index[shard].insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
     }
 
+    /// The row that was last found or inserted, if it has this key.
+    #[inline]
+    pub fn last(&self, key: &K) -> Option<(Place, &R)> {
+        self.at(self.last).filter(|(held, _)| held == key).map(|(_, row)| (self.last, row))
+    }
+
     /// Like [`Self::search`], and quicker when asked again.
     #[inline]
     pub fn find(&mut self, key: &K) -> Option<Place> {

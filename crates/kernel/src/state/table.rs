@@ -398,10 +398,20 @@ impl<K: Key, V: Row> Table<K, V> {
         self.rows -= 1;
     }
 
-    /// Brings a row into memory, if there is one.
-    #[inline]
+    /// Brings a row into memory, if there is one. Most look-ups are of the last row again, or in an empty table.
+    #[inline(always)]
     pub(super) fn locate(&mut self, key: &K) -> Option<Place> {
         self.backing.look_ups.update(|count| count + 1);
+        let step = self.backing.footprints.step();
+        match self.cache.last(key) {
+            Some((place, row)) if row.used && step.is_none_or(|step| step == row.step) => Some(place),
+            None if self.rows == 0 => None,
+            _ => self.look_up(key),
+        }
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, key: &K) -> Option<Place> {
         match self.cache.find(key) {
             Some(place) => {
                 self.cache.row_mut(place).used = true;
