@@ -5,20 +5,19 @@
 //! they are written once. Expiry reads those timers in order, and deletes each key's row without reading it.
 //!
 //! A request is judged when its turn comes. If its key expires while it waits, the outcome stays in memory for it.
-//!
-//! Until row format 3, an outcome was in its key's row, in `outcomes`. Until format 5, a key kept its quotes. Those are
-//! served until they expire.
+
+mod legacy;
 
 use std::collections::hash_map::Entry;
 
 use siphasher::sip128::SipHasher24;
-use vatkeep_requests::plain_key;
 use vatkeep_wire::{Tag, Token};
 
+use self::legacy::with_quotes;
 use super::{ClientPart, ClientStep, outcome_key};
 use crate::{
-    ClientOutcome, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Refusal, Request,
-    state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Tail, Timer, TimerKey},
+    ClientOutcome, Lookup, Refusal, Request,
+    state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Timer, TimerKey},
     timers::Dial,
 };
 
@@ -33,12 +32,6 @@ pub(super) struct Filling(Option<(TimerKey, usize)>);
 /// The URL's token is the hash's secret, so no client can make a key collide with another URL's.
 fn hash((token, key): &OutcomeKey) -> KeyHash {
     SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
-}
-
-/// Where a key in quotes is, if it was stored before row format 5.
-fn with_quotes(target: Token, spelling: &str) -> Option<OutcomeKey> {
-    let could_be_stored = spelling.len() <= MAX_IDEMPOTENCY_KEY_BYTES && plain_key(spelling) != spelling;
-    could_be_stored.then(|| (target, Tail::from_slice(spelling.as_bytes())))
 }
 
 /// Each place where a request's key may be.
@@ -136,7 +129,7 @@ impl ClientStep<'_> {
                 None
             }
             Some(&KeyRow::Open { result, .. }) => Some(result),
-            None => self.db.outcomes.get(key).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
+            None => self.old_outcome(key).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
         };
         if let Some(result) = open {
             self.graph.need(result);
@@ -146,7 +139,7 @@ impl ClientStep<'_> {
     pub(super) fn recorded_under(&mut self, key: &OutcomeKey) -> Option<Recorded> {
         let hash = hash(key);
         match self.db.keys.get(&hash) {
-            None => self.db.outcomes.get(key).or_else(|| self.clients.pins.expired(&hash)).cloned(),
+            None => self.old_outcome(key).cloned().or_else(|| self.clients.pins.expired(&hash).cloned()),
             Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
             Some(KeyRow::Ended(timer)) => {
                 let Some(Timer::Kept(kept)) = self.timers.on(Dial::Uptime).get(timer) else {
@@ -188,7 +181,7 @@ impl ClientStep<'_> {
     /// The open call with this key has ended, and no one can ask after it.
     pub(super) fn free_key(&mut self, key: &OutcomeKey) {
         if self.db.keys.remove(&hash(key)).is_none() {
-            self.db.outcomes.remove(key);
+            self.take_old_outcome(key);
         }
     }
 
@@ -201,7 +194,7 @@ impl ClientStep<'_> {
         }
         let call = match self.db.keys.get(&hash) {
             Some(&KeyRow::Open { call, .. }) => call,
-            _ => self.db.outcomes.remove(key).expect("an open call's key is recorded").call,
+            _ => self.take_old_outcome(key).expect("an open call's key is recorded").call,
         };
         let timer = self.add_to_timer(Kept { key: hash, call, outcome });
         self.db.keys.put(hash, KeyRow::Ended(timer));
@@ -236,10 +229,5 @@ impl ClientStep<'_> {
             self.clients.pins.expire(&key, || recorded);
             self.graph.end_loan(Borrower::Key(key), self.log);
         }
-    }
-
-    pub(crate) fn forget_old_outcome(&mut self, key: &OutcomeKey) {
-        self.clients.pins.expire(&hash(key), || self.db.outcomes.get(key).cloned());
-        self.db.outcomes.remove_unread(key);
     }
 }

@@ -1,16 +1,14 @@
 //! How long the idempotency keys of each URL may still give something, which may be long after its lease.
 //!
 //! Keys are stored as hashes, so this is noted as calls begin and end. A row of `url_keys` lasts as long as its URL's does,
-//! and then has a timer of its own. Calls that were open when the store came to row format 4 are counted by a job, and
-//! until that is done, any URL may have one.
+//! and then has a timer of its own.
 
 use vatkeep_wire::Token;
 
 use super::ClientStep;
 use crate::{
     Busy, Refusal, Shortage,
-    mail::ToKernel,
-    state::{PromiseId, PromiseState, Report, Timer, UrlKeys, Work},
+    state::{PromiseId, Timer, UrlKeys},
     timers::Dial,
 };
 
@@ -18,7 +16,7 @@ use crate::{
 const SLACK_MS: u64 = 1000;
 
 impl ClientStep<'_> {
-    fn keys_at(&mut self, token: Token) -> &mut UrlKeys {
+    pub(super) fn keys_at(&mut self, token: Token) -> &mut UrlKeys {
         if self.db.url_keys.get(&token).is_none() {
             let has_lapsed = self.db.urls.get(&token).is_none();
             let lapse = has_lapsed.then(|| self.expire_after(0, Timer::Lease(token)));
@@ -93,53 +91,5 @@ impl ClientStep<'_> {
             }
         }
         Ok(())
-    }
-
-    pub(crate) fn load(&mut self, stored_format: u32) {
-        self.db.uncounted.keep_resident(&0);
-        if stored_format >= 4 {
-            return;
-        }
-        let ids = PromiseId(0)..PromiseId(self.ids.draw());
-        self.db.uncounted.create(0, ids);
-        self.mail.kernel.push_back(ToKernel::Job(Work::CountCalls));
-    }
-
-    /// The URLs of the open calls among the next promises to be counted, and where the rest begin.
-    fn uncounted_calls(&mut self, limit: usize) -> (Vec<Token>, Option<PromiseId>) {
-        let ids = self.db.uncounted.get(&0).expect("it lasts as long as its job").clone();
-        let mut tokens = Vec::new();
-        let next = self.graph.promises().slice(&ids.start, limit, |id, promise| {
-            if let PromiseState::Pending(pending) = &promise.state
-                && let Some(Report::Client((token, _))) = pending.report.as_deref()
-                && ids.contains(id)
-            {
-                tokens.push(*token);
-            }
-        });
-        (tokens, next.filter(|next| ids.contains(next)))
-    }
-
-    pub(crate) fn need_to_count_calls(&mut self, limit: usize) {
-        for token in self.uncounted_calls(limit).0 {
-            self.db.urls.get(&token);
-            self.db.url_keys.get(&token);
-            self.db.open_calls.get(&token);
-        }
-    }
-
-    /// Returns whether there are more.
-    pub(crate) fn count_calls(&mut self, limit: usize) -> bool {
-        let (tokens, next) = self.uncounted_calls(limit);
-        for token in tokens {
-            self.call_began_at(token);
-            // Its lease may have ended already, and then it needs a timer.
-            self.keys_at(token);
-        }
-        match next {
-            Some(next) => self.db.uncounted.get_mut(&0).expect("it was just read").start = next,
-            None => _ = self.db.uncounted.remove(&0),
-        }
-        next.is_some()
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use vatkeep_abi::SlowWork;
 use vatkeep_wire::record::{self, Change};
 
-use super::{AnyTable, Backing, Scope, Table, Tail};
+use super::{AnyTable, Backing, Cold, Scope, Table, Tail};
 use crate::Storage;
 
 /// With a count of look-ups.
@@ -263,4 +263,34 @@ fn the_cache_grows_with_what_is_reread_and_only_within_its_budget() {
     rig.backing.budget.most_bytes.set(rig.backing.budget.kept_bytes() / 3);
     assert!((90..=101).contains(&cached_after(&mut rig, 0..300, 1)));
     assert_eq!(cached_after(&mut rig, 0..0, 32), 0);
+}
+
+struct SlowDisk;
+
+impl Storage for SlowDisk {
+    fn get(&mut self, _: &[u8], found: &mut dyn FnMut(&[u8])) {
+        found(&[7]);
+    }
+
+    fn scan(&mut self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
+
+    fn try_get(&mut self, key: &[u8], _: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
+        key.ends_with(&[1]).then(|| Box::new(|| {}) as SlowWork)
+    }
+}
+
+#[test]
+fn a_probe_tells_a_cold_row_from_an_absent_one_and_another_owner_fills_no_cache() {
+    let backing = Backing::new(Box::new(SlowDisk), 1, 1);
+    let mut table = Table::<u64, u64>::new(1, false, &backing);
+    *table.rows_mut() = 1;
+
+    backing.misses.is_probing.set(true);
+    assert_eq!((table.peek(&1), table.peek(&2)), (Err(Cold), Ok(None)));
+    assert_eq!(table.read(&1), Err(Cold));
+    assert_eq!(table.read(&2), Ok(None));
+
+    backing.misses.is_probing.set(false);
+    assert_eq!(table.peek(&1).unwrap().as_deref(), Some(&7));
+    assert_eq!(table.cached_bytes(), 0);
 }
