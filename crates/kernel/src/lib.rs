@@ -9,6 +9,9 @@
 //! Inside, everything happens in steps: one crank, one entry from a peer, one request, one slice of a job. Each
 //! ends in [`Kernel::finish_step`], which carries out its consequences and collects what it let go. Between
 //! steps, the tables are whole.
+//!
+//! The state belongs to owners, such as [`vats`] and [`clients`], which reach each other by [`mail`]. New work belongs in an
+//! owner's step, and not in a method of [`Kernel`].
 
 mod api;
 mod boot;
