@@ -32,7 +32,7 @@ Only the chosen ones were built. The others were turned down by argument.
 ## What it gives up
 
 - With the payer's ledger cut off, a settlement that times out stays pending, and its refund costs one more message after the cut.
-- A revoked mandate, or a debit out of scope, is an error and no longer a refund.
+- A revoked mandate, or a debit out of scope, is an error and no longer a refund. So is a payer's ledger that has no room: the first draft waited to record the refund, and so hung on a full disk.
 - A repeat of lines that state no count of legs is always an error. The code that could call some of them committed is gone.
 - If an escrow and a ledger are both lost with no backup and no key, nothing stops the new pair from opening. The roll call at a surviving ledger did.
 

@@ -1,0 +1,360 @@
+//! The rules and amendments of the README.
+//! Each use of `keeps` is a place where a rule can be taken out.
+
+use crate::{
+    scenarios::{Mode, Scenario},
+    state::{Record::*, *},
+};
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Rule {
+    KeyIsThePayers,
+    CommitNeedsEveryHold,
+    RefundUsesUpTheKey,
+    CommitIsSaidByALedger,
+    CommitIsSaidElsewhere,
+    RefundIsSaidByThePayer,
+    RefundIsKeptElsewhere,
+    LossBeginsAnEpoch,
+    Fence,
+    DirectoryHasEpochs,
+    DirectoryHasTies,
+    DirectoryHasBranches,
+    EveryReport,
+    AnyEndStands,
+    LastingTryGoesOn,
+    GoingOnNeedsEveryHold,
+    GoingOnNeedsWholePayers,
+    EndsAreFinal,
+    EveryDebtorsBook,
+    BookNamesAbsentees,
+    BookHasHolds,
+    AbsenteesAreRefused,
+    UnsureConfirmsNoRefund,
+    OldIdIsRefused,
+    OldTryIsIgnored,
+    FloorCoversTheEscrow,
+    RecoveryStopsPruning,
+}
+
+pub struct Model<'a> {
+    pub scenario: &'a Scenario,
+    pub without: Option<Rule>,
+}
+
+pub fn counterparties(known: Epochs) -> Set {
+    Set::of((0..PARTIES).filter(|&party| known[party] != 0))
+}
+
+fn about(kind: Kind, t: usize, record: Record) -> Message {
+    Message { kind, number: t as u8, records: [record; TRIES], ..Message::default() }
+}
+
+fn send(w: &mut World, slot: usize, to: usize, message: Message) {
+    let me = &w.slots[slot];
+    w.post(Message { from: [me.name, me.epoch], to: [to as u8, me.known[to]], ..message });
+}
+
+fn tries_of(w: &World, escrow: usize) -> Set {
+    Set::of((0..TRIES).filter(|&t| w.tries[t].epoch != 0 && w.tries[t].escrow as usize == escrow))
+}
+
+impl Process {
+    pub fn is_recovered(&self) -> bool {
+        self.open && self.awaits.is_empty() && self.missing.iter().all(|it| it.is_empty())
+    }
+
+    /// A later epoch voids what was exchanged with the earlier one.
+    pub fn learn(&mut self, party: usize, epoch: u8) {
+        if epoch > self.known[party] {
+            self.known[party] = epoch;
+            self.gave.remove(party);
+            self.got.remove(party);
+            self.listeners.remove(party);
+        }
+    }
+}
+
+impl Model<'_> {
+    pub fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    pub fn ledgers(&self, t: usize) -> Set {
+        Set::of((A..PARTIES).filter(|&ledger| self.amount(t, ledger) != 0))
+    }
+
+    pub fn amount(&self, t: usize, ledger: usize) -> i8 {
+        self.scenario.requests.get(t).map_or(0, |request| request.legs[ledger - A])
+    }
+
+    /// Whether both tries debit this ledger's account under one ID.
+    pub fn share_a_key(&self, t: usize, u: usize, ledger: usize) -> bool {
+        let id = |t: usize| self.scenario.requests[t].id;
+        t != u && self.amount(t, ledger) < 0 && self.amount(u, ledger) < 0 && id(t) == id(u)
+    }
+
+    /// Rule 1. The other tries that the ledger files under the same key.
+    pub fn rivals(&self, w: &World, t: usize, ledger: usize) -> Set {
+        let same_escrow = |u: usize| w.tries[u].escrow == w.tries[t].escrow;
+        let is_rival = |&u: &usize| {
+            self.share_a_key(t, u, ledger) && (self.keeps(Rule::KeyIsThePayers) || same_escrow(u))
+        };
+        Set::of((0..TRIES).filter(is_rival))
+    }
+
+    /// A mandate allows debits only if some request needs that.
+    fn may_debit(&self, escrow: usize, ledger: usize) -> bool {
+        self.scenario.requests.iter().any(|it| it.at.contains(&escrow) && it.legs[ledger - A] < 0)
+    }
+
+    /// Amendment 5. The try may repeat one of which only an absentee has a record.
+    pub fn is_unsure(&self, me: &Process, t: usize) -> bool {
+        (0..A).any(|it| self.may_debit(it, me.name as usize) && me.missing[it].meets(self.ledgers(t)))
+    }
+
+    /// Amendment 7. Pruning a try raises the store's floor past its ID.
+    pub fn is_too_old(&self, store: Store, t: usize) -> bool {
+        store.pruned.iter().any(|u| self.scenario.requests[u].id == self.scenario.requests[t].id)
+    }
+
+    fn ignores(&self, store: Store, t: usize) -> bool {
+        store.get(t) == Nothing && self.is_too_old(store, t) && self.keeps(Rule::OldTryIsIgnored)
+    }
+
+    pub fn spendable(&self, process: &Process) -> i8 {
+        let ledger = process.name as usize;
+        let effect = |t: usize| match process.store.records[t] {
+            Committed => self.amount(t, ledger),
+            Held => self.amount(t, ledger).min(0),
+            _ => 0,
+        };
+        self.scenario.opening[ledger - A] + (0..TRIES).map(effect).sum::<i8>()
+    }
+
+    /// Rule 2. The escrow does not look for the ID in its own records, since safety must not rest on them.
+    pub fn begin(&self, w: &mut World, slot: usize, t: usize) {
+        (w.tries[t].escrow, w.tries[t].epoch) = (w.slots[slot].name, w.slots[slot].epoch);
+        w.slots[slot].store.records[t] = Held;
+        for ledger in self.ledgers(t).iter() {
+            send(w, slot, ledger, about(Kind::Reserve, t, Nothing));
+        }
+    }
+
+    /// Rule 3.
+    fn reserve(&self, w: &mut World, slot: usize, t: usize) -> Record {
+        let me = &w.slots[slot];
+        let ledger = me.name as usize;
+        let rivals = self.rivals(w, t, ledger);
+        let blocks = |u: usize| match me.store.get(u) {
+            Held | Committed => true,
+            Refunded => self.keeps(Rule::RefundUsesUpTheKey),
+            Nothing | Dropped => false,
+        };
+        let is_unsure = self.is_unsure(me, t) && self.keeps(Rule::AbsenteesAreRefused);
+        let is_too_old = self.is_too_old(me.store, t) && self.keeps(Rule::OldIdIsRefused);
+        if !me.open || is_unsure || is_too_old || rivals.iter().any(blocks) {
+            return Dropped;
+        }
+        if self.amount(t, ledger) < 0 && self.spendable(me) + self.amount(t, ledger) < 0 {
+            return Refunded;
+        }
+        w.slots[slot].store.records[t] = Held;
+        Held
+    }
+
+    /// Rule 4. A ledger that has not been given the book finds the end in it.
+    pub fn end(&self, w: &mut World, slot: usize, t: usize, end: Record) {
+        w.slots[slot].store.records[t] = end;
+        w.slots[slot].yes[t] = Set::default();
+        for ledger in self.ledgers(t).iter() {
+            if w.slots[slot].gave.has(ledger) {
+                send(w, slot, ledger, about(Kind::End, t, end));
+            }
+        }
+    }
+
+    /// Rule 4.
+    fn count_vote(&self, w: &mut World, slot: usize, t: usize, ledger: usize, vote: Record) {
+        if w.slots[slot].store.records[t] != Held {
+            return;
+        }
+        if vote != Held {
+            return self.end(w, slot, t, vote);
+        }
+        w.slots[slot].yes[t].add(ledger);
+        let is_funded = w.slots[slot].yes[t] == self.ledgers(t) || !self.keeps(Rule::CommitNeedsEveryHold);
+        if is_funded && self.scenario.requests[t].mode != Mode::When {
+            self.end(w, slot, t, Committed);
+        }
+    }
+
+    /// Amendment 3.
+    fn verdict(&self, me: &Process, t: usize) -> Record {
+        let ledgers = self.ledgers(t).iter();
+        let mut reports = ledgers.clone().map(|ledger| me.reports[ledger][t]);
+        if let Some(end) = reports.clone().find(|&it| it > Held && self.keeps(Rule::AnyEndStands)) {
+            return end;
+        }
+        let all_hold = reports.all(|it| it == Held) || !self.keeps(Rule::GoingOnNeedsEveryHold);
+        let payers = Set::of(ledgers.filter(|&it| self.amount(t, it) < 0));
+        let are_whole = me.were_whole.covers(payers) || !self.keeps(Rule::GoingOnNeedsWholePayers);
+        match self.scenario.requests[t].mode {
+            _ if !(all_hold && are_whole && self.keeps(Rule::LastingTryGoesOn)) => Dropped,
+            Mode::Plain => Dropped,
+            Mode::Early => Committed,
+            Mode::When => Held,
+        }
+    }
+
+    fn book_for(&self, me: &Process, ledger: usize) -> Records {
+        std::array::from_fn(|t| match me.store.get(t) {
+            _ if self.amount(t, ledger) == 0 => Nothing,
+            Nothing => Nothing,
+            _ if self.scenario.rewriter == Some(me.name as usize) => Dropped,
+            Held if me.doubts.has(t) && me.reports[ledger][t] != Held => me.reports[ledger][t],
+            Held if !self.keeps(Rule::BookHasHolds) => Nothing,
+            record => record,
+        })
+    }
+
+    /// Amendment 2. A ledger only adds to what it has, and once it is whole it commits only what it holds.
+    fn merge(&self, w: &mut World, slot: usize, t: usize, told: Record) {
+        let me = &mut w.slots[slot];
+        if told == Nothing || self.ignores(me.store, t) {
+            return;
+        }
+        let (mine, is_whole) = (me.store.get(t), me.missing[w.tries[t].escrow as usize].is_empty());
+        if mine == Nothing && is_whole && told <= Committed || mine > Held && self.keeps(Rule::EndsAreFinal) {
+            return;
+        }
+        w.ghost.is_reapplied |= me.store.pruned.has(t) && told == Committed;
+        me.store.records[t] = told.max(mine);
+    }
+
+    pub fn deliver(&self, w: &mut World, slot: usize, message: Message) {
+        let (from, t) = (message.from[0] as usize, message.number as usize);
+        let me = &mut w.slots[slot];
+        me.learn(from, message.from[1]);
+        match message.kind {
+            Kind::Hello => {}
+            Kind::Report => {
+                me.got.add(from);
+                if message.number == 0 {
+                    me.listeners.add(from);
+                }
+                if me.awaits.has(from) {
+                    self.take_first_report(w, slot, from, message);
+                }
+            }
+            Kind::Book | Kind::Heard => {
+                (0..TRIES).for_each(|t| self.merge(w, slot, t, message.records[t]));
+                let me = &mut w.slots[slot];
+                me.got.add(from);
+                if !me.missing[from].is_empty() {
+                    me.missing[from] =
+                        if self.keeps(Rule::BookNamesAbsentees) { message.missing } else { Set::default() };
+                }
+            }
+            Kind::Reserve => {
+                let vote = self.reserve(w, slot, t);
+                send(w, slot, from, about(Kind::Vote, t, vote));
+            }
+            Kind::Vote => self.count_vote(w, slot, t, from, message.records[t]),
+            Kind::End => self.merge(w, slot, t, message.records[t]),
+        }
+    }
+
+    /// Amendment 3. Each try waits only for its own ledgers.
+    fn take_first_report(&self, w: &mut World, slot: usize, from: usize, report: Message) {
+        let me = &mut w.slots[slot];
+        me.awaits.remove(from);
+        me.reports[from] = report.records;
+        if report.number == 1 {
+            me.were_whole.add(from);
+        }
+        for t in 0..TRIES {
+            let me = &mut w.slots[slot];
+            if report.records[t] != Nothing && me.store.get(t) == Nothing && !self.ignores(me.store, t) {
+                me.store.pruned.remove(t);
+                me.store.records[t] = Held;
+                me.doubts.add(t);
+            }
+            if me.doubts.has(t) && !(me.awaits.meets(self.ledgers(t)) && self.keeps(Rule::EveryReport)) {
+                me.doubts.remove(t);
+                match self.verdict(me, t) {
+                    Held => me.yes[t] = self.ledgers(t),
+                    end => self.end(w, slot, t, end),
+                }
+            }
+        }
+        let me = w.slots[slot];
+        for ledger in me.listeners.iter().filter(|&it| me.gave.has(it)) {
+            send(w, slot, ledger, Message { kind: Kind::Heard, missing: me.awaits, ..Message::default() });
+        }
+    }
+
+    /// What a party does by itself once it can.
+    pub fn advance(&self, w: &mut World, slot: usize) {
+        if is_ledger(w.slots[slot].name as usize) {
+            self.advance_ledger(w, slot)
+        } else {
+            self.advance_escrow(w, slot)
+        }
+    }
+
+    /// Amendment 3. An escrow serves each ledger as soon as that one has reported.
+    fn advance_escrow(&self, w: &mut World, slot: usize) {
+        for ledger in w.slots[slot].got.iter() {
+            let me = w.slots[slot];
+            if !me.gave.has(ledger) {
+                for t in (0..TRIES).filter(|&t| self.amount(t, ledger) != 0) {
+                    if me.store.records[t] == Held && !me.doubts.has(t) && !me.yes[t].has(ledger) {
+                        self.end(w, slot, t, Dropped);
+                    }
+                }
+                w.slots[slot].gave.add(ledger);
+                let records = self.book_for(&w.slots[slot], ledger);
+                send(
+                    w,
+                    slot,
+                    ledger,
+                    Message { kind: Kind::Book, records, missing: me.awaits, ..Message::default() },
+                );
+            }
+        }
+        let me = &mut w.slots[slot];
+        if me.awaits.is_empty() {
+            (me.reports, me.were_whole, me.listeners) = Default::default();
+        }
+    }
+
+    /// Amendments 4 and 5.
+    fn advance_ledger(&self, w: &mut World, slot: usize) {
+        let ledger = w.slots[slot].name as usize;
+        for escrow in counterparties(w.slots[slot].known).iter() {
+            let (tries, me) = (tries_of(w, escrow), &mut w.slots[slot]);
+            if !me.gave.has(escrow) {
+                me.gave.add(escrow);
+                let denies = self.scenario.denier == Some(ledger);
+                let records =
+                    std::array::from_fn(|t| if tries.has(t) && !denies { me.store.get(t) } else { Nothing });
+                let number = me.missing[escrow].is_empty() as u8;
+                send(w, slot, escrow, Message { kind: Kind::Report, number, records, ..Message::default() });
+            }
+        }
+        let me = &mut w.slots[slot];
+        let mut debtors = (0..A).filter(|&it| self.may_debit(it, ledger));
+        let is_whole = |escrow: usize| me.missing[escrow].is_empty();
+        let is_sure = if self.keeps(Rule::EveryDebtorsBook) {
+            debtors.clone().all(is_whole)
+        } else {
+            (0..A).any(is_whole)
+        };
+        let is_hasty = !is_sure && self.scenario.hasty && debtors.all(|it| !me.missing[it].has(it));
+        me.open |= is_sure || is_hasty;
+        if is_hasty {
+            w.ghost.hasty.add(ledger);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+use std::process::Command;
+
+fn holds(args: &[&str]) {
+    let ran = Command::new(env!("CARGO_BIN_EXE_vatkeep-recovery-model")).args(args).output().unwrap();
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stdout));
+}
+
+#[test]
+fn the_small_scenarios_have_no_violation() {
+    holds(&["exhaust", "two-payers-0", "one-try-3", "forgotten-successor", "false-book", "mesh-when"]);
+}
+
+#[test]
+fn each_rule_about_ids_is_needed() {
+    holds(&["remove", "KeyIsThePayers", "RefundUsesUpTheKey", "RefundIsSaidByThePayer"]);
+}
