@@ -25,5 +25,8 @@ a check of every hold that had waited a second, and two bars after a restore. Ov
 
 ## What it costs
 
+In one run on an idle machine, all of the setup of `main.toml`, with its 82,500 connections, took 5.2 s of its 10, and no kernel passed 150 MiB.
+`peak.toml` has not been run.
+
 A leg can no longer be a promise for a ledger. The drill's `pipelined` awaits the last call of its chain, and checks that it led to the
 connected ledger. Its `throw` sends the second leg to a station that was connected as a ledger.

@@ -10,6 +10,7 @@ mod deadlines;
 mod early;
 mod elsewhere;
 mod faults;
+mod late;
 mod left_by_0_4;
 mod left_by_0_5;
 mod lost_disks;

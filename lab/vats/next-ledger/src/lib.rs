@@ -87,7 +87,7 @@ impl From<FirstLedger> for OldLedger {
 
 impl From<OldLedger> for Ledger {
     fn from(old: OldLedger) -> Self {
-        Self { accounts: Map::new(), open: Map::new(), receipts: old.counts.receipts }
+        Self { accounts: Map::new(), open: Map::new(), ended: old.counts.ended }
     }
 }
 
@@ -96,7 +96,7 @@ pub struct Ledger {
     accounts: Map<u64, Account>,
     #[map(name = "holds")]
     open: Map<u64, Reserved>,
-    receipts: u64,
+    ended: u64,
 }
 
 impl Vat for Ledger {
@@ -109,9 +109,9 @@ impl Vat for Ledger {
 
 #[methods]
 impl Ledger {
-    /// An account's money, the open holds and the receipts.
+    /// An account's money, and how many holds are open and have ended.
     pub fn books(&self, account: u64) -> (Money, usize, u64) {
-        (self.accounts.get(&account).unwrap().balance, self.open.iter().count(), self.receipts)
+        (self.accounts.get(&account).unwrap().balance, self.open.iter().count(), self.ended)
     }
 }
 
@@ -121,11 +121,7 @@ pub struct Teller {
 }
 
 #[methods]
-impl Teller {
-    pub fn receipt(&self, _id: String, _leg: u32, _note: Option<Bytes>) {
-        self.ledger.update(|ledger| ledger.receipts += 1);
-    }
-}
+impl Teller {}
 
 #[record]
 #[serde(rename_all = "snake_case")]
@@ -147,6 +143,7 @@ impl Hold {
     pub fn commit(&mut self, _note: Option<Bytes>) {
         self.ledger.update(|ledger| {
             let hold = ledger.open.remove(&self.number).expect("each commit comes once");
+            ledger.ended += 1;
             ledger.accounts.update(&hold.account, |account| account.balance.cents += hold.amount.cents);
         });
     }

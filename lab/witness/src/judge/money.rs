@@ -147,11 +147,8 @@ fn settlement<'a>(
             .next()
             .is_some()
     };
-    // A try that has timed out is dropped too, if a ledger then says that it is closed.
     let met_a_closed_ledger = asked.iter().any(is_closed)
-        && ["has not called `reopen`", "has not been connected again", "timed out; this try moved nothing"]
-            .into_iter()
-            .any(said);
+        && ["has not called `reopen`", "has not been connected again"].into_iter().any(said);
     // What a restored escrow lists with no decision, the operator releases.
     let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
         && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());

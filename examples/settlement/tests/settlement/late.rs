@@ -1,0 +1,43 @@
+//! The ledgers answer in time, and the escrow reads that too late.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use vatkeep_sdk::abi::{CodeId, Delivery, End, Host, Vm};
+
+use super::*;
+
+/// While its flag is set, calls that are to resume stay in their vat's queue.
+struct Stalling(Sandbox, Rc<Cell<bool>>);
+
+impl Vm for Stalling {
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.0.load(code, module)
+    }
+
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        match delivery {
+            Delivery::Resume { .. } if self.1.get() => (End::HostFailed("stalled".to_owned()), 0),
+            _ => self.0.run(code, fuel, delivery, host),
+        }
+    }
+}
+
+#[test]
+fn answers_that_wait_in_the_escrows_queue_past_the_timeout_commit_nothing() {
+    // The module of 0.5 shows that the kernel's own timer is not what refunds it.
+    for (escrow, outcome) in [(ESCROW_0_5, Outcome::Committed), (vatkeep_vats::ESCROW, Outcome::Refunded)] {
+        let is_stalled = Rc::new(Cell::new(false));
+        let shared = is_stalled.clone();
+        let world = World::new().with_vm(move || Box::new(Stalling(sandbox(), shared.clone())));
+        let market = Market::new(&world, escrow, ledger::run);
+        is_stalled.set(true);
+        let settling = market.escrow.settle(Settlement { timeout_ms: Some(1000), ..market.swap("x", 1) });
+        world.advance(Duration::from_millis(250));
+        world.crash(market.hub);
+        world.advance(Duration::from_secs(20));
+        is_stalled.set(false);
+        world.restart(market.hub);
+        assert_eq!(settling.wait().unwrap().outcome, outcome);
+        market.assert_nothing_frozen();
+    }
+}
