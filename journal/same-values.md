@@ -53,7 +53,8 @@ variable that differs on replay. In a module only an address, or a hash table's 
 
 ## Cost
 
-From `cargo bench -p vatkeep-settlement -- 2`, on the escrow and ledger of 0.5.0. Times were equal within the noise of a busy machine.
+From `cargo bench -p vatkeep-settlement -- 2`, on the escrow and ledger of 0.5.0, before the fix for rejections added a few instructions to each call of the host.
+Times were equal within the noise of a busy machine.
 
 | Crank | SDK 0.5 | SDK 0.6 |
 |---|---|---|
