@@ -57,10 +57,12 @@ both, so they overstate the share of a real node's time. The later rows include 
 | Owners and mail | 31,863 (+8.9%) | 130,440 (+7.6%) |
 | A look-up of the last row, or in an empty table, inlined | 30,129 (+3.0%) | 125,027 (+3.1%) |
 | Rare mail out of the router's loop, and three small tests inlined | 29,892 (+2.2%) | 124,518 (+2.7%) |
+| Two features: a count of look-ups, and waking at the end of a commit group | 30,153 (+3.1%) | 125,819 (+3.7%) |
+| A loop of prefetches given a fixed bound | 29,710 (+1.6%) | 124,143 (+2.4%) |
 
 The guess was that making a step of 20 borrows, several times for each entry, would be the cost. It is about 370 instructions
-a call. As much again is copying mail, 500 is the router, and the rest is spread thinly. The inlined look-up would have sped up 0.5.0 too:
-it pays for the design, and does not make the design free. A cold row that a vat probes for a pair is read twice, which this does not measure.
+a call. As much again is copying mail, 500 is the router, and the rest is spread thinly. The inlined look-up and the loop would have sped up 0.5.0 too:
+they pay for the design, and do not make the design free. A cold row that a vat probes for a pair is read twice, which this does not measure.
 
 ## What is left
 

@@ -34,9 +34,10 @@ impl Print {
     #[inline]
     pub fn fetch(self) {
         #[cfg(target_arch = "x86_64")]
-        for line in 0..self.0 % LINE_BYTES {
+        for line in (0..MOST_LINES).take_while(|line| *line < self.0 % LINE_BYTES) {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            let address = std::ptr::without_provenance((self.0 / LINE_BYTES + line) * LINE_BYTES);
+            let address =
+                std::ptr::without_provenance((self.0 & !(LINE_BYTES - 1)).wrapping_add(line * LINE_BYTES));
             // SAFETY: every such processor has the instruction, and it accepts any address.
             unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
         }
