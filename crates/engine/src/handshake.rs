@@ -21,7 +21,7 @@ impl Engine {
     /// A connection has been made and the peer has proved who it is and agreed on `protocol`. With `None`, close
     /// it: it is not needed. Nothing is read from a peer that was retired.
     pub fn opened(&mut self, peer: KernelId, side: Side, protocol: Protocol) -> Option<ConnId> {
-        let refusal = self.kernel.refusal_of_retired(peer).filter(|_| side == Side::Accepted);
+        let refusal = self.kernel.history().refusal_of_retired(peer).filter(|_| side == Side::Accepted);
         if !self.roster.contains(&peer) && refusal.is_none() {
             return None;
         }
@@ -44,7 +44,7 @@ impl Engine {
                 self.kernel.set_dialled(peer, true);
                 self.muster.iter_mut().for_each(|muster| muster.note_dial(peer, true));
                 // A muster opens no link to the many members that the kernel has no business with.
-                let only_asks = self.kernel.want(peer) == Want::Nothing && self.kernel.is_running();
+                let only_asks = self.kernel.want(peer) == Want::Nothing && self.kernel.history().is_running();
                 let ours = self.greet(conn, peer, link.base_window_bytes(), only_asks);
                 if only_asks { Stage::Asked } else { Stage::Dialled(ours) }
             }
@@ -68,7 +68,7 @@ impl Engine {
     /// Whether the kernel would take a link to the peer, and has no connection with it.
     pub fn could_link_to(&self, peer: KernelId) -> bool {
         let has_none = self.peers.get(&peer).is_none_or(|state| state.conns.is_empty());
-        has_none && self.kernel.would_connect(peer)
+        has_none && self.kernel.history().would_connect(peer)
     }
 
     pub fn dial_failed(&mut self, peer: KernelId, why: String) {
@@ -96,7 +96,7 @@ impl Engine {
         hello.probe |= only_asks;
         self.serial.number += 1;
         let greeting = Greeting { hello, serial: self.serial, window_bytes };
-        if self.kernel.unbound().is_some_and(|unbound| unbound.contains(&peer)) {
+        if self.kernel.history().unbound().is_some_and(|unbound| unbound.contains(&peer)) {
             self.unsealed.push((conn, Message::Reserve));
         }
         self.unsealed.push((conn, Message::Greeting(greeting)));
@@ -112,7 +112,7 @@ impl Engine {
             Stage::Dialled(ours) => ours,
             Stage::Asked => {
                 let verdict = self.kernel_mut().judge_hello(peer, theirs.hello);
-                self.note_answer(peer, theirs.hello, verdict)?;
+                self.note_answer(peer, theirs.hello, verdict.map(drop))?;
                 return Err(Closing::Mustered);
             }
             _ if self.loses(peer, &theirs) => {

@@ -112,7 +112,7 @@ impl Engine {
         for peer in changed {
             self.close_all(peer, "the peer has left the roster");
             match &mut self.muster {
-                Some(muster) if self.kernel.would_connect(peer) => muster.add(peer),
+                Some(muster) if self.kernel.history().would_connect(peer) => muster.add(peer),
                 Some(muster) => muster.strike_off(peer),
                 None => {}
             }

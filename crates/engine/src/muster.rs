@@ -133,7 +133,7 @@ impl Engine {
     }
 
     pub(crate) fn begin_muster(&mut self) {
-        let witnesses = self.kernel.witnesses();
+        let witnesses = self.kernel.history().witnesses();
         self.muster = (!witnesses.is_empty()).then(|| Muster::new(self.now_us, &witnesses));
         for (rank, peer) in (0..).zip(witnesses) {
             self.read_want(peer);
@@ -144,8 +144,9 @@ impl Engine {
 
     pub(crate) fn advance_muster(&mut self) {
         let has_connection = |peer| self.peers.get(&peer).is_some_and(|state| !state.conns.is_empty());
-        let is_over =
-            |muster: &mut Muster| muster.advance(self.now_us, has_connection) || !self.kernel.is_running();
+        let is_over = |muster: &mut Muster| {
+            muster.advance(self.now_us, has_connection) || !self.kernel.history().is_running()
+        };
         let Some(muster) = self.muster.take_if(is_over) else { return };
         self.give_marks();
         for held in muster.held {

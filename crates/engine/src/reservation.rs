@@ -81,7 +81,7 @@ impl Engine {
     }
 
     pub(crate) fn advance_reserving(&mut self) {
-        let Some(unbound) = self.kernel.unbound() else {
+        let Some(unbound) = self.kernel.history().unbound() else {
             if self.reserving.ends_at_us().is_some() {
                 self.reserving = Reserving::NotYet;
                 self.give_marks();
@@ -119,7 +119,7 @@ impl Engine {
 
     pub(crate) fn is_reserving(&self) -> bool {
         match self.reserving {
-            Reserving::NotYet => self.kernel.unbound().is_some(),
+            Reserving::NotYet => self.kernel.history().unbound().is_some(),
             Reserving::Until { .. } => true,
             Reserving::Done => false,
         }

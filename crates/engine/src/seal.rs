@@ -63,7 +63,7 @@ impl Engine {
     /// Lets out what was withheld.
     pub(crate) fn give_marks(&mut self) {
         for peer in Vec::from_iter(self.peers.keys().copied()) {
-            if let Some(conn) = self.read_want(peer).filter(|_| self.kernel.would_connect(peer)) {
+            if let Some(conn) = self.read_want(peer).filter(|_| self.kernel.history().would_connect(peer)) {
                 self.unsealed
                     .extend(self.sessions[&conn].held_ack.take().map(|ack| (conn, Message::Ack(ack))));
                 self.visit(conn);

@@ -4,20 +4,19 @@
 
 use vatkeep_abi::{Code, Vm};
 use vatkeep_wire::{
-    Incarnation, KernelId,
+    KernelId,
     record::{self, Change},
 };
 
 use crate::{
     Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
-    admin::Mode,
     clients::ClientPart,
     clock::Clock,
     commit::Log,
     graph::Graph,
-    peers::succeed,
+    history::History,
     secrets::Secrets,
-    state::{Backing, Branch, FORMAT, Identity, Ids, META_KEY, Meta, TABLES, Tables, all_tables},
+    state::{Backing, FORMAT, HistoryTables, Ids, META_KEY, Meta, TABLES, Tables, all_tables},
     timers::Timers,
     vats::VatPart,
     waits::Waits,
@@ -26,6 +25,7 @@ use crate::{
 /// A kernel that is reading its log.
 pub struct Recovery {
     db: Tables,
+    history: HistoryTables,
     graph: Graph,
     log: Log,
     vats: VatPart,
@@ -64,8 +64,9 @@ impl Recovery {
         let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
         let (vats, clients, timers) =
             (VatPart::new(vm, &backing), ClientPart::new(&backing), Timers::new(&backing));
+        let history = HistoryTables::new(&backing);
         let log = Log::new(backing, limits.checkpoint_bytes);
-        Self { db, graph, log, vats, clients, timers, limits, boot, machine: None, secrets, meta }
+        Self { db, history, graph, log, vats, clients, timers, limits, boot, machine: None, secrets, meta }
     }
 
     /// Lets spans count the time since the last boot, if that had the same clock. Read `machine` just after `boot.now`.
@@ -119,25 +120,21 @@ impl Recovery {
             *table.rows_mut() = *rows;
         }
         self.timers.note_saved(meta.uptime_ms);
-        let Self { mut db, graph, log, vats, clients, timers, limits, boot, machine, mut secrets, .. } = self;
-        let is_first =
-            db.identity.get(&0).is_none() && boot.start == Start::NewIncarnation { after: Incarnation(0) };
-        let mut identity = match (db.identity.get(&0), boot.start) {
-            (Some(identity), _) if identity.id != boot.id => return Err(BootError::WrongKernel(identity.id)),
-            (Some(identity), _) => identity.clone(),
-            (None, Start::NewIncarnation { .. }) => Identity {
-                id: boot.id,
-                incarnation: Incarnation(0),
-                secret: secrets.random_bytes(),
-                mode: Mode::Running,
-            },
-            (None, _) => return Err(BootError::Empty),
-        };
-        if let Start::NewIncarnation { after } = boot.start {
-            identity.incarnation =
-                succeed(&mut db, identity.incarnation.max(after), boot.now.wall, &mut secrets);
-        }
-        db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
+        let Self {
+            mut db,
+            history,
+            graph,
+            log,
+            vats,
+            clients,
+            timers,
+            limits,
+            boot,
+            machine,
+            mut secrets,
+            ..
+        } = self;
+        let history = History::load(history, &boot, roster, &mut secrets)?;
         let mut last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
@@ -150,7 +147,7 @@ impl Recovery {
             stopwatch: Default::default(),
             waits: Waits::new(log.backing()),
             limits,
-            identity,
+            history,
             ids: Ids::after(meta.last_id, log.backing()),
             meta: meta.clone(),
             db,
@@ -169,61 +166,47 @@ impl Recovery {
             outputs: Default::default(),
             counters: Default::default(),
         };
-        kernel.db.peers.keep_resident(&Default::default());
         kernel.db.pairs.keep_resident(&Default::default());
-        kernel.db.disputes.keep_resident(&Default::default());
-        kernel.db.identity.keep_resident(&Default::default());
         kernel.db.anchor.keep_resident(&Default::default());
-        kernel.db.given.keep_resident(&Default::default());
-        kernel.db.history.keep_resident(&Default::default());
-        kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
         kernel.load_turned_away();
         kernel.db.installs.keep_resident(&Default::default());
         kernel.with_vats(|vats| vats.load(&meta));
-        kernel.load_peers(roster);
+        kernel.load_peers();
         kernel.resume_canvass();
         kernel.recall_room();
-        kernel.start(boot.start, is_first);
+        kernel.start(boot.start);
         kernel.with_clients(|clients| clients.load(stored_format));
         Ok(kernel)
     }
 }
 
 impl Kernel {
-    /// Begins a branch of history.
-    fn start(&mut self, start: Start, is_first: bool) {
-        let branch = Branch { id: self.secrets.new_branch(&self.identity), start: self.meta.position };
-        self.secrets.branches.push(branch);
-        self.db.branches.create(self.secrets.branch(), branch);
+    fn start(&mut self, start: Start) {
+        let (last_id, is_new) = (self.ids.last(), matches!(start, Start::NewIncarnation { .. }));
+        self.with_history(|history| history.begin_branch(start, last_id));
         if start != Start::Resume {
-            // Never zero, and far above any incarnation's number.
-            let mark = self.secrets.random() >> 2 | 1 << 62;
-            self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
-            self.db.history.put(1, self.ids.last());
             self.with_vats(|vats| vats.raise_alarms_of_a_restore());
         }
-        self.stop_old_code(matches!(start, Start::NewIncarnation { .. }));
-        match start {
-            Start::Resume if self.is_running() => {}
-            Start::Resume | Start::Copied => self.await_confirmation(),
-            Start::NewIncarnation { .. } => {
-                self.peers.succession.is_new = true;
-                self.set_mode(Mode::Running);
-                self.end_every_pair(Code::PeerRestarted { state_lost: true });
-                self.record_action(format!("begin incarnation {}", self.identity.incarnation));
-            }
+        self.stop_old_code(is_new);
+        self.with_history(|history| history.start(start));
+        if is_new {
+            self.end_every_pair(Code::PeerRestarted { state_lost: true });
+            self.record_action(format!("begin incarnation {}", self.history.incarnation()));
         }
-        if let Mode::Fenced { by } = self.identity.mode {
-            self.fence(by);
-        }
-        self.weigh_disputes();
         self.with_vats(|vats| vats.begin_to_reject_restarted());
     }
 
-    pub(crate) fn set_mode(&mut self, mode: Mode) {
-        self.identity.mode = mode;
-        self.db.identity.put(0, self.identity.clone());
+    /// Names the last record before this boot: its branch, then its position.
+    pub fn booted_from(&self) -> u128 {
+        let [.., last, this] = self.secrets.branches[..] else { return 0 };
+        u128::from(last.id) << 64 | u128::from(this.start)
+    }
+
+    /// From now on each secret and random number is drawn from `entropy` as it is made. Otherwise they follow from
+    /// [`crate::Boot::entropy`], so that a simulation repeats.
+    pub fn set_entropy(&mut self, entropy: fn() -> [u8; 16]) {
+        self.secrets.set_entropy(entropy);
     }
 }

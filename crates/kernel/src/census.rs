@@ -44,7 +44,11 @@ impl Kernel {
             Plant::ExtraExport => {
                 let id = self.new_object(Kind::Broken(vatkeep_abi::Code::Revoked));
                 let born = self.secrets.branch();
-                self.add_export(pair, self.export_name(id, born), ExportRow { mention: 0, born });
+                self.add_export(
+                    pair,
+                    self.past().export_name(&self.secrets, id, born),
+                    ExportRow { mention: 0, born },
+                );
             }
             Plant::MissingImport => {
                 let keys =

@@ -21,11 +21,11 @@ mod clock;
 mod commit;
 mod cycles;
 mod graph;
+mod history;
 mod jobs;
 mod limits;
 mod mail;
 mod operate;
-mod past;
 mod peers;
 mod policy;
 mod room;
@@ -40,15 +40,16 @@ mod waits;
 use vatkeep_abi::Time;
 
 use crate::{
-    past::Past,
+    history::Past,
     policy::Policy,
-    state::{Identity, Meta, Tables},
+    state::{Meta, Tables},
     waits::{Probing, Waits},
 };
 
 pub use api::*;
 pub use boot::Recovery;
 pub use clock::MachineTime;
+pub use history::History;
 pub use limits::Limits;
 pub use schedule::{Meter, Pace};
 pub use vatkeep_requests::*;
@@ -56,7 +57,7 @@ pub use vatkeep_requests::*;
 /// Not `Send`: make it on the thread that runs it.
 pub struct Kernel {
     limits: Limits,
-    identity: Identity,
+    history: History,
     meta: Meta,
     ids: state::Ids,
     db: Tables,
@@ -81,12 +82,16 @@ pub struct Kernel {
 }
 
 impl Kernel {
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
     fn wall(&self) -> Time {
         self.clock.now.wall
     }
 
-    pub fn is_running(&self) -> bool {
-        self.identity.mode == admin::Mode::Running
+    fn is_running(&self) -> bool {
+        self.history.is_running()
     }
 
     fn alarm(&mut self, text: String) {
@@ -100,7 +105,7 @@ impl Kernel {
     }
 
     fn past(&self) -> Past<'_> {
-        Past::new(&self.identity, &self.db)
+        Past::new(&self.history)
     }
 }
 

@@ -122,6 +122,10 @@ pub(crate) struct ToClients {
 /// For work that runs alone.
 pub(crate) enum ToKernel {
     Job(Work),
+    /// The kernel has been fenced, and must be cut off from everyone.
+    Fence,
+    /// What it wants of any member may have changed.
+    NewMode,
     /// The promise has begun to wait for something older than itself.
     Waits(PromiseId),
     /// Part of a trace has come by this pair. `behind` are the kernels that it passed before, its author first.

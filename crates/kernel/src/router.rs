@@ -1,6 +1,6 @@
 //! Handing each input and each step to its owner, and delivering the [mail](crate::mail) between them.
 
-use vatkeep_wire::Token;
+use vatkeep_wire::{KernelId, Token};
 
 use crate::{
     Errand, ErrandId, Kernel, Now, Request, RequestId,
@@ -8,6 +8,7 @@ use crate::{
     clients::ClientStep,
     cycles::{Advance, CollectorStep},
     graph::By,
+    history::HistoryStep,
     mail::{ToKernel, ToPairs},
     schedule::Source,
     state::{Borrower, SequelStage, Timer},
@@ -29,6 +30,13 @@ impl Kernel {
     #[inline]
     pub(crate) fn with_clients<T>(&mut self, act: impl FnOnce(&mut ClientStep<'_>) -> T) -> T {
         let result = act(&mut ClientStep::of(self));
+        self.deliver_mail();
+        result
+    }
+
+    #[inline]
+    pub(crate) fn with_history<T>(&mut self, act: impl FnOnce(&mut HistoryStep<'_>) -> T) -> T {
+        let result = act(&mut HistoryStep::of(self));
         self.deliver_mail();
         result
     }
@@ -62,6 +70,11 @@ impl Kernel {
         } else if let Some(mail) = self.mail.kernel.pop_front() {
             match mail {
                 ToKernel::Job(work) => self.add_job(work),
+                ToKernel::Fence => {
+                    self.close_every_link();
+                    ClientStep::of(self).refuse_open_requests();
+                }
+                ToKernel::NewMode => self.announce_every_member(),
                 ToKernel::Waits(promise) => CollectorStep::of(self).note_new_wait(promise),
                 ToKernel::Trace { pair, ahead, behind, trace } => {
                     CollectorStep::of(self).take_trace(pair, &ahead, behind, trace)
@@ -297,6 +310,16 @@ impl Kernel {
             Request::Admin(command) => self.command(id, *command),
             request => self.with_clients(|clients| clients.request(id, request)),
         }
+    }
+
+    /// Has a new incarnation dial every member, so that it learns soon if its number is too low.
+    pub fn greet_every_member(&mut self) {
+        self.with_history(|history| history.greet_every_member());
+    }
+
+    /// With `Some`, only these of the [unbound](crate::History::unbound) members are wanted for now. Returns what was last set.
+    pub fn set_holdouts(&mut self, holdouts: Option<Vec<KernelId>>) -> Option<Vec<KernelId>> {
+        self.with_history(|history| history.set_holdouts(holdouts))
     }
 
     /// The client has gone. Its call carries on.

@@ -62,7 +62,7 @@ impl View<'_> {
             let cause = link.last_error.as_ref().map(|why| format!(" ({why})"));
             given_up(&link.name) + &cause.unwrap_or_default()
         }));
-        let dispute = self.running.and_then(|running| running.engine.kernel().dispute());
+        let dispute = self.running.and_then(|running| running.engine.kernel().history().dispute());
         alarms.extend(dispute.map(|(peer, later)| {
             format!(
                 "{} says, with no proof, that it knows a later incarnation of this kernel, {later}, and refuses this \

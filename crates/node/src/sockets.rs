@@ -128,8 +128,8 @@ impl Sockets {
 
     pub fn adopt(&mut self, engine: &mut Engine, connection: Connection, side: Side) {
         // The roster may have changed during the handshake. A withdrawn key gets in only where the engine will refuse it.
-        let is_refused =
-            side == Side::Accepted && engine.kernel().refusal_of_retired(connection.member).is_some();
+        let is_refused = side == Side::Accepted
+            && engine.kernel().history().refusal_of_retired(connection.member).is_some();
         if !is_refused && self.shared.members().owner(connection.key) != Some(connection.member) {
             return;
         }

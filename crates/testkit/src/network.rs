@@ -222,8 +222,9 @@ impl Network {
         });
         // What a copied store still waits for, and whether it still only probes.
         let progress = |network: &mut Self| {
-            [a, b]
-                .map(|kernel| (network.running(kernel).status().mode, network.running(kernel).only_probes()))
+            [a, b].map(|kernel| {
+                (network.running(kernel).status().mode, network.running(kernel).history().only_probes())
+            })
         };
         let before = progress(self);
         let first = self.input(a).connect(b.id(), hellos[0], hellos[1], Protocol::NEWEST);

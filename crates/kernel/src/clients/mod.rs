@@ -26,8 +26,8 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::{Graph, Way, undeliverable},
+    history::Past,
     mail::Mail,
-    past::Past,
     peers::Peers,
     policy::{Class, Policy, Pressure},
     secrets::Secrets,
@@ -118,7 +118,7 @@ impl<'a> ClientStep<'a> {
             mail,
             ..
         } = kernel;
-        let past = Past::new(&kernel.identity, &kernel.db);
+        let past = Past::new(&kernel.history);
         Self {
             clients,
             db,

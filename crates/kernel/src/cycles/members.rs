@@ -185,7 +185,7 @@ impl CollectorStep<'_> {
     pub(super) fn introduce(&mut self, members: &mut Members, named_by: Place, party: Party) -> bool {
         let source = members.all[named_by].pair;
         let is_new = members.spokesman(named_by, party).is_none()
-            && self.peers.is_member(party.id)
+            && self.past.is_member(party.id)
             && self.peers.find(party).is_none()
             && members.introduced.insert((party, source));
         if is_new {

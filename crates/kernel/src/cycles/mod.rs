@@ -27,8 +27,8 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::{Graph, Quarry, Watch},
+    history::Past,
     mail::{Mail, ToPairs},
-    past::Past,
     peers::{PairRows, Peers},
     schedule::Source,
     secrets::Secrets,
@@ -190,7 +190,7 @@ impl Probing for CollectorStep<'_> {
 impl<'a> CollectorStep<'a> {
     pub fn of(kernel: &'a mut Kernel) -> Self {
         let Kernel { cycles, limits, clock, log, peers, graph, secrets, waits, counters, mail, .. } = kernel;
-        let (past, pair_rows) = (Past::new(&kernel.identity, &kernel.db), PairRows::new(&kernel.db));
+        let (past, pair_rows) = (Past::new(&kernel.history), PairRows::new(&kernel.db));
         let vat_reader = kernel.vats.reader();
         Self {
             cycles,

@@ -295,7 +295,7 @@ impl Kernel {
             let (row, (entry, target, value)) =
                 (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
             let going = filling.offer(*id, || {
-                let (own, value) = (self.identity.id, value.filter(|_| export));
+                let (own, value) = (self.history.id(), value.filter(|_| export));
                 let refs = value.iter().flat_map(|value| &value.refs);
                 Some(DeadLetter {
                     id: *id,

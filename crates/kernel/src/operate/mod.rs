@@ -137,7 +137,7 @@ impl Kernel {
     fn obey(&mut self, id: RequestId, command: &Command) -> Result<Option<Answer>, AdminError> {
         let answer = match *command {
             // A retirement is never refused, and may be what ends a false fence.
-            Command::RetirePeer { peer } if peer != self.identity.id => {
+            Command::RetirePeer { peer } if peer != self.history.id() => {
                 self.retire(peer);
                 self.record_action(format!("retire peer {peer}"));
                 Answer::Done

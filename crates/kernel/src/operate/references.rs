@@ -38,7 +38,11 @@ impl Kernel {
                 let row = &self.peers[import.pair].row;
                 (row.peer, row.incarnation, import.export)
             }
-            (_, born) => (self.identity.id, self.identity.incarnation, self.export_name(id, born)),
+            (_, born) => (
+                self.history.id(),
+                self.history.incarnation(),
+                self.past().export_name(&self.secrets, id, born),
+            ),
         };
         Name { home, incarnation, number: export.number, tag: export.tag }
     }

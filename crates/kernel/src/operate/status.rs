@@ -54,9 +54,9 @@ impl Kernel {
         let backlog = inbound_entries + connected().map(|pair| pair.outbox().entries).sum::<u64>();
         let per_s = self.drain_rate();
         Status {
-            id: self.identity.id,
-            incarnation: self.identity.incarnation,
-            mode: self.mode(),
+            id: self.history.id(),
+            incarnation: self.history.incarnation(),
+            mode: self.history.mode(),
             vats: self.vats.by_name.len() as u64,
             rows,
             queued: self.vats.all.iter().map(|vat| vat.queue().entries).sum(),
@@ -100,20 +100,15 @@ impl Kernel {
         peers
     }
 
-    /// Those that this kernel has retired.
-    pub fn retired_peers(&self) -> Vec<KernelId> {
-        self.peers.by_id.iter().filter(|(_, peer)| peer.row.retired).map(|(id, _)| *id).collect()
-    }
-
     fn describe_peer(&self, id: KernelId, peer: &Peer) -> PeerInfo {
         let sum = |figure: fn(&Pair) -> u64| peer.pairs().map(|pair| figure(&self.peers[pair])).sum();
         let live = peer.live.map(|pair| &self.peers[pair]);
         let of_live = |figure: fn(&Pair) -> u64| live.map_or(0, figure);
         PeerInfo {
             id,
-            incarnation: peer.row.latest,
+            incarnation: self.history.members().latest(id),
             connected: live.is_some_and(|pair| pair.link.is_some()),
-            retired: peer.row.retired,
+            retired: self.history.members().is_retired(id),
             want: self.want_if_member(id),
             sent: of_live(|pair| pair.row.sent),
             acknowledged: of_live(|pair| pair.row.acknowledged),

@@ -21,6 +21,7 @@ use super::Peers;
 use crate::{
     Kernel,
     admin::JobInfo,
+    history::Members,
     state::{EndStep, PairId, Work},
 };
 
@@ -91,10 +92,9 @@ impl Canvass {
 
 impl Peers {
     /// Whether we may yet take an entry from the member. One that has left the roster keeps its tables, and may return.
-    fn may_hear_from(&self, member: KernelId) -> bool {
-        let Some(peer) = self.by_id.get(&member) else { return self.roster.contains(&member) };
-        let has_parted = peer.row.retired || peer.retired_us_as == Some(peer.row.latest);
-        !has_parted && (peer.live.is_some() || self.roster.contains(&member))
+    fn may_hear_from(&self, members: &Members, member: KernelId) -> bool {
+        let has_parted = members.is_retired(member) || members.has_retired_us(member, members.latest(member));
+        !has_parted && (self.live(member).is_some() || members.roster().contains(&member))
     }
 }
 
@@ -121,8 +121,11 @@ impl Kernel {
         peers.canvass.heard.clear();
         peers.canvass.heard_before = heard_before;
         let tied = peers.by_id.iter().filter(|(_, peer)| peer.live.is_some()).map(|(id, _)| id);
-        let members: BTreeSet<_> =
-            tied.chain(&peers.roster).copied().chain(peers.canvass.unheard_for(None)).collect();
+        let members: BTreeSet<_> = tied
+            .chain(self.history.members().roster())
+            .copied()
+            .chain(peers.canvass.unheard_for(None))
+            .collect();
         self.canvass(members.into_iter().collect());
     }
 
@@ -130,12 +133,12 @@ impl Kernel {
     /// has retired us is not excused: it still runs, and its outboxes may hold what it has handed on.
     pub(super) fn canvass(&mut self, members: Vec<KernelId>) {
         self.review_questions();
-        let Peers { canvass, by_id, .. } = &mut self.peers;
+        let canvass = &mut self.peers.canvass;
         if canvass.kept.is_empty() {
             return;
         }
         canvass.unheard.extend(members.iter().map(|member| ((*member, None), None)));
-        canvass.unheard.retain(|(member, _), _| !by_id.get(member).is_some_and(|peer| peer.row.retired));
+        canvass.unheard.retain(|(member, _), _| !self.history.members().is_retired(*member));
         members.iter().for_each(|member| self.ask_member(*member, None));
         self.peers.announced.extend(members);
         let canvass = &mut self.peers.canvass;
@@ -175,7 +178,7 @@ impl Kernel {
         if last.is_some_and(|(asked, number)| asked == pair && number >= link.first) {
             return; // The last question has yet to arrive.
         }
-        let retired = peers.by_id.iter().filter(|(_, peer)| peer.row.retired).map(|(id, _)| *id);
+        let retired = self.history.retired_peers().into_iter();
         let canvass = match behalf {
             None => wire::Canvass::Own { retired: retired.collect() },
             Some(asker) => wire::Canvass::For(peers[asker].party()),
@@ -240,7 +243,7 @@ impl Kernel {
     pub(super) fn take_question(&mut self, asker: PairId, question: u64, canvass: &wire::Canvass) {
         match *canvass {
             wire::Canvass::Own { ref retired } => {
-                let is_open = |it: &KernelId| self.peers.may_hear_from(*it);
+                let is_open = |it: &KernelId| self.peers.may_hear_from(self.history.members(), *it);
                 let retired = retired.iter().copied().filter(is_open).collect();
                 match self.peers.canvass.passed_on.get_mut(&asker) {
                     Some(earlier) => earlier.next = Some((question, retired)),
@@ -249,7 +252,7 @@ impl Kernel {
             }
             // It holds nothing for us, and a peer could invent any number of such.
             wire::Canvass::For(Party { id, .. })
-                if !self.peers.by_id.contains_key(&id) && !self.peers.roster.contains(&id) =>
+                if !self.peers.by_id.contains_key(&id) && !self.history.members().roster().contains(&id) =>
             {
                 self.send(asker, &Entry::Canvassed { question, heard: Vec::new() });
             }
@@ -266,13 +269,15 @@ impl Kernel {
     /// Whether every reference to that incarnation's objects is broken here, or will be as it arrives.
     fn has_done_with(&self, party: Party) -> bool {
         let Party { id, incarnation } = party;
-        self.has_retired_us(id, incarnation)
-            || self.latest_incarnation(id) > incarnation
-            || !self.peers.is_member(id) && self.peers.live(id).is_none()
+        self.history.members().has_retired_us(id, incarnation)
+            || self.history.members().latest(id) > incarnation
+            || !self.history.members().is_member(id) && self.peers.live(id).is_none()
     }
 
     fn pass_question_on(&mut self, asker: PairId, question: u64, retired: BTreeSet<KernelId>) {
-        let retired = Vec::from_iter(retired.into_iter().filter(|it| self.peers.may_hear_from(*it)));
+        let retired = Vec::from_iter(
+            retired.into_iter().filter(|it| self.peers.may_hear_from(self.history.members(), *it)),
+        );
         if retired.is_empty() {
             return self.answer_after_claims((asker, None), question, Vec::new());
         }
@@ -296,7 +301,9 @@ impl Kernel {
         let mut unheard = std::mem::take(&mut self.peers.canvass.unheard);
         let peers = &mut self.peers;
         unheard.retain(|&(member, behalf), _| {
-            let is_awaited = behalf.is_none_or(|it| !peers[it].has_ended() && peers.may_hear_from(member));
+            let is_awaited = behalf.is_none_or(|it| {
+                !peers[it].has_ended() && peers.may_hear_from(self.history.members(), member)
+            });
             peers.announced.extend((!is_awaited).then_some(member));
             is_awaited
         });

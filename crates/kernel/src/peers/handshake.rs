@@ -1,9 +1,6 @@
-//! Handshakes: meeting incarnations, resuming streams, and noticing stores that went back in time.
+//! Handshakes: meeting incarnations and resuming streams.
 //!
-//! A handshake is checked in full before it changes anything, except that true evidence of our own rollback fences
-//! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
-
-use std::cmp::Reverse;
+//! The [history](crate::history) judges the peer's hello first. A handshake is checked in full before it changes any pair.
 
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::Party};
@@ -11,10 +8,8 @@ use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::P
 use super::Link;
 use crate::{
     Kernel, LinkError, Output,
-    admin::Mode,
-    clients::ClientStep,
-    secrets::MarkCheck,
-    state::{Given, PairId, PairRow, Standing},
+    history::{HistoryStep, Verdict},
+    state::{Given, PairId, Standing},
 };
 
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
@@ -33,32 +28,7 @@ impl Kernel {
     pub fn greet(&mut self, peer: KernelId) -> Hello {
         // The peer must be checked against every acknowledgement that we will act on.
         self.peers.live(peer).into_iter().for_each(|pair| self.save_acknowledgement(pair));
-        let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
-        let shown = row.filter(|row| row.mark.is_some()).or_else(|| self.ended_pair_to_show(peer));
-        Hello {
-            incarnation: self.identity.incarnation,
-            knows: shown.map_or(self.latest_incarnation(peer), |row| row.incarnation),
-            received: row.map_or(0, |row| row.received),
-            acknowledged: row.map_or(0, |row| row.acknowledged),
-            mark: shown.and_then(|row| row.mark),
-            probe: self.only_probes(),
-        }
-    }
-
-    /// Until the live pair has a mark, the peer may not have read our greeting, so it is shown the newest mark of an ended
-    /// one. That shows it that it has been rolled back, or has a predecessor [that it may not know of](Self::check_predecessor).
-    ///
-    /// The predecessor itself must be told whom we know, and a store that awaits confirmation must say so.
-    fn ended_pair_to_show(&self, peer: KernelId) -> Option<&PairRow> {
-        let known = self.peers.by_id.get(&peer)?;
-        let rows = self.peers.pairs.iter().map(|pair| &pair.row);
-        let newest =
-            rows.filter(|row| row.peer == peer && row.mark.is_some()).max_by_key(|row| row.incarnation);
-        newest.filter(|row| row.incarnation == known.row.latest || self.is_running() && !known.was_ended_one)
-    }
-
-    pub(super) fn latest_incarnation(&self, peer: KernelId) -> Incarnation {
-        self.peers.by_id.get(&peer).map(|peer| peer.row.latest).unwrap_or_default()
+        self.history.greet(&self.peers, peer)
     }
 
     /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
@@ -69,18 +39,18 @@ impl Kernel {
         theirs: Hello,
         protocol: Protocol,
     ) -> Result<(), LinkError> {
-        self.judge_hello(peer, theirs)?;
+        let is_later = self.judge_hello(peer, theirs)?;
         let their_received = self.check_streams(peer, ours, theirs)?;
-        if !self.weigh_hello(peer, ours, theirs) {
+        if !self.with_history(|history| history.weigh_hello(peer, ours, theirs)) {
             return Err(LinkError::Probe);
         }
         if self.speaks_an_earlier_version(Party { id: peer, incarnation: theirs.incarnation }, protocol) {
             return Err(LinkError::PeerRolledBack);
         }
-        if theirs.incarnation != self.latest_incarnation(peer) && !self.charge_incarnation(peer) {
-            return Err(LinkError::Violation("it has begun too many incarnations, and must wait".to_owned()));
+        if is_later && !self.charge_incarnation(peer) {
+            return violation("it has begun too many incarnations, and must wait");
         }
-        self.drop_dispute(peer);
+        self.with_history(|history| history.drop_dispute(peer));
         self.settle_onward(peer);
         self.disconnect(peer);
         let heard_at = self.meta.position;
@@ -118,61 +88,28 @@ impl Kernel {
         Ok(())
     }
 
-    /// The members that may have seen more of this incarnation than its store has, the last to be given a mark first.
-    /// That includes those which the store has never met.
-    pub fn witnesses(&mut self) -> Vec<KernelId> {
-        if !self.is_running() || self.peers.succession.is_new {
-            return Vec::new();
+    /// Heeds what a hello shows of the two kernels' histories, and opens no link. Returns whether it is from a new incarnation.
+    pub fn judge_hello(&mut self, peer: KernelId, theirs: Hello) -> Result<bool, LinkError> {
+        match self.with_history(|history| history.judge(peer, theirs)) {
+            Verdict::Latest => Ok(false),
+            Verdict::Later => Ok(true),
+            Verdict::Refused(error) => Err(error),
         }
-        let mut members =
-            Vec::from_iter(self.peers.roster.iter().copied().filter(|it| self.peers.is_member(*it)));
-        members.sort_by_cached_key(|peer| Reverse(self.db.given.get(peer).and_then(Given::newest)));
-        members
     }
 
-    /// Heeds what a hello shows of the two kernels' histories. It opens no link.
-    pub fn judge_hello(&mut self, peer: KernelId, theirs: Hello) -> Result<(), LinkError> {
-        self.peers.succession.ungreeted.remove(&peer);
-        if matches!(self.identity.mode, Mode::Fenced { .. }) {
-            return Err(LinkError::Fenced);
+    /// A batch has come that we may not take until its sender runs. That may be a copied store, which waits for us, so we
+    /// save its mark, and show that in a new handshake.
+    pub(super) fn be_bound(&mut self, id: PairId, mark: Mark) -> Result<(), LinkError> {
+        if self.peers[id].link.as_ref().is_some_and(|link| link.shown_branch == Some(mark.branch)) {
+            return Ok(());
         }
-        if !self.peers.is_member(peer) {
-            return Err(LinkError::Stranger);
-        }
-        if theirs.incarnation == Incarnation(0) {
-            return violation("its hello names no incarnation");
-        }
-        if let Some(known) = self.peers.by_id.get_mut(&peer) {
-            known.was_ended_one = theirs.incarnation < known.row.latest;
-        }
-        if theirs.knows > self.identity.incarnation {
-            return Err(self.hear_of_successor(peer, theirs));
-        }
-        self.check_predecessor(peer, theirs)?;
-        let knows_us = theirs.knows == self.identity.incarnation;
-        let given = self.peers.link(peer).map(|link| &link.given).or(self.db.given.get(&peer)).cloned();
-        match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(peer, mark, given.as_ref())) {
-            Some(MarkCheck::Forged) => return violation("it handed back a mark that we never made"),
-            Some(MarkCheck::OutsideHistory) => {
-                self.set_mode(Mode::Fenced { by: peer });
-                self.fence(peer);
-                return Err(LinkError::Fenced);
-            }
-            Some(MarkCheck::InHistory) | None => {}
-        }
-        let known = self.latest_incarnation(peer);
-        if theirs.incarnation < known {
-            return Err(LinkError::EndedIncarnation { theirs: theirs.incarnation, known });
-        }
-        if self.has_retired_us(peer, theirs.incarnation) {
-            return Err(LinkError::HasRetiredUs);
-        }
-        Ok(())
+        self.pair_mut(id).save_mark(mark);
+        Err(LinkError::Probe)
     }
 
     /// Returns how much of our stream the peer has.
     fn check_streams(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
-        let knows_us = theirs.knows == self.identity.incarnation;
+        let knows_us = theirs.knows == self.history.incarnation();
         // The peer checks the mark that we greeted it with, so that must still be the newest.
         if ours != self.greet(peer) {
             return Err(LinkError::Stale);
@@ -208,7 +145,7 @@ impl Kernel {
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
         self.peers.by_id.values_mut().for_each(|source| _ = source.met_rumours.remove(&peer));
-        self.change_peer(peer, |row| row.latest = incarnation);
+        HistoryStep::of(self).meet(peer, incarnation);
         let entry = self.peers.by_id.entry(peer).or_default();
         entry.live = Some(id);
         entry.rumoured.retain(|other| *other != id);
@@ -238,20 +175,21 @@ impl Kernel {
         if let Some(pair) = self.peers.find(party) {
             return Ok(pair);
         }
-        if self.peers.by_id.get(&party.id).is_some_and(|peer| peer.row.retired)
-            || self.has_retired_us(party.id, party.incarnation)
+        if self.history.members().is_retired(party.id)
+            || self.history.members().has_retired_us(party.id, party.incarnation)
         {
             return Err(Code::PeerRetired);
         }
-        if !self.peers.is_member(party.id) {
+        if !self.history.members().is_member(party.id) {
             return Err(Code::NoSuchObject);
         }
-        if party.incarnation < self.latest_incarnation(party.id) {
+        if party.incarnation < self.history.members().latest(party.id) {
             return Err(STATE_LOST);
         }
         // A pair's row lasts for ever, so there is a limit to how many one peer's word can make.
         if let Some(source) = source {
-            let (most, source) = (SPARE_RUMOURS + 4 * self.peers.roster.len(), self.peers[source].row.peer);
+            let (most, source) =
+                (SPARE_RUMOURS + 4 * self.history.members().roster().len(), self.peers[source].row.peer);
             let source = self.peers.by_id.entry(source).or_default();
             let (count, most) = match source.met_rumours.entry(party.id).or_default() {
                 count if has_met && *count < MET_RUMOURS => (count, MET_RUMOURS),
@@ -294,7 +232,7 @@ impl Kernel {
         let link = pair.link.take().expect("it is connected");
         pair.row.left = pair.row.left.max(link.next - 1);
         pair.row.open = false;
-        self.db.given.put(peer, link.given);
+        HistoryStep::of(self).note_given(peer, link.given);
         self.peers.roll_call.note_link_closed(peer);
     }
 
@@ -302,7 +240,7 @@ impl Kernel {
     pub(super) fn give_mark(&self, id: PairId) -> Mark {
         let pair = &self.peers[id];
         let newest = pair.link.as_ref().and_then(|link| link.given.newest());
-        self.mark(pair.row.peer, newest.expect("its connection has been sealed"))
+        self.history.mark(&self.secrets, pair.row.peer, newest.expect("its connection has been sealed"))
     }
 
     pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {
@@ -312,15 +250,9 @@ impl Kernel {
         }
     }
 
-    /// Cuts a fenced kernel off from everyone.
-    pub(crate) fn fence(&mut self, by: KernelId) {
-        self.alarm(format!(
-            "fenced: peer {by} has seen history that this store lacks; bring the newer store or start a new incarnation"
-        ));
+    pub(crate) fn close_every_link(&mut self) {
         for peer in self.peers.by_id.keys().copied().collect::<Vec<_>>() {
             self.close_link(peer, LinkError::Fenced);
         }
-        self.announce_every_member();
-        ClientStep::of(self).refuse_open_requests();
     }
 }

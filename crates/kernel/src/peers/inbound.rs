@@ -226,7 +226,7 @@ impl Kernel {
             }
             Entry::Failed { receipt, method, error } => {
                 require(
-                    *receipt == self.receipt(pair, receipt.vat, receipt.label)
+                    *receipt == self.past().receipt(pair, receipt.vat, receipt.label)
                         && (receipt.vat as usize) < self.vats.all.len()
                         && method.len() <= MAX_METHOD_BYTES,
                     "it failed a call that we never made",

@@ -5,7 +5,6 @@
 
 mod account;
 mod canvass;
-mod confirmation;
 mod doubt;
 mod drainable;
 mod ending;
@@ -25,7 +24,6 @@ mod retirement;
 mod roll_call;
 mod rows;
 mod strays;
-mod succession;
 mod surcharges;
 mod tables;
 mod turned_away;
@@ -39,19 +37,18 @@ pub(crate) use account::ANSWERS_SHARE;
 pub(crate) use doubt::is_loss;
 pub(crate) use expiry::LEAST_PATIENCE_MS;
 use foldhash::fast::FixedState;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::{Ranges, Tally};
 pub(crate) use rows::PairRows;
-pub(crate) use succession::succeed;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
 use crate::{
     Kernel, Output, Want,
-    admin::Mode,
+    history::HistoryStep,
     schedule::Backlog,
-    state::{Given, Load, PairId, PairRow, PeerRow, Standing},
+    state::{Given, Load, PairId, PairRow, Standing},
 };
 
 /// What lasts only as long as one connection.
@@ -195,13 +192,8 @@ impl Pair {
 
 #[derive(Default)]
 pub(crate) struct Peer {
-    pub row: PeerRow,
     pub live: Option<PairId>,
     pub rumoured: Vec<PairId>,
-    /// The last of its incarnations to say that it has retired us.
-    retired_us_as: Option<Incarnation>,
-    /// Its last hello came from an incarnation that has ended.
-    was_ended_one: bool,
     /// How many unknown incarnations it has named since boot: of each home, those that it says it has met, and the rest.
     met_rumours: crate::Lookup<KernelId, usize>,
     rumours: usize,
@@ -218,11 +210,8 @@ impl Peer {
 pub(crate) struct Peers {
     pub pairs: Vec<Pair>,
     pub by_id: IndexMap<KernelId, Peer, FixedState>,
-    roster: IndexSet<KernelId, FixedState>,
-    round: confirmation::Round,
     canvass: canvass::Canvass,
     roll_call: roll_call::RollCall,
-    pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
     /// Where the scan for their promises has got to.
@@ -271,20 +260,16 @@ impl Peers {
         self[self.live(peer)?].link.as_ref()
     }
 
-    pub fn is_member(&self, peer: KernelId) -> bool {
-        self.roster.contains(&peer) && !self.by_id.get(&peer).is_some_and(|peer| peer.row.retired)
+    /// The marks of the peer's present connection.
+    pub fn given(&self, peer: KernelId) -> Option<&Given> {
+        self.link(peer).map(|link| &link.given)
     }
 }
 
 impl Kernel {
-    pub(crate) fn load_peers(&mut self, roster: &[KernelId]) {
+    pub(crate) fn load_peers(&mut self) {
         let peers = &mut self.peers;
-        self.db.peers.slice(&KernelId::default(), usize::MAX, |id, row| {
-            peers.by_id.entry(*id).or_default().row = *row
-        });
-        self.db.retired_us.slice(&KernelId::default(), usize::MAX, |id, by| {
-            peers.by_id.entry(*id).or_default().retired_us_as = Some(*by)
-        });
+        peers.by_id.extend(self.history.members().known().map(|id| (id, Peer::default())));
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
             let mut pair = Pair::new(row.clone());
             // If the disk was rolled back, a history that it has lost may have sent any of them.
@@ -315,7 +300,6 @@ impl Kernel {
         }
         self.load_drainable();
         self.peers.surcharges = surcharges::Surcharges::load(&mut self.db);
-        self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
         self.db.versions.keep_resident(&PairId(0));
         self.db.versions.slice(&PairId(0), usize::MAX, |id, number| {
             self.peers[*id].version = Protocol::ALL.into_iter().find(|it| *it as u8 == *number)
@@ -336,18 +320,14 @@ impl Kernel {
 
     /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
     pub fn set_roster(&mut self, roster: &[KernelId]) {
-        let roster: IndexSet<_, _> =
-            roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
-        let before = std::mem::replace(&mut self.peers.roster, roster);
-        let newcomers = Vec::from_iter(self.peers.roster.difference(&before).copied());
-        self.canvass(newcomers.clone());
-        self.await_newcomers(newcomers);
+        let newcomers = self.with_history(|history| history.set_roster(roster));
+        self.canvass(newcomers);
         self.peers.announced.extend(self.peers.by_id.keys());
     }
 
     /// What the kernel wants of any of them may have changed.
-    fn announce_every_member(&mut self) {
-        self.peers.announced.extend(self.peers.by_id.keys().chain(&self.peers.roster));
+    pub(crate) fn announce_every_member(&mut self) {
+        self.peers.announced.extend(self.peers.by_id.keys().chain(self.history.members().roster()));
     }
 
     /// A pair whose row is about to change.
@@ -396,12 +376,6 @@ impl Kernel {
         }
     }
 
-    fn change_peer(&mut self, id: KernelId, change: impl FnOnce(&mut PeerRow)) {
-        let row = &mut self.peers.by_id.entry(id).or_default().row;
-        change(row);
-        self.db.peers.put(id, *row);
-    }
-
     pub(crate) fn save_pairs(&mut self) {
         for id in std::mem::take(&mut self.peers.changed) {
             self.close_chunk(id);
@@ -412,9 +386,10 @@ impl Kernel {
                 link.sealed = Some(pair.row.sent);
                 let position = self.meta.position + 1;
                 link.given.note(position, self.secrets.nonce(position));
-                self.db.given.put(peer, link.given.from(link.heard_at));
+                let given = link.given.from(link.heard_at);
+                HistoryStep::of(self).note_given(peer, given);
             }
-            self.db.pairs.put(id, pair.row.clone());
+            self.db.pairs.put(id, self.peers[id].row.clone());
             self.peers.announced.push(peer);
         }
     }
@@ -437,22 +412,18 @@ impl Kernel {
         peers
     }
 
-    /// Whether there is any use in the peer's greeting us.
-    pub fn would_connect(&self, peer: KernelId) -> bool {
-        self.peers.is_member(peer) && !matches!(self.identity.mode, Mode::Fenced { .. })
+    /// Whether the member is to be dialled even if nothing is at stake with it.
+    pub fn has_yet_to_greet(&self, peer: KernelId) -> bool {
+        self.history.has_yet_to_greet(peer) || self.peers.canvass.awaits(peer)
     }
 
     pub fn want(&self, peer: KernelId) -> Want {
-        if self.peers.is_member(peer) { self.want_if_member(peer) } else { Want::Nothing }
+        if self.history.members().is_member(peer) { self.want_if_member(peer) } else { Want::Nothing }
     }
 
     pub(crate) fn want_if_member(&self, peer: KernelId) -> Want {
-        match &self.identity.mode {
-            Mode::Unconfirmed { waiting_for } if self.unbound().unwrap_or(waiting_for).contains(&peer) => {
-                return Want::Owed;
-            }
-            Mode::Unconfirmed { .. } | Mode::Fenced { .. } => return Want::Nothing,
-            Mode::Running => {}
+        if !self.is_running() {
+            return if self.history.awaits(peer) { Want::Owed } else { Want::Nothing };
         }
         let want = |id: PairId| {
             let Pair { row, checks, .. } = &self.peers[id];

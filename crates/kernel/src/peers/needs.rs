@@ -84,7 +84,7 @@ impl Kernel {
     /// For [`Self::take_handoff`]. Returns the object, if the kernel has it already.
     pub(crate) fn need_name(&mut self, name: Name) -> Option<Slot> {
         let export = Export { number: name.number, tag: name.tag };
-        let known = if (name.home, name.incarnation) == (self.identity.id, self.identity.incarnation) {
+        let known = if (name.home, name.incarnation) == (self.history.id(), self.history.incarnation()) {
             self.own_object(export).map(|(id, _)| id)
         } else {
             let home = self.peers.find(wire::trace::Party { id: name.home, incarnation: name.incarnation });
@@ -102,7 +102,7 @@ impl Kernel {
         let mut highest = 0;
         for reference in refs {
             if let Reference::Dormant { origin, .. } = reference
-                && origin.home == self.identity.id
+                && origin.home == self.history.id()
             {
                 self.graph.need(PromiseId(origin.number));
             }
@@ -119,12 +119,13 @@ impl Kernel {
                 known.or_else(|| has_strays.then(|| self.need_name(self.import_name(pair, export)))?)
             }
             Reference::Yours(Export { number, tag }) => {
-                let (home, incarnation) = (self.identity.id, self.identity.incarnation);
+                let (home, incarnation) = (self.history.id(), self.history.incarnation());
                 self.need_name(Name { home, incarnation, number, tag })
             }
             Reference::Third { name, .. } => self.need_name(name),
             Reference::Promise(passed) => {
-                let own = (passed.origin.home == self.identity.id).then_some(PromiseId(passed.origin.number));
+                let own =
+                    (passed.origin.home == self.history.id()).then_some(PromiseId(passed.origin.number));
                 let relay = self.db.relays.get(&(pair, passed.alias.0)).copied();
                 let known = [own, relay, self.db.passed.get(&(pair, passed.number)).copied()];
                 known.iter().flatten().for_each(|id| self.graph.need(*id));

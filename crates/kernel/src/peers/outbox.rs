@@ -213,7 +213,7 @@ impl Kernel {
             self.note_repayment(id);
         }
         if is_bound {
-            self.strike_off(peer);
+            self.with_history(|history| history.strike_off(peer));
         }
         Ok(())
     }

@@ -31,7 +31,7 @@ const RETURN_MS: u64 = 10_000;
 
 impl Kernel {
     pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Reference {
-        let own_name = self.promise_name(id);
+        let own_name = self.past().promise_name(&self.secrets, id);
         let relay = self.graph.promises().get(&id).and_then(|promise| promise.relay.as_deref().copied());
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
@@ -147,7 +147,7 @@ impl Kernel {
         // It may take the place of one that may not stand in.
         self.db.relays.put((pair, alias.0), id);
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
-        if hops > EAGER_HOPS || origin.home == self.identity.id {
+        if hops > EAGER_HOPS || origin.home == self.history.id() {
             // It may be going round a ring in which no one keeps it.
             self.graph.hold(id, By::Root);
             self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));
@@ -161,7 +161,8 @@ impl Kernel {
 
     fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
         let id = PromiseId(origin.number);
-        let is_ours = origin.home == self.identity.id && origin == self.promise_name(id);
+        let is_ours =
+            origin.home == self.history.id() && origin == self.past().promise_name(&self.secrets, id);
         let is_known = |promise: &Promise| promise.relay.is_none() && !self.cycles.is_disowning(id);
         (is_ours && self.graph.promises().get(&id).is_some_and(is_known)).then_some(id)
     }
@@ -176,7 +177,8 @@ impl Kernel {
 
     /// The promise is garbage and is about to be emptied, so no mention may bring it back. Counting may have freed it.
     pub(crate) fn disown_promise(&mut self, id: PromiseId) {
-        let unknown = Box::new(Relay { origin: self.promise_name(id), hops: 0, key: None });
+        let unknown =
+            Box::new(Relay { origin: self.past().promise_name(&self.secrets, id), hops: 0, key: None });
         let relay = self.graph.promise_mut(id).and_then(|promise| promise.relay.replace(unknown));
         self.forget_relay(id, relay);
     }

@@ -408,7 +408,7 @@ impl Kernel {
                 rows.len() < limit
             }
         });
-        rows.into_iter().map(|(id, born)| self.export_name(id, born)).collect()
+        rows.into_iter().map(|(id, born)| self.past().export_name(&self.secrets, id, born)).collect()
     }
 
     /// We read more than the importer does, so that rows which it lacks seldom make it start again.
@@ -442,9 +442,10 @@ impl Kernel {
             let mut ours = self.peers[pair].row.exports;
             for (id, row) in saved {
                 if let Some(born) = self.db.exports.get(&(pair, id)).map(|live| live.born) {
-                    ours.change(self.export_name(id, born), false);
+                    ours.change(self.past().export_name(&self.secrets, id, born), false);
                 }
-                row.into_iter().for_each(|row| ours.change(self.export_name(id, row.born), true));
+                row.into_iter()
+                    .for_each(|row| ours.change(self.past().export_name(&self.secrets, id, row.born), true));
             }
             refused.iter().for_each(|name| ours.change(*name, true));
             return match ours == theirs {
@@ -462,7 +463,11 @@ impl Kernel {
         }
         ours.retain(|name| !saved.contains_key(&ObjectId(name.number)));
         let saved = saved.range(ObjectId(from)..=ObjectId(upto));
-        ours.extend(saved.filter_map(|(id, row)| Some(self.export_name(*id, row.as_ref()?.born))));
+        ours.extend(
+            saved.filter_map(|(id, row)| {
+                Some(self.past().export_name(&self.secrets, *id, row.as_ref()?.born))
+            }),
+        );
         ours.extend(refused.iter().filter(|name| (from..=upto).contains(&name.number)));
         if digest_of(&ours) != theirs {
             if !list {

@@ -22,7 +22,7 @@ impl Kernel {
         theirs: &BTreeSet<Export>,
         tally: &mut Tally,
     ) {
-        let (home, peer) = (self.identity.id, self.peers[pair].row.peer);
+        let (home, peer) = (self.history.id(), self.peers[pair].row.peer);
         let mut unknown = Vec::new();
         for name in theirs.difference(ours).take(65_536) {
             let done = match self.own_object(*name) {

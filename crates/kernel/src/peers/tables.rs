@@ -29,12 +29,13 @@ impl Kernel {
         let id = ObjectId(name.number);
         let born =
             self.graph.objects().get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
-        (self.export_name(id, born) == name).then_some((id, born))
+        (self.past().export_name(&self.secrets, id, born) == name).then_some((id, born))
     }
 
     /// Our own object with that name, or else a broken one.
     pub(super) fn own_or_broken(&mut self, name: Export) -> ObjectId {
-        let (home, incarnation, Export { number, tag }) = (self.identity.id, self.identity.incarnation, name);
+        let (home, incarnation, Export { number, tag }) =
+            (self.history.id(), self.history.incarnation(), name);
         let own = self.own_object(name).map(|(id, _)| id);
         own.unwrap_or_else(|| self.stray(Name { home, incarnation, number, tag }, Code::NoSuchObject))
     }
@@ -43,7 +44,7 @@ impl Kernel {
     pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
         let (born, exported) = (self.graph.object(id).born, self.export_count(id) > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
-        let name = self.export_name(id, born);
+        let name = self.past().export_name(&self.secrets, id, born);
         let old = exported
             .then(|| self.db.exports.get_mut(&(pair, id)))
             .flatten()
@@ -95,14 +96,21 @@ impl Kernel {
 
     pub(crate) fn announce_gone(&mut self, id: ObjectId, code: Code) {
         for (pair, row) in self.exports_of(id) {
-            self.send(pair, &Entry::Gone { object: self.export_name(id, row.born), code });
+            self.send(
+                pair,
+                &Entry::Gone { object: self.past().export_name(&self.secrets, id, row.born), code },
+            );
         }
     }
 
     pub(super) fn take_drop(&mut self, pair: PairId, name: Export, seen: u64) {
         let id = ObjectId(name.number);
-        let row =
-            self.db.exports.get(&(pair, id)).copied().filter(|row| self.export_name(id, row.born) == name);
+        let row = self
+            .db
+            .exports
+            .get(&(pair, id))
+            .copied()
+            .filter(|row| self.past().export_name(&self.secrets, id, row.born) == name);
         self.peers[pair].checks.on_drop(name, seen, row.is_some());
         match row {
             Some(row) if seen >= row.mention => self.remove_export(pair, name),
@@ -182,17 +190,17 @@ impl Kernel {
         let export = Export { number: name.number, tag: name.tag };
         let home = if export == NOTHING {
             Err(Code::NoSuchObject)
-        } else if name.home != self.identity.id {
+        } else if name.home != self.history.id() {
             self.pair_on_word(
                 Party { id: name.home, incarnation: name.incarnation },
                 giver.map(|(pair, _)| pair),
                 has_met,
             )
             .map(Some)
-        } else if name.incarnation < self.identity.incarnation {
+        } else if name.incarnation < self.history.incarnation() {
             Err(Code::PeerRestarted { state_lost: true })
         } else {
-            (name.incarnation == self.identity.incarnation).then_some(None).ok_or(Code::NoSuchObject)
+            (name.incarnation == self.history.incarnation()).then_some(None).ok_or(Code::NoSuchObject)
         };
         let id = match home {
             Ok(Some(pair)) => match self.find_import(pair, export) {

@@ -101,13 +101,18 @@ macro_rules! tables {
     };
 }
 
-pub(crate) const TABLES: usize =
-    Tables::COUNT + GraphTables::COUNT + VatTables::COUNT + ClientTables::COUNT + TimerTables::COUNT;
+pub(crate) const TABLES: usize = Tables::COUNT
+    + GraphTables::COUNT
+    + VatTables::COUNT
+    + ClientTables::COUNT
+    + TimerTables::COUNT
+    + HistoryTables::COUNT;
 
 /// Every owner's tables, in the order of their tags, from 1. They can only be logged, replayed and evicted.
 macro_rules! all_tables {
     ($owners:expr) => {{
         let tagged = ($owners.db.tagged().chain($owners.graph.tables()).chain($owners.timers.tables()))
+            .chain($owners.history.tagged())
             .chain($owners.vats.tables())
             .chain($owners.clients.tables());
         let mut all = [const { None }; $crate::state::TABLES];
@@ -188,11 +193,26 @@ tables! {
 }
 
 tables! {
-    Tables;
+    HistoryTables;
     /// One row, at 0.
     1 identity: u8 => Identity, ordered false;
     2 branches: u32 => Branch, ordered false;
     17 peers: KernelId => PeerRow, ordered false;
+    /// At 0, the latest incarnation of this kernel that a peer has shown it.
+    46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
+    /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
+    /// At 1, the last ID that was given out before it began.
+    50 history: u8 => u64, ordered false;
+    /// The later incarnation of this kernel that each member says, with no proof, that it knows.
+    54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
+    /// The marks of a peer's last connection. While that is up, only those since the peer was last heard.
+    59 given: KernelId => Given, ordered false;
+    /// The last incarnation of each peer to say that it has retired this kernel.
+    67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
+}
+
+tables! {
+    Tables;
     18 pairs: PairId => PairRow, ordered false;
     /// Keyed by the number of each chunk's first entry.
     19 outbox: (PairId, u64) => Chunk, ordered false;
@@ -223,28 +243,19 @@ tables! {
     44 anchor: u8 => Anchor, ordered false;
     /// Only what was stored in format 3. Nothing reads it.
     45 met: KernelId => vatkeep_abi::Moment, ordered false;
-    /// At 0, the latest incarnation of this kernel that a peer has shown it.
-    46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
     /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given. The kernel reads
     /// inside neither.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
-    /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
-    /// At 1, the last ID that was given out before it began.
-    50 history: u8 => u64, ordered false;
     /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
     53 sequels: SequelKey => u64, ordered true;
-    /// The later incarnation of this kernel that each member says, with no proof, that it knows.
-    54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.
     55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;
     /// Where each reference of a network file came from, by the hash of its name.
     58 origins: [u8; 32] => crate::admin::Origin, ordered false;
-    /// The marks of a peer's last connection. While that is up, only those since the peer was last heard.
-    59 given: KernelId => Given, ordered false;
     60 surcharges: PairId => Surcharge, ordered false;
     /// Imports whose first claim is unanswered.
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
@@ -252,8 +263,6 @@ tables! {
     62 drainable: PairId => u64, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
-    /// The last incarnation of each peer to say that it has retired this kernel.
-    67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
     /// One row, at 0.
     69 growth: u8 => Growth, ordered false;
     /// The version of the protocol that each pair last spoke, if it has connected since format 5.

@@ -32,8 +32,8 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::{Graph, Way},
+    history::Past,
     mail::{Mail, ToKernel, ToVats},
-    past::Past,
     peers::{PairRows, Peers},
     policy::Policy,
     schedule::Stopwatch,
@@ -197,7 +197,7 @@ impl<'a> VatStep<'a> {
             stopwatch,
             ..
         } = kernel;
-        let (past, pair_rows) = (Past::new(&kernel.identity, &kernel.db), PairRows::new(&kernel.db));
+        let (past, pair_rows) = (Past::new(&kernel.history), PairRows::new(&kernel.db));
         Self {
             vats,
             db,

@@ -263,7 +263,7 @@ impl Row {
             self.unlogged = Some(0);
             amendments
         });
-        shared.note_retirements(engine.kernel_mut().retired_peers());
+        shared.note_retirements(engine.kernel().history().retired_peers());
         let amendments = shared.roster.amendments();
         amendments.retired.iter().for_each(|peer| engine.kernel_mut().recall_retirement(*peer));
         if *stored != amendments {

@@ -153,7 +153,7 @@ impl World {
 
     /// A member that says, with no proof, that the kernel's incarnation has ended.
     pub fn disputer(&mut self, kernel: usize) -> Option<usize> {
-        let dispute = self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().dispute())??;
+        let dispute = self.peek(self.leader_of(kernel)?, |engine| engine.kernel().history().dispute())??;
         Some(super::kernel_of(dispute.0))
     }
 

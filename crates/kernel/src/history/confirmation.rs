@@ -7,10 +7,12 @@
 //! The store first probes, which changes nothing, so that an old copy harms no one. It then *binds* each member: it opens
 //! a link, takes nothing, and waits until the member has saved a mark of this boot. From then on that member fences the
 //! store that this one was copied from. A member that is fenced, or has yet to finish probing, opens no link.
+//! The engine lets out no such mark until it has reserved every member.
 
-use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
+use vatkeep_wire::{Hello, Incarnation, KernelId};
 
-use crate::{Kernel, LinkError, admin::Mode, state::PairId};
+use super::{History, HistoryStep};
+use crate::{admin::Mode, mail::ToKernel};
 
 /// How long the second round of confirmations may take.
 const ROUND_MS: u64 = 1000;
@@ -25,48 +27,67 @@ pub(super) struct Round {
     holdouts: Option<Vec<KernelId>>,
 }
 
-impl Kernel {
+impl History {
+    /// Whether its hellos open no link.
+    pub fn only_probes(&self) -> bool {
+        match self.identity.mode {
+            Mode::Running => false,
+            Mode::Unconfirmed { .. } => !self.round.is_binding,
+            Mode::Fenced { .. } => true,
+        }
+    }
+
+    /// The members that have yet to be bound, once the probing is over.
+    pub fn unbound(&self) -> Option<&[KernelId]> {
+        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return None };
+        self.round.is_binding.then(|| &self.round.holdouts.as_ref().unwrap_or(waiting_for)[..])
+    }
+
+    /// Whether the store needs the member now, to be confirmed.
+    pub(crate) fn awaits(&self, peer: KernelId) -> bool {
+        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return false };
+        self.unbound().unwrap_or(waiting_for).contains(&peer)
+    }
+
+    pub(crate) fn mode(&self) -> Mode {
+        self.unbound()
+            .map_or(self.identity.mode.clone(), |unbound| Mode::Unconfirmed { waiting_for: unbound.into() })
+    }
+}
+
+impl HistoryStep<'_> {
     /// At a boot that waits already it begins again, since the roster may have grown.
-    pub(crate) fn await_confirmation(&mut self) {
-        let mut waiting_for = match &self.identity.mode {
+    pub(super) fn await_confirmation(&mut self) {
+        let mut waiting_for = match &self.own.identity.mode {
             Mode::Fenced { .. } => return,
             Mode::Unconfirmed { waiting_for } => waiting_for.clone(),
             Mode::Running => Vec::new(),
         };
         let tied = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
         waiting_for.extend(tied.map(|(id, _)| id));
-        waiting_for.extend(self.peers.roster.iter().filter(|peer| self.peers.is_member(**peer)));
+        waiting_for.extend(self.own.members.current());
         self.set_awaited(waiting_for);
     }
 
     /// These have joined the roster.
-    pub(super) fn await_newcomers(&mut self, newcomers: Vec<KernelId>) {
-        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
-            let newcomers = newcomers.iter().filter(|peer| self.peers.is_member(**peer));
+    pub(super) fn await_newcomers(&mut self, newcomers: &[KernelId]) {
+        if let Mode::Unconfirmed { waiting_for } = &self.own.identity.mode {
+            let newcomers = newcomers.iter().filter(|peer| self.own.members.is_member(**peer));
             self.set_awaited(waiting_for.iter().chain(newcomers).copied().collect());
         }
     }
 
-    /// Whether its hellos open no link.
-    pub fn only_probes(&self) -> bool {
-        match self.identity.mode {
-            Mode::Running => false,
-            Mode::Unconfirmed { .. } => !self.peers.round.is_binding,
-            Mode::Fenced { .. } => true,
-        }
-    }
-
     /// Counts a hello that has been checked. Returns whether a link may follow.
-    pub(super) fn weigh_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> bool {
+    pub fn weigh_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> bool {
         // A later incarnation than we know has lost whatever the earlier one saw of us.
-        if !self.is_running() && ![Incarnation(0), theirs.incarnation].contains(&ours.knows) {
+        if !self.own.is_running() && ![Incarnation(0), theirs.incarnation].contains(&ours.knows) {
             return false;
         }
         if ours.probe {
             self.note_probe(peer);
             return false;
         }
-        let branch = self.branch_for(peer);
+        let branch = self.own.branch_for(self.secrets, peer);
         if theirs.knows == ours.incarnation && theirs.mark.is_some_and(|mark| mark.branch == branch) {
             self.strike_off(peer);
         }
@@ -76,12 +97,12 @@ impl Kernel {
     /// The member has shown that it is still the incarnation which this store knew to have retired us. Every later
     /// history refuses that one too, so it has seen none, and need not be bound.
     pub(super) fn excuse(&mut self, peer: KernelId) {
-        if self.only_probes() { self.note_probe(peer) } else { self.strike_off(peer) }
+        if self.own.only_probes() { self.note_probe(peer) } else { self.strike_off(peer) }
     }
 
     fn note_probe(&mut self, peer: KernelId) {
-        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return };
-        let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
+        let Mode::Unconfirmed { waiting_for } = &self.own.identity.mode else { return };
+        let (round, now_ms) = (&mut self.own.round, self.clock.uptime_ms());
         let took_ms = now_ms - *round.first_answer_ms.get_or_insert(now_ms);
         if *waiting_for != [peer] {
             return self.strike_off(peer);
@@ -97,50 +118,21 @@ impl Kernel {
     }
 
     /// The peer has answered a probe or, once we are binding, has saved a mark of this boot.
-    pub(super) fn strike_off(&mut self, peer: KernelId) {
-        self.peers.round.holdouts.iter_mut().for_each(|holdouts| holdouts.retain(|other| *other != peer));
-        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
+    pub fn strike_off(&mut self, peer: KernelId) {
+        self.own.round.holdouts.iter_mut().for_each(|holdouts| holdouts.retain(|other| *other != peer));
+        if let Mode::Unconfirmed { waiting_for } = &self.own.identity.mode {
             self.set_awaited(waiting_for.iter().copied().filter(|other| *other != peer).collect());
         }
     }
 
-    /// A batch has come that we may not take until its sender runs. That may be a copied store, which waits for us, so we
-    /// save its mark, and show that in a new handshake.
-    pub(super) fn be_bound(&mut self, id: PairId, mark: Mark) -> Result<(), LinkError> {
-        if self.peers[id].link.as_ref().is_some_and(|link| link.shown_branch == Some(mark.branch)) {
-            return Ok(());
-        }
-        self.pair_mut(id).save_mark(mark);
-        Err(LinkError::Probe)
-    }
-
-    /// The members that have yet to be bound, once the probing is over.
-    pub fn unbound(&self) -> Option<&[KernelId]> {
-        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return None };
-        self.peers.round.is_binding.then(|| &self.peers.round.holdouts.as_ref().unwrap_or(waiting_for)[..])
-    }
-
-    /// With `Some`, only these of them are wanted for now. Returns what was last set.
     pub fn set_holdouts(&mut self, holdouts: Option<Vec<KernelId>>) -> Option<Vec<KernelId>> {
-        self.announce_every_member();
-        std::mem::replace(&mut self.peers.round.holdouts, holdouts)
-    }
-
-    pub(crate) fn mode(&self) -> Mode {
-        self.unbound()
-            .map_or(self.identity.mode.clone(), |unbound| Mode::Unconfirmed { waiting_for: unbound.into() })
-    }
-
-    /// Names the last record before this boot: its branch, then its position.
-    pub fn booted_from(&self) -> u128 {
-        let [.., last, this] = self.secrets.branches[..] else { return 0 };
-        u128::from(last.id) << 64 | u128::from(this.start)
+        self.mail.kernel.push_back(ToKernel::NewMode);
+        std::mem::replace(&mut self.own.round.holdouts, holdouts)
     }
 
     fn set_awaited(&mut self, mut waiting_for: Vec<KernelId>) {
         waiting_for.sort_unstable();
         waiting_for.dedup();
         self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
-        self.announce_every_member();
     }
 }

@@ -3,56 +3,77 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::Hasher128;
-use vatkeep_wire::{Export, Tag, trace::Party};
+use vatkeep_wire::{Export, KernelId, Name, Receipt, Tag, trace::Party};
 
+use super::History;
 use crate::{
     ClientValue, Refusal,
     admin::Mode,
     secrets::{Purpose, Secrets},
-    state::{Identity, Import, ObjectId, Tables, VatId},
+    state::{Import, ObjectId, PairId, PromiseId, VatId},
 };
 
 #[derive(Clone, Copy)]
 pub(crate) struct Past<'a> {
-    identity: &'a Identity,
-    db: &'a Tables,
+    history: &'a History,
 }
 
 impl<'a> Past<'a> {
     #[inline]
-    pub fn new(identity: &'a Identity, db: &'a Tables) -> Self {
-        Self { identity, db }
+    pub fn new(history: &'a History) -> Self {
+        Self { history }
+    }
+
+    pub fn is_member(self, peer: KernelId) -> bool {
+        self.history.members.is_member(peer)
     }
 
     pub fn party(self) -> Party {
-        Party { id: self.identity.id, incarnation: self.identity.incarnation }
+        Party { id: self.history.identity.id, incarnation: self.history.identity.incarnation }
     }
 
     /// The name of our object that branch `born` made.
     pub fn export_name(self, secrets: &Secrets, id: ObjectId, born: u32) -> Export {
-        let branch = secrets.branches[born as usize].id;
-        Export {
+        Export { number: id.0, tag: self.sign(Purpose::Tag, secrets.branches[born as usize].id, id.0) }
+    }
+
+    /// The name by which we know our promise if it is passed back to us during this boot.
+    pub fn promise_name(self, secrets: &Secrets, id: PromiseId) -> Name {
+        let tag = self.sign(Purpose::Promise, secrets.branches[secrets.branch() as usize].id, id.0);
+        Name {
+            home: self.history.identity.id,
+            incarnation: self.history.identity.incarnation,
             number: id.0,
-            tag: self.identity.sign_as(self.identity.incarnation, Purpose::Tag, branch, id.0),
+            tag,
         }
     }
 
+    /// What a peer must show to report the failure of a one-way call that this kernel sent before release 0.5.
+    pub fn receipt(self, pair: PairId, vat: u32, label: u64) -> Receipt {
+        let tag = self.sign(Purpose::Receipt, u64::from(pair.0) << 32 | u64::from(vat), label);
+        Receipt { vat, label, proof: *tag.0.first_chunk().expect("16 bytes hold 8") }
+    }
+
+    fn sign(self, purpose: Purpose, branch: u64, number: u64) -> Tag {
+        self.history.identity.sign_as(self.history.identity.incarnation, purpose, branch, number)
+    }
+
     fn row(self, key: u8) -> Option<u64> {
-        self.db.history.peek(&key).expect("the table stays in memory").map(|row| *row)
+        self.history.db.history.peek(&key).expect("the table stays in memory").map(|row| *row)
     }
 
     /// What vats tell one history from another by. Only a start that may have lost something changes it.
     pub fn mark(self) -> u64 {
-        self.row(0).unwrap_or(self.identity.incarnation.0)
+        self.row(0).unwrap_or(self.history.identity.incarnation.0)
     }
 
-    /// Whether this ID is from before the last restore or move, so that a lost history may have had it too.
+    /// Whether this ID is from before the last restore, so that a lost history may have had it too.
     pub fn predates_restore(self, id: u64) -> bool {
         self.row(1).is_some_and(|last| id <= last)
     }
 
     pub fn unavailable(self) -> Option<Refusal> {
-        Some(Refusal::Unavailable(match &self.identity.mode {
+        Some(Refusal::Unavailable(match &self.history.identity.mode {
             Mode::Running => return None,
             Mode::Fenced { by } => {
                 format!("this kernel is fenced: peer {by} has seen history that its store lacks")
@@ -68,7 +89,7 @@ impl<'a> Past<'a> {
 
     /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
     pub fn fingerprint(self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
-        let mut hasher = self.identity.signer(Purpose::Fingerprint);
+        let mut hasher = self.history.identity.signer(Purpose::Fingerprint);
         hasher.write_u32(vat.0.to_le());
         hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
         if let Some(Import { pair, export, .. }) = import {
@@ -80,7 +101,7 @@ impl<'a> Past<'a> {
 
     /// Tells a repeat of a client's call from another call under the same key.
     pub fn call_hash(self, method: &str, args: &ClientValue) -> Tag {
-        let mut hasher = self.identity.signer(Purpose::Call);
+        let mut hasher = self.history.identity.signer(Purpose::Call);
         for part in [method.as_bytes(), &args.body] {
             hasher.write_u64((part.len() as u64).to_le());
             hasher.write(part);

@@ -7,13 +7,15 @@
 use std::collections::BTreeSet;
 
 use vatkeep_abi::{LATER_HISTORY, Time};
-use vatkeep_wire::{Hello, Incarnation, KernelId};
+use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
 
+use super::{History, HistoryStep, marks::MarkCheck};
 use crate::{
-    Kernel, LinkError,
+    LinkError,
     admin::Mode,
+    mail::ToKernel,
     secrets::Secrets,
-    state::{Identity, Tables},
+    state::{HistoryTables, Identity},
 };
 
 /// How far an unproved word raises the next incarnation's number, so that no lie can use up the rest.
@@ -24,7 +26,7 @@ const SPREAD: u64 = 1 << 16;
 const WITNESSES: u64 = 2;
 
 #[derive(Default)]
-pub(crate) struct Succession {
+pub(super) struct Succession {
     /// Peers that have said, since boot, that this incarnation has ended, or is not the first.
     has_spoken: BTreeSet<KernelId>,
     /// One of the stored disputes.
@@ -32,12 +34,12 @@ pub(crate) struct Succession {
     /// This boot began the incarnation.
     pub is_new: bool,
     /// Members that are dialled until they have answered once.
-    pub ungreeted: BTreeSet<KernelId>,
+    ungreeted: BTreeSet<KernelId>,
 }
 
 /// Numbers a new incarnation above `earlier`, and above those that peers have told of.
-pub(crate) fn succeed(
-    db: &mut Tables,
+pub(super) fn succeed(
+    db: &mut HistoryTables,
     earlier: Incarnation,
     wall: Time,
     secrets: &mut Secrets,
@@ -51,42 +53,46 @@ pub(crate) fn succeed(
     Incarnation(least.saturating_add(1))
 }
 
-impl Kernel {
-    /// Has a new incarnation dial every member, so that it learns soon if its number is too low.
-    pub fn greet_every_member(&mut self) {
-        self.peers.succession.ungreeted = self.peers.roster.iter().copied().collect();
-        self.peers.announced.extend(&self.peers.roster);
-    }
-
+impl History {
     /// Whether the member is to be dialled even if nothing is at stake with it.
-    pub fn has_yet_to_greet(&self, peer: KernelId) -> bool {
-        self.peers.succession.ungreeted.contains(&peer) || self.peers.canvass.awaits(peer)
+    pub(crate) fn has_yet_to_greet(&self, peer: KernelId) -> bool {
+        self.succession.ungreeted.contains(&peer)
     }
 
     /// A member that says, with no proof, that it knows a later incarnation of this kernel.
     pub fn dispute(&self) -> Option<(KernelId, Incarnation)> {
-        self.peers.succession.dispute
+        self.succession.dispute
+    }
+}
+
+impl HistoryStep<'_> {
+    pub fn greet_every_member(&mut self) {
+        self.own.succession.ungreeted = self.own.members.roster().iter().copied().collect();
+        self.mail.kernel.push_back(ToKernel::NewMode);
+    }
+
+    pub fn note_greeted(&mut self, peer: KernelId) {
+        self.own.succession.ungreeted.remove(&peer);
     }
 
     /// A peer says that our incarnation has ended. We stop for good if it shows a mark that the later one made with
     /// our store's secret or our key. The later one may share neither, so its word is saved in any case.
     pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello) -> LinkError {
-        let (later, is_news) = (theirs.knows, self.peers.succession.has_spoken.insert(peer));
+        let (later, is_news) = (theirs.knows, self.own.succession.has_spoken.insert(peer));
         let is_proved = theirs.mark.is_some_and(|mark| {
-            self.is_mark_of(later, mark)
-                || is_news && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later)
+            self.own.is_mark_of(later, mark)
+                || is_news && mark.branch == self.secrets.vouched(mark.branch, self.own.identity.id, later)
         });
         if is_proved {
             self.alarm(format!(
                 "peer {peer} knows incarnation {later} of this kernel, and refuses this store's earlier one, {}; bring \
                  the newer store or, if there is none, start a new incarnation",
-                self.identity.incarnation
+                self.own.identity.incarnation
             ));
-            self.db.successor.put(0, later);
+            self.own.db.successor.put(0, later);
             self.set_mode(Mode::Fenced { by: peer });
-            self.fence(peer);
-        } else if self.db.disputes.get(&peer) != Some(&later) {
-            self.db.disputes.put(peer, later);
+        } else if self.own.db.disputes.get(&peer) != Some(&later) {
+            self.own.db.disputes.put(peer, later);
             self.weigh_disputes();
         }
         LinkError::Superseded(later)
@@ -94,46 +100,41 @@ impl Kernel {
 
     /// A store that began as the kernel's first has no earlier incarnation. If a peer shows a mark that one made with
     /// our key, the directory has gone back to before its first start, and no operator asked for this incarnation.
-    pub(super) fn check_predecessor(&mut self, peer: KernelId, theirs: Hello) -> Result<(), LinkError> {
-        let earlier = theirs.knows;
-        let Some(mark) = theirs.mark.filter(|_| earlier < self.identity.incarnation) else { return Ok(()) };
-        let is_first = self.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0);
-        if is_first
-            && self.peers.succession.has_spoken.insert(peer)
-            && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, earlier)
-        {
-            self.set_mode(Mode::Fenced { by: peer });
-            self.fence(peer);
-            return Err(LinkError::Fenced);
-        }
-        Ok(())
+    pub(super) fn check_predecessor(
+        &mut self,
+        peer: KernelId,
+        earlier: Incarnation,
+        mark: Mark,
+    ) -> MarkCheck {
+        let is_first = self.own.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0);
+        let is_proved = is_first
+            && self.own.succession.has_spoken.insert(peer)
+            && mark.branch == self.secrets.vouched(mark.branch, self.own.identity.id, earlier);
+        if is_proved { MarkCheck::OutsideHistory } else { MarkCheck::InHistory }
     }
 
     /// The peer has been retired, or has taken this incarnation for the latest after all.
-    pub(super) fn drop_dispute(&mut self, peer: KernelId) {
-        if self.db.disputes.remove(&peer).is_some() {
+    pub fn drop_dispute(&mut self, peer: KernelId) {
+        if self.own.db.disputes.remove(&peer).is_some() {
             self.weigh_disputes();
         }
     }
 
     /// Words fence a kernel only while they stand, so that retiring a liar undoes its lie.
-    pub(crate) fn weigh_disputes(&mut self) {
-        let first = self.db.disputes.keys(&KernelId::default(), 1, |_| true).pop();
-        self.peers.succession.dispute = first.and_then(|peer| Some((peer, *self.db.disputes.get(&peer)?)));
-        let saved = self.db.identity.get(&0).map(|Identity { mode, .. }| mode.clone());
-        let mode = match (saved.expect("the first boot saves it"), self.dispute()) {
+    pub(super) fn weigh_disputes(&mut self) {
+        let first = self.own.db.disputes.keys(&KernelId::default(), 1, |_| true).pop();
+        self.own.succession.dispute = first.and_then(|peer| Some((peer, *self.own.db.disputes.get(&peer)?)));
+        let saved = self.own.db.identity.get(&0).map(|Identity { mode, .. }| mode.clone());
+        let mode = match (saved.expect("the first boot saves it"), self.own.dispute()) {
             (Mode::Running | Mode::Unconfirmed { .. }, Some((by, _)))
-                if self.db.disputes.len() >= WITNESSES =>
+                if self.own.db.disputes.len() >= WITNESSES =>
             {
                 Mode::Fenced { by }
             }
             (saved, _) => saved,
         };
-        if std::mem::replace(&mut self.identity.mode, mode.clone()) != mode {
-            match mode {
-                Mode::Fenced { by } => self.fence(by),
-                _ => self.announce_every_member(),
-            }
+        if self.own.identity.mode != mode {
+            self.enter(mode);
         }
     }
 }
