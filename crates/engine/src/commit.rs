@@ -110,12 +110,16 @@ impl Committer {
         self.batch_began_us.take_if(|_| is_due && !self.is_held).is_some()
     }
 
-    pub fn take(&mut self, record: Record) {
+    pub fn take(&mut self, record: Record) -> &mut Record {
         self.kept_bytes += record.bytes.len();
         if self.kept_bytes > MAX_KEPT_BYTES || ends_epoch(&record.bytes) {
             self.keep_nothing_back();
         }
-        self.kept.push(record);
+        self.kept.push_mut(record)
+    }
+
+    pub fn first_kept(&self) -> Option<u64> {
+        self.kept.first().map(|record| record.number)
     }
 
     /// Keeps nothing back at the next `append_due`.
@@ -128,17 +132,11 @@ impl Committer {
         append_at_us.into_iter().chain(self.is_held.then_some(self.next_round_us)).min()
     }
 
-    /// Gives `append` the records that should go to the log now. `waiting_for` says who waits for a record or a later
-    /// one.
-    pub fn append_due(
-        &mut self,
-        now_us: u64,
-        waiting_for: impl Fn(u64) -> Waiting,
-        mut append: impl FnMut(Record, Handover),
-    ) {
+    /// Gives `append` the records that should go to the log now. `waiting` says who waits for any that is kept.
+    pub fn append_due(&mut self, now_us: u64, waiting: Waiting, mut append: impl FnMut(Record, Handover)) {
         let Some(first) = self.kept.first() else { return };
         let by_us = now_us
-            + match waiting_for(first.number) {
+            + match waiting {
                 Waiting::Someone => 0,
                 Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
                 Waiting::NoOne => UNWAITED_DELAY_US,
@@ -203,7 +201,7 @@ mod tests {
 
         fn turn(&mut self, now_us: u64, waiting: Waiting) -> Vec<Handover> {
             let mut handovers = Vec::new();
-            self.0.append_due(now_us, |_| waiting, |_, handover| handovers.push(handover));
+            self.0.append_due(now_us, waiting, |_, handover| handovers.push(handover));
             handovers
         }
     }

@@ -1,9 +1,8 @@
 //! A kernel with its links and its output gate, and no I/O, clock or threads. The node and the simulator both drive it.
 //!
-//! The driver repeats one loop: [`Engine::set_time`]; give inputs; [`Engine::work`]; [`Engine::seal`], and append
-//! the record; carry out each [`Engine::next_action`]. It calls [`Engine::durable`] when records are synced, and goes
-//! round again on any input, at once if [`Engine::is_ready`], and otherwise at [`Engine::wake_at`]. It may work
-//! several times for one seal, which makes fewer and larger records: a [`Committer`] says when to seal and to append.
+//! The driver repeats one loop: [`Engine::set_time`]; give inputs; [`Engine::work`]; [`Engine::seal`] if
+//! [`Engine::ends_batch`]; [`Engine::append_due`]; carry out each [`Engine::next_action`]. It calls [`Engine::durable`] when
+//! records are synced, and goes round again on any input, at once if [`Engine::is_ready`], and otherwise at [`Engine::wake_at`].
 //!
 //! After a failed write or sync, drop the engine and recover from disk: what it held never leaves.
 
@@ -11,6 +10,8 @@ mod api;
 mod commit;
 mod dial;
 mod handshake;
+mod inputs;
+mod log;
 mod muster;
 mod reservation;
 mod seal;
@@ -19,7 +20,8 @@ mod sessions;
 use std::collections::VecDeque;
 
 pub use api::*;
-pub use commit::{Committer, Handover};
+use commit::Committer;
+pub use commit::Handover;
 use dial::Dialler;
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
@@ -28,7 +30,7 @@ use reservation::Reserving;
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output};
 pub use vatkeep_link::{ConnId, Settings};
-use vatkeep_link::{Gate, Held, Link, Message, Pool, Serial};
+use vatkeep_link::{Gate, Link, Message, Pool, Serial};
 use vatkeep_wire::KernelId;
 
 pub struct Engine {
@@ -44,6 +46,7 @@ pub struct Engine {
     dialler: Dialler,
     muster: Option<Muster>,
     reserving: Reserving,
+    committer: Committer,
     pool: Pool,
     gate: Gate<Output>,
     /// Greetings and goodbyes, which depend on state that the next seal will record.
@@ -82,6 +85,7 @@ impl Engine {
             last_conn: 0,
             serial: Serial { boot: random.u64(..), number: 0 },
             dialler: Dialler::new(options.links, random),
+            committer: Committer::default(),
             pool: Pool::default(),
             gate: Gate::default(),
             unsealed: Vec::new(),
@@ -131,6 +135,7 @@ impl Engine {
         if self.tick_at_us.is_some_and(|at| at <= self.now_us) {
             self.tick();
         }
+        self.committer.note_work(self.now_us);
         self.advance_muster();
         self.advance_reserving();
         self.dial_due();
@@ -145,11 +150,6 @@ impl Engine {
             && (!self.kernel.is_stalled() || self.kernel.refuses_while_stalled())
     }
 
-    /// The storage has moved to a later checkpoint.
-    pub fn checkpointed(&mut self) {
-        self.kernel_mut().checkpointed();
-    }
-
     pub fn next_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
@@ -159,8 +159,13 @@ impl Engine {
         self.is_ready
     }
 
-    /// The `steady_us` at which to call `work` and `seal` even with no input.
+    /// The `steady_us` at which to go round even with no input.
     pub fn wake_at(&self) -> Option<u64> {
+        self.work_at().into_iter().chain(self.committer.wake_at()).min()
+    }
+
+    /// When `work` next has something to do with no input.
+    pub fn work_at(&self) -> Option<u64> {
         // A kernel that is stalled can crank again once it has a call to refuse.
         let overdue = || self.kernel.door_overdue_at_us().filter(|at_us| *at_us > self.now_us);
         let kernel = if self.can_crank() { self.kernel.wake_at() } else { overdue() };
@@ -169,31 +174,6 @@ impl Engine {
             .into_iter()
             .flatten()
             .min()
-    }
-
-    /// Who is waiting for record `number` or a later one.
-    pub fn waiting_for(&self, number: u64) -> Waiting {
-        let is_urgent = |conn, entry| {
-            self.sessions.get(&conn).is_some_and(|session| entry <= self.kernel.last_urgent(session.peer))
-        };
-        if self.gate.unsynced_bytes() >= self.options.max_unsynced_bytes {
-            return Waiting::Someone;
-        }
-        let mut waiting = Waiting::NoOne;
-        for held in self.gate.held_from(number) {
-            match held {
-                Held::Message(_, Message::Ack(_)) | Held::Output(Output::Log { .. }) => {}
-                Held::Message(conn, Message::Batch { batch, .. }) if !is_urgent(conn, batch.first) => {}
-                _ => return Waiting::Someone,
-            }
-            waiting = Waiting::Bookkeeping;
-        }
-        waiting
-    }
-
-    /// Whether every record that has been sealed is durable.
-    pub fn is_synced(&self) -> bool {
-        self.gate.durable_records() == self.gate.records()
     }
 
     fn known_peers(&self) -> impl Iterator<Item = (&KernelId, &Peer)> {
@@ -222,16 +202,5 @@ impl Engine {
 
     pub fn counters(&self) -> Counters {
         self.counters
-    }
-
-    /// Reads made here have not passed the gate: show clients only what [`Action::Reply`] carries.
-    pub fn kernel(&self) -> &Kernel {
-        &self.kernel
-    }
-
-    /// Sealing and the calls about peers are the engine's to make.
-    pub fn kernel_mut(&mut self) -> &mut Kernel {
-        self.is_ready = true;
-        &mut self.kernel
     }
 }

@@ -17,8 +17,8 @@ const PROMPT_SHARE: u64 = 4;
 const SHORT_ENTRIES: u64 = 256;
 
 impl Engine {
-    /// Ends the batch. Call it after [`Engine::work`].
-    pub fn seal(&mut self) -> Option<Record> {
+    /// Ends the batch. Call it after [`Engine::work`]. Its record is kept for [`Engine::append_due`].
+    pub fn seal(&mut self) -> Option<&mut Record> {
         let budget_bytes = match self.kernel.pace() {
             Pace::Now | Pace::Soon => self.options.links.batch_bytes.div_ceil(PROMPT_SHARE),
             Pace::Later => self.options.links.batch_bytes * BATCHES_PER_SEAL,
@@ -44,11 +44,12 @@ impl Engine {
         self.serve_visits(budget_bytes);
         self.dial_due();
         self.release();
-        record
+        record.map(|record| self.committer.take(record))
     }
 
     /// Every record up to this number is durable.
     pub fn durable(&mut self, number: u64) {
+        self.committer.durable(self.now_us, number);
         let was_blocked = !self.can_crank();
         self.gate.open_through(number);
         self.is_ready |= was_blocked && self.can_crank();

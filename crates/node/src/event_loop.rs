@@ -255,7 +255,7 @@ impl EventLoop {
 
     fn set_space_low(&mut self, is_low: bool) {
         if let Some(running) = &mut self.running {
-            running.engine.kernel_mut().set_space_low(is_low);
+            running.engine.set_space_low(is_low);
             let text = "the disk is full; new calls are refused until there is space";
             self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
         }

@@ -6,7 +6,7 @@ use std::{mem::take, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 
 use tokio::sync::oneshot;
-use vatkeep_engine::{Action, Committer, Engine, Side};
+use vatkeep_engine::{Action, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
     Reply, Request, RequestId,
@@ -41,7 +41,6 @@ pub(crate) struct Running {
     port: Port,
     tenure: u64,
     pub engine: Engine,
-    committer: Committer,
     pub log: Appender,
     reader: Reader,
     errands: Errands,
@@ -74,7 +73,6 @@ impl Running {
             port,
             tenure,
             engine,
-            committer: Committer::default(),
             log: Appender::new(log),
             reader,
             sockets,
@@ -100,7 +98,7 @@ impl Running {
             KernelInput::Shown(tokens, answerer) => self.judge_urls(tokens, answerer),
             KernelInput::Hindrance { probe, answerer } => {
                 if probe {
-                    engine.kernel_mut().probe_store();
+                    engine.probe_store();
                 }
                 drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
@@ -115,7 +113,7 @@ impl Running {
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
                 if tenure != self.tenure => {}
             KernelInput::ErrandDone { id, .. } => {
-                engine.kernel_mut().errand_done(id);
+                engine.errand_done(id);
                 for (tokens, answerer) in take(&mut self.shown) {
                     self.judge_urls(tokens, answerer);
                 }
@@ -125,14 +123,14 @@ impl Running {
                 self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
             }
             KernelInput::Acted(what) => {
-                engine.kernel_mut().record_action(what);
-                self.committer.keep_nothing_back();
+                engine.record_action(what);
+                self.engine.keep_nothing_back();
             }
         }
     }
 
     fn judge_urls(&mut self, tokens: Vec<Token>, answerer: oneshot::Sender<bool>) {
-        match self.engine.kernel_mut().knows_any_url(&tokens) {
+        match self.engine.knows_any_url(&tokens) {
             Some(is_known) => _ = answerer.send(is_known),
             None => self.shown.push((tokens, answerer)),
         }
@@ -152,7 +150,7 @@ impl Running {
 
     /// Call it after the boot's record too, and before any peer is let in.
     pub fn reload(&mut self) {
-        self.roster.exchange(&self.shared, &mut self.engine, &mut self.committer);
+        self.roster.exchange(&self.shared, &mut self.engine);
         self.engine.set_roster(&self.shared.members().others(self.shared.config.id));
         self.engine.set_hidden(crate::offers::is_hidden(&self.shared));
         self.sockets.close_withdrawn(&mut self.engine);
@@ -166,20 +164,19 @@ impl Running {
 
     pub fn written(&mut self, ticket: u64) {
         if let Some(number) = self.log.record_of(ticket) {
-            self.committer.written(number);
+            self.engine.written(number);
         }
     }
 
     pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
         lock(&self.shared.figures).synced(time);
-        self.committer.note_sync_time(time);
+        self.engine.note_sync_time(time);
         self.log.synced(ticket);
         self.open_gate()
     }
 
     fn open_gate(&mut self) -> Result<()> {
         let Some(number) = self.log.take_durable() else { return Ok(()) };
-        self.committer.durable(self.shared.now().steady_us, number);
         if let Some(Unnoted { incarnation, was_pending }) = self.unnoted.take() {
             self.log.set_incarnation(incarnation.0);
             if was_pending {
@@ -196,30 +193,21 @@ impl Running {
     pub fn turn(&mut self, may_work: bool) -> Result<()> {
         let now = self.shared.now();
         self.engine.set_time(now);
-        if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
+        if may_work && (self.engine.is_ready() || self.engine.work_at().is_some_and(|at| at <= now.steady_us))
         {
             self.engine.work(self.slice_us(now.steady_us));
-            self.committer.note_work(now.steady_us);
             self.is_look_due = true;
         }
-        let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
-        let expects_more = may_work && pace.is_none() && self.committer.expects_more();
+        let expects_more = may_work && self.engine.expects_more();
         let looks_first = take(&mut self.is_look_due) && expects_more && self.looks < LAST_LOOKS;
         self.looks = if looks_first { self.looks + 1 } else { 0 };
-        if !looks_first
-            && self.committer.ends_batch(now.steady_us, pace)
-            && let Some(record) = self.engine.seal()
-        {
-            self.committer.take(record);
+        if !looks_first && self.engine.ends_batch() {
+            self.engine.seal();
         }
         if !may_work {
-            self.committer.keep_nothing_back();
+            self.engine.keep_nothing_back();
         }
-        self.committer.append_due(
-            now.steady_us,
-            |number| self.engine.waiting_for(number),
-            |record, handover| self.log.append(record, handover),
-        );
+        self.engine.append_due(|record, handover| self.log.append(record, handover));
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
     }
@@ -235,17 +223,17 @@ impl Running {
 
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
     pub fn is_ready(&self) -> bool {
-        let is_due = || self.engine.wake_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
-        self.looks > 0 || self.engine.is_ready() || (!self.committer.has_batch() && is_due())
+        let is_due = || self.engine.work_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
+        self.looks > 0 || self.engine.is_ready() || (!self.engine.has_batch() && is_due())
     }
 
     pub fn wake_at(&self) -> Option<u64> {
-        [self.engine.wake_at(), self.committer.wake_at()].into_iter().flatten().min()
+        self.engine.wake_at()
     }
 
     /// Everything that has run is durable.
     pub fn is_settled(&self) -> bool {
-        !self.committer.has_batch() && self.engine.is_synced()
+        !self.engine.has_batch() && self.engine.is_synced()
     }
 
     fn start_errands(&mut self) {

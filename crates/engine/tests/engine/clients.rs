@@ -36,7 +36,7 @@ impl World {
     }
 
     fn cranks(&mut self, member: usize) -> u64 {
-        self.members[member].engine.kernel_mut().status().counters.cranks
+        self.members[member].engine.status().counters.cranks
     }
 
     fn refusal(&self, id: RequestId) -> Option<&Refusal> {
@@ -110,7 +110,7 @@ fn a_full_disk_refuses_new_calls_and_never_a_repeat() {
     let mut world = World::new(Options::default());
     world.queue_own("echo", "ran");
     world.call_peer("open");
-    world.members[0].engine.kernel_mut().set_space_low(true);
+    world.members[0].engine.set_space_low(true);
     let [new, ran] = ["new", "ran"].map(|key| world.queue_own("echo", key));
     let open = world.call_peer("open");
     world.heal();
@@ -121,7 +121,7 @@ fn a_full_disk_refuses_new_calls_and_never_a_repeat() {
 #[test]
 fn the_outcomes_of_one_batch_share_timers_and_are_all_forgotten_in_time() {
     let mut world = World::connected();
-    let timers = |world: &mut World| world.members[0].engine.kernel_mut().status().rows.timers;
+    let timers = |world: &mut World| world.members[0].engine.status().rows.timers;
     let before = timers(&mut world);
     (0..41).for_each(|key| _ = world.queue_own("echo", key));
     world.turn(0);

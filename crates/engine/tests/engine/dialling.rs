@@ -117,7 +117,7 @@ fn a_new_incarnation_greets_hundreds_of_members_a_few_at_a_time() {
     world.members[0].dials_ms.clear();
 
     world.members[0].engine.set_roster(&roster);
-    world.members[0].engine.kernel_mut().greet_every_member();
+    world.members[0].engine.greet_every_member();
     world.turn(0);
     world.run(300);
     assert!(world.members[0].dials_ms.len() < 10);

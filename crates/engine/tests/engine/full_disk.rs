@@ -17,7 +17,7 @@ fn stow(target: Token, bytes: usize) -> Request {
 
 impl World {
     fn fill_disk(&mut self, member: usize) {
-        self.members[member].engine.kernel_mut().set_space_low(true);
+        self.members[member].engine.set_space_low(true);
     }
 
     fn stow_at_peer(&mut self, bytes: usize) -> RequestId {
@@ -61,8 +61,8 @@ fn each_epoch_tells_the_store_what_the_open_calls_may_yet_add() {
         world.fill_disk(0);
         let engine = &mut world.members[0].engine;
         engine.set_time(now(5000));
-        let bytes = engine.seal().unwrap().bytes;
-        let owed = record::changes(&bytes).find_map(|change| match change.unwrap() {
+        let bytes = &engine.seal().unwrap().bytes;
+        let owed = record::changes(bytes).find_map(|change| match change.unwrap() {
             Change::Put { key: record::OWED_KEY, value } => postcard::from_bytes::<u64>(value).ok(),
             _ => None,
         });

@@ -60,7 +60,7 @@ fn cranks_stop_while_too_much_is_unsynced_and_start_again_by_themselves() {
     world.is_reachable = true;
     world.run(2000);
     world.members[1].is_syncing = false;
-    let cranks = |world: &mut World| world.members[1].engine.kernel_mut().status().counters.cranks;
+    let cranks = |world: &mut World| world.members[1].engine.status().counters.cranks;
     let before = cranks(&mut world);
     let calls = [(); 5].map(|()| {
         let call = world.call(0);
@@ -82,7 +82,7 @@ fn the_driver_is_told_when_no_one_waits_for_a_record() {
     world.run(10);
     world.members[0].is_syncing = false;
     let next = world.members[0].records.len() as u64 + 1;
-    world.members[0].engine.kernel_mut().record_action("something".into());
+    world.members[0].engine.record_action("something".into());
     world.turn(0);
     assert_eq!(
         (world.members[0].engine.is_synced(), world.members[0].engine.waiting_for(next)),

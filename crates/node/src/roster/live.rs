@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use vatkeep_engine::{Committer, Engine};
+use vatkeep_engine::Engine;
 use vatkeep_wire::KernelId;
 
 use super::{History, amendments::Amendments};
@@ -253,11 +253,11 @@ pub(crate) struct Row {
 
 impl Row {
     /// Brings the row and the roster in force up to each other. Call it at the boot, and after each change.
-    pub fn exchange(&mut self, shared: &Arc<Shared>, engine: &mut Engine, committer: &mut Committer) {
+    pub fn exchange(&mut self, shared: &Arc<Shared>, engine: &mut Engine) {
         let is_boot = self.stored.is_none();
         let stored = self.stored.get_or_insert_with(|| {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
-            let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
+            let amendments = engine.roster_amendments().map(read).unwrap_or_default();
             shared.amend(shared.vet_if_restored(&amendments), false);
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
@@ -265,18 +265,17 @@ impl Row {
         });
         shared.note_retirements(engine.kernel().history().retired_peers());
         let amendments = shared.roster.amendments();
-        amendments.retired.iter().for_each(|peer| engine.kernel_mut().recall_retirement(*peer));
+        amendments.retired.iter().for_each(|peer| engine.recall_retirement(*peer));
         if *stored != amendments {
             // A running kernel records each change as it comes into force.
             let unrecorded = if is_boot { amendments.changes_since(stored) } else { Vec::new() };
             for what in unrecorded.into_iter().chain(amendments.actions_since(stored)) {
-                engine.kernel_mut().record_action(what);
+                engine.record_action(what);
             }
-            engine.kernel_mut().set_roster_amendments(encode(&amendments));
+            engine.set_roster_amendments(encode(&amendments));
             let record = engine.seal().expect("a row has changed");
             (*stored, self.unlogged) = (amendments, Some(record.number));
-            committer.take(record);
-            committer.keep_nothing_back();
+            engine.keep_nothing_back();
         }
     }
 

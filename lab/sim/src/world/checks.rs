@@ -119,7 +119,7 @@ impl World {
 
     /// What `kernel` holds about `peer`.
     pub fn peer(&mut self, kernel: usize, peer: usize) -> Option<PeerInfo> {
-        let peers = self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().peers())?;
+        let peers = self.peek(self.leader_of(kernel)?, |engine| engine.peers())?;
         peers.into_iter().find(|info| info.id == kernel_id(peer))
     }
 

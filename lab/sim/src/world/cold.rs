@@ -174,7 +174,7 @@ impl World {
     pub(super) fn do_errand(&mut self, machine: usize, tenure: u64, Errand { id, work, .. }: Errand) {
         if self.machines[machine].leader.as_ref().is_some_and(|leader| leader.tenure == tenure) {
             work();
-            self.with_engine(machine, |engine| engine.kernel_mut().errand_done(id));
+            self.with_engine(machine, |engine| engine.errand_done(id));
         }
     }
 
@@ -213,11 +213,11 @@ impl World {
 
     /// Until the kernel next starts.
     pub fn set_row_cache_bytes(&mut self, kernel: usize, bytes: usize) {
-        self.leader(self.machine_of(kernel)).engine.kernel_mut().set_row_cache_bytes(bytes);
+        self.leader(self.machine_of(kernel)).engine.set_row_cache_bytes(bytes);
     }
 
     pub fn cached_row_bytes(&mut self, kernel: usize) -> usize {
-        self.leader(self.machine_of(kernel)).engine.kernel_mut().cached_row_bytes()
+        self.leader(self.machine_of(kernel)).engine.cached_row_bytes()
     }
 
     /// The table of each read that the running kernel's thread has waited for since it booted.

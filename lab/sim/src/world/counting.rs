@@ -7,7 +7,7 @@ impl Leader {
     pub fn add_counters(&mut self, counters: &mut Counters) {
         let waited = self.pages.waited();
         let links = self.engine.counters();
-        let Ok(kernel) = reading(|| self.engine.kernel_mut().status().counters) else { return };
+        let Ok(kernel) = reading(|| self.engine.status().counters) else { return };
         for (name, count) in [
             ("cranks", kernel.cranks),
             ("cranks rolled back", kernel.cranks_rolled_back),

@@ -220,9 +220,8 @@ impl World {
     /// Damages one row of the kernel's tables with `peer`.
     pub fn plant_difference(&mut self, kernel: usize, peer: usize, plant: Plant) {
         self.say(format_args!("FAULT: k{kernel} has a {plant:?} for k{peer}"));
-        let planted = self.with_engine(self.machine_of(kernel), |engine| {
-            engine.kernel_mut().plant_difference(kernel_id(peer), plant)
-        });
+        let planted = self
+            .with_engine(self.machine_of(kernel), |engine| engine.plant_difference(kernel_id(peer), plant));
         assert!(planted == Some(true), "there was no row to damage");
     }
 
@@ -319,7 +318,7 @@ impl World {
         self.machines[machine].is_twin = true;
         self.start_machine(machine);
         meanwhile(self);
-        let mode = self.peek(machine, |engine| engine.kernel_mut().status().mode);
+        let mode = self.peek(machine, |engine| engine.status().mode);
         self.stop_machine(machine, false);
         mode.expect("the twin was running")
     }

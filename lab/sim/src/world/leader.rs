@@ -9,7 +9,7 @@ use std::{
     rc::Rc,
 };
 
-use vatkeep_engine::{Action, Closing, Committer, ConnId, Engine, Options};
+use vatkeep_engine::{Action, Closing, ConnId, Engine, Options};
 use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
 use vatkeep_store::{Error, Reader, Store};
 
@@ -32,14 +32,13 @@ pub struct Leader {
     /// A peer has said that it knows a later incarnation.
     pub is_superseded: bool,
     pub rogue: Ears,
-    committer: Committer,
     pub pages: PageCache,
     pub held_errands: Option<Vec<vatkeep_kernel::Errand>>,
     reader: Reader,
     /// How many records the kernel has ever written.
     pub(super) position: u64,
     pub(super) quiet: Option<Quiet>,
-    /// The position of each record that the committer has kept back.
+    /// The position of each record that the engine has kept back.
     kept: VecDeque<u64>,
     waiting: VecDeque<Waiting>,
     is_deposed: Rc<Cell<bool>>,
@@ -160,7 +159,6 @@ impl World {
             tenure,
             is_superseded: false,
             rogue: Ears::default(),
-            committer: Committer::default(),
             reader,
             position,
             quiet: None,
@@ -174,7 +172,7 @@ impl World {
             busy_until_us: 0,
         }));
         self.seal(machine)?;
-        self.leader(machine).committer.keep_nothing_back();
+        self.leader(machine).engine.keep_nothing_back();
         self.append_due(machine);
         self.wake(machine);
         self.send_waiting_requests(kernel);
@@ -261,9 +259,8 @@ impl World {
         let is_short = was_full || leader.is_none_or(|leader| leader.reader.room_bytes() < 8 << 20);
         let share_bytes =
             (self.setup.limits.peer_outbox_bytes / 2).min(if is_short { 1 << 20 } else { u64::MAX });
-        let status = self.without_counting_waits(machine, |world| {
-            world.peek(machine, |engine| engine.kernel_mut().status())
-        });
+        let status =
+            self.without_counting_waits(machine, |world| world.peek(machine, |engine| engine.status()));
         let bytes = status.map_or(share_bytes, |status| status.outbox_bytes);
         assert!(
             bytes >= share_bytes,
@@ -281,11 +278,9 @@ impl World {
         self.check_backlog(machine);
         // A node's turns are far more even than these, so batches must also be safe if they end anywhere.
         let ends_early = self.rng.u32(..8) == 0;
-        let Leader { engine, committer, busy_until_us, born_us, .. } = self.leader(machine);
-        *busy_until_us = now_us + if has_more { budget_us } else { 0 };
-        committer.note_work(now_us - *born_us);
-        let pace = engine.is_ready().then(|| engine.kernel().pace());
-        if committer.ends_batch(now_us - *born_us, pace) || ends_early {
+        let leader = self.leader(machine);
+        leader.busy_until_us = now_us + if has_more { budget_us } else { 0 };
+        if leader.engine.ends_batch() || ends_early {
             self.seal(machine)?;
         }
         self.append_due(machine);
@@ -294,15 +289,19 @@ impl World {
     }
 
     fn seal(&mut self, machine: usize) -> Result<(), Error> {
-        if let Some(mut record) = self.drive(machine, Engine::seal)? {
-            let leader = self.leader(machine);
-            if !record.bytes.is_empty() {
-                leader.position += 1;
-                add_position(&mut record.bytes, leader.position);
+        let next = self.leader(machine).position + 1;
+        let seal = |engine: &mut Engine| {
+            let bytes = &mut engine.seal()?.bytes;
+            if !bytes.is_empty() {
+                add_position(bytes, next);
             }
+            Some(bytes.clone())
+        };
+        if let Some(bytes) = self.drive(machine, seal)? {
+            let leader = self.leader(machine);
+            leader.position += u64::from(!bytes.is_empty());
             leader.kept.push_back(leader.position);
-            self.note_record(&record.bytes);
-            self.leader(machine).committer.take(record);
+            self.note_record(&bytes);
         }
         let leader = self.leader(machine);
         if let Some(position) = Some(leader.position).filter(|_| !leader.is_deposed.get()) {
@@ -314,15 +313,14 @@ impl World {
     /// Has the kernel sync what it has done, though no one waits for that.
     pub fn append_kept_records(&mut self, kernel: usize) {
         let machine = self.machine_of(kernel);
-        self.leader(machine).committer.keep_nothing_back();
+        self.leader(machine).engine.keep_nothing_back();
         self.wake(machine);
     }
 
     fn append_due(&mut self, machine: usize) {
-        let (now_us, mut due) = (self.now_us, Vec::new());
-        let Leader { engine, committer, born_us, tenure, .. } = self.leader(machine);
-        let (waiting_for, tenure) = (|number| engine.waiting_for(number), *tenure);
-        committer.append_due(now_us - *born_us, waiting_for, |record, _| due.push(record));
+        let (leader, mut due) = (self.leader(machine), Vec::new());
+        leader.engine.append_due(|record, _| due.push(record));
+        let tenure = leader.tenure;
         for record in due {
             let ticket = match self.setup.copies {
                 1 => self.append_solo(machine, record.bytes),
@@ -357,9 +355,8 @@ impl World {
         let Some(leader) = &mut self.machines[machine].leader else { return Ok(()) };
         let durable = std::iter::from_fn(|| leader.waiting.pop_front_if(|waiting| waiting.ticket <= ticket));
         let Some(Waiting { number, .. }) = durable.last() else { return Ok(()) };
-        leader.committer.durable(self.now_us - leader.born_us, number);
         if std::mem::take(&mut leader.is_starting) && !leader.is_deposed.get() {
-            let incarnation = self.drive(machine, |engine| engine.kernel_mut().status().incarnation)?;
+            let incarnation = self.drive(machine, |engine| engine.status().incarnation)?;
             self.operator.has_begun(self.machines[machine].kernel, incarnation);
         }
         self.drive(machine, |engine| engine.durable(number))?;
@@ -369,12 +366,12 @@ impl World {
 
     /// Tells the commit policy that the log has finished writing the records up to this ticket.
     pub(super) fn free_log(&mut self, machine: usize, ticket: u64) {
-        let Some(Leader { waiting, committer, .. }) = self.machines[machine].leader.as_deref_mut() else {
+        let Some(Leader { waiting, engine, .. }) = self.machines[machine].leader.as_deref_mut() else {
             return;
         };
         let Some(last) = waiting.iter().rfind(|waiting| waiting.ticket <= ticket) else { return };
-        committer.written(last.number);
-        if committer.has_batch() {
+        engine.written(last.number);
+        if engine.has_batch() {
             self.wake(machine);
         }
     }
@@ -384,7 +381,7 @@ impl World {
         if self.leader_of(kernel) == Some(machine) {
             self.stage.borrow_mut().oracle.set_space_low(kernel, is_low);
         }
-        self.peek(machine, |engine| engine.kernel_mut().set_space_low(is_low));
+        self.peek(machine, |engine| engine.set_space_low(is_low));
     }
 
     pub(super) fn advance_checkpoint(&mut self, machine: usize) {
@@ -406,7 +403,7 @@ impl World {
                 self.take_action(machine, action);
                 continue;
             }
-            let wake_at_us = leader.engine.wake_at().into_iter().chain(leader.committer.wake_at()).min();
+            let wake_at_us = leader.engine.wake_at();
             let wake_at_us = wake_at_us.map(|at_us| at_us.saturating_add(leader.born_us));
             if leader.engine.is_ready() || wake_at_us.is_some_and(|at_us| at_us <= self.now_us) {
                 self.wake(machine);

@@ -135,16 +135,13 @@ impl World {
     /// The kernel's state as it is in memory, if it is running.
     pub fn status(&mut self, kernel: usize) -> Option<Status> {
         let machine = self.leader_of(kernel)?;
-        self.without_counting_waits(machine, |world| {
-            world.peek(machine, |engine| engine.kernel_mut().status())
-        })
+        self.without_counting_waits(machine, |world| world.peek(machine, |engine| engine.status()))
     }
 
     /// Whether naming this URL makes a connection a client's.
     pub fn knows_url(&mut self, url: Url) -> bool {
         let machine = self.machine_of(url.kernel);
-        self.with_engine(machine, |engine| engine.kernel_mut().knows_any_url(&[url.token]))
-            == Some(Some(true))
+        self.with_engine(machine, |engine| engine.knows_any_url(&[url.token])) == Some(Some(true))
     }
 
     pub fn is_fenced(&mut self, kernel: usize) -> bool {
