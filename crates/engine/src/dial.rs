@@ -10,6 +10,8 @@ use vatkeep_link::Settings;
 use vatkeep_wire::KernelId;
 
 const FIRST_WAIT_MS: u64 = 5;
+/// The gap between first dials of peers that are owed nothing. After a failover most of them dial us sooner.
+const UNHURRIED_GAP_US: u64 = 2000;
 /// The mean gap between a new incarnation's dials to members that it has no business with.
 const GREETING_GAP_US: u64 = 250_000;
 
@@ -51,6 +53,7 @@ pub(crate) struct Dialler {
     settings: Settings,
     /// No peer can dial us, so one that has just started hears from us in time only if we keep dialling.
     pub is_hidden: bool,
+    unhurried_at_us: u64,
     random: fastrand::Rng,
     targets: BTreeMap<KernelId, Target>,
     queue: BTreeSet<(u64, KernelId)>,
@@ -58,7 +61,14 @@ pub(crate) struct Dialler {
 
 impl Dialler {
     pub fn new(settings: Settings, random: fastrand::Rng) -> Self {
-        Self { settings, is_hidden: false, random, targets: BTreeMap::new(), queue: BTreeSet::new() }
+        Self {
+            settings,
+            is_hidden: false,
+            unhurried_at_us: 0,
+            random,
+            targets: BTreeMap::new(),
+            queue: BTreeSet::new(),
+        }
     }
 
     pub fn set_want(&mut self, now_us: u64, peer: KernelId, want: Want, is_connected: bool) {
@@ -68,7 +78,15 @@ impl Dialler {
         target.has_given_up = false;
         if want > before {
             let (attempts, last_us) = (target.attempts, target.last_attempt_us);
-            let at_us = if attempts == 0 { now_us } else { now_us.max(last_us + self.wait_us(peer, 0)) };
+            let at_us = match attempts {
+                0 if want == Want::Table && !is_connected => {
+                    let at_us = self.unhurried_at_us.max(now_us);
+                    self.unhurried_at_us = at_us + UNHURRIED_GAP_US;
+                    at_us
+                }
+                0 => now_us,
+                _ => now_us.max(last_us + self.wait_us(peer, 0)),
+            };
             self.schedule(peer, Some(at_us));
         } else if want == Want::Nothing {
             self.schedule(peer, None);

@@ -5,7 +5,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -58,6 +58,8 @@ pub(crate) struct Manner {
     /// Where the member has lately proved its key and then refused a link, as a fenced process does. These count only if
     /// no other address answers soon.
     pub refused_at: Vec<SocketAddr>,
+    /// Held for each address that has taken the TCP connection and has yet to finish TLS.
+    pub taken: Weak<()>,
 }
 
 /// What a handshake needs.
@@ -100,10 +102,10 @@ impl Connector {
     ) -> Result<Connection, String> {
         let Found { addresses, trouble } = self.names.find(&address).await;
         let attempts = addresses.into_iter().map(|target| {
-            let connector = self.clone();
+            let (connector, manner) = (self.clone(), manner.clone());
             async move {
                 connector
-                    .in_time(connector.dial_address(manner.is_offer, member, target))
+                    .in_time(connector.dial_address(manner, member, target))
                     .await
                     .map_err(|error| explain(&error))
             }
@@ -115,7 +117,7 @@ impl Connector {
 
     async fn dial_address(
         &self,
-        is_offer: bool,
+        Manner { is_offer, taken, .. }: Manner,
         member: KernelId,
         target: SocketAddr,
     ) -> io::Result<Connection> {
@@ -124,6 +126,7 @@ impl Connector {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
         let connected = socket.connect(target).await?;
+        let _taken = taken.upgrade();
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let config = if is_offer { &self.members.offering } else { &self.members.client };
         let connector = TlsConnector::from(config.clone());

@@ -34,6 +34,7 @@ mod shared;
 mod sockets;
 mod stalls;
 mod tls;
+mod turns;
 
 pub use backup::{backup_stopped, restore};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};

@@ -1,5 +1,5 @@
 //! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), the store's two and the allocator's. Copies add three more, and a hub up to three
+//! thread (handshakes and signals), the store's two and the allocator's. Copies add up to six more, and a hub up to three
 //! for its sockets. Compiling and backups borrow another while they run.
 
 use std::{
@@ -31,6 +31,8 @@ use crate::{
 };
 
 const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
+/// A new leader makes a handshake with every peer at once.
+const FAILOVER_THREADS: usize = 4;
 
 /// Runs the kernel until SIGTERM or SIGINT. SIGHUP reloads the roster and the key.
 pub fn run(dir: &Dir) -> Result<()> {
@@ -58,8 +60,10 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
     raise_file_limit();
     crate::avoid_interrupted_core();
     give_back_memory_in_background();
+    let most_side_threads = if dir.config()?.copies.is_some() { FAILOVER_THREADS } else { 1 };
+    let side_threads = thread::available_parallelism()?.get().min(most_side_threads);
     let side = Builder::new_multi_thread()
-        .worker_threads(1)
+        .worker_threads(side_threads)
         .thread_name("side")
         .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
@@ -121,6 +125,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         side,
         started: Instant::now(),
         relays: Relays::new(relays),
+        turns: Default::default(),
         outlets: Default::default(),
         figures: Default::default(),
         alarms: Default::default(),

@@ -21,7 +21,7 @@ use tokio::{
     },
     net::TcpStream,
     sync::{mpsc, watch},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use vatkeep_wire::{KernelId, Protocol};
 
@@ -36,6 +36,8 @@ use crate::{
 pub(crate) const PREFACE: [u8; 8] = *b"vatkr\n\x01\x00";
 /// The head start of a direct connection. A follower has given up a dead leader by then.
 pub(crate) const HEAD_START: Duration = Duration::from_secs(1);
+/// Between the starts of two relays. Each costs the leader a handshake, and it may be late only because it has too many.
+const RELAY_GAP: Duration = Duration::from_millis(3);
 const BUFFER_BYTES: usize = 16 << 10;
 /// Keepalives end the quiet relays of a machine that has died.
 const KEEPALIVE: Duration = Duration::from_secs(60);
@@ -59,6 +61,7 @@ pub(crate) struct Relays {
     clients: mpsc::UnboundedSender<(DuplexStream, IpAddr)>,
     /// The peers that this copy is dialling for the leader.
     fetching: Mutex<BTreeSet<KernelId>>,
+    turn: tokio::sync::Mutex<()>,
     /// Each lasting connection that reaches this copy through another holds a clone.
     pub in_use: Arc<()>,
 }
@@ -69,6 +72,7 @@ impl Relays {
             lead: watch::Sender::new(Lead::Unknown),
             clients,
             fetching: Mutex::default(),
+            turn: Default::default(),
             in_use: Arc::default(),
         }
     }
@@ -85,6 +89,14 @@ impl Relays {
         drop(self.lead.subscribe().wait_for(|now| *now != lead).await);
     }
 
+    async fn take_turn(&self, is_wanted: impl Fn() -> bool) -> bool {
+        let _turn = self.turn.lock().await;
+        if is_wanted() {
+            sleep(RELAY_GAP).await;
+        }
+        is_wanted()
+    }
+
     pub fn count(&self) -> usize {
         Arc::strong_count(&self.in_use) - 1
     }
@@ -97,15 +109,17 @@ impl Shared {
         loop {
             let lead = self.relays.lead();
             if lead == Lead::Here {
-                return Some(self.connector());
+                self.turns.to_accept.wait().await;
+                return is_open(socket).then(|| self.connector());
             }
             lock(&self.copies).as_ref()?;
             let has_moved = timeout(HEAD_START, self.relays.lead_leaves(lead)).await.is_ok();
-            if poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) != Ok(0) {
+            if !is_open(socket) {
                 return None;
             }
             if !has_moved {
-                return (lead != Lead::Unknown).then(|| self.relays_connector());
+                return (lead != Lead::Unknown && self.relays.take_turn(|| is_open(socket)).await)
+                    .then(|| self.relays_connector());
             }
         }
     }
@@ -133,6 +147,7 @@ impl Shared {
         let connector = self.relays_connector();
         let addresses = &connector.members.roster().member(peer)?.addresses;
         lock(&self.relays.fetching).insert(peer).then_some(())?;
+        self.relays.take_turn(|| true).await;
         let dialled = connector.dial(peer, addresses).await;
         lock(&self.relays.fetching).remove(&peer);
         self.relay_peer(dialled.ok()?, true).await
@@ -215,6 +230,10 @@ impl Shared {
             }
         }
     }
+}
+
+fn is_open(socket: &TcpStream) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(0)
 }
 
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}

@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     /// The side thread's runtime: handshakes, signals, and blocking jobs.
     pub side: Handle,
     pub started: Instant,
+    pub turns: crate::turns::Turns,
     pub relays: Relays,
     pub roster: roster::Live,
     /// The roster in force, and this copy's key.

@@ -8,10 +8,19 @@ mod detours;
 mod line;
 mod pumps;
 
-use std::{collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
-use tokio::{task::AbortHandle, time::timeout};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time::timeout,
+};
 use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_kernel::LinkError;
 use vatkeep_wire::KernelId;
@@ -33,6 +42,8 @@ use crate::{
 const OWN_SOCKETS: usize = 16;
 /// How long a closing connection has to deliver its goodbye.
 const LINGER: Duration = Duration::from_secs(1);
+/// A dial whose TCP connection has been taken puts off the next for this long. Its peer is most likely busy or electing.
+const TAKEN_PATIENCE: Duration = Duration::from_secs(1);
 
 struct Socket {
     member: KernelId,
@@ -47,11 +58,16 @@ struct Socket {
 /// A peer's dials in progress. The oldest is left to finish, since the path may only be slow. A newer one makes way
 /// for the next, since it may have gone into a cut that has healed.
 #[derive(Default)]
-struct Attempts(Vec<AbortHandle>);
+struct Attempts {
+    tasks: Vec<AbortHandle>,
+    /// As [`Manner::taken`].
+    taken: Arc<()>,
+    newest: Option<Instant>,
+}
 
 impl Drop for Attempts {
     fn drop(&mut self) {
-        self.0.iter().for_each(AbortHandle::abort);
+        self.tasks.iter().for_each(AbortHandle::abort);
     }
 }
 
@@ -64,7 +80,7 @@ pub(crate) struct Sockets {
     received: Vec<u8>,
     attempts: HashMap<KernelId, Attempts>,
     /// The task that makes offers to each peer whose last connection was a probe.
-    offers: HashMap<KernelId, Attempts>,
+    offers: HashMap<KernelId, JoinSet<()>>,
     /// As [`Manner::refused_at`], for each peer that has not connected since.
     refused_at: HashMap<KernelId, Vec<SocketAddr>>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
@@ -93,13 +109,17 @@ impl Sockets {
 
     pub fn dial(&mut self, peer: KernelId) {
         self.summons.note_dial(&self.shared, peer);
-        let Attempts(attempts) = self.attempts.entry(peer).or_default();
+        let Attempts { tasks: attempts, taken, newest } = self.attempts.entry(peer).or_default();
+        if Arc::strong_count(taken) > 1 && newest.is_some_and(|began| began.elapsed() < TAKEN_PATIENCE) {
+            return;
+        }
+        *newest = Some(Instant::now());
         attempts.retain(|attempt| !attempt.is_finished());
         if attempts.len() > 1 {
             attempts.swap_remove(1).abort();
         }
-        let manner =
-            Manner { is_offer: false, refused_at: self.refused_at.get(&peer).cloned().unwrap_or_default() };
+        let refused_at = self.refused_at.get(&peer).cloned().unwrap_or_default();
+        let manner = Manner { is_offer: false, refused_at, taken: Arc::downgrade(taken) };
         attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| {
             Some(KernelInput::Dialled(peer, dialled))
         }));
@@ -107,7 +127,7 @@ impl Sockets {
 
     pub fn offer(&self, engine: &Engine, peer: KernelId) {
         if engine.could_link_to(peer) {
-            let manner = Manner { is_offer: true, refused_at: Vec::new() };
+            let manner = Manner { is_offer: true, ..Manner::default() };
             spawn_dial(&self.shared, peer, manner, |offer| offer.ok().map(KernelInput::OfferTaken));
         }
     }
@@ -223,8 +243,9 @@ impl Sockets {
             self.log_trouble(peer, &why.to_string());
         }
         if *why == Closing::Kernel(LinkError::Probe) && offers::is_hidden(&self.shared) {
-            let task = self.shared.side.spawn(offers::offer_to_prober(self.shared.clone(), peer));
-            self.offers.insert(peer, Attempts(vec![task.abort_handle()]));
+            let mut task = JoinSet::new();
+            task.spawn_on(offers::offer_to_prober(self.shared.clone(), peer), &self.shared.side);
+            self.offers.insert(peer, task);
         }
         self.detours.remove(&(peer, conn.0));
         let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
@@ -253,13 +274,15 @@ impl Sockets {
 
 /// Dials the roster's addresses for `peer`, and tells the kernel what `report` makes of the result.
 fn spawn_dial(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     peer: KernelId,
     manner: Manner,
     report: impl FnOnce(Result<Connection, String>) -> Option<KernelInput> + Send + 'static,
 ) -> AbortHandle {
-    let (connector, mailbox) = (shared.connector(), shared.mailbox.clone());
+    let its_shared = shared.clone();
     let dial = shared.side.spawn(async move {
+        its_shared.turns.to_dial.wait().await;
+        let (connector, mailbox) = (its_shared.connector(), &its_shared.mailbox);
         let member = connector.members.roster().member(peer);
         let dialled = connector.dial_in(&manner, peer, member.map_or(&[], |member| &member.addresses)).await;
         report(dialled).into_iter().for_each(|input| mailbox.tell(input));

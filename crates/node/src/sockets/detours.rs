@@ -33,7 +33,10 @@ impl Summons {
         if next.is_empty() {
             let (its_shared, wait) = (shared.clone(), HEAD_START * (1 << MOST_DOUBLINGS.min(*times)));
             let send = async move {
+                its_shared.turns.to_dial.wait().await;
                 sleep(wait).await;
+                // The peer may be among those that wait to be accepted.
+                its_shared.turns.to_accept.wait().await;
                 its_shared.send_for(peer);
             };
             next.spawn_on(send, &shared.side);
