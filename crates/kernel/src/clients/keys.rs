@@ -205,6 +205,7 @@ impl ClientStep<'_> {
             Ok(value) => value.body.len() + size_of_val(&value.refs[..]),
             Err(error) => error.message.len() + error.data.len(),
         };
+        self.log.count_written(bytes as u64);
         let due_ms = self.clock.uptime_ms().saturating_add(self.limits.outcome_retention_ms);
         if let Some((timer, filled)) = &mut self.clients.filling.0
             && timer.0 == due_ms

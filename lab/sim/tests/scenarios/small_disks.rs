@@ -398,6 +398,7 @@ fn clients_keys_share_one_long_value() {
     world.run_for_ms(5000);
     world.lose_power_and_recover(a.kernel);
 
+    assert!(world.longest_record_bytes() < 2 << 20, "a record has {} bytes", world.longest_record_bytes());
     assert_room_is_left(&world, a);
     for (call, request) in calls.iter().zip(requests) {
         let reply = world.ask(a.kernel, request);
