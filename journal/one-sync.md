@@ -34,3 +34,15 @@ leaves nothing to put back. A byte after the label says that a segment is in use
 the options and the label records their size, so the simulator's small segments have them.
 
 **Cost.** Groups of up to 64 KiB are written twice, and a segment has 132 KiB less room. The store has format 3.
+
+**What it gains by itself.** c35b27d9 against fd73afce, three runs each in turn, on the same idle machine.
+
+| | Two syncs | One |
+|---|---|---|
+| A lone swap, ms | 5.0, 4.9, 5.3 | 3.7, 3.6, 3.2 |
+| Over the bare probe | 3.25, 3.35, 3.15 | 2.37, 2.37, 2.41 |
+| `main.toml`: p50, ms | 15.0, 15.9, 16.4 | 11.6, 11.4, 10.7 |
+| Its p99, ms | 77, 594, 292 | 373, 190, 159 |
+| Its `kernel_cpu_s` | 169, 167, 167 | 179, 180, 175 |
+
+The median falls by a quarter, and the smaller groups cost 6% more CPU. The p99 does not move outside its noise, because the busiest kernel's thread is 97 to 99% busy either way.
