@@ -464,9 +464,9 @@ impl CollectorStep<'_> {
         awaited.into_iter().for_each(|other| session.edge(slot, other.into(), facts));
     }
 
-    /// Whether it is open with a deadline that never comes.
+    /// Whether it is open with a deadline that never comes. A module cannot state `u64::MAX`, which means none there.
     fn is_endless(&mut self, id: PromiseId) -> bool {
-        matches!(self.graph.decider(id), Some(Decider::Open { expiry: Expiry::Stated(time), .. }) if time.0 == u64::MAX)
+        matches!(self.graph.decider(id), Some(Decider::Open { expiry: Expiry::Stated(time), .. }) if time.0 >= u64::MAX - 1)
     }
 
     pub(super) fn changes(&mut self, session: &Session) -> Trace {

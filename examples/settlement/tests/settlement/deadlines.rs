@@ -9,8 +9,8 @@ use super::{
 
 #[test]
 fn settlements_that_wait_on_each_other_end_within_a_minute() {
-    let world = World::new();
-    let market = Market::native(&world);
+    let world = sandboxed();
+    let market = Market::built(&world);
     let broker = world.deploy::<Conditions>(market.banks[0], "broker", conditions::run, ());
     let desk = market.escrow.desk().wait().unwrap();
     let crossing = broker.cross(desk, market.swap("payment", 1), market.swap("delivery", 1));
