@@ -26,8 +26,8 @@ pub(super) type Endings = Vec<Option<Promise<()>>>;
 
 #[record]
 enum Step {
-    /// Each of these two has what a ledger has said, if that is why.
-    Refund(Option<Reason>),
+    Refund,
+    /// With what a ledger has said, if that is why.
     Drop(Option<Reason>),
     /// As that, but these legs may still be on hold.
     List(Vec<(u32, String)>),
@@ -93,13 +93,14 @@ impl Heard {
         self.payer.is_some() && self.refusal().is_some_and(says_so)
     }
 
+    /// The try's holds are then withdrawn with their keys, so no later answer can make a refund of it.
     fn is_put_off(&self) -> bool {
         self.refusal().is_some_and(|it| is_closed(it) || self.payer.is_some() && it.is_backpressure())
     }
 
     fn allows_refund(&self) -> bool {
         let has_key = self.is_held() && (!self.is_stale || self.end == Some(Ok(())));
-        !self.is_repeat() && (self.payer.is_none() || has_key || self.is_used_up())
+        !self.is_repeat() && !self.is_put_off() && (self.payer.is_none() || has_key || self.is_used_up())
     }
 
     /// A ledger that has lost its state, or its link for good, lists its own holds.
@@ -136,12 +137,9 @@ impl Escrow {
         let legs = self.hear(run, endings);
         let is_repeat = legs.iter().any(Heard::is_repeat);
         let put_off = first_reason(&legs, |leg| leg.refusal().filter(|_| leg.is_put_off()));
-        let used_up =
-            first_reason(&legs, |leg| leg.refusal().filter(|_| put_off.is_some() && leg.is_used_up()));
-        let put_off = put_off.filter(|_| used_up.is_none());
         let is_restored = run.incarnation != incarnation();
-        if is_restored && !is_repeat || put_off.is_none() && legs.iter().all(Heard::allows_refund) {
-            return Step::Refund(used_up);
+        if is_restored && !is_repeat || legs.iter().all(Heard::allows_refund) {
+            return Step::Refund;
         }
         let withheld = put_off.or_else(|| {
             let Reason { code, text } =
@@ -195,9 +193,7 @@ impl Run {
 
     pub async fn give_up(self, this: Ref<Escrow>, reason: Reason, endings: Endings) -> Result<Status> {
         match this.update(|escrow| escrow.step_to_refund(this, &self, &endings)) {
-            Step::Refund(said) => {
-                self.conclude(this, Verdict::Refund(said.unwrap_or(reason)), &endings).await
-            }
+            Step::Refund => self.conclude(this, Verdict::Refund(reason), &endings).await,
             Step::Repeat => tail!(Escrow::repeat(this, self, None::<String>)),
             Step::Drop(withheld) => {
                 let Reason { code, text: said } = withheld.unwrap_or_else(|| reason.clone());
