@@ -108,8 +108,8 @@ async fn a_new_incarnations_mandate_is_connected_and_a_revoked_one_is_never_rene
     pair.join().await;
     pair.beta.ok("call ledger open_accounts 1 2 500").await;
     pair.renew_beta().await;
-    pair.beta.ok("call ledger reopen").await;
     pair.join().await;
+    pair.beta.ok("call ledger reopen").await;
 
     let teller = fs::read_to_string(pair.alpha.0.join("references/beta-teller.ref")).unwrap();
     let teller = pair.alpha.ok(format_args!("ref import {teller}")).await;

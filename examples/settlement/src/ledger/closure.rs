@@ -89,7 +89,36 @@ impl Ledger {
         }
     }
 
+    /// Those that must be made again before it reopens. Until then an escrow may have payments and refunds that the
+    /// ledger lacks, and believes in holds that are lost.
+    fn connections_to_renew(&self) -> impl Iterator<Item = (EscrowNo, String)> {
+        // A restore that keeps the incarnation has lost nothing that a peer saw, and breaks no witness.
+        let is_whole = !self.cut_off_in.contains(&incarnation()) && self.escrows.iter().next().is_some();
+        (!self.is_open() && !is_whole)
+            .then(|| self.aliases.iter())
+            .into_iter()
+            .flatten()
+            .map(|(connection, ())| connection)
+    }
+
+    fn has_lapsed(&self, connection: &(EscrowNo, String)) -> bool {
+        !connection.1.is_empty() && self.greeted_in.get(connection) != Some(incarnation())
+    }
+
+    pub(super) fn forget_lapsed_connections(&mut self) {
+        let lapsed: Vec<_> =
+            self.connections_to_renew().take(MOST_ESCROWS).filter(|it| self.has_lapsed(it)).collect();
+        lapsed.iter().for_each(|connection| _ = self.aliases.remove(connection));
+    }
+
     pub(super) fn check_escrows_are_ready(&self) -> Result<()> {
+        if let Some((escrow, alias)) = self.connections_to_renew().find(|it| self.has_lapsed(it)) {
+            bail!(
+                "the escrow `{}` may have paid or refunded what this ledger has lost. Have it `connect` this ledger again as \
+                 `{alias}`, and put back its legs. If it is gone for good, check the statements and call `force_reopen`",
+                self.escrow_name(escrow).unwrap_or_default()
+            );
+        }
         match self.unready.iter().find(|(_, history)| *history == incarnation() && !self.is_open()) {
             Some((escrow, _)) => bail!(
                 "the escrow `{}` cannot list every leg that this ledger may have lost. If this ledger was \

@@ -76,6 +76,12 @@ pub struct Ledger {
     /// What each escrow has connected it as, or nothing if the escrow did not say.
     #[map(name = "aliases")]
     aliases: Map<(EscrowNo, String), ()>,
+    /// The history in which each of those last greeted it.
+    #[map(name = "greeted_in")]
+    greeted_in: Map<(EscrowNo, String), u64>,
+    /// The histories in which it lost an escrow while it was closed, as it does when a restore ends its incarnation.
+    #[map(name = "cut_off_in")]
+    cut_off_in: Map<u64, ()>,
     /// The escrows that bar `reopen`, each with the history in which it does.
     unready: Map<EscrowNo, u64>,
     /// The histories in which its operator has called `reopen`.
@@ -132,7 +138,9 @@ impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// Only a follower or the upkeep can be open, and they end before any escrow has connected again and sent `legs`.
-    const DESPITE_OPEN_CALLS: &[&str] = &["Ledger.maps.holds", "Ledger.maps.statement"];
+    /// Neither reads a mandate.
+    const DESPITE_OPEN_CALLS: &[&str] =
+        &["Ledger.maps.holds", "Ledger.maps.statement", "Ledger.maps.mandates"];
     const DROPPED: &[&str] = &["Ledger.maps.greeters", "Ledger.maps.strangers", "Ledger.maps.renamed"];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
@@ -286,7 +294,9 @@ impl Ledger {
             self.close_if_new();
         }
         let number = self.meet_escrow(&escrow)?;
-        self.aliases.insert(&(number, alias), &());
+        let connection = (number, alias);
+        self.aliases.insert(&connection, &());
+        self.greeted_in.insert(&connection, &incarnation());
         self.note_readiness(number, is_ready == Some(true));
         Ok(self.currency.clone())
     }
@@ -440,8 +450,9 @@ impl Ledger {
         self.check_escrows_are_ready().map(|()| self.force_reopen())
     }
 
-    /// As `reopen`, without the word of its escrows.
+    /// As `reopen`, without the word of its escrows. It forgets the connections that have not been made again.
     pub fn force_reopen(&mut self) {
+        self.forget_lapsed_connections();
         self.counts.open_in = incarnation();
         self.reopened_in.insert(&incarnation(), &());
         self.set_closure_alarm();
@@ -461,6 +472,9 @@ impl Ledger {
         if let Some(Caller { number, .. }) = self.escrows.remove(&witness) {
             self.lost_escrows.insert(&number, &now());
             self.wary = true;
+            if !self.is_open() {
+                self.cut_off_in.insert(&incarnation(), &());
+            }
             warn!("an escrow was lost ({error}); `in_doubt` lists any holds that it left");
             if self.unreviewed.replace(0).is_none()
                 && let Err(refusal) = self.begin_upkeep(this)

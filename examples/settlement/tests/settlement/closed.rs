@@ -41,6 +41,7 @@ fn a_payment_that_meets_a_closed_ledger_is_not_refunded_and_can_be_repeated() {
             assert!(market.escrow.settle(settlement).wait().unwrap_err().message().contains("`reopen`"));
             assert_eq!((market.escrow.status("x").wait(), market.open_holds(1 - side)), (Ok(None), 0));
         }
+        market.connect(market.escrow);
         market.ledgers[side].reopen().wait().unwrap();
         assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
         market.assert_nothing_frozen();

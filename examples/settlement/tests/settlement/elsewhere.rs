@@ -206,6 +206,7 @@ fn a_restored_ledger_owns_its_ids_again_once_their_legs_are_put_back() {
     world.restore(first.banks[0], &backup);
     let spare = first.spare(escrow::run);
     assert!(spare.settle("x", 250).wait().unwrap_err().message().contains("`reopen`"));
+    first.connect(first.escrow);
     ledger.adjust("x", 0, 1, -250, "lost", first.escrow.name().wait().ok(), None, Some(2)).wait().unwrap();
     ledger.reopen().wait().unwrap();
     assert_eq!(spare.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
@@ -251,6 +252,84 @@ fn a_hold_that_its_ledger_has_lost_is_no_ground_for_a_refund_once_that_may_have_
     world.heal();
     stranded.wait().unwrap_err();
     first.assert_nothing_frozen();
+}
+
+/// The second ledger is closed, and the teller is of a third that the escrow cannot reach.
+fn one_closed_and_one_cut_off(world: &World) -> (Market<'_>, Ref<Teller>) {
+    let market = Market::native(world);
+    world.restore(market.banks[1], &world.backup(market.banks[1]));
+    market.connect(market.escrow);
+    let [bank] = world.kernels();
+    let third = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
+    third.open_accounts(1, 1, 0, None).wait().unwrap();
+    let teller = market.escrow.connect("north", third.reference().cast()).wait().unwrap();
+    world.cut(market.hub, bank);
+    (market, teller)
+}
+
+#[test]
+fn a_try_that_has_given_back_a_key_is_not_refunded_by_a_later_decline() {
+    let world = World::new();
+    let (market, third) = one_closed_and_one_cut_off(&world);
+    let mut settlement = market.swap("x", 250);
+    settlement.legs.extend([Leg::new(third, 1, -5), Leg::new(market.tellers[1], 1, 5)]);
+    let settling = market.escrow.settle(settlement);
+    world.run();
+    assert_eq!(market.open_holds(0), 0);
+    world.heal();
+    assert!(settling.wait().unwrap_err().message().contains("`reopen`"));
+    assert_eq!(market.outcome("x"), None);
+}
+
+#[test]
+fn nor_by_its_operator_once_another_escrow_has_paid_it() {
+    let world = World::new();
+    let (market, third) = one_closed_and_one_cut_off(&world);
+    let mut settlement = market.swap("x", 250);
+    settlement.legs.push(Leg::new(third, 1, 0));
+    let settling = market.escrow.settle(settlement);
+    world.run();
+    market.ledgers[1].reopen().wait().unwrap();
+    assert_eq!(market.spare(escrow::run).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Pending);
+}
+
+#[test]
+fn a_restored_ledger_stays_closed_until_each_escrow_has_connected_it_under_each_name_or_been_given_up() {
+    let world = World::new();
+    let [first, spare] = two_escrows(&world);
+    let (ledger, name) = (first.ledgers[0], first.escrow.name().wait().unwrap());
+    let restore = || {
+        world.restore(first.banks[0], &world.backup(first.banks[0]));
+        spare.connect(spare.escrow);
+    };
+    let awaits = |text: &str| ledger.reopen().wait().unwrap_err().message().contains(text);
+    first.escrow.connect("other", ledger.reference().cast()).wait().unwrap();
+    restore();
+    assert!(awaits(&name));
+    first.connect(first.escrow);
+    assert!(awaits("`other`"));
+    ledger.force_reopen().wait().unwrap();
+
+    restore();
+    assert!(awaits("`east`"));
+    first.connect(first.escrow);
+    ledger.reopen().wait().unwrap();
+}
+
+#[test]
+#[should_panic = "paid twice"]
+fn known_issue_a_restored_ledger_reopens_without_an_escrow_that_its_backup_does_not_know() {
+    let world = World::new();
+    let first = Market::native(&world);
+    let backup = world.backup(first.banks[0]);
+    first.spare(escrow::run).settle("x", 250).wait().unwrap();
+    world.restore(first.banks[0], &backup);
+    first.connect(first.escrow);
+    _ = first.ledgers[0].reopen().wait();
+    _ = first.settle("x", 250).wait();
+    assert_eq!(first.balances()[1], 1250, "paid twice");
 }
 
 #[test]

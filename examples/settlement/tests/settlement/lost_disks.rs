@@ -44,6 +44,7 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
     assert_eq!(market.balances(), [750, 1250]);
+    market.connect(market.escrow);
     market.ledgers[1].reopen().wait().unwrap();
     market.assert_nothing_frozen();
 }
@@ -224,6 +225,7 @@ fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
         assert!(settling.wait().unwrap_err().message().contains("has not called `reopen`"));
     }
     assert_eq!(market.alarms(market.banks[0]), [("closed_ledger".to_owned(), 1)]);
+    market.connect(market.escrow);
     market.ledgers[0].reopen().wait().unwrap();
     market.assert_nothing_frozen();
 }

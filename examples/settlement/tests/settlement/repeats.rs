@@ -205,7 +205,7 @@ fn step_4_brings_back_what_an_escrow_has_from_a_history_that_was_given_up() {
     market.settle("x", 250).wait().unwrap();
     let after = world.backup(market.hub);
     before.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
-    _ = market.ledgers.map(|ledger| ledger.reopen().wait().unwrap());
+    _ = market.ledgers.map(|ledger| ledger.force_reopen().wait().unwrap());
     world.restore(market.hub, &after);
     market.connect(market.escrow);
     assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [1000, 1000]));

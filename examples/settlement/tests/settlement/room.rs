@@ -86,6 +86,7 @@ fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refu
     for deal in deals {
         assert!(deal.wait().unwrap_err().message().contains("may be repeated"));
     }
+    market.connect(market.escrow);
     market.ledgers[0].reopen().wait().unwrap();
     market.assert_nothing_frozen();
 }

@@ -100,8 +100,8 @@ pub async fn jumps_of_the_clock(stage: &mut Stage) -> Result<()> {
         peers.iter().all(|peer| peer.connected).then_some(())
     };
     until("the new incarnation's links", linked).await?;
-    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
     stage.site.connect(&market.escrow, &market.ledgers[PAYER], &wide_terms()).await?;
+    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
     let got = market.pay(&stage.site, "later", 3, 1).await?;
     stage.expect(Clocks, "an incarnation begun a day behind is accepted", &*got, "committed");
     Ok(())

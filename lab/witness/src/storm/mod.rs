@@ -230,7 +230,13 @@ impl Storm {
         let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
         try_join_all(homes.iter().map(|giver| self.connect(home, giver))).await?;
         self.reconcile(home).await?;
-        self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
+        match self.site.change(&home.ledger, "reopen", json!([])).await {
+            // It cannot tell that it lacks nothing if it has had no hold, or another kernel was wiped meanwhile.
+            Err(refusal) if refusal.to_string().contains("`connect` this ledger again") => {
+                self.site.change(&home.ledger, "force_reopen", json!([])).await.map(drop)
+            }
+            other => other.map(drop),
+        }
     }
 
     /// The manual's last steps for the ledger of a kernel that was wiped, which clients have been trying meanwhile. It
