@@ -88,13 +88,17 @@ pub async fn a_flipped_bit_among_zeros(stage: &mut Stage) -> Result<()> {
     market.submit(site, &payment).await?;
     network.kill(A);
     let find_id = |(path, bytes): (PathBuf, Vec<u8>)| {
-        let id = bytes.windows(5).position(|it| it == b"zeros")?;
-        (before.get(&path) != Some(&bytes)).then_some((path, bytes, id))
+        let ids = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"zeros")));
+        (!ids.is_empty() && before.get(&path) != Some(&bytes)).then_some((path, bytes, ids))
     };
-    let (path, sound, id) = stage.segments(A)?.into_iter().find_map(find_id).context("the record")?;
-    for place in [id, id + 400, id + 1000] {
+    let (path, sound, ids) = stage.segments(A)?.into_iter().find_map(find_id).context("the record")?;
+    // The file may hold the record twice. The last case spares one, and so may let the kernel write again.
+    let last = &ids[ids.len() - 1..];
+    for (places, past, is_every) in
+        [(&ids[..], 0, true), (&ids, 400, true), (&ids, 1000, true), (last, 0, false)]
+    {
         let mut bytes = sound.clone();
-        bytes[place] ^= 4;
+        places.iter().for_each(|id| bytes[id + past] ^= 4);
         std::fs::write(&path, bytes)?;
         let earlier = std::fs::read_to_string(network.log(A))?.len();
         let answer = match stage.site.restart(A).await {
@@ -103,8 +107,10 @@ pub async fn a_flipped_bit_among_zeros(stage: &mut Stage) -> Result<()> {
         };
         let logged = std::fs::read_to_string(network.log(A))?.split_off(earlier);
         let is_reported = answer.is_none() && logged.contains("damage");
-        let claim = "a flipped bit in the last confirmed record is reported as damage";
-        stage.verdict.require(Disks, claim, is_reported, || format!("{answer:?} {logged}"));
+        let is_mended = !is_every && answer == Some(Answer::Pending(true));
+        let claim =
+            "a flipped bit in the last confirmed record is reported as damage, or mended from a sound copy";
+        stage.verdict.require(Disks, claim, is_reported || is_mended, || format!("{answer:?} {logged}"));
         network.kill(A);
     }
     Ok(())
