@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use vatkeep_client::Ref;
+use vatkeep_client::{Client, Ref};
 use vatkeep_faulty::{Control, Faults};
 use vatkeep_local::{Network, Options, Program};
 
@@ -41,7 +41,7 @@ async fn story() {
     for (place, ledger) in ledgers.iter().enumerate() {
         client.call::<Ref>(escrow, "connect", &(place.to_string(), ledger)).await.unwrap();
     }
-    let settle = |payee: usize| {
+    let settle_by = |client: &Client, payee: usize| {
         let leg =
             |kernel: usize, amount: i64| json!({ "ledger": ledgers[kernel], "account": 1, "amount": amount });
         let legs = [leg(FULL, -1), leg(payee, 1)];
@@ -49,11 +49,14 @@ async fn story() {
         let client = client.clone();
         async move { client.call::<Value>(escrow, "settle", &(terms,)).await }
     };
+    let settle = |payee: usize| settle_by(&client, payee);
     let summary = async || network.client(FULL).call::<Value>(roots[FULL], "summary", &()).await.unwrap();
     settle(SLOW).await.unwrap();
 
     network.kill(SLOW);
-    let begun = Vec::from_iter((0..BEGUN).map(|_| tokio::spawn(settle(SLOW))));
+    // These cannot end before their payee is back, however long the flood takes, so their time runs from then.
+    let patient = client.clone().with_timeout(None);
+    let begun = Vec::from_iter((0..BEGUN).map(|_| tokio::spawn(settle_by(&patient, SLOW))));
     while summary().await["open_holds"] != BEGUN {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -71,8 +74,9 @@ async fn story() {
     }
 
     network.start(SLOW).unwrap();
+    let due = tokio::time::Instant::now() + Duration::from_secs(60);
     for settlement in begun {
-        let status = settlement.await.unwrap().unwrap();
+        let status = tokio::time::timeout_at(due, settlement).await.unwrap().unwrap().unwrap();
         assert!(status["outcome"] == "committed" && status["applied"] == true, "{status}");
     }
 

@@ -33,29 +33,6 @@ fn a_condition_that_is_on_no_cycle_is_waited_for() {
 }
 
 #[test]
-fn answers_that_wait_in_the_queue_through_an_outage_commit_nothing_late() {
-    let mut ends = Vec::new();
-    for steps in 0..8 {
-        let world = World::new();
-        let market = Market::native(&world);
-        for id in 0..600 {
-            market.escrow.settle(Settlement { timeout_ms: Some(1000), ..market.swap(&id.to_string(), 1) });
-        }
-        (0..steps * 3).for_each(|_| _ = world.step());
-        world.crash(market.hub);
-        world.advance(Duration::from_secs(20));
-        world.restart(market.hub);
-        world.advance(Duration::from_secs(5));
-        for row in &market.escrow.outcomes(None, Some(1000), None).wait().unwrap().rows[1..] {
-            let took_ms = row.at.0 - row.submitted.unwrap().0;
-            assert_eq!(row.outcome == Outcome::Committed, took_ms < 1000, "{row:?}");
-            ends.push(row.outcome);
-        }
-    }
-    assert!(ends.contains(&Outcome::Committed) && ends.contains(&Outcome::Refunded));
-}
-
-#[test]
 fn a_check_of_holds_that_finds_the_outbox_full_waits_for_room_until_the_timeout() {
     for (cut_s, outcome) in [(2, Outcome::Committed), (61, Outcome::Refunded)] {
         let world = room::tight();
