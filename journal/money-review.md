@@ -10,9 +10,10 @@ two escrows and three ledgers, on five kernels with one copy each.
 | No "refunded" for what is paid | [A withdrawn try was refunded](bugs/withdrawn-try-was-refunded.md), in two ways | Fixed |
 | The escrow's timers hide no cycle | [The fix worked only natively](bugs/never-was-lost-in-the-sandbox.md) | Fixed |
 | An account pays an ID once | [`reopen` missed an escrow, or one of its names](bugs/reopen-missed-an-escrow.md) | Fixed where the backup shows it; the rest is a known issue |
-| The same | A backup from before `vat upgrade` brought the ledger of 0.5 back, and the manual's steps left it there. It paid twice, and took no refunds back. | The manual upgrades it first |
+| The same | A backup from before `vat upgrade` brought the ledger of 0.5 back, and the manual's steps left it there. It paid twice, and took no refunds back. | A known issue. The manual upgrades it first. |
+| An account pays a deal once | In the test kit, an arbiter of 0.4 or 0.5 that still runs pays a new one's deal again | A known issue |
 | The modules upgrade from 0.5 | A ledger with an open call refused its upgrade, for a new field in mandates. An existing test showed it. | Fixed |
-| A try that meets a closed ledger may be repeated | Between the ledgers' upgrade and the escrow's, its release uses up the ID, so the repeat is refunded | Documented |
+| A try that meets a closed ledger may be repeated | Between the ledgers' upgrade and the escrow's, its release uses up the ID, so the repeat is refunded | A known issue |
 
 ## What held
 
