@@ -8,5 +8,5 @@
 - **Cost:** other cycles through that peer wait for the first trace, as they did under 0.4. A peer of 0.4 that is reached only through a newer relay is not recognised.
 - **Later:** that showed (the independent test of the core, case core/625), and the fix was replaced. Release 0.4 keeps one trace for each route, so a hasty
   question now names its author twice, and has a route of its own. It does so unless the kernel is a connected neighbour of 0.5. No trace goes without a peer of 0.4 any more.
-- **Test now:** `a_hasty_trace_takes_another_route_to_a_slow_kernel_of_0_4`, which replaces the one above, and covers a neighbour and a relayed kernel.
+- **Test until 0.6 dropped peers of 0.4, and this fix with them:** `a_hasty_trace_takes_another_route_to_a_slow_kernel_of_0_4`, which replaces the one above, and covers a neighbour and a relayed kernel.
 - **Cost now:** such a hasty trace has one relay fewer, and counts among the 64 that a kernel takes over one link.

@@ -140,6 +140,15 @@ pub trait Host {
     /// as soon after as the vat can run. Requests that have yet to be served share one.
     fn wake_at_group_end(&mut self, object: Handle) -> Result<(), Fault>;
 
+    /// Lets any vat of any member call one of this vat's objects by `name`, or with `None` ends that. It keeps the object alive.
+    fn grant(&mut self, name: &str, object: Option<Handle>) -> Result<(), Fault>;
+    /// A new reference to whatever the vat at `address` grants as `name` when a call arrives. Only this vat can call it.
+    fn granted(&mut self, address: &str, name: &str) -> Result<Handle, Fault>;
+    /// This vat's address: its kernel's ID, a slash, and its name.
+    fn address(&mut self) -> Result<&str, Fault>;
+    /// The address of the vat that sent this call, if it came by a grant. Only a call's first crank may ask.
+    fn caller(&mut self) -> Result<Option<&str>, Fault>;
+
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
     /// Sets an entry, or with `None` removes it.
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault>;

@@ -26,6 +26,8 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_ENCODED_KEY_BYTES: usize = 2 * MAX_KEY_BYTES + 64;
 /// The most bytes in a method name.
 pub const MAX_METHOD_BYTES: usize = 128;
+/// For a grant's name, and for a vat's address.
+pub const MAX_GRANT_BYTES: usize = 128;
 /// The most bytes kept of a rejection's message or of a log line. A rejection's data has the same limit.
 pub const MAX_TEXT_BYTES: usize = 4096;
 /// The most bytes in an alarm's name, its advice or its subject.

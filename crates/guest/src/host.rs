@@ -138,6 +138,31 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn grant(&mut self, name: &str, object: Option<Handle>) -> Result<(), Fault> {
+        imports::grant(&span(name.as_bytes()), object.map_or(NONE, |object| object.0.into()));
+        Ok(())
+    }
+
+    #[inline]
+    fn granted(&mut self, address: &str, name: &str) -> Result<Handle, Fault> {
+        Ok(imports::granted(&span(address.as_bytes()), &span(name.as_bytes())))
+    }
+
+    #[inline]
+    fn address(&mut self) -> Result<&str, Fault> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.reply.ask(|at, room| unsafe { imports::address(at, room) });
+        Ok(reply.and_then(|mut reply| crate::text(reply.value().body)).expect("every vat has an address"))
+    }
+
+    #[inline]
+    fn caller(&mut self) -> Result<Option<&str>, Fault> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.reply.ask(|at, room| unsafe { imports::caller(at, room) });
+        Ok(reply.and_then(|mut reply| crate::text(reply.value().body)))
+    }
+
+    #[inline]
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = self.reply.ask(|at, room| unsafe { imports::read(object, at, room) });

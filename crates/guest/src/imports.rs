@@ -66,6 +66,12 @@ unsafe extern "C" {
     pub safe fn watch(target: Handle, watcher: Handle);
     pub safe fn wake_at_group_end(object: Handle);
 
+    pub safe fn grant(name: &Span<'_, u8>, object: u64);
+    pub safe fn granted(address: &Span<'_, u8>, name: &Span<'_, u8>) -> Handle;
+    /// Each reply is a value whose body is the text.
+    pub unsafe fn address(reply: *mut u32, room_bytes: usize) -> usize;
+    pub unsafe fn caller(reply: *mut u32, room_bytes: usize) -> usize;
+
     pub unsafe fn map_get(key: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
     pub safe fn map_set(key: &RawKey<'_>, value: &RawValue<'_>);
     pub safe fn map_remove(key: &RawKey<'_>);

@@ -33,6 +33,7 @@ const REFERENCE_BYTES: u64 = 64;
 
 pub(crate) enum ToPairs {
     Call(Outgoing),
+    CallGrant(Box<GrantCall>),
     /// The promise that the peer was owed has settled. `owner` stores the outcome.
     Resolve {
         pair: PairId,
@@ -100,6 +101,17 @@ pub(crate) struct Outgoing {
     pub expires_in_ms: Option<u64>,
 }
 
+/// A call for a member's grant. The pairs choose its stream, and then tell `result` who decides it.
+pub(crate) struct GrantCall {
+    pub member: vatkeep_wire::KernelId,
+    pub from: SmolStr,
+    pub granted: crate::state::Granted,
+    pub method: SmolStr,
+    pub args: Message,
+    pub result: PromiseId,
+    pub expires_in_ms: Option<u64>,
+}
+
 #[expect(clippy::large_enum_variant, reason = "nearly all of it is calls")]
 pub(crate) enum ToVats {
     /// A client's call has been admitted. Its result has a number, and no row yet.
@@ -160,6 +172,7 @@ impl Mail {
     pub fn post(&mut self, mail: ToPairs) {
         match &mail {
             ToPairs::Call(call) => self.weigh(Ok(&call.args)),
+            ToPairs::CallGrant(call) => self.weigh(Ok(&call.args)),
             ToPairs::Resolve { outcome, .. } => self.weigh((**outcome).as_ref()),
             ToPairs::Return { outcome, .. } => self.weigh(outcome.as_ref()),
             _ => {}

@@ -164,6 +164,7 @@ impl Drop for Aside {
 /// Copies of what the host last gave.
 #[derive(Default)]
 struct Lent {
+    address: Option<String>,
     value: ValueBuf,
     rejection: Option<Rejection>,
 }
@@ -299,6 +300,8 @@ impl Host for Asker {
         write(object: Handle, state: Value<'_>) -> ();
         watch(target: Handle, watcher: Handle) -> ();
         wake_at_group_end(object: Handle) -> ();
+        grant(name: &str, object: Option<Handle>) -> ();
+        granted(address: &str, name: &str) -> Handle;
         call(target: Handle, method: &str, args: Value<'_>) -> Handle;
         call_expiring(target: Handle, method: &str, args: Value<'_>, span_ms: u64) -> Handle;
         notify(target: Handle, method: &str, args: Value<'_>, label: u64) -> Option<Code>;
@@ -328,6 +331,16 @@ impl Host for Asker {
             host.log(level, text);
             Ok(())
         });
+    }
+
+    fn address(&mut self) -> Result<&str, Fault> {
+        let address = self.ask(|host| host.address().map(str::to_owned))?;
+        Ok(self.lent.address.insert(address))
+    }
+
+    fn caller(&mut self) -> Result<Option<&str>, Fault> {
+        self.lent.address = self.ask(|host| Ok(host.caller()?.map(str::to_owned)))?;
+        Ok(self.lent.address.as_deref())
     }
 
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {

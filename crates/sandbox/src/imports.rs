@@ -118,6 +118,10 @@ fn or_absent<T>(found: Result<Option<T>, Fault>) -> Result<Option<T>, Fault> {
     found.or_else(|fault| if fault == Fault::COLD { Ok(None) } else { Err(fault) })
 }
 
+fn text_reply(text: &str) -> Value<'_> {
+    Value { body: text.as_bytes(), refs: &[] }
+}
+
 fn listed<T: Copy>(list: &[T], place: u32) -> Result<T, Fault> {
     list.get(place as usize).copied().ok_or_else(|| misuse("a number that names nothing"))
 }
@@ -329,6 +333,11 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
         watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
         wake_at_group_end(object: u32) => act(|_, host| host.wake_at_group_end(Handle(object)));
+
+        grant(name: u32, object: u64) => act(|args, host| host.grant(args.text(name)?, object.try_into().ok().map(Handle)));
+        granted(address: u32, name: u32) => act(|args, host| Ok(host.granted(args.text(address)?, args.text(name)?)?.0));
+        address(to: u32, room: u32) => ask((to, room), |_, host| Ok(Some(text_reply(host.address()?))));
+        caller(to: u32, room: u32) => ask((to, room), |_, host| Ok(host.caller()?.map(text_reply)));
 
         map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;

@@ -33,6 +33,11 @@ use vatkeep_wire::KernelId;
 pub struct Kernel(usize);
 
 impl Kernel {
+    /// The address of its vat of that name, for [`vatkeep_sdk::granted`].
+    pub fn address_of(self, vat: &str) -> String {
+        format!("{}/{vat}", self.id())
+    }
+
     pub fn id(self) -> KernelId {
         KernelId((self.0 as u64 + 1).to_be_bytes())
     }

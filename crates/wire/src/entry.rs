@@ -244,6 +244,16 @@ pub enum Entry<'a> {
         parcel: Export,
         result: u64,
     },
+    /// A call from the sender's vat `from`, to whatever the receiver's `vat` grants by that name when this is taken.
+    CallGrant {
+        from: &'a str,
+        vat: &'a str,
+        grant: &'a str,
+        method: &'a str,
+        #[serde(borrow)]
+        args: Payload<'a>,
+        result: u64,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -270,7 +280,7 @@ impl<'a> Entry<'a> {
     /// The word that operators see.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Call { reply: ReplyTo::Result(_), .. } => "call",
+            Self::Call { reply: ReplyTo::Result(_), .. } | Self::CallGrant { .. } => "call",
             Self::Call { reply: ReplyTo::OneWay(_), .. } => "one-way",
             Self::Expired { .. } => "expired",
             Self::Resolve { .. } => "resolution",

@@ -8,12 +8,13 @@
 //! | `has_met` of [`Reference::Third`] | An odd pin |
 //! | [`Lane::Hasty`] | The top bit of the trace's ID |
 //! | [`Reference::Dormant`] and [`Entry::Open`] | Nothing. The promise is relayed at once, under a [`shared_alias`]. |
+//! | [`Entry::CallGrant`] | A call to [`NOTHING`], since that release has no grants |
 //!
 //! Every entry of version 2 also decodes as one of version 3, so an outbox that release 0.5 stored is sent as it is.
 //! That loses only canvasses and traces, which each boot begins again, and `has_met`, which only widens an allowance.
 
 use crate::{
-    Canvass, Entry, Export, Incarnation, Protocol, Reference, Retirement, Tag, record,
+    Canvass, Entry, Export, Incarnation, Protocol, Reference, ReplyTo, Retirement, Tag, Target, record,
     trace::{Lane, Trace},
 };
 
@@ -74,7 +75,9 @@ pub fn read(mut entry: Entry<'_>, is_canvass: impl FnOnce(u64) -> bool) -> Optio
         _ => {}
     }
     Some(match entry {
-        Entry::Canvass(_) | Entry::Canvassed { .. } | Entry::Open { .. } => return None,
+        Entry::Canvass(_) | Entry::Canvassed { .. } | Entry::Open { .. } | Entry::CallGrant { .. } => {
+            return None;
+        }
         Entry::Claim(NOTHING) => Entry::Canvass(Canvass::Own { retired: Vec::new() }),
         Entry::Claimed { claim, .. } if is_canvass(claim) => {
             Entry::Canvassed { question: claim, heard: Vec::new() }
@@ -103,6 +106,13 @@ fn written_as(mut entry: Entry<'_>) -> Entry<'_> {
         *lane = Lane::Patient;
     }
     match entry {
+        Entry::CallGrant { method, args, result, .. } => Entry::Call {
+            target: Target::Object(NOTHING),
+            method,
+            args,
+            reply: ReplyTo::Result(result),
+            hops: 0,
+        },
         Entry::Canvass(_) => Entry::Claim(NOTHING),
         Entry::Canvassed { question, .. } => Entry::Claimed { claim: question, found: false },
         other => other,
@@ -111,7 +121,9 @@ fn written_as(mut entry: Entry<'_>) -> Entry<'_> {
 
 fn refs_of<'a>(entry: &'a mut Entry<'_>) -> &'a mut [Reference] {
     match entry {
-        Entry::Call { args: value, .. } | Entry::Resolve { outcome: Ok(value), .. } => &mut value.refs,
+        Entry::Call { args: value, .. }
+        | Entry::CallGrant { args: value, .. }
+        | Entry::Resolve { outcome: Ok(value), .. } => &mut value.refs,
         Entry::Expired { refs, .. } => refs,
         _ => &mut [],
     }

@@ -368,7 +368,7 @@ impl ClientStep<'_> {
         if let Some((key, call)) = &key {
             self.open_key(key, *call, result);
         }
-        let call = Call { method: method.into(), args, reply: ReplyTo::Promise(result) };
+        let call = Call { method: method.into(), args, reply: ReplyTo::Promise(result), caller: None };
         Ok(Verdict::Run { result, way, call, key: key.map(|(key, _)| key), is_announced })
     }
 

@@ -85,7 +85,7 @@ impl Graph {
                 Some(code) => Way::Broken(code),
                 None => way_to_peer(peers, import.pair, Target::Object(import.export), target),
             },
-            Kind::Resolver { .. } | Kind::Parcel(_) => Way::Broken(Code::BadTarget),
+            Kind::Resolver { .. } | Kind::Parcel(_) | Kind::Granted(_) => Way::Broken(Code::BadTarget),
             Kind::Broken(code) => Way::Broken(*code),
         }
     }
@@ -98,7 +98,7 @@ impl Graph {
                 Standing::Ended(code) => Some(code),
                 _ => None,
             }),
-            Kind::Resolver { .. } | Kind::Parcel(_) => None,
+            Kind::Resolver { .. } | Kind::Parcel(_) | Kind::Granted(_) => None,
             Kind::Broken(code) => Some(*code),
         }
     }

@@ -386,6 +386,7 @@ impl Kernel {
                     import.export.number, self.peers[import.pair].row.peer
                 )
             }
+            Some(Kind::Granted(it)) => format!("the grant {:?} of vat {:?}", it.name, it.vat),
             Some(Kind::Parcel(promise)) => format!("the parcel of promise {}", promise.number()),
             Some(Kind::Resolver { promise, .. }) => format!("the resolver of promise {}", promise.0),
             Some(Kind::Broken(code)) => format!("broken: {}", code.name()),

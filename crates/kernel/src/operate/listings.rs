@@ -49,6 +49,7 @@ fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<Target>, Op
     let kind = entry.kind().to_owned();
     let (method, target, value) = match entry {
         Entry::Call { target, method, args, .. } => (Some(method), Some(target), Some(args)),
+        Entry::CallGrant { method, args, .. } => (Some(method), None, Some(args)),
         Entry::Failed { method, .. } => (Some(method), None, None),
         Entry::Resolve { outcome: Ok(value), .. } => (None, None, Some(value)),
         _ => (None, None, None),

@@ -193,7 +193,11 @@ impl Kernel {
                         self.peers[pair].row.loss(number),
                     );
                 }
-                Entry::Call { .. } | Entry::Resolve { .. } | Entry::Failed { .. } | Entry::Drop { .. } => {}
+                Entry::Call { .. }
+                | Entry::CallGrant { .. }
+                | Entry::Resolve { .. }
+                | Entry::Failed { .. }
+                | Entry::Drop { .. } => {}
                 _ => continue,
             }
             let id = self.ids.draw();

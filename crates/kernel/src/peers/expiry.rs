@@ -114,7 +114,10 @@ pub(super) fn withdraw(chunk: &Chunk, first: u32, mut entries: &[u8], now: Momen
             record::put_sized(&mut rewritten, entry);
             continue;
         }
-        let Some(Entry::Call { args, reply: ReplyTo::Result(result), .. }) = Entry::decode(entry) else {
+        let Some(
+            Entry::Call { args, reply: ReplyTo::Result(result), .. } | Entry::CallGrant { args, result, .. },
+        ) = Entry::decode(entry)
+        else {
             unreachable!("only a call with a result has an expiry")
         };
         record::write_sized(&mut rewritten, |out| {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use smallvec::SmallVec;
-use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
+use vatkeep_abi::{
+    Code, MAX_BODY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection,
+};
 use vatkeep_wire::{
     self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
 };
@@ -28,6 +30,14 @@ const MAX_HOPS: u8 = 8;
 
 /// How far past the entry in hand a batch is fetched.
 const INBOX_LEAD_BYTES: usize = 512;
+
+/// What a peer's call is for, and how the peer named it.
+struct Callee {
+    slot: Result<Slot, Code>,
+    question: Option<Question>,
+    /// As [`Call::caller`].
+    caller: Option<Box<str>>,
+}
 
 fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
     if holds { Ok(()) } else { Err(complaint) }
@@ -159,6 +169,13 @@ impl Kernel {
         }
     }
 
+    fn check_result(&mut self, pair: PairId, number: u64) -> Result<(), &'static str> {
+        require(
+            self.db.answers.get(&(pair, Question::Result(number))).is_none(),
+            "a result's number is in use",
+        )
+    }
+
     fn check_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Result<(), &'static str> {
         match entry {
             Entry::Call { target, method, args, reply, .. } => {
@@ -168,10 +185,7 @@ impl Kernel {
                     wire::ReplyTo::Result(number) => {
                         let question = Question::Result(number);
                         require(*target != Target::Promise(question), "a call is sent to its own result")?;
-                        require(
-                            self.db.answers.get(&(pair, question)).is_none(),
-                            "a result's number is in use",
-                        )
+                        self.check_result(pair, number)
                     }
                     wire::ReplyTo::OneWay(_) => require(
                         matches!(target, Target::Object(_)) && !method.is_empty(),
@@ -179,17 +193,20 @@ impl Kernel {
                     ),
                 }
             }
+            Entry::CallGrant { from, grant, method, args, result, .. } => {
+                check_payload(args)?;
+                let names_fit = from.len().max(grant.len()) <= MAX_GRANT_BYTES;
+                require(
+                    names_fit && (1..=MAX_METHOD_BYTES).contains(&method.len()),
+                    "a name has a wrong size",
+                )?;
+                self.check_result(pair, *result)
+            }
             Entry::Expired { result, refs } => {
                 require(refs.len() <= MAX_REFS, "an entry is malformed")?;
-                require(
-                    self.db.answers.get(&(pair, Question::Result(*result))).is_none(),
-                    "a result's number is in use",
-                )
+                self.check_result(pair, *result)
             }
-            Entry::Open { result, .. } => require(
-                self.db.answers.get(&(pair, Question::Result(*result))).is_none(),
-                "a result's number is in use",
-            ),
+            Entry::Open { result, .. } => self.check_result(pair, *result),
             Entry::Resolve { question, outcome, keep } => {
                 require(
                     self.asked(pair, *question).is_some(),
@@ -254,7 +271,22 @@ impl Kernel {
     fn apply_entry(&mut self, pair: PairId, entry: &Entry<'_>) {
         match *entry {
             Entry::Call { target, method, ref args, reply, hops } => {
-                self.take_call(pair, target, method, args, reply, hops)
+                let question = if let Target::Promise(question) = target { Some(question) } else { None };
+                let callee = Callee { slot: self.target_of(pair, target), question, caller: None };
+                self.take_call(pair, callee, method, args, reply, hops)
+            }
+            Entry::CallGrant { from, vat, grant, method, ref args, result } => {
+                match self.find_grant(vat, grant) {
+                    Ok(object) => {
+                        let caller = Some(crate::vats::address(self.peers[pair].row.peer, from));
+                        let callee = Callee { slot: Ok(object.into()), question: None, caller };
+                        self.take_call(pair, callee, method, args, wire::ReplyTo::Result(result), 0)
+                    }
+                    Err(error) => {
+                        self.discard(pair, &args.refs);
+                        self.send_resolution(pair, Question::Result(result), &Err(error));
+                    }
+                }
             }
             Entry::Expired { result, ref refs } => {
                 self.discard(pair, refs);
@@ -301,13 +333,12 @@ impl Kernel {
     fn take_call(
         &mut self,
         pair: PairId,
-        target: Target,
+        Callee { mut slot, question, caller }: Callee,
         method: &str,
         args: &Payload<'_>,
         reply: wire::ReplyTo,
         hops: u8,
     ) {
-        let mut slot = self.target_of(pair, target);
         if !method.is_empty() && self.has_handed_over_too_much(pair, args) {
             slot = Err(Code::OutboxFull);
         }
@@ -337,7 +368,7 @@ impl Kernel {
                 ReplyTo::OneWay { pair: Some((pair, proof)), vat, label }
             }
         };
-        let call = Call { method: method.into(), args, reply };
+        let call = Call { method: method.into(), args, reply, caller };
         if let Way::Peer(_, _, Slot::Promise(promise)) = way
             && hops >= MAX_HOPS
         {
@@ -348,7 +379,7 @@ impl Kernel {
         }
         match way {
             Way::Broken(Code::BadTarget) if let Ok(slot) = slot => self.refuse_target(slot, &call),
-            Way::Broken(Code::BadTarget) if let Target::Promise(question) = target => {
+            Way::Broken(Code::BadTarget) if let Some(question) = question => {
                 let error = self.forgotten_target(pair, question);
                 self.fail(call.reply, &call.method, error);
             }
@@ -398,7 +429,8 @@ impl Kernel {
         let flush = self.new_promise(Decider::Queued, None);
         self.listen(flush, Listener::Embargo(id));
         // It goes ahead of any calls that wait here, since those wait for it.
-        let call = Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush) };
+        let call =
+            Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush), caller: None };
         self.send_call(pair, Target::Promise(question), id.into(), call, 0);
         self.graph.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));

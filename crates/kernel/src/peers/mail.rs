@@ -13,6 +13,7 @@ impl Kernel {
     pub(crate) fn take_mail(&mut self, mail: ToPairs) {
         match mail {
             ToPairs::Call(ref call) => self.append_call(call),
+            ToPairs::CallGrant(call) => self.append_grant_call(&call),
             ToPairs::Resolve { pair, question, owner, ref outcome } => {
                 self.send_value_of(pair, question, Some(owner), outcome)
             }

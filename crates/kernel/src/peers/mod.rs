@@ -41,7 +41,7 @@ use indexmap::IndexMap;
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::{Ranges, Tally};
 pub(crate) use rows::PairRows;
-use vatkeep_abi::Moment;
+use vatkeep_abi::{Code, Moment, Rejection};
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
 use crate::{
@@ -50,6 +50,9 @@ use crate::{
     schedule::Backlog,
     state::{Given, Load, PairId, PairRow, Standing},
 };
+
+/// A pair with this incarnation becomes that of the first one that its peer shows, or that anyone names.
+const WHOEVER_ANSWERS: Incarnation = Incarnation(0);
 
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
@@ -251,6 +254,11 @@ impl Peers {
         self.by_id.get(&peer)?.live
     }
 
+    /// The pair that a call to the member's grants goes to, unless one has to be made.
+    pub fn present(&self, member: KernelId) -> Option<PairId> {
+        self.by_id.get(&member)?.pairs().next()
+    }
+
     /// The pair with that incarnation, unless it has ended.
     pub fn find(&self, party: Party) -> Option<PairId> {
         self.by_id.get(&party.id)?.pairs().find(|pair| self[*pair].row.incarnation == party.incarnation)
@@ -339,7 +347,30 @@ impl Kernel {
         &mut self.peers[id]
     }
 
+    /// If the member has no pair, it gets one for [`WHOEVER_ANSWERS`].
+    fn pair_with_member(&mut self, member: KernelId) -> Result<PairId, Rejection> {
+        if let Some(pair) = self.peers.present(member) {
+            return Ok(pair);
+        }
+        let members = self.history.members();
+        if members.is_retired(member) || members.has_retired_us(member, members.latest(member)) {
+            return Err(crate::graph::broken(Code::PeerRetired));
+        }
+        if !members.is_member(member) {
+            return Err(crate::vats::no_such_grant("its kernel is not on the roster"));
+        }
+        let id = self.new_pair(member, WHOEVER_ANSWERS, Standing::Rumoured { ping: None });
+        self.peers.by_id.entry(member).or_default().rumoured.push(id);
+        Ok(id)
+    }
+
     fn new_pair(&mut self, peer: KernelId, incarnation: Incarnation, standing: Standing) -> PairId {
+        if let Some(id) = self.peers.find(Party { id: peer, incarnation: WHOEVER_ANSWERS }) {
+            self.peers.by_id[&peer].rumoured.retain(|other| *other != id);
+            let row = &mut self.pair_mut(id).row;
+            (row.incarnation, row.standing) = (incarnation, standing);
+            return id;
+        }
         let id = PairId(self.peers.pairs.len() as u32);
         self.peers.pairs.push(Pair::new(PairRow {
             peer,

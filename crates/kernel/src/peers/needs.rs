@@ -1,5 +1,6 @@
 //! What a pair's steps will read. Each function is for a [probe](crate::waits).
 
+use vatkeep_abi::MAX_GRANT_BYTES;
 use vatkeep_wire::{self as wire, Entry, Export, Name, Question, Reference, Tag, Target};
 
 use crate::{
@@ -25,6 +26,13 @@ impl Kernel {
                     Target::Promise(question) => self.db.answers.get(&(pair, question))?.0,
                 };
                 return self.graph.need_way(target);
+            }
+            Entry::CallGrant { vat, grant, ref args, result, .. } => {
+                self.db.answers.get(&(pair, Question::Result(result)));
+                self.need_references(pair, &args.refs);
+                // A longer name would be no key, and the entry is refused for it.
+                let target = (grant.len() <= MAX_GRANT_BYTES).then(|| self.find_grant(vat, grant))?.ok()?;
+                return self.graph.need_way(target.into());
             }
             Entry::Expired { result, ref refs } => {
                 self.db.answers.get(&(pair, Question::Result(result)));

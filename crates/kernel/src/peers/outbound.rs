@@ -11,8 +11,11 @@ use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference};
 use crate::{
     Kernel, Lookup,
     graph::By,
-    mail::Outgoing,
-    state::{Consequence, Kind, Message, ObjectId, Outcome, PairId, PromiseId, SequelKey, SequelStage, Slot},
+    mail::{GrantCall, Outgoing},
+    state::{
+        Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, SequelKey, SequelStage,
+        Slot,
+    },
 };
 
 /// What must follow an entry because of the references in it.
@@ -36,6 +39,23 @@ impl Kernel {
         let mut sequel = Sequel::default();
         let (args, reply) = (self.payload(pair, args, &mut sequel), wire::ReplyTo::Result(result.0));
         self.send(pair, &Entry::Call { target, method, args, reply, hops });
+        self.counters.calls_sent += 1;
+        self.send_sequel(pair, sequel);
+    }
+
+    pub(super) fn append_grant_call(&mut self, call: &GrantCall) {
+        let &GrantCall { member, ref from, ref granted, ref method, ref args, result, expires_in_ms } = call;
+        let pair = match self.pair_with_member(member) {
+            Ok(pair) => pair,
+            Err(error) => return self.reject_later(result, error),
+        };
+        let (question, entry) = (Question::Result(result.0), self.peers[pair].row.sent + 1);
+        self.set_decider(result, Decider::Peer { pair, question, entry, pipelined: false });
+        self.pair_mut(pair).row.awaited += 1;
+        expires_in_ms.inspect(|span_ms| self.expire_next_call(pair, *span_ms));
+        let mut sequel = Sequel::default();
+        let (args, vat, grant) = (self.payload(pair, args, &mut sequel), &granted.vat, &granted.name);
+        self.send(pair, &Entry::CallGrant { from, vat, grant, method, args, result: result.0 });
         self.counters.calls_sent += 1;
         self.send_sequel(pair, sequel);
     }
@@ -180,7 +200,7 @@ impl Kernel {
             Kind::Import(import) if import.pair == pair => return Reference::Yours(import.export),
             Kind::Import(import) => Some(self.import_name(import.pair, import.export)),
             Kind::Broken(_) => self.db.stray_names.get(&id).map(|stray| stray.name),
-            Kind::Local(_) | Kind::Resolver { .. } | Kind::Parcel(_) => None,
+            Kind::Local(_) | Kind::Resolver { .. } | Kind::Parcel(_) | Kind::Granted(_) => None,
         };
         let Some(name) = name else {
             let name = self.mention(pair, id);

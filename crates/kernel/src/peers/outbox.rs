@@ -71,7 +71,7 @@ impl Kernel {
             let is_drop = matches!(entry, Entry::Drop { .. });
             self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
         }
-        if !matches!(entry, Entry::Call { .. }) {
+        if !matches!(entry, Entry::Call { .. } | Entry::CallGrant { .. }) {
             self.charge_answer(id, bytes);
         }
         self.log.count_written(bytes - borrowed_bytes);

@@ -47,9 +47,11 @@ impl Kernel {
         fn unlisten(id: PromiseId, listener: Listener);
         fn settle(id: PromiseId, outcome: Arc<Outcome>);
         fn reject(id: PromiseId, error: Rejection);
+        fn reject_later(id: PromiseId, error: Rejection);
         fn put_off(consequence: Consequence);
         fn destination(reply: ReplyTo) -> Option<PairId>;
 
+        fn find_grant(vat: &str, name: &str) -> Result<ObjectId, Rejection>;
         fn new_object(kind: Kind) -> ObjectId;
         fn fire_watches(target: ObjectId, code: Code);
 

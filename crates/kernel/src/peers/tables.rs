@@ -190,6 +190,8 @@ impl Kernel {
         let export = Export { number: name.number, tag: name.tag };
         let home = if export == NOTHING {
             Err(Code::NoSuchObject)
+        } else if name.incarnation == super::WHOEVER_ANSWERS {
+            Err(Code::PeerRestarted { state_lost: true })
         } else if name.home != self.history.id() {
             self.pair_on_word(
                 Party { id: name.home, incarnation: name.incarnation },

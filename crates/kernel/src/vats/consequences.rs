@@ -5,7 +5,7 @@
 //! overtakes them: what the crank did afterwards is stored behind them, and the scheduler takes no other step until they
 //! are done.
 
-use vatkeep_abi::Code;
+use vatkeep_abi::{Code, Effect, Rejection};
 
 use super::VatStep;
 use crate::{
@@ -113,6 +113,14 @@ impl VatStep<'_> {
             && let way = self.way(*target)
             && let Some(error) = self.doubt_old_call(way)
         {
+            self.fail(call.reply, &call.method, error);
+        } else if let Consequence::Send { call, .. } = &consequence
+            && call.caller.is_some()
+            && self.past.predates_restore(place)
+        {
+            // A grant outlives the pairs, so nothing else would keep it from being sent a second time.
+            let text = "the call had yet to leave in a backup, and a lost history may have sent it";
+            let error = Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text);
             self.fail(call.reply, &call.method, error);
         } else {
             self.carry_out(consequence);

@@ -26,7 +26,7 @@ impl Object {
             }
             Kind::Import(import) => import.gone.is_none(),
             Kind::Parcel(_) => true,
-            Kind::Resolver { .. } | Kind::Broken(_) => false,
+            Kind::Resolver { .. } | Kind::Granted(_) | Kind::Broken(_) => false,
         }
     }
 }

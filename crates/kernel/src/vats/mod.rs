@@ -7,6 +7,7 @@ mod alarms;
 mod consequences;
 mod crank;
 mod garbage;
+mod grants;
 mod group_end;
 mod holds;
 mod needs;
@@ -48,6 +49,7 @@ use crate::{
 
 pub(crate) use self::{
     crank::{Cause, Obstacle},
+    grants::{address, no_such_grant},
     promises::overdue,
     queue::Vats,
     suspend::sent_method,

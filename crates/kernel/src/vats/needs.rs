@@ -257,6 +257,7 @@ impl VatStep<'_> {
                 }
             }
             Kind::Import(import) => self.pair_rows.need_import(import),
+            Kind::Granted(_) => {}
             Kind::Parcel(promise) => self.graph.need(promise),
             Kind::Resolver { promise, .. } => self.need_to_settle(promise, &[]),
             Kind::Broken(_) => self.pair_rows.need_stray(id),
@@ -336,6 +337,9 @@ impl VatStep<'_> {
                 }
                 match self.graph.pair_of(target) {
                     Some(pair) => self.need_to_pass(pair, &call.args.slots),
+                    None if let Some(it) = self.stored_grant(target) => {
+                        self.need_to_call_grant(&it, &call.args.slots)
+                    }
                     None => self.graph.need_all(&call.args.slots),
                 }
             }

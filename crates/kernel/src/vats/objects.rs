@@ -61,6 +61,7 @@ impl VatStep<'_> {
                     self.reject(promise, error);
                 }
             }
+            Kind::Granted(_) => {}
             Kind::Parcel(promise) => self.graph.release(promise, By::Node(id.into())),
             Kind::Broken(_) => self.mail.post(ToPairs::DropStray(id)),
         }

@@ -22,6 +22,7 @@ impl VatStep<'_> {
     #[inline]
     pub(super) fn route(&mut self, target: Slot, call: Call, expiry: Option<Moment>) {
         match self.way(target) {
+            _ if call.caller.is_some() => self.route_to_grant(target, call, expiry),
             Way::Broken(Code::BadTarget) => self.refuse_target(target, &call),
             Way::Peer(pair, target, slot) => {
                 let expires_in_ms = expiry.map(|expiry| expiry.0.saturating_sub(self.clock.moment().0));
@@ -54,7 +55,17 @@ impl VatStep<'_> {
                 }
             }
         }
-        let result = match call.reply {
+        let result = self.result_of(&call);
+        let question = Question::Result(result.0);
+        self.set_decider(result, Decider::Peer { pair, question, entry: 0, pipelined: false });
+        let Call { method, args, .. } = call;
+        self.mail.post(ToPairs::Call(Outgoing { pair, target, method, args, result, hops, expires_in_ms }));
+    }
+
+    /// The promise for a call that goes to a peer.
+    #[inline]
+    pub(super) fn result_of(&mut self, call: &Call) -> PromiseId {
+        match call.reply {
             ReplyTo::Promise(result) => result,
             // Only an answer shows that it has ended well: the peer may be lost at any time before.
             ReplyTo::OneWay { pair: None, vat, label } => {
@@ -64,11 +75,7 @@ impl VatStep<'_> {
             ReplyTo::OneWay { .. } | ReplyTo::Nobody | ReplyTo::Asker(..) => {
                 unreachable!("only calls with a result are forwarded")
             }
-        };
-        let question = Question::Result(result.0);
-        self.set_decider(result, Decider::Peer { pair, question, entry: 0, pipelined: false });
-        let Call { method, args, .. } = call;
-        self.mail.post(ToPairs::Call(Outgoing { pair, target, method, args, result, hops, expires_in_ms }));
+        }
     }
 
     /// Fails a call to something that is no object. If that is a rejected promise, the error says how it was rejected.

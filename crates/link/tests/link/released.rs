@@ -179,6 +179,20 @@ fn what_version_3_names_crosses_a_link_of_version_2_in_that_ones_fields() {
     }
 }
 
+#[test]
+fn a_call_to_a_grant_is_a_call_to_no_object_in_version_2() {
+    let (method, args) =
+        ("pay", Payload { body: b"body", refs: [Reference::Mine(OBJECT)].into_iter().collect() });
+    let call = Entry::CallGrant { from: "a", vat: "b", grant: "c", method, args: args.clone(), result: 6 };
+    let mut bytes = Vec::new();
+    record::write_sized(&mut bytes, |out| record::append(out, &call));
+
+    let written = v2::write(&bytes);
+
+    let (target, reply) = (Target::Object(v2::NOTHING), ReplyTo::Result(6));
+    assert_eq!(Entry::decode(&written[1..]), Some(Entry::Call { target, method, args, reply, hops: 0 }));
+}
+
 fn compare(released: &str, frames: Vec<Frame>, entries: Vec<Entry<'_>>) {
     let mut lines = released.lines().map(|line| hex::decode(line).unwrap());
     let mut decoder = Decoder::default();

@@ -109,6 +109,10 @@ impl Host for OneObject {
     fn incarnation(&mut self) -> u64 { 1 }
     fn log(&mut self, _: Level, _: &str) {}
     fn set_alarm(&mut self, _: AlarmId<'_>, _: &str, _: Raise) -> Result<(), Fault> { refused() }
+    fn grant(&mut self, _: &str, _: Option<Handle>) -> Result<(), Fault> { refused() }
+    fn granted(&mut self, _: &str, _: &str) -> Result<Handle, Fault> { refused() }
+    fn address(&mut self) -> Result<&str, Fault> { refused() }
+    fn caller(&mut self) -> Result<Option<&str>, Fault> { refused() }
     fn has_open_calls(&mut self) -> Result<bool, Fault> { refused() }
     fn write(&mut self, _: Handle, _: Value<'_>) -> Result<(), Fault> { Ok(()) }
     fn create(&mut self, _: u32, _: Value<'_>) -> Result<Handle, Fault> { refused() }

@@ -4,6 +4,7 @@ mod alarms;
 mod clocks;
 mod expiry;
 mod fingerprints;
+mod grants;
 mod group_end;
 mod histories;
 mod mistakes;

@@ -399,6 +399,20 @@ impl<'a> Crank<'a> {
         id
     }
 
+    pub fn grant(&mut self, name: &str, object: Option<Ref>) {
+        sure(self.host.grant(name, object.map(|object| object.handle)));
+    }
+
+    /// What `owner` grants as `name`. The oracle expects calls to it to reach `object`.
+    pub fn granted(&mut self, owner: Vat, name: &str, object: Id) -> Ref {
+        let handle = sure(self.host.granted(&owner.address(), name));
+        Ref { handle, label: Label::new(object, Kind::Object) }
+    }
+
+    pub fn caller(&mut self) -> Option<String> {
+        sure(self.host.caller()).map(str::to_owned)
+    }
+
     /// Leaves a call of this vat waiting on `promise`, so that the oracle learns its outcome.
     pub fn follow(&mut self, promise: Ref) -> Id {
         let wait = self.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));

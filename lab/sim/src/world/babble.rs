@@ -166,7 +166,7 @@ impl Babble {
 
     fn entry(&mut self) -> Entry<'static> {
         let number = self.number();
-        match self.rng.u32(..27) {
+        match self.rng.u32(..28) {
             0..6 => Entry::Call {
                 target: if self.rng.u32(..3) > 0 {
                     Target::Object(self.export())
@@ -204,6 +204,10 @@ impl Babble {
             23 => Entry::Canvass(Canvass::For(self.party())),
             24 => Entry::Canvassed { question: number, heard: self.some(Self::party) },
             25 => Entry::Open { parcel: self.export(), result: number },
+            26 => {
+                let [from, vat, grant, method] = [(); 4].map(|()| ["", "v0", NONSENSE][self.rng.usize(..3)]);
+                Entry::CallGrant { from, vat, grant, method, args: self.payload(), result: number }
+            }
             17..20 => Entry::Reconcile(self.reconcile()),
             _ => Entry::Trace(self.trace()),
         }

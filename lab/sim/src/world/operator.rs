@@ -80,6 +80,12 @@ pub fn vat_name(vat: Vat) -> String {
     format!("v{}", vat.number)
 }
 
+impl Vat {
+    pub fn address(self) -> String {
+        format!("{}/{}", kernel_id(self.kernel), vat_name(self))
+    }
+}
+
 impl World {
     pub(super) fn roster(&self, kernel: usize) -> Vec<KernelId> {
         let absent = self.operator.unlisted.get(&kernel).copied().flatten();

@@ -15,6 +15,7 @@ mod dormant;
 mod expiry;
 mod false_traces;
 mod floods;
+mod grants;
 mod group_end;
 mod handoff;
 mod incarnations;

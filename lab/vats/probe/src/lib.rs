@@ -60,6 +60,20 @@ fn new_probe() -> Ref<Probe> {
 
 #[methods]
 impl Probe {
+    /// Returns this vat's address.
+    pub async fn grant(this: Ref<Self>, name: String) -> Result<String> {
+        this.grant_as(&name);
+        Ok(vatkeep_sdk::address())
+    }
+
+    pub fn caller(&self) -> Option<String> {
+        vatkeep_sdk::caller()
+    }
+
+    pub fn call_grant(&self, address: String, name: String) -> Promise<Option<String>> {
+        vatkeep_sdk::granted::<Self>(&address, &name).caller()
+    }
+
     pub fn echo(&self, sample: Sample) -> Sample {
         sample
     }

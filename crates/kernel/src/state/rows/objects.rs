@@ -1,8 +1,9 @@
 //! Objects, and the holds on any node of the graph.
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use vatkeep_abi::Code;
-use vatkeep_wire::{Export, Incarnation, Name, Tag};
+use vatkeep_wire::{Export, Incarnation, KernelId, Name, Tag};
 
 use super::Message;
 use crate::state::{MapKey, ObjectId, PairId, PromiseId, Tail, VatId, ids::Slot, key_via};
@@ -87,6 +88,18 @@ pub(crate) enum Kind {
     Broken(Code),
     /// It holds a promise that was passed to a peer as dormant.
     Parcel(Slot),
+    Granted(Box<Granted>),
+}
+
+/// Stands for whatever is granted by that name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Granted {
+    /// The only vat that may call it. Another could be tricked into calling it in its own name.
+    pub user: VatId,
+    /// `None` if the address was malformed.
+    pub member: Option<KernelId>,
+    pub vat: SmolStr,
+    pub name: SmolStr,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,11 +54,45 @@ pub(crate) enum ReplyTo {
     Asker(PairId, u64),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Call {
     pub method: SmolStr,
     pub args: Message,
     pub reply: ReplyTo,
+    /// Its sender's address, if it was sent to a grant.
+    pub caller: Option<Box<str>>,
+}
+
+/// Stores a call's reply and caller so that the lone [`ReplyTo`] of formats 1 to 4 reads as one.
+#[derive(Serialize, Deserialize)]
+enum Sender<Text> {
+    Promise(PromiseId),
+    OneWay(Option<(PairId, [u8; 8])>, u32, u64),
+    Nobody,
+    Any(ReplyTo, Option<Text>),
+}
+
+impl Serialize for Call {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let sender = match (self.reply, &self.caller) {
+            (ReplyTo::Promise(result), None) => Sender::Promise(result),
+            (reply, caller) => Sender::Any(reply, caller.as_deref()),
+        };
+        (&self.method, &self.args, sender).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Call {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (method, args, sender) = Deserialize::deserialize(from)?;
+        let (reply, caller) = match sender {
+            Sender::Promise(result) => (ReplyTo::Promise(result), None),
+            Sender::OneWay(pair, vat, label) => (ReplyTo::OneWay { pair, vat, label }, None),
+            Sender::Nobody => (ReplyTo::Nobody, None),
+            Sender::Any(reply, caller) => (reply, caller),
+        };
+        Ok(Self { method, args, reply, caller })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use crate::{
         CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage,
         Suspended, key_slot,
     },
-    vats::{VatStep, suspend::one_way_label},
+    vats::{VatStep, grants::grant_key, suspend::one_way_label},
 };
 
 impl VatStep<'_> {
@@ -40,6 +40,12 @@ impl VatStep<'_> {
         let root = if let Ending::Started(root) = ending { Some(root) } else { None };
         self.create_rows(draft, root);
         let revoked = self.write_records(draft);
+        if let Some(root) = root {
+            draft
+                .first_grants
+                .drain(..)
+                .for_each(|(name, value)| draft.maps.set(grant_key(root, &name), value));
+        }
         draft.maps.all.drain(..).for_each(|write| self.write_map_entry(write));
         if let Some(mut kinds) = draft.alarm_kinds.take() {
             // A timer may have raised an alarm since a crank that ran aside copied these.
@@ -134,6 +140,7 @@ impl VatStep<'_> {
                 (Slot::Object(id), &Change::Resolver(promise)) => {
                     self.create_object(id, Kind::Resolver { vat, promise })
                 }
+                (Slot::Object(id), Change::Granted(it)) => self.create_object(id, Kind::Granted(it.clone())),
                 (Slot::Promise(id), &Change::Opened { deadline }) => self.open_promise(id, vat, deadline),
                 (Slot::Promise(id), Change::Result { .. }) => self.create_promise(id, Decider::Queued, None),
                 (Slot::Promise(id), Change::Refused(error)) => {

@@ -35,6 +35,7 @@ pub(super) enum Change {
     Revoked,
     /// A new resolver.
     Resolver(PromiseId),
+    Granted(Box<crate::state::Granted>),
     /// A new promise that is left open.
     Opened {
         deadline: Option<Deadline>,
@@ -109,6 +110,11 @@ pub(super) struct Draft {
     pub vat: VatId,
     pub finishing: bool,
     pub is_upgrade: bool,
+    /// If it begins a call, that call's.
+    pub caller: Option<Option<Box<str>>>,
+    pub lent_address: Box<str>,
+    /// What a vat's first crank has granted. That crank has no root until it ends.
+    pub first_grants: Vec<(SmolStr, Option<Message>)>,
     /// Other steps run before it ends, and draw IDs too.
     pub is_aside: bool,
     /// If so, the promises that it was told had not settled.
@@ -163,6 +169,7 @@ impl Draft {
         }
         (self.is_aside, self.starved_us) = (false, 0);
         self.seen_pending.clear();
+        self.first_grants.clear();
         self.log_lines.clear();
         self.handles.clear();
         self.index.clear();

@@ -7,8 +7,8 @@ use std::ops::Bound;
 
 use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
-    MAX_ENCODED_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection,
-    Settled, Time, Value,
+    MAX_ENCODED_KEY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise,
+    Rejection, Settled, Time, Value,
 };
 
 use super::draft::{Act, Change, Draft, too_many_bytes};
@@ -17,10 +17,10 @@ use crate::{
     graph::{Graph, Way, undeliverable},
     policy::{Class, Cost, Queue},
     state::{
-        AlarmKind, Call, Cold, Kind, Load, MapKey, Message, Object, ObjectId, Outcome, PromiseId, ReplyTo,
-        Report, Scope, Slot, Tail, key_slot,
+        AlarmKind, Call, Cold, Granted, Kind, Load, MapKey, Message, Object, ObjectId, Outcome, PromiseId,
+        ReplyTo, Report, Scope, Slot, Tail, key_slot,
     },
-    vats::VatStep,
+    vats::{VatStep, address, grants::grant_key},
 };
 
 /// What any host call counts for against the crank's bytes, which so bound its number of calls too.
@@ -133,13 +133,17 @@ impl Crank<'_, '_> {
         Ok(match self.draft.entry(target)? {
             (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
             (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
+            (_, Change::Granted(granted)) => self.step.queue_of_grant(granted),
             (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
             &mut (slot, _) => {
                 self.unless_cold(|crank| crank.step.graph.need_way(slot))?;
                 match self.step.way_even_if_cold(slot) {
                     Way::Vat(vat, _) => Some(Queue::Vat(vat)),
                     Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
-                    Way::Behind(_) | Way::Broken(_) => None,
+                    Way::Broken(_) => {
+                        self.step.stored_grant(slot).and_then(|it| self.step.queue_of_grant(&it))
+                    }
+                    Way::Behind(_) => None,
                 }
             }
         })
@@ -202,11 +206,33 @@ impl Crank<'_, '_> {
         Ok(Some(place as u8))
     }
 
-    fn new_call(&mut self, method: &str, args: Value<'_>) -> Result<Call, Fault> {
+    fn new_call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Call, Fault> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return fault(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes"));
         }
-        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody })
+        let user = match self.draft.entry(target)? {
+            (_, Change::Granted(granted)) => Some(granted.user),
+            (Slot::Object(id), Change::None)
+                if let Kind::Granted(it) = &object(self.step.graph, *id)?.kind =>
+            {
+                Some(it.user)
+            }
+            _ => None,
+        };
+        let caller = (user == Some(self.draft.vat)).then(|| self.own_address());
+        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody, caller })
+    }
+
+    fn own_address(&self) -> Box<str> {
+        address(self.step.past.party().id, &self.step.vats[self.draft.vat].row.name)
+    }
+
+    fn charge_name(&mut self, text: &str) -> Result<(), Fault> {
+        if text.len() > MAX_GRANT_BYTES {
+            return fault(format!("a grant's name or address is over {MAX_GRANT_BYTES} bytes"));
+        }
+        self.draft.questions += 1;
+        self.charge(text.len())
     }
 
     fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {
@@ -405,6 +431,38 @@ impl Host for Crank<'_, '_> {
         Ok(())
     }
 
+    fn grant(&mut self, name: &str, object: Option<Handle>) -> Result<(), Fault> {
+        self.charge_name(name)?;
+        let object = object.map(|handle| self.own(handle)).transpose()?;
+        let value = object.map(|(id, _)| Message { slots: [id.into()].into(), ..Message::default() });
+        match self.step.vats[self.draft.vat].row.root {
+            ObjectId(0) => self.draft.first_grants.push((name.into(), value)),
+            root => self.draft.maps.set(grant_key(root, name), value),
+        }
+        Ok(())
+    }
+
+    fn granted(&mut self, address: &str, name: &str) -> Result<Handle, Fault> {
+        self.charge_name(address)?;
+        self.charge_name(name)?;
+        let granted = Granted::new(self.draft.vat, address, name);
+        Ok(self.draft.add(ObjectId(self.step.ids.draw()).into(), Change::Granted(Box::new(granted))))
+    }
+
+    fn address(&mut self) -> Result<&str, Fault> {
+        self.charge(0)?;
+        self.draft.lent_address = self.own_address();
+        Ok(&self.draft.lent_address)
+    }
+
+    fn caller(&mut self) -> Result<Option<&str>, Fault> {
+        self.charge(0)?;
+        match &self.draft.caller {
+            Some(caller) => Ok(caller.as_deref()),
+            None => fault("only a method, before its first `await`, may ask who calls"),
+        }
+    }
+
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         self.draft.questions += 1;
         let key = self.map_key(map, key)?;
@@ -441,7 +499,7 @@ impl Host for Crank<'_, '_> {
     }
 
     fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
-        let call = self.new_call(method, args)?;
+        let call = self.new_call(target, method, args)?;
         let room = self.reserve(target, call.args.size_bytes())?;
         let result = PromiseId(self.step.ids.draw());
         let change = match room {
@@ -471,7 +529,7 @@ impl Host for Crank<'_, '_> {
         {
             self.step.counters.sends_refused += 1;
             self.step.counters.sends_refused_as_late += 1;
-            self.new_call(method, args)?;
+            self.new_call(target, method, args)?;
             self.draft.refusal = Some(refusal.code);
             let result = PromiseId(self.step.ids.draw());
             return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
@@ -491,7 +549,7 @@ impl Host for Crank<'_, '_> {
         args: Value<'_>,
         label: u64,
     ) -> Result<Option<Code>, Fault> {
-        let call = self.new_call(method, args)?;
+        let call = self.new_call(target, method, args)?;
         if let Err(code) = self.reserve(target, call.args.size_bytes())? {
             return Ok(Some(code));
         }

@@ -99,7 +99,7 @@ enum How {
 #[derive(Clone, Copy)]
 pub(crate) enum Cause<'a> {
     Start { args: &'a Message },
-    Call { target: ObjectId, method: &'a str, args: &'a Message },
+    Call { target: ObjectId, method: &'a str, args: &'a Message, caller: Option<&'a str> },
     Resume { state: &'a Message, timed_out: bool, label: &'a str },
     SendFailed { label: u64, method: &'a str, error: &'a Rejection },
     Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
@@ -164,7 +164,12 @@ impl VatStep<'_> {
                         Ok(())
                     }
                     (None, _) => {
-                        let cause = Cause::Call { target, method: &call.method, args: &call.args };
+                        let cause = Cause::Call {
+                            target,
+                            method: &call.method,
+                            args: &call.args,
+                            caller: call.caller.as_deref(),
+                        };
                         self.crank(vat, code, cause, call.reply)?
                     }
                 };
@@ -364,6 +369,8 @@ impl VatStep<'_> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.ids.last() + 1);
         draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
+        draft.caller =
+            if let Cause::Call { caller, .. } = cause { Some(caller.map(Box::from)) } else { None };
         draft.new_result = match (cause, reply) {
             (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
             _ => None,

@@ -3,7 +3,7 @@
 use super::draft::{Act, Change, Draft, Ending};
 use crate::{
     graph::{Slots, Way},
-    state::{Kind, PairId, REF_BYTES, ReplyTo, Slot, key_slot},
+    state::{Granted, Kind, PairId, REF_BYTES, ReplyTo, Slot, key_slot},
     vats::{VatStep, holds::difference},
 };
 
@@ -97,10 +97,20 @@ impl VatStep<'_> {
         }
     }
 
+    /// The grant that one of the crank's references stands for.
+    pub(super) fn grant_in(&mut self, draft: &Draft, target: Slot) -> Option<Granted> {
+        match &draft.handles[draft.find(target)?.0 as usize].1 {
+            Change::Granted(granted) => Some((**granted).clone()),
+            Change::None => self.stored_grant(target),
+            _ => None,
+        }
+    }
+
     /// Where the crank's send to `target` goes, if to a peer.
     pub(super) fn outbox_of(&mut self, draft: &Draft, target: Slot) -> Option<PairId> {
         match draft.find(target).map(|handle| &draft.handles[handle.0 as usize].1) {
             Some(Change::Result { outbox }) => *outbox,
+            _ if let Some(granted) = self.grant_in(draft, target) => self.peers.present(granted.member?),
             _ if target.number() >= draft.first_new_id => None,
             // The crank has been this way already, to make room.
             _ if let Way::Peer(pair, ..) = self.way_even_if_cold(target) => Some(pair),
@@ -110,6 +120,11 @@ impl VatStep<'_> {
 
     fn need_to_act(&mut self, draft: &Draft, act: &Act) {
         match *act {
+            Act::Send { target, ref call, .. } if call.caller.is_some() => {
+                if let Some(granted) = self.grant_in(draft, target) {
+                    self.need_to_call_grant(&granted, &draft.old(&call.args.slots));
+                }
+            }
             Act::Send { ref call, .. } if call.args.slots.is_empty() => {}
             Act::Send { target, ref call, .. } => {
                 let args = draft.old(&call.args.slots);

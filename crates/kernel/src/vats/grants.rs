@@ -1,0 +1,98 @@
+//! Named grants: objects that any member's vats may call by name, and that are told who calls.
+//!
+//! A grant is an entry in a map of its vat's root, so it is held, rolled back and terminated with the vat's other state.
+//! Nothing is stored for a caller, and nothing names an incarnation. Each call goes to the pair that its member has when
+//! it is sent, and is looked up as it arrives.
+
+use vatkeep_abi::{Code, Effect, Moment, Rejection};
+use vatkeep_wire::KernelId;
+
+use super::VatStep;
+use crate::{
+    mail::{GrantCall, ToPairs},
+    policy::Queue,
+    state::{Call, Granted, Kind, MapKey, ObjectId, Slot, Tail, Task, VatId},
+};
+
+/// A vat's own map may have the same number, but none of its keys is taken for a grant by chance.
+const MAP: u32 = u32::MAX;
+const PREFIX: &[u8] = b"\xffvatkeep grant ";
+
+pub(super) fn grant_key(root: ObjectId, name: &str) -> MapKey {
+    (root, MAP, ObjectId(0), Tail::from_slice(&[PREFIX, name.as_bytes()].concat()))
+}
+
+pub(crate) fn address(member: KernelId, vat: &str) -> Box<str> {
+    format!("{member}/{vat}").into()
+}
+
+pub(crate) fn no_such_grant(why: &str) -> Rejection {
+    Rejection::new(Code::NoSuchObject, Effect::DidNotRun, format!("there is no such grant: {why}"))
+}
+
+impl Granted {
+    pub(super) fn new(user: VatId, address: &str, name: &str) -> Self {
+        let (member, vat) = address.split_once('/').unwrap_or_default();
+        Self { user, member: member.parse().ok(), vat: vat.into(), name: name.into() }
+    }
+}
+
+impl VatStep<'_> {
+    /// It serves as its own probe.
+    pub(crate) fn find_grant(&mut self, vat: &str, name: &str) -> Result<ObjectId, Rejection> {
+        let id =
+            *self.vats.by_name.get(vat).ok_or_else(|| no_such_grant("its kernel has no vat of that name"))?;
+        let held = self.db.maps.get(&grant_key(self.vats[id].row.root, name)).and_then(|it| it.slots.first());
+        let Some(&Slot::Object(object)) = held else {
+            return Err(no_such_grant("its vat grants nothing by that name"));
+        };
+        match self.graph.objects().get(&object).map(|it| &it.kind) {
+            Some(Kind::Local(local)) if local.vat == id => Ok(object),
+            _ => Err(crate::graph::broken(Code::Revoked)),
+        }
+    }
+
+    /// The bounded queue that a call to it would join. The first call to a member makes its outbox.
+    pub(super) fn queue_of_grant(&self, granted: &Granted) -> Option<Queue> {
+        match granted.member? {
+            member if member == self.past.party().id => {
+                self.vats.by_name.get(&*granted.vat).copied().map(Queue::Vat)
+            }
+            member => self.peers.present(member).map(Queue::Outbox),
+        }
+    }
+
+    pub(super) fn stored_grant(&mut self, target: Slot) -> Option<Granted> {
+        let Slot::Object(id) = target else { return None };
+        if let Kind::Granted(it) = &self.graph.objects().get(&id)?.kind { Some((**it).clone()) } else { None }
+    }
+
+    pub(super) fn route_to_grant(&mut self, target: Slot, call: Call, expiry: Option<Moment>) {
+        let granted = self.stored_grant(target).expect("only a call to a grant is sent with a caller");
+        let Some(member) = granted.member else {
+            return self.fail(call.reply, &call.method, no_such_grant("an address is KERNEL-ID/VAT"));
+        };
+        if member == self.past.party().id {
+            return match self.find_grant(&granted.vat, &granted.name) {
+                Ok(target) => self.enqueue(self.vats.by_name[&*granted.vat], Task::Call { target, call }),
+                Err(error) => self.fail(call.reply, &call.method, error),
+            };
+        }
+        let result = self.result_of(&call);
+        let expires_in_ms = expiry.map(|expiry| expiry.0.saturating_sub(self.clock.moment().0));
+        let (from, Call { method, args, .. }) = (self.vats[granted.user].row.name.as_str().into(), call);
+        let call = GrantCall { member, from, granted, method, args, result, expires_in_ms };
+        self.mail.post(ToPairs::CallGrant(Box::new(call)));
+    }
+
+    pub(super) fn need_to_call_grant(&mut self, granted: &Granted, args: &[Slot]) {
+        match self.queue_of_grant(granted) {
+            Some(Queue::Outbox(pair)) => return self.need_to_pass(pair, args),
+            Some(_) if let Ok(object) = self.find_grant(&granted.vat, &granted.name) => {
+                self.graph.need(object)
+            }
+            _ => {}
+        }
+        self.graph.need_all(args);
+    }
+}

@@ -1,0 +1,108 @@
+//! Calls by name. The oracle holds them to the same order and marks as calls to the object itself.
+
+use vatkeep_sim::Restore;
+
+use crate::*;
+
+fn grant_new(world: &mut World, vat: Vat) -> Id {
+    world.crank(vat, |vat| {
+        let object = vat.create(&[]);
+        vat.grant("desk", Some(object));
+        object.id()
+    })
+}
+
+/// The call hands over a new object, and checks who it is from.
+fn call_desk(world: &mut World, from: Vat, to: Vat, object: Id, method: &'static str) -> Id {
+    let check = world.script(move |vat| {
+        assert_eq!(vat.caller(), Some(from.address()));
+        Finish::DONE
+    });
+    world.crank(from, move |vat| {
+        let (desk, gift) = (vat.granted(to, "desk", object), vat.create(&[]));
+        let call = vat.call(desk, method, &[gift], check);
+        vat.follow(call)
+    })
+}
+
+#[test]
+fn the_first_calls_between_strangers_run_once_and_in_order_when_either_fails_at_any_step() {
+    for (victim, step) in (0..2).flat_map(|victim| (0..60).map(move |step| (victim, step))) {
+        let (mut world, [a, b]) = World::with_setup(step, Setup { cold_percent: 20, ..Setup::default() });
+        let desk = grant_new(&mut world, b);
+        world.cut(a.kernel, b.kernel);
+        let first = ["1", "2"].map(|method| call_desk(&mut world, a, b, desk, method));
+        world.heal();
+
+        let mut events = 0..step;
+        world.run_until(1000, |_| events.next().is_none());
+        world.lose_power_and_recover(victim);
+        call_desk(&mut world, a, b, desk, "3");
+        world.run_until_settled();
+
+        assert_eq!(first.map(|call| world.outcome(call)), [FULFILLED; 2]);
+        assert_eq!(world.deliveries(desk), ["1", "2", "3"]);
+        world.crank(b, |vat| vat.grant("desk", None));
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn a_grant_works_after_either_end_or_both_are_restored() {
+    for restored in [&[0][..], &[1], &[0, 1]] {
+        let (mut world, [a, b]) = World::of(1);
+        let desk = grant_new(&mut world, b);
+        let backups = [a, b].map(|vat| world.back_up(vat.kernel).unwrap());
+        call_desk(&mut world, a, b, desk, "before");
+        world.run_until_settled();
+
+        restored.iter().for_each(|&kernel| world.restore(kernel, &backups[kernel], Restore::NewIncarnation));
+        restored.iter().for_each(|&kernel| world.start(kernel));
+        if restored == [1] {
+            // Nothing has told the caller, so this goes to the incarnation that has ended, and to no other.
+            let lost = call_desk(&mut world, a, b, desk, "lost");
+            world.run_until_settled();
+            assert!(matches!(world.outcome(lost), Some(Err((STATE_LOST, _)))));
+            assert!(!world.deliveries(desk).contains(&"lost"));
+        }
+        let call = call_desk(&mut world, a, b, desk, "after");
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), FULFILLED);
+        world.assert_tables_agree();
+    }
+}
+
+#[test]
+fn a_first_call_by_name_shares_its_stream_with_a_reference_that_arrives_meanwhile() {
+    let (mut world, [a, b, giver]) = World::of(1);
+    let (desk, object, root) =
+        (grant_new(&mut world, b), world.share_object(b, giver), world.introduce(a, giver));
+    world.cut(a.kernel, b.kernel);
+    let call = call_desk(&mut world, a, b, desk, "first");
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+    world.lose_power_and_recover(a.kernel);
+    world.heal();
+
+    assert_eq!((ping(&mut world, a, object), world.outcome(call)), (FULFILLED, FULFILLED));
+    assert_eq!(world.counters().get("incarnations ended"), 0);
+}
+
+#[test]
+fn a_call_that_waits_at_a_slow_vat_keeps_its_caller_across_a_restart() {
+    let (mut world, [a, b]) = World::of(1);
+    let slow = world.deploy_slow(b.kernel);
+    let desk = grant_new(&mut world, slow);
+    world.cut(a.kernel, b.kernel);
+    (0..200).for_each(|_| _ = call_desk(&mut world, a, slow, desk, "pay"));
+    world.heal();
+
+    assert!(world.run_until(5000, |world| world.status(a.kernel).unwrap().outbox_entries == 0));
+    world.lose_power(b.kernel);
+    assert!(world.deliveries(desk).len() < 200);
+    world.start(b.kernel);
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(desk).len(), 200);
+}
