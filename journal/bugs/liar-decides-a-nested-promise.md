@@ -38,6 +38,8 @@
   - A returning promise used to be taken for the one that its kernel has. That was safe because the peer's copy kept the same objects alive. It does not keep
     the same parcels alive, so one that holds promises now stands in only while a root holds it. This was found by reasoning, and has no test.
   - Version 2 cannot say it, and no stateless translation exists. So a pair stores the version that it last spoke, and may not go back.
+  - The first version never ended if a promise that holds itself went on to a peer of version 2, or to one that had yet to connect. Relaying a dormant copy at once
+    roused it, and its value held the next. A random seed found that. Version 2 is now given one copy of each origin, and an unknown peer is sent it dormant.
 - **Test:** `a_holder_cannot_decide_a_promise_that_is_nested_over_three_links` in lab/sim/tests/scenarios/nonsense.rs, the ladder and the
   fifteen promises in prior_art.rs, and dormant.rs.
 - **Cost:** such a promise takes a round trip for each relay when it is first used, and needs those relays' disks until then.

@@ -37,6 +37,8 @@ impl Kernel {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
         });
         let is_far = sequel.is_nested && hops > EAGER_HOPS;
+        let id =
+            if is_far && self.graph.is_dormant(id) { self.pass_on_dormant(pair, id, origin) } else { id };
         let alias = match self.peers[pair].version.filter(|_| is_far) {
             Some(Protocol::V2) => v2::shared_alias(origin.tag),
             Some(Protocol::V3) => {
@@ -48,6 +50,35 @@ impl Kernel {
             None => v2::own_alias(own_name.tag),
         };
         Reference::Promise(Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias })
+    }
+
+    /// Returns the promise to pass in its place. To relay it at once rouses it, and its value may hold another copy of it,
+    /// without end. So a peer of version 2, which merges those copies anyway, is given the first each time. One that has yet to
+    /// connect must speak version 3.
+    fn pass_on_dormant(&mut self, pair: PairId, id: PromiseId, origin: Name) -> PromiseId {
+        if self.peers[pair].version != Some(Protocol::V2) {
+            self.note_version(pair, Protocol::V3);
+            return id;
+        }
+        let Some(&Decider::Dormant(parcel)) = self.graph.decider(id) else { return id };
+        let Some(source) = self.graph.pair_of(parcel) else { return id };
+        let alias = v2::shared_alias(origin.tag);
+        if let Some(&first) =
+            self.db.relays.get(&(source, alias.0)).filter(|it| !self.cycles.is_disowning(**it))
+        {
+            return first;
+        }
+        self.db.relays.put((source, alias.0), id);
+        let relay = Relay { origin, hops: EAGER_HOPS + 1, key: Some((source, alias)) };
+        self.promise_mut(id).relay = Some(Box::new(relay));
+        self.keep_for_its_return(id);
+        id
+    }
+
+    /// It may be going round a ring in which no one keeps it.
+    fn keep_for_its_return(&mut self, id: PromiseId) {
+        self.graph.hold(id, By::Root);
+        self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));
     }
 
     pub(super) fn take_dormant(&mut self, pair: PairId, parcel: Export, origin: Name) -> PromiseId {
@@ -148,9 +179,7 @@ impl Kernel {
         self.db.relays.put((pair, alias.0), id);
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
         if hops > EAGER_HOPS || origin.home == self.history.id() {
-            // It may be going round a ring in which no one keeps it.
-            self.graph.hold(id, By::Root);
-            self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));
+            self.keep_for_its_return(id);
         }
         id
     }

@@ -148,7 +148,7 @@ pub fn wander(vat: &mut Crank<'_>, steps: u32) -> Finish {
 pub fn census(vat: &mut Crank<'_>) -> Finish {
     let mut refs = vat.held.clone();
     refs.extend(vat.scan(vat.this).into_iter().flat_map(|(_, refs)| refs));
-    let mut promises = BTreeSet::new();
+    let (mut promises, mut dormant) = (BTreeSet::new(), Vec::new());
     while let Some(reference) = refs.pop() {
         match reference.label.kind {
             Kind::Object if vat.stage.mood.counted.insert(reference.id()) => {
@@ -156,15 +156,23 @@ pub fn census(vat: &mut Crank<'_>) -> Finish {
                 vat.notify(reference, "census", &[], Task::Census);
             }
             Kind::Promise if promises.insert(reference.id()) => {
-                let outcome = vat.outcome(reference);
-                refs.extend(
-                    outcome.unwrap_or_else(|| panic!("settling: {reference:?} is open")).unwrap_or_default(),
-                );
+                match vat.outcome(reference) {
+                    Some(outcome) => refs.extend(outcome.unwrap_or_default()),
+                    // No kernel had an open promise when the census began, and none may have one when it ends.
+                    None => dormant.push(reference),
+                }
             }
             _ => {}
         }
     }
-    Finish::DONE
+    if dormant.is_empty() {
+        return Finish::DONE;
+    }
+    let again = vat.script(|vat| {
+        vat.notify(vat.this, "census", &[], Task::Census);
+        Finish::DONE
+    });
+    Finish::wait_for(&dormant, again)
 }
 
 impl Actor<'_, '_> {

@@ -135,3 +135,19 @@ fn a_garbage_cycle_through_a_parcel_is_collected() {
     world.assert_all_is_collected();
     assert!(world.counters().get("cycle objects collected") > 0);
 }
+
+/// The last kernel speaks version 2, so it is sent every outcome unasked.
+#[test]
+fn a_promise_that_holds_itself_is_not_unrolled_for_ever_for_a_peer_of_0_5() {
+    let (mut world, vats @ [first, .., last]) = World::of::<6>(1);
+    world.begin_with_version_2(last.kernel);
+    let promise = open(&mut world, first, Some(DAY_S));
+    hand_along(&mut world, &vats, promise);
+    let inner = open(&mut world, first, Some(DAY_S));
+    wrap(&mut world, first, inner, inner);
+
+    wrap(&mut world, first, promise, inner);
+
+    assert!(world.counters().get("entries received") < 500);
+    world.assert_all_is_collected();
+}
