@@ -127,7 +127,11 @@ async fn damage_stops_the_kernel_with_a_message_that_says_what_to_do() {
     bank.network.stop(1).await.unwrap();
     for file in fs::read_dir(bank.dir(1).store_path()).unwrap().map(|entry| entry.unwrap().path()) {
         if file.file_name().unwrap() != "lock" && file.file_name().unwrap() != "state" {
-            fs::File::options().write(true).open(file).unwrap().write_all_at(&[0x55; 20_000], 1000).unwrap();
+            let file = fs::File::options().write(true).open(file).unwrap();
+            // In all but the smallest segments, the log begins after the slots for its echoes.
+            for start in [0, 132 << 10].into_iter().filter(|start| *start <= file.metadata().unwrap().len()) {
+                file.write_all_at(&[0x55; 20_000], start + 1000).unwrap();
+            }
         }
     }
     let message = refusal(&bank.dir(1)).await;
