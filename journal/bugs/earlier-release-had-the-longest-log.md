@@ -9,4 +9,4 @@
 - **Test:** `a_leader_that_crashes_leaves_no_copy_of_an_earlier_release_with_the_longest_log` in crates/copies/tests/copies/operating.rs.
   For what is left, see earlier-release-outran-the-third-copy.md.
 - **Cost:** A commit that needs that copy takes two syncs in a row. Beside one, a leader whose disk stalls for 2 s is sick even if the others' stall too.
-- **Since 0.6:** copies of 0.4 are not spoken to, and the code and tests for them are gone.
+- **Since 0.6:** the same holds for copies of 0.5 ([why](../breaking-sites.md)).

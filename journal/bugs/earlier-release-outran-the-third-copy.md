@@ -12,4 +12,4 @@
 - **Test:** `a_leader_that_dies_under_load_leaves_no_copy_of_an_earlier_release_ahead_of_a_slower_one` and the three after it in
   crates/copies/tests/copies/operating.rs. The `known_issue_` test there shows what is left.
 - **Cost:** Beside a 0.4.0 copy, commits go at the pace of the upgraded follower, and wait up to 0.55 s each for a few seconds when that one fails silently.
-- **Since 0.6:** copies of 0.4 are not spoken to, and the code and tests for them are gone.
+- **Since 0.6:** the same holds for copies of 0.5 ([why](../breaking-sites.md)).

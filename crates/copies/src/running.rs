@@ -11,6 +11,7 @@ mod flow;
 mod handing_over;
 mod health;
 mod hearing;
+mod holding_back;
 mod leading;
 mod lineage;
 mod notices;
@@ -54,12 +55,23 @@ const LEASE_TICKS: usize = 11;
 const REPORT_TICKS: u64 = 10;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
+/// As a ballot names it. 0.5 is 1.
+const THIS_RELEASE: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
 struct Ballot {
     lineage: Option<Lineage>,
     term: u64,
     vote: u64,
+    /// The latest release that is known to have led.
+    release: u8,
+}
+
+impl Ballot {
+    /// A copy of an earlier release could then not run from the log.
+    fn is_upgraded(self) -> bool {
+        self.release >= THIS_RELEASE
+    }
 }
 
 pub(crate) struct Running {
@@ -104,6 +116,7 @@ pub(crate) struct Running {
     yielded_in_term: Option<u64>,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
+    held_back: VecDeque<holding_back::HeldBack>,
     standing_by: standing_by::StandingBy,
 }
 
@@ -142,10 +155,9 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.5 wrote one more byte, which is ignored.
-            bytes => {
-                postcard::from_bytes(bytes).map_err(|_| Error::Damaged("its ballot is malformed".into()))?
-            }
+            // 0.4.0 wrote no last field.
+            bytes => postcard::from_bytes(&[bytes, &[0]].concat())
+                .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
             !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
@@ -187,6 +199,7 @@ impl Running {
             yielded_in_term: None,
             request: None,
             sparing: Default::default(),
+            held_back: VecDeque::new(),
             standing_by: Default::default(),
         };
         if running.has_joined() {
@@ -223,6 +236,10 @@ impl Running {
 
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
+    }
+
+    fn is_of_earlier_release(&self, copy: u64) -> bool {
+        self.links.get(&copy).is_some_and(|link| link.is_of_earlier_release)
     }
 
     fn position(&self, index: u64) -> Position {
@@ -302,6 +319,7 @@ impl Running {
             self.handle_ready(context)?;
         }
         self.send_saved_if_due(context);
+        self.send_held_back(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -320,7 +338,9 @@ impl Running {
 
     fn ballot(&self) -> Ballot {
         let raft = &self.node.raft;
-        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote }
+        let is_led = self.leads() || self.links.get(&raft.leader_id).and_then(Link::outlook).is_some();
+        let release = if is_led { THIS_RELEASE } else { self.saved.release };
+        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, release }
     }
 
     fn save_ballot(&mut self, context: &Context) -> Result<()> {
@@ -370,6 +390,10 @@ impl Running {
                 }
                 MessageType::MsgHeartbeatResponse => false,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
+                MessageType::MsgAppend if self.is_of_earlier_release(message.to) => {
+                    self.hold_back(context, message);
+                    continue;
+                }
                 // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,

@@ -176,6 +176,10 @@ impl Running {
                 list(in_the_way)
             )
         });
+        let must_be_upgraded = self.others(context).into_iter().find(|&copy| {
+            let is_stuck = status.leader.is_none() && self.saved.is_upgraded();
+            is_stuck && self.is_of_earlier_release(copy) && self.is_ahead_of_this_release(context, copy)
+        });
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -204,6 +208,10 @@ impl Running {
             "no copy has the kernel's store, or two have different ones; restore one, or start a new incarnation".into()
         } else if self.receiving.is_open() {
             "this copy is receiving a checkpoint".into()
+        } else if let Some(copy) = must_be_upgraded {
+            format!(
+                "only a copy of an earlier release has the latest records, and it cannot lead; upgrade copy {copy}"
+            )
         } else if sound < 3 {
             let explain = |copy: &CopyStatus| match copy.trouble {
                 Some(trouble) => format!("copy {}: {trouble}", copy.number),

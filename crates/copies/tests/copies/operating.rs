@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use vatkeep_copies::Role;
 use vatkeep_store::{Options, Store};
 
 use crate::world::{World, numbered};
@@ -399,6 +400,132 @@ fn the_lead_is_not_handed_to_a_copy_of_an_earlier_release() {
         assert!(world.core(1).hand_over(Some(older)).is_err());
         assert_eq!(world.core(1).hand_over(None), Ok(5 - older));
     }
+}
+
+#[test]
+fn a_copy_of_an_earlier_release_is_not_elected_once_this_one_has_led() {
+    for seed in 0..12 {
+        let (mut world, older) = (World::with_seed(seed), 2 + seed % 2);
+        (world.machine(older).is_older, world.writing) = (true, false);
+        if seed % 4 < 2 {
+            world.kill(5 - older);
+            world.start(5 - older);
+        }
+        world.run_ms(1000);
+        world.kill(1);
+        world.run_until("one was elected", |world| world.leader() != 0);
+        assert_eq!(world.leader(), 5 - older, "seed {seed}");
+    }
+}
+
+#[test]
+fn copies_that_must_catch_up_with_one_of_an_earlier_release_do_elect_it() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.power_off(2);
+    let old = world.machine(1).disk.image();
+    world.confirm_more();
+    world.swap_disk(1, old);
+    world.heal();
+}
+
+#[test]
+fn a_leader_that_crashes_leaves_no_copy_of_an_earlier_release_with_the_longest_log() {
+    for seed in 0..12 {
+        let mut world = World::with_seed(seed);
+        world.machine(3).is_older = true;
+        world.run_ms(1000);
+        world.power_off(2);
+        world.machine(1).disk_hangs = true;
+        world.run_ms(100);
+        world.power_off(1);
+        world.machine(1).disk_hangs = false;
+        (1..=2).for_each(|copy| world.start(copy));
+        world.run_until("one was elected", |world| world.leader() != 0);
+        assert_ne!(world.leader(), 3, "seed {seed}");
+        world.confirm_more();
+    }
+}
+
+#[test]
+fn a_leader_that_dies_under_load_leaves_no_copy_of_an_earlier_release_ahead_of_a_slower_one() {
+    for seed in 0..12 {
+        let mut world = World::with_seed(seed);
+        (world.machine(3).is_older, world.machine(2).delay_us, world.is_busy) = (true, 10_000, true);
+        world.run_ms(1000 + 2 * seed);
+        world.power_off(1);
+        world.run_until("the other of this release led", |world| world.leader() == 2);
+        world.confirm_more();
+    }
+}
+
+#[test]
+fn a_copy_of_an_earlier_release_confirms_in_place_of_one_that_answers_but_takes_nothing() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.run_ms(1000);
+    world.cuts.push((1, 2));
+    assert!(world.confirm_more() < 1500);
+    world.run_ms(5000);
+    assert!(world.confirm_more() < 100);
+}
+
+#[test]
+fn a_copy_that_is_catching_up_waits_for_the_leader_rather_than_elect_one_of_an_earlier_release() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.kill(2);
+    world.run_ms(3000);
+    world.machine(2).bytes_per_ms = 12;
+    world.start(2);
+    world.run_until("it had heard from both", |world| world.status(2).waiting_for.is_empty());
+    world.run_ms(100);
+    world.kill(1);
+    world.run_ms(1000);
+    (2..=3).for_each(|copy| world.core(copy).lost(1));
+    world.run_ms(5000);
+    assert_eq!((world.leader(), world.status(2).role), (0, Role::Rejoining));
+    world.start(1);
+    world.run_until("one was elected", |world| world.leader() != 0);
+    assert_eq!(world.leader(), 1);
+}
+
+#[test]
+fn a_copy_of_an_earlier_release_is_still_known_for_one_after_its_connection_has_closed() {
+    let mut world = World::with_seed(1);
+    (world.machine(3).is_older, world.writing) = (true, false);
+    world.run_ms(1000);
+    world.core(2).step_aside();
+    world.run_ms(100);
+    world.kill(1);
+    [(2, 3), (2, 1), (3, 1)].into_iter().for_each(|(copy, other)| world.core(copy).lost(other));
+    world.run_until("one was elected", |world| world.leader() != 0);
+    assert_eq!(world.leader(), 2);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_beside_a_copy_of_an_earlier_release() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.run_ms(1000);
+    world.machine(1).disk_hangs = true;
+    world.run_until("the other of this release led", |world| world.leader() == 2);
+    world.confirm_more();
+}
+
+#[test]
+#[should_panic(expected = "never saw that one was elected")]
+fn known_issue_none_leads_if_only_a_dead_leader_and_a_copy_of_an_earlier_release_have_the_last_records() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.run_ms(1000);
+    world.isolate(2);
+    world.confirm_more();
+    world.kill(1);
+    world.cuts.clear();
+    world.run_ms(3000);
+    assert!(world.status(2).alarm.unwrap().contains("upgrade copy 3"));
+    world.run_until("one was elected", |world| world.leader() == 2);
 }
 
 #[test]
