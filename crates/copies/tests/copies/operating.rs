@@ -78,12 +78,14 @@ fn a_leader_that_goes_silent_under_traffic_is_replaced_sooner_and_the_vote_is_ne
         let (leader, term) = (world.leader(), world.status(1).term);
         world.power_off(leader);
         world.run_ms(10);
+        // Otherwise the new leader waits a random time before it writes.
+        world.is_busy = true;
         times.push(world.confirm_more());
         assert_eq!(world.status(world.leader()).term, term + 1);
     }
     times.sort();
     println!("failover in ms: {times:?}");
-    assert!(times[99] < 130);
+    assert!(times[99] < 100);
 }
 
 #[test]
