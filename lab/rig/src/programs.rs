@@ -41,6 +41,10 @@ impl Programs {
         self.only.is_empty() || self.only.iter().any(|range| range.contains(&kernel))
     }
 
+    pub fn has_other_modules(&self, kernel: usize) -> bool {
+        self.modules.is_some() && self.chooses(kernel)
+    }
+
     /// A network that has not been started, in which each kernel has its program. `adjust` changes the defaults.
     pub fn network(&self, kernels: usize, adjust: impl FnOnce(Options) -> Options) -> Result<Network> {
         let network = Network::create(adjust(Options::new(Self::own()?, kernels)))?;

@@ -179,7 +179,11 @@ fn settlement<'a>(
             let kernel = record.lives[(leg.account / ACCOUNTS) as usize].kernel;
             is_lost(leg) || record.was_full(|it| it == kernel, request.began_ms(), answered_ms(request))
         };
-        let is_right = kept.is_none() && asked.iter().any(|leg| leg.amount < 0 && cannot_answer(leg));
+        // A ledger of 0.5 cannot confirm a refund.
+        let awaits_upgrade = said("has no method `refund`")
+            && record.faults.iter().any(|fault| fault.kind == FaultKind::NewProgram);
+        let is_right = kept.is_none()
+            && (awaits_upgrade || asked.iter().any(|leg| leg.amount < 0 && cannot_answer(leg)));
         verdict.require(Money, "a try is dropped only if a payer's ledger cannot answer", is_right, example);
     } else if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::IgnoredAny;
 use vatkeep_rig::examples;
 
 use super::{Program, Roster, Site, generation};
@@ -49,7 +50,15 @@ pub async fn connect(
             }
             ledgers.push((name, *ledger));
         }
-        examples::connect_all(client, escrows[escrow].example, &ledgers).await
+        let escrow = escrows[escrow].example;
+        // An escrow of 0.5 has no `connect_all`, and a later ledger refuses it unless it has connected.
+        if site.programs.has_other_modules(kernel) && !site.programs.has_other_modules(peer) {
+            for named in &ledgers {
+                client.call::<IgnoredAny>(escrow, "connect", named).await?;
+            }
+            return Ok(());
+        }
+        examples::connect_all(client, escrow, &ledgers).await
     };
     Ok(stream::iter(0..escrows.len() * peers.len())
         .map(one)
