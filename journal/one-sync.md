@@ -25,7 +25,7 @@ on a shared disk it won back a third to a half of the loss, where the same file 
 |---|---|
 | Damaged at its end, or cut short | The echo, which mends the last group, or counts the earlier ones |
 | Missing, empty, or without its label | The count, which a segment's first group still syncs |
-| Zeroed from its slots to its end, once a checkpoint covers its first group | The checkpoint's cursor, which lies in a segment that has no frame. The trial missed this. |
+| Zeroed from its slots into its last group, once a checkpoint covers its first | The checkpoint's cursor, which has no frame before it. The trial missed this, and the first check [part of it](bugs/zeros-over-the-echoes.md). |
 | Damaged in the newest slot and, separately, over the last group | Nothing. Before, damage to the count and to the last group did the same. |
 | Whole, but as it was earlier | Nothing here. That is a disk that went back in time, which peers fence. |
 
