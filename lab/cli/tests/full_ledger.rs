@@ -1,6 +1,6 @@
 //! The shipped ledger on a single copy whose disk fills, while an escrow on another kernel keeps reserving.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
@@ -13,14 +13,25 @@ const FULL: usize = 1;
 const SLOW: usize = 2;
 const BEGUN: usize = 300;
 /// Only ever waited out by a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// How long it may go with no answer to the flood. The whole flood takes as long as the machine needs.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[tokio::test]
 async fn a_ledger_with_a_full_disk_declines_new_holds_and_ends_those_that_it_has() {
-    tokio::time::timeout(PATIENCE, story()).await.expect("the ledger stopped");
+    let answered = Cell::new(0);
+    let stalled = async {
+        let mut seen = None;
+        while seen.replace(answered.get()) != Some(answered.get()) {
+            tokio::time::sleep(PATIENCE).await;
+        }
+    };
+    tokio::select! {
+        () = story(&answered) => {}
+        () = stalled => panic!("the ledger stopped after {} answers to the flood", answered.get()),
+    }
 }
 
-async fn story() {
+async fn story(answered: &Cell<u32>) {
     let program = Program::new(env!("CARGO_BIN_EXE_vatkeep-lab"), &["kernel"]);
     let network = Network::create(Options::new(program, 3)).unwrap();
     network.set_args(FULL, Faults::default().args());
@@ -63,8 +74,12 @@ async fn story() {
     let disk = Control::new(network.dir(FULL));
     disk.set_room(Some(0)).await.unwrap();
     // Even declining these takes far more log than the store has.
-    let answers: Vec<_> =
-        stream::iter(0..60_000).map(|_| settle(ESCROW)).buffer_unordered(64).collect().await;
+    let answers: Vec<_> = stream::iter(0..60_000)
+        .map(|_| settle(ESCROW))
+        .buffer_unordered(64)
+        .inspect(|_| answered.update(|count| count + 1))
+        .collect()
+        .await;
     let (committed, declined): (Vec<_>, Vec<_>) = answers
         .into_iter()
         .partition(|answer| answer.as_ref().is_ok_and(|status| status["outcome"] == "committed"));
