@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 0.5.0 it caused about 24,000 dials, and waits of 9 to 13 s. The target is 1 s. **That target has not been shown to be met.**
+In 0.5.0 it caused about 24,000 dials, and waits of 9 to 13 s. The target is 1 s.
 
 ## What was tried
 
@@ -18,6 +18,9 @@ Every row has X25519 in place of P-384, followers that hold and relay dials, and
 | Four side threads | 12, 35 | 11, 34 | 22,000, 39,000 | 9, 21 | 11, 20 |
 | Both | 8, 32 | 8, 31 | 13,000, 39,000 | 8, 17 | 6, 16 |
 | **Both at 2 ms, with turns and paced relays** | 2.4 | 1.6 | 5,800 | 2.5 | 0.9 |
+
+On a machine of 32 cores with nothing else to do, at 59202e8e and 100 settlements a second, the longest waits after three kills in a row were
+0.32, 0.20 and 0.31 s. A first burst of 400 a second had a longest wait of 15 ms there. Version 0.5.0 was not run beside it.
 
 ## Why
 
@@ -35,4 +38,4 @@ A fixed number of open handshakes was not built. Far or silent peers would hold 
 - With all of this in place, a first burst of 400 settlements a second on the same overloaded machine made hundreds of links go silent with no failover. They had not recovered after 35 s.
   A kernel that is starved of CPU still takes its own lateness for its peers', or they take it for its death.
 - The wait of bystanders when 300 members return was not measured.
-- The target needs a quiet machine, or peers on machines of their own.
+- Nothing was measured at the peak, or with distance between the peers.
