@@ -152,8 +152,9 @@ fn trap(fault: Fault) -> ! {
 }
 
 pub fn log(level: Level, line: fmt::Arguments<'_>) {
+    // Formatting runs the vat's own code, which a replay must run too.
+    let line = line.to_string();
     if !history::is_replaying() {
-        let line = line.to_string();
         host(|host| {
             host.log(level, &line);
             Ok(())

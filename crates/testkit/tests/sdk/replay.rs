@@ -38,6 +38,16 @@ impl Till {
         Ref::new(Self { cash: 0 })
     }
 
+    /// Showing an item takes it, as with the lazy formats of iterators.
+    pub async fn log_first(this: Ref<Self>) -> (u64, u64) {
+        let next = Cell::new(1);
+        info!("skipped {}", std::fmt::from_fn(|line| write!(line, "{}", next.replace(2))));
+        let next = next.get();
+        let cash = this.update(|till| till.add(next));
+        sleep(Duration::from_secs(60)).await;
+        (cash, next)
+    }
+
     pub async fn count(this: Ref<Self>, swap: String) -> Result<u64> {
         let (given, made) = (this.open().await?, Ref::new(Self { cash: 0 }));
         let promises = [this.open(), this.open()];
@@ -76,4 +86,11 @@ fn a_replay_that_only_swaps_two_steps_traps_and_can_be_retried() {
         world.run();
         assert_eq!(till.add(0).wait(), Ok(counted + 1), "{swap}");
     }
+}
+
+#[test]
+fn a_replay_sees_what_formatting_a_log_line_changed() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    assert_eq!(world.deploy::<Till>(kernel, "till", run, ()).log_first().wait(), Ok((2, 2)));
 }
