@@ -148,6 +148,20 @@ fn a_map_with_integer_keys_whose_type_serde_hides_is_not_read_as_something_else(
 }
 
 #[test]
+fn a_128_bit_integer_whose_type_serde_hides_is_not_read_as_nothing() {
+    assert_eq!(hidden::<u128>(json!(5)), Err(()));
+    assert_eq!(hidden::<i128>(json!(-5)), Err(()));
+    assert_eq!(hidden::<BTreeMap<u128, u8>>(json!({ "1": 5 })), Err(()));
+    assert_eq!(hidden::<u64>(json!(5)), Ok(Some(5)));
+}
+
+#[test]
+#[should_panic = "it was rounded"]
+fn known_issue_a_float_whose_type_serde_hides_is_rounded() {
+    assert_eq!(hidden::<f64>(json!((1u64 << 53) + 1)), Err(()), "it was rounded");
+}
+
+#[test]
 fn a_number_is_read_exactly_or_not_at_all() {
     fn read<T: DeserializeOwned>(text: &str) -> Option<T> {
         text.parse::<Json>().unwrap().decode().ok()

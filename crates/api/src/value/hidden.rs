@@ -1,4 +1,4 @@
-//! Notices when serde swallows a failure to read a map's integer keys.
+//! Notices when serde swallows a failure to read a map's integer keys, or a 128-bit integer.
 //!
 //! Within an untagged enum or a flattened field, serde copies a value to a buffer before it knows the type. An integer key is
 //! text in JSON and stays so in that buffer, where the mismatch is taken for another variant, or for `None`. Its only trace is
@@ -14,6 +14,8 @@ struct Keys {
     buffered: HashSet<String>,
     /// One of them that a type would not take as text.
     refused: Option<String>,
+    /// A buffer was asked for a 128-bit integer, which it never gives, however small.
+    wants_wide: bool,
 }
 
 thread_local! {
@@ -27,7 +29,11 @@ pub(super) struct Fault(String);
 
 impl Error for Fault {
     fn custom<T: fmt::Display>(message: T) -> Self {
-        Self(message.to_string())
+        let message = message.to_string();
+        if matches!(&*message, "u128 is not supported" | "i128 is not supported") {
+            KEYS.with_borrow_mut(|keys| keys.wants_wide = true);
+        }
+        Self(message)
     }
 
     fn invalid_type(found: Unexpected<'_>, wanted: &dyn Expected) -> Self {
@@ -44,13 +50,14 @@ pub(super) fn note_key(key: &str) {
     }
 }
 
-/// Fails if `read` met such a key, whatever it made of it.
+/// Fails if `read` met such a key or integer, whatever it made of it.
 pub(super) fn watch<T>(read: impl FnOnce() -> Result<T, Fault>) -> Result<T, Fault> {
     let outer = KEYS.take();
     let value = read();
-    KEYS.replace(outer).refused.map_or(value, |key| {
-        Err(Fault(format!(
-            "the key `{key}` can be read only as text within an untagged or internally tagged enum, or a flattened field"
-        )))
-    })
+    let what = match KEYS.replace(outer) {
+        Keys { refused: Some(key), .. } => format!("the key `{key}` can be read only as text"),
+        Keys { wants_wide: true, .. } => "a `u128` or `i128` cannot be read".into(),
+        _ => return value,
+    };
+    Err(Fault(format!("{what} within an untagged or internally tagged enum, or a flattened field")))
 }
