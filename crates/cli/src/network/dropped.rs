@@ -194,7 +194,9 @@ impl Part<'_> {
             _ => {}
         }
         if self.is_broken(gift).await? {
-            self.report.changed.push(format!("Revoked an object: {what}."));
+            self.report.changed.push(if was_broken {
+format!("Forgot an object that had already ended: {what}. Any that was made in its place by hand still works.")
+} else { format!("Revoked an object: {what}.") });
             return Ok(true);
         }
         for (name, origin) in origins {

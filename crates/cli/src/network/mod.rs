@@ -147,7 +147,7 @@ impl Apply {
             );
         }
 
-        let (seen, mut roster) = (operator.history().ok(), file.roster());
+        let (seen, mut roster) = (History::read_to_replace(&operator.dir, &operator.config), file.roster());
         let changes = plan_roster(seen.as_ref(), &mut roster, self.adopt, report)?;
         let losses = seen.as_ref().map(|seen| losses(&seen.in_force(), &roster)).unwrap_or_default();
         let consequence = format!("the file drops {}, which will be unable to connect", losses.join(", "));

@@ -220,3 +220,27 @@ async fn a_member_or_a_key_that_leaves_the_file_is_locked_out_once_the_operator_
         assert!(!pair.alpha.ok("member list").await.contains(dropped));
     }
 }
+
+#[tokio::test]
+async fn a_mistake_in_the_roster_s_file_does_not_spare_the_operator_s_word() {
+    let pair = Pair::new().await;
+    let members = pair.file.split("[[vat]]").next().unwrap();
+    pair.alpha.put("roster.toml", "mistake");
+    pair.alpha.put("network.toml", &members[..members.rfind("[[kernel]]").unwrap()]);
+    waits(&pair.alpha, "", "drops the member beta").await;
+    pair.alpha.put("network.toml", members);
+    finishes(&pair.alpha, "").await;
+    assert_eq!(Dir::new(&pair.alpha.0).roster().unwrap().members.len(), 2);
+}
+
+#[tokio::test]
+async fn a_mandate_that_was_renewed_by_hand_is_not_said_to_be_revoked() {
+    let pair = Pair::new().await;
+    pair.beta.ok(APPLY).await;
+    for method in ["revoke_mandate", "renew_mandate"] {
+        pair.beta.ok(format_args!(r#"call ledger {method} '"alpha"'"#)).await;
+    }
+    pair.beta.put("network.toml", without_references(&pair));
+    let said = pair.beta.ok(format_args!("{APPLY} --yes")).await;
+    assert!(said.contains("by hand still works") && !said.contains("Revoked"), "{said}");
+}

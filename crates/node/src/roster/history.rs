@@ -47,6 +47,14 @@ impl History {
         Self::read_after(dir, config, Self::load(dir)?)
     }
 
+    /// For a command that replaces the file. One that is missing or has a mistake in it counts as a relapse.
+    pub fn read_to_replace(dir: &Dir, config: &Config) -> Option<Self> {
+        Self::read(dir, config).map_or_else(
+            |error| Some(Self { relapse: Some(format!("{error:#}")), ..Self::load(dir).ok()?? }),
+            Some,
+        )
+    }
+
     fn load(dir: &Dir) -> Result<Option<Self>> {
         let path = dir.roster_history_path();
         let saved: Option<Self> = files::exists(&path)?.then(|| files::read_toml(&path)).transpose()?;
