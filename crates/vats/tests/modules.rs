@@ -2,7 +2,7 @@
 
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::prelude::*;
-use vatkeep_testkit::World;
+use vatkeep_testkit::{Remote, World};
 use vatkeep_vats::PROBE;
 
 fn world() -> World {
@@ -10,12 +10,16 @@ fn world() -> World {
     World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())))
 }
 
+fn replays(world: &World) -> Remote<'_, Any> {
+    let [kernel] = world.kernels();
+    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
+    world.remote(probe.call::<Ref>("replays", ()).wait().unwrap())
+}
+
 #[test]
 fn a_closure_leaves_no_trace_in_its_method() {
     let world = world();
-    let [kernel] = world.kernels();
-    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
-    let replays = world.remote(probe.call::<Ref>("replays", ()).wait().unwrap());
+    let replays = replays(&world);
     for what in ["variable", "lock", "last item", "static's list"] {
         let error = replays.call::<()>("change", (what,)).wait().expect_err(what);
         assert!(error.message().contains("changed a variable of its method"), "{what}: {error}");
@@ -25,6 +29,13 @@ fn a_closure_leaves_no_trace_in_its_method() {
 
     let payments = vec![("a payment's reference", 1); 5000];
     assert_eq!(replays.call("add_each", (payments,)).wait(), Ok(5000), "there is fuel to check each step");
+}
+
+#[test]
+#[should_panic = "OutOfFuel"]
+fn known_issue_a_loop_of_steps_costs_the_square_of_its_list() {
+    let payments = vec![("x".repeat(200), 1); 5000];
+    assert_eq!(replays(&world()).call("add_each", (payments,)).wait(), Ok(5000));
 }
 
 #[test]

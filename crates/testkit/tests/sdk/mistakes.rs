@@ -176,6 +176,12 @@ impl Wallet {
         sleep(Duration::ZERO).await;
     }
 
+    /// A regular expression keeps such a cache.
+    pub async fn fill_cache(this: Ref<Self>) -> u64 {
+        let cache = std::sync::OnceLock::new();
+        this.read(|_| *cache.get_or_init(|| 5))
+    }
+
     pub async fn print(this: Ref<Self>) {
         println!("in the method");
         this.read(|_| println!("in its closure"));
@@ -341,6 +347,13 @@ fn a_closure_cannot_change_its_methods_variables() {
 fn nor_can_a_closure_that_no_macro_sees() {
     let world = World::new();
     assert_trapped(wallet(&world).stays_raised().wait(), "changed a variable of its method");
+}
+
+#[test]
+#[should_panic = "changed a variable of its method"]
+fn known_issue_a_closure_that_fills_a_harmless_cache_traps() {
+    let world = World::new();
+    assert_eq!(wallet(&world).fill_cache().wait(), Ok(5));
 }
 
 #[test]

@@ -180,6 +180,27 @@ fn what_sdk_4_may_have_had_in_place_of_a_plain_type_needs_its_authors_word() {
     assert_refused(&[old, all_tagged::run], false, "`Drawer.maps.things.v1.state` (these tags)");
 }
 
+macro_rules! vat_with_foreign_sum {
+    ($module:ident, { $($variants:tt)+ }) => {
+        vat_beside!(
+            $module,
+            { sum: Option<Sum> },
+            #[derive(Serialize, Deserialize, PartialEq)]
+            #[serde(crate = "vatkeep_sdk::serde", untagged)]
+            pub enum Sum { $($variants)+ }
+        );
+    };
+}
+
+vat_with_foreign_sum!(euros_first, { Euros(u64), Cents(u64) });
+vat_with_foreign_sum!(cents_first, { Cents(u64), Euros(u64) });
+
+#[test]
+#[should_panic = "stored euros would be read as cents"]
+fn known_issue_an_upgrade_reorders_an_untagged_enum_that_is_no_record() {
+    refusal(&[euros_first::run, cents_first::run], false).expect("stored euros would be read as cents");
+}
+
 vat_beside!(charges, { #[serde(flatten)] charges: BTreeMap<String, u64> }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip"];);
 vat_beside!(tip_and_charges, { tip: Option<u64>, #[serde(flatten)] charges: BTreeMap<String, u64> });
 
