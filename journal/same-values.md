@@ -19,7 +19,7 @@ Two variants can make the same calls on a serializer, so nothing that goes throu
 | Require `PartialEq` of everything | Every record would change, skipped fields would count, and NaN would trap |
 | `Data` gains `is_same`, which `#[record]` derives field by field, with `PartialEq` for a field of any other type | Chosen. What has neither does not compile. |
 
-That deleted the search, the side channel for variants, the rewriting of `skip_deserializing` fields, a third form of
+The search [stays](second-look.md), for upgrades. This deleted the side channel for variants, the rewriting of `skip_deserializing` fields, a third form of
 encoding and the guess at hash tables by name. A copy is no longer encoded again to compare it. It also found a loss that
 the old comparison passed: a 3 that `skip_serializing_if` left out came back as 0, which is written alike.
 

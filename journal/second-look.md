@@ -8,6 +8,7 @@ The same vat, built with SDK 0.5, was the control for the traps.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A first run saw 1 and its replay 0, with no trap. SDK 0.5 trapped. | A replay did not format log lines, and a `Display` had changed a variable, as an iterator's lazy list does | A replay formats them, and only leaves them unprinted |
+| A stored `Euros(5)` was `Cents(5)` after an upgrade that swapped the variants of an enum that is no record. SDK 0.5 refused that vat. | Its search was deleted as replaced by reading back, which sees only one version of the code | The search is back. It now also refuses an untagged record within a type that is none, since the schema lacks that too. |
 | The Rust client read a `u128` of 5 as `None`, or as another variant | Serde's buffer gives no 128-bit integer, and drops the error | The reader notices that error, as it does for keys |
 | `apply` locked a member out unasked, and said that it had added all the others | With a mistake in the roster's file, it took the roster for empty | It compares with the saved history |
 | `apply` said "Revoked" of a dropped mandate that still worked | It had been revoked and renewed by hand, so the object that `apply` knew was dead | It says so. The renewed one is the operator's, and stays. |
@@ -16,8 +17,7 @@ The same vat, built with SDK 0.5, was the control for the traps.
 
 - `Cents(5)` arrived as `Euros(5)` through a `call` by name, a `Restart`, a `Reply` (in the test kit) and a result that has a `&str`. Each is only `Serialize`,
   so a cure changes their bounds.
-- A stored `Euros(5)` was `Cents(5)` after an upgrade that swapped the variants of an enum that is no record. SDK 0.5 refused to deploy that vat.
-  Its search was deleted as replaced by reading back, which sees only one version of the code.
+- The search of a deploy still misses an untagged enum that follows a reference in a tuple.
 - A regular expression that a method makes and its closure uses traps, for its cache. SDK 0.5 ran it. A static one that both use traps too.
 - A step for each item ran out of fuel at 10,000 items of 100 bytes, 5,000 of 200 and 3,000 of 1,000. SDK 0.5 ran all three. 1,000 of 1,000 fit.
 - Within serde's buffer the Rust client reads 2^53 + 1 as the `f64` 2^53, and 1e300 as an infinite `f32`. Serde casts, and makes no error to notice.
@@ -42,7 +42,8 @@ The same vat, built with SDK 0.5, was the control for the traps.
 
 ## Tests that were replaced
 
-- Weaker: the refusal of an untagged enum that is no record, which also guarded upgrades; and the test that a step does not pay for an argument. Both are above.
+- Weaker: the refusal of an untagged enum that is no record, which also guarded upgrades; it is back.
+- Weaker: the test that a step does not pay for an argument is gone, and a step now does.
 - Weaker: replay.rs lost the swaps of what a closure captures. That check had caught the log line. Nothing now catches a captured value that differs for a cause yet unknown.
 - As strict: values, mistakes, the rest of schemas, network_file, roster, and fuel, whose endless loop now has a higher limit on bytes.
 - In reapply, an emptied kernel's `apply` now succeeds, and the test sees only the alarms, not that a payment is refused.

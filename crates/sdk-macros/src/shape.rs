@@ -50,9 +50,8 @@ pub fn of_type(of: &Type) -> TokenStream {
     match of {
         Type::Group(group) => of_type(&group.elem),
         Type::Tuple(tuple) => of_tuple(tuple.elems.iter().map(of_type)),
-        _ => {
-            container(of).unwrap_or_else(|| quote!(|| (&&__Held::<#of>(::core::marker::PhantomData)).shape()))
-        }
+        _ => container(of)
+            .unwrap_or_else(|| quote!(|| (&&&__Held::<#of>(::core::marker::PhantomData)).shape())),
     }
 }
 

@@ -34,8 +34,8 @@ fn a_closure_leaves_no_trace_in_its_method() {
 #[test]
 #[should_panic = "OutOfFuel"]
 fn known_issue_a_loop_of_steps_costs_the_square_of_its_list() {
-    let payments = vec![("x".repeat(200), 1); 5000];
-    assert_eq!(replays(&world()).call("add_each", (payments,)).wait(), Ok(5000));
+    let payments = vec![("x".repeat(100), 1); 10_000];
+    assert_eq!(replays(&world()).call("add_each", (payments,)).wait(), Ok(10_000));
 }
 
 #[test]

@@ -205,9 +205,18 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
 
 /// The first place at which a value could not be read back, or be shown to be the same.
 pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option<Complaint> {
-    let is_unreadable = |place: &&Place| {
-        matches!(&*place.kind, "u128" | "i128") && place.is_copied && !place.path.contains(MADE)
+    let complain = |place: &Place| {
+        let what = match &*place.kind {
+            "u128" | "i128" if place.is_copied && !place.path.contains(MADE) => {
+                "which serde cannot read within a tagged, untagged or flattened type"
+            }
+            _ if place.is_written && place.hides_variants.is_some_and(|search| search()) => {
+                "and has an untagged enum that could be read as another variant unseen. Make it, and each type around it, a \
+                 #[record]. In that upgrade, or if no two of its variants are ever written alike, list the place in `Vat::UNCHECKED`"
+            }
+            _ => return None,
+        };
+        Some((place.path.clone(), format!("is {}, {what}", place.kind)))
     };
-    let what = "which serde cannot read within a tagged, untagged or flattened type";
-    places.find(is_unreadable).map(|place| (place.path.clone(), format!("is {}, {what}", place.kind)))
+    places.find_map(complain)
 }

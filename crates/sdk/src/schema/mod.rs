@@ -8,6 +8,7 @@ mod compare;
 mod defaults;
 mod names;
 mod places;
+mod probe;
 mod renames;
 mod sdk4;
 mod shape;

@@ -5,8 +5,8 @@ use std::{
     marker::PhantomData,
 };
 
-use super::defaults::Filler;
-use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time};
+use super::{defaults::Filler, probe};
+use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time, data::Codec};
 
 /// A type, described only when asked, since one may contain itself.
 pub type Type = fn() -> Shape;
@@ -21,8 +21,8 @@ pub enum Shape {
     Default(Filler, Type),
     /// Stored as the other type is, but not to be taken for it.
     Meaning(&'static str, Box<Shape>),
-    /// A type that does not describe itself: its name and its size.
-    Opaque(&'static str, usize),
+    /// A type that does not describe itself: its name, its size, and how to search it for an untagged enum.
+    Opaque(&'static str, usize, Option<fn() -> bool>),
     /// A [`Map`]'s key and value.
     Map(Type, Type),
     Record {
@@ -135,11 +135,17 @@ pub trait DescribeHeld {
 
 impl<T> DescribeHeld for Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>())
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), None)
     }
 }
 
-impl<T: Described> DescribeHeld for &Held<T> {
+impl<T: Codec> DescribeHeld for &Held<T> {
+    fn shape(&self) -> Shape {
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), Some(probe::has_untagged_enum::<T>))
+    }
+}
+
+impl<T: Described> DescribeHeld for &&Held<T> {
     fn shape(&self) -> Shape {
         T::shape()
     }

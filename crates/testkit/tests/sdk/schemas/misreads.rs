@@ -180,25 +180,88 @@ fn what_sdk_4_may_have_had_in_place_of_a_plain_type_needs_its_authors_word() {
     assert_refused(&[old, all_tagged::run], false, "`Drawer.maps.things.v1.state` (these tags)");
 }
 
-macro_rules! vat_with_foreign_sum {
-    ($module:ident, { $($variants:tt)+ }) => {
-        vat_beside!(
-            $module,
-            { sum: Option<Sum> },
-            #[derive(Serialize, Deserialize, PartialEq)]
-            #[serde(crate = "vatkeep_sdk::serde", untagged)]
-            pub enum Sum { $($variants)+ }
-        );
-    };
+macro_rules! no_records {
+    ($($item:item)+) => { $(#[derive(Serialize, Deserialize, PartialEq)] #[serde(crate = "vatkeep_sdk::serde")] $item)+ };
 }
 
-vat_with_foreign_sum!(euros_first, { Euros(u64), Cents(u64) });
-vat_with_foreign_sum!(cents_first, { Cents(u64), Euros(u64) });
+#[record]
+#[derive(PartialEq)]
+#[serde(untagged)]
+pub enum Recorded {
+    Euros(u64),
+    Cents(u64),
+}
+
+no_records! {
+    #[serde(untagged)]
+    pub enum Sum { Euros(u64), Cents(u64) }
+
+    pub enum Foreign<T> {
+        Within(Box<Foreign<T>>),
+        Flat(Flat),
+        Beside(Beside),
+        Inside(Inside),
+        Deep { at: Duration, sums: BTreeMap<String, Vec<(i8, Option<T>)>> },
+    }
+
+    pub struct Flat { #[serde(flatten)] rest: BTreeMap<String, u64> }
+
+    #[serde(tag = "kind", content = "sum")]
+    pub enum Beside { Paid(u64) }
+
+    #[serde(tag = "kind")]
+    pub enum Inside { Paid { sum: u64 } }
+}
+
+vat_beside!(sum, { sum: Option<Sum> });
+vat_beside!(deep_sum, { sum: Option<Foreign<Sum>> });
+vat_beside!(sum_by_function, { #[serde(default, deserialize_with = "or_default")] sum: Option<Sum> });
+vat_beside!(recorded_sum, { sum: Option<Foreign<Recorded>> });
 
 #[test]
-#[should_panic = "stored euros would be read as cents"]
-fn known_issue_an_upgrade_reorders_an_untagged_enum_that_is_no_record() {
-    refusal(&[euros_first::run, cents_first::run], false).expect("stored euros would be read as cents");
+fn an_untagged_enum_that_is_no_record_cannot_be_stored() {
+    for code in [sum::run as Run, deep_sum::run, sum_by_function::run, recorded_sum::run] {
+        assert_refused(
+            &[bare::run, code],
+            false,
+            "has an untagged enum that could be read as another variant",
+        );
+    }
+}
+
+no_records! {
+    #[derive(Clone)]
+    #[serde(from = "String", into = "String")]
+    pub struct Address(String, String);
+}
+
+impl From<String> for Address {
+    fn from(text: String) -> Self {
+        let (user, host) = text.split_once('@').unwrap();
+        Self(user.to_owned(), host.to_owned())
+    }
+}
+
+impl From<Address> for String {
+    fn from(Address(user, host): Address) -> Self {
+        format!("{user}@{host}")
+    }
+}
+
+vat_beside!(address, { address: Option<Address> }; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1.address"];);
+
+#[test]
+fn an_unchecked_place_is_not_searched() {
+    assert_eq!(refusal(&[address::run, address::run], false), None);
+}
+
+type Takings = Vec<(Ref<bare::Desk>, Sum)>;
+vat_beside!(takings, { takings: Option<Takings> });
+
+#[test]
+#[should_panic = "it was not found"]
+fn known_issue_an_untagged_enum_after_a_reference_is_not_found() {
+    refusal(&[bare::run, takings::run], false).expect("it was not found");
 }
 
 vat_beside!(charges, { #[serde(flatten)] charges: BTreeMap<String, u64> }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip"];);
