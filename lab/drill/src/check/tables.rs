@@ -91,7 +91,11 @@ pub fn check(run: &Run, findings: &mut Findings) {
             findings.require(counted, 0, "objects were not counted before load", example);
             let lent: u64 =
                 workload.peers[kernel].keys().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
-            let needed = baseline.map(|objects| objects + rows.imports + lent);
+            let tellers = BTreeSet::from_iter(run.others.iter().filter_map(|event| match event {
+                Event::Teller { kernel: its, escrow, name } if *its == kernel => Some((escrow, name)),
+                _ => None,
+            }));
+            let needed = baseline.map(|objects| objects + tellers.len() as u64 + rows.imports + lent);
             let example = || format!("{}, and needs {needed:?} objects", example());
             let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;
             findings.require(is_tidy, 5, "garbage remains", example);

@@ -170,7 +170,8 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
                     None => asking = false,
                 }
                 // A try whose answer was lost may have been accepted, so then only a look-up shows that none was.
-                let none_accepted = unanswered == 0 && (!doubted || answer == Answer::Unknown);
+                let found_none = number.is_none() && matches!(answer, Answer::Unknown | Answer::Refused(_));
+                let none_accepted = unanswered == 0 && (!doubted || found_none);
                 if retries_left == 0 && last_refused && none_accepted {
                     return site.record(Event::GaveUp { t: site.clock.now(), id });
                 }

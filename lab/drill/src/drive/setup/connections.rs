@@ -9,6 +9,7 @@ use vatkeep_rig::examples;
 
 use super::{Program, Roster, Site, generation};
 use crate::{
+    history::Event,
     plan::Plan,
     workload::{Kind, Workload},
 };
@@ -50,15 +51,16 @@ pub async fn connect(
             }
             ledgers.push((name, *ledger));
         }
-        let escrow = escrows[escrow].example;
+        let root = escrows[escrow].example;
         // An escrow of 0.5 has no `connect_all`, and a later ledger refuses it unless it has connected.
         if site.programs.has_other_modules(kernel) && !site.programs.has_other_modules(peer) {
-            for named in &ledgers {
-                client.call::<IgnoredAny>(escrow, "connect", named).await?;
+            for (name, ledger) in ledgers {
+                client.call::<IgnoredAny>(root, "connect", &(&name, ledger)).await?;
+                site.record(Event::Teller { kernel, escrow, name });
             }
             return Ok(());
         }
-        examples::connect_all(client, escrow, &ledgers).await
+        examples::connect_all(client, root, &ledgers).await
     };
     Ok(stream::iter(0..escrows.len() * peers.len())
         .map(one)
