@@ -12,6 +12,7 @@ two escrows and three ledgers, on five kernels with one copy each.
 | An account pays an ID once | [`reopen` missed an escrow, or one of its names](bugs/reopen-missed-an-escrow.md) | Fixed where the backup shows it; the rest is a known issue |
 | The same | A backup from before `vat upgrade` brought the ledger of 0.5 back, and the manual's steps left it there. It paid twice, and took no refunds back. | A known issue. The manual upgrades it first. |
 | An account pays a deal once | In the test kit, an arbiter of 0.4 or 0.5 that still runs pays a new one's deal again | A known issue |
+| The manual's steps put back what a ledger lost | [An heir hid the legs of what it had called committed](bugs/heir-hid-adopted-legs.md) | Fixed |
 | The modules upgrade from 0.5 | A ledger with an open call refused its upgrade, for a new field in mandates. An existing test showed it. | Fixed |
 | A try that meets a closed ledger may be repeated | Between the ledgers' upgrade and the escrow's, its release uses up the ID, so the repeat is refunded | A known issue |
 
@@ -32,7 +33,10 @@ In those upgrades, 641 IDs that were first sent before every vat was of 0.6, and
 A third storm, after the fixes, broke no check of money. Its judge still counted receipts, which the escrow no longer sends. It also showed that a new
 arbiter refuses its first `open` while any ledger of its escrow is silent.
 
-Not tried on real processes: a restored escrow, three copies, and full disks.
+After the fixes, a fourth upgrade held, with 2,209 IDs. So did two runs of the [recovery load](../lab/known/money/recovery) with backups of escrows and ledgers.
+Its `upgrade` mode ends with `unlisted_deals` raised, since it does not call `exclude`.
+
+Not tried on real processes: three copies, and full disks.
 
 ## The judges and fault tests that had changed
 

@@ -37,9 +37,12 @@ pub struct Decided {
     pub code: Option<Cause>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// The name of another escrow that had committed it already. Only that one lists its legs.
+    /// The name of another escrow that had committed it already.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled_by: Option<String>,
+    /// The legs that that one settled. Ledgers know them by its name, so among `legs` they would be put back twice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub settled_legs: Vec<Posting>,
     pub legs: Vec<Posting>,
     /// How many it has, whatever a filter leaves out.
     #[serde(default)]
@@ -93,13 +96,15 @@ impl Escrow {
                 let mut legs = record.postings();
                 let leg_count = legs.len() as u32;
                 room = room.saturating_sub(legs.len());
-                let settled_by = record.settled_by.clone().inspect(|_| legs.clear());
+                let settled_by = record.settled_by.clone();
                 let by_name = matches!(filter.ledger, Some(Label::Connected(_)));
                 let unplaced: Vec<_> =
                     legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
                 if filter.ledger.is_none() || !legs.is_empty() || !unplaced.is_empty() {
                     let (submitted, Status { id, outcome, code, reason, .. }) = (record.at, record.status());
+                    let settled_legs =
+                        if settled_by.is_some() { std::mem::take(&mut legs) } else { Vec::new() };
                     rows.push(Decided {
                         number,
                         at,
@@ -109,6 +114,7 @@ impl Escrow {
                         code,
                         reason,
                         settled_by,
+                        settled_legs,
                         legs,
                         leg_count,
                         unplaced,

@@ -105,6 +105,29 @@ fn only_the_escrow_that_paid_lists_the_legs_so_a_restored_ledger_gets_them_once(
 }
 
 #[test]
+fn a_spare_that_has_called_it_committed_can_put_its_legs_back_once_the_first_escrow_is_lost() {
+    let world = World::new();
+    let first = Market::native(&world);
+    let (spare, backup) = (first.spare(escrow::run), world.backup(first.banks[1]));
+    first.settle("x", 250).wait().unwrap();
+    world.wipe(first.hub);
+    spare.exchange("x", &[(1, 2, 250), (0, 1, -250)]).wait().unwrap();
+    world.restore(first.banks[1], &backup);
+    for (name, ledger) in NAMES.into_iter().zip(spare.ledgers) {
+        let filter = Filter { ledger: Some(Label::Connected(name.to_owned())), since: None };
+        for row in spare.escrow.outcomes(None, None, Some(filter)).wait().unwrap().rows {
+            for Posting { leg, account, amount, .. } in row.settled_legs {
+                ledger
+                    .adjust("x", leg, account, amount, "lost", &row.settled_by, None, Some(2))
+                    .wait()
+                    .unwrap();
+            }
+        }
+    }
+    assert_eq!(spare.balances(), [750, 1250]);
+}
+
+#[test]
 fn a_paid_id_with_other_legs_is_an_error_whichever_ledger_answers_first() {
     let changed: [&[_]; 4] = [
         &[(0, 1, -251), (1, 2, 251)],

@@ -138,10 +138,11 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
         todo, lines = [], lines_by_id(closed)
         for escrow in escrows:
             for row in (row for row in escrow.history() if row["outcome"] == "committed"):
-                has = {(it["ledger"], it["leg"], it["account"], it["amount"]) for it in lines[escrow.id, row["id"]]}
-                for it in (it for it in row["legs"] if by_name[it["ledger"]] in closed):
+                name = row.get("settled_by", escrow.id)
+                has = {(it["ledger"], it["leg"], it["account"], it["amount"]) for it in lines[name, row["id"]]}
+                for it in (it for it in row.get("settled_legs", row["legs"]) if by_name[it["ledger"]] in closed):
                     if (it["ledger"], it["leg"], it["account"], it["amount"]) not in has or random.random() < 0.02:  # The rest would change nothing.
-                        todo.append((by_name[it["ledger"]], escrow.id, row["id"], it["leg"], it["account"], it["amount"], row.get("leg_count", len(row["legs"]))))
+                        todo.append((by_name[it["ledger"]], name, row["id"], it["leg"], it["account"], it["amount"], row.get("leg_count", len(row["legs"]))))
         return adjust(todo)
 
     def missing(escrow):
@@ -197,7 +198,11 @@ def recover(escrows, ledgers, kernels, ask_client, counts=None, between=lambda s
                 end(ledger, hold, "commit" if lines[hold["escrow"], hold["id"]] else "release", "step 6")
         if refusals:
             raise Stuck(f"step 6: {refusals[:2]}")
-        [ledger.call("reopen") for ledger in closed]
+        for ledger in closed:
+            answer = attempt(ledger.call, "reopen")
+            if isinstance(answer, Error):
+                is_gone = "`connect` this ledger again" in answer.message and not any(it.id in answer.message for it in escrows)
+                ledger.call("force_reopen" if is_gone else "reopen")
         for vat in escrows + ledgers:
             vat.lost_id = vat.id
             with sqlite3.connect(vat.feed.path, timeout=30) as db:
