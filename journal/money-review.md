@@ -33,7 +33,7 @@ In those upgrades, 641 IDs that were first sent before every vat was of 0.6, and
 A third storm, after the fixes, broke no check of money. Its judge still counted receipts, which the escrow no longer sends. It also showed that a new
 arbiter refuses its first `open` while any ledger of its escrow is silent.
 
-After the fixes, a fourth upgrade held, with 2,209 IDs. So did two runs of the [recovery load](../lab/known/money/recovery) with backups of escrows and ledgers.
+After the fixes, a fourth upgrade held, with 2,209 IDs. So did two runs of the [recovery load](../lab/known/money/recovery) with backups of escrows and ledgers, and three with emptied kernels.
 Its `upgrade` mode ends with `unlisted_deals` raised, since it does not call `exclude`.
 
 Not tried on real processes: three copies, and full disks.
@@ -46,6 +46,9 @@ Not tried on real processes: three copies, and full disks.
 | The witness takes an error in place of a refund | As strict: it needs a payer's ledger that was lost or full, or a closed one, and no record. |
 | The witness lets a released settlement leave no record | Looser: it does not check that the payer held nothing, or what that ID's repeat gets. It still checks that no leg was entered. |
 | `direct_legs_do_not_commit_on_a_hold_whose_ledger_is_silent` was deleted | Such legs now commit as a teller's do. That is safe only if the ledger reopens after that escrow's `connect`, which `reopen` now checks. |
+| The full ledger's test fails after a minute with no answer, where it had 120 s in all | It catches a stall as before, but no longer a ledger that only crawls. Its checks of money are as strict. |
+| The drill counts receipts only where they are still sent, and allows one object for each recorded teller | As strict |
+| The witness takes an error from a ledger that has no `refund`, in a run with an upgrade | As strict, though it does not check that this ledger was still of 0.5 |
 | The tests of newcomers, `replace` and arbiters' keys were deleted | They went with their code. elsewhere.rs tests the promise itself. |
 
 For the stricter `reopen`, seven tests now `connect` first, and one that skips the steps on purpose calls `force_reopen`. The witness's storm calls it
