@@ -142,6 +142,10 @@ impl Faults {
         faults
     }
 
+    pub fn was_ever_lost(&self, kernel: usize) -> bool {
+        self.lost.contains_key(&kernel)
+    }
+
     fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {
         self.windows.extend(kernels.map(|kernel| Window {
             fault: None,

@@ -18,6 +18,7 @@ const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
 /// An escrow refuses a leg with this once its ledger's reference has broken for lost state.
 const CONNECTION_LOST: &str = "the escrow or the ledger was restored or lost";
+const NOT_CONNECTED: &str = "is no mandate or ledger that the escrow has connected";
 
 pub fn check(run: &Run, findings: &mut Findings) {
     // By account, the most that could ever have been set aside or paid.
@@ -112,7 +113,15 @@ fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str
     } else if !run.faults.excuses_any(track) {
         Some((4, "an operation failed with no disk lost"))
     } else {
-        (!error.contains("PeerRestarted") && !error.contains(CONNECTION_LOST))
+        // A ledger that replaced a wiped one may have been connected after the escrow's backup.
+        let is_forgotten = error.contains(NOT_CONNECTED)
+            && run.faults.excuses(track, track.op.origin)
+            && track
+                .op
+                .legs
+                .iter()
+                .any(|leg| leg.kernel != track.op.origin && run.faults.was_ever_lost(leg.kernel));
+        (!error.contains("PeerRestarted") && !error.contains(CONNECTION_LOST) && !is_forgotten)
             .then_some((4, "lost state was not reported as such"))
     }
 }
