@@ -192,9 +192,7 @@ fn forge_promise(world: &mut World, owner: Vat, victim: Vat) -> (Id, Id, u64) {
 }
 
 /// The real promise goes from `a` to `d` by way of `b` and `c`. The rogue is on none of those links.
-#[test]
-fn a_holder_cannot_decide_a_promise_that_is_nested_over_three_links() {
-    let (mut world, vats @ [a, _, c, d]) = World::of::<4>(1);
+fn lie_about_a_nested_promise(mut world: World, vats @ [a, _, c, d]: [Vat; 4]) {
     let (real, fake, number) = forge_promise(&mut world, a, c);
     let [_, outer] = [(fake, &vats[2..]), (real, &vats[..])].map(|(inner, chain)| {
         let outer = open(&mut world, chain[0], Some(DAY_S));
@@ -229,6 +227,20 @@ fn a_holder_cannot_decide_a_promise_that_is_nested_over_three_links() {
     fulfil(&mut world, a, real, None);
     world.run_for_ms(100);
     assert_eq!(world.outcome(call), FULFILLED);
+}
+
+#[test]
+fn a_holder_cannot_decide_a_promise_that_is_nested_over_three_links() {
+    let (world, vats) = World::of(1);
+    lie_about_a_nested_promise(world, vats);
+}
+
+#[test]
+#[should_panic = "was seen as Rejected(Threw, Ran), which nothing durable explains"]
+fn known_issue_a_holder_decides_a_nested_promise_at_a_kernel_that_speaks_version_2() {
+    let (mut world, vats @ [.., last]) = World::of::<4>(1);
+    world.begin_with_version_2(last.kernel);
+    lie_about_a_nested_promise(world, vats);
 }
 
 #[test]
