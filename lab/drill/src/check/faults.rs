@@ -142,8 +142,10 @@ impl Faults {
         faults
     }
 
-    pub fn was_ever_lost(&self, kernel: usize) -> bool {
-        self.lost.contains_key(&kernel)
+    /// Whether `peer` was wiped, and `kernel` went back to before it was linked to it again.
+    pub fn undid_relinking(&self, kernel: usize, peer: usize) -> bool {
+        let losses = self.lost.get(&kernel).zip(self.lost.get(&peer)).filter(|_| kernel != peer);
+        losses.is_some_and(|(own, its)| (own.intact_until..NEVER).contains(&its.whole_from))
     }
 
     fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {

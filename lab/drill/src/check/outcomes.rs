@@ -116,11 +116,7 @@ fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str
         // A ledger that replaced a wiped one may have been connected after the escrow's backup.
         let is_forgotten = error.contains(NOT_CONNECTED)
             && run.faults.excuses(track, track.op.origin)
-            && track
-                .op
-                .legs
-                .iter()
-                .any(|leg| leg.kernel != track.op.origin && run.faults.was_ever_lost(leg.kernel));
+            && track.op.legs.iter().any(|leg| run.faults.undid_relinking(track.op.origin, leg.kernel));
         (!error.contains("PeerRestarted") && !error.contains(CONNECTION_LOST) && !is_forgotten)
             .then_some((4, "lost state was not reported as such"))
     }
