@@ -45,3 +45,16 @@ The limit on a swap's fuel has risen from 140,000 to 250,000, as a cost of the S
 
 Three judges still take a refusal on trust: the oracle in seeds with tiny limits, the drill for a one-way message's `QueueFull`, and the
 record's load for `OutboxFull`. Each checks that the call did not run, and that its sender was told.
+
+## Still looser in 0.6.0
+
+Independent readings found these, and they have not been tightened.
+
+| Check | What it lets pass | The cure |
+|---|---|---|
+| The witness's `put_right` | It forces a `reopen` though the escrow that it names is alive | Connect every living escrow, and force only for a wiped one |
+| The witness's excuse for money/824 | Any run with an upgrade, whichever ledger pays | Tie it to a payer whose ledger is still of 0.5 |
+| The witness, for a released settlement with no record | A hold that remains at the payer's ledger | Look for one |
+| `full_ledger` | A ledger that crawls and does not stall | Bound its work by counts |
+| `replay.rs` | Captured values that are swapped, and a step that pays for its arguments | Port both to real modules |
+| `reapply`, at an emptied kernel | A payment that is not refused | Make one |
