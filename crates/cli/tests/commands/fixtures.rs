@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use vatkeep_client::Ref;
+use vatkeep_client::{Ref, kernel::Mode};
 use vatkeep_local::{Network, Options};
 use vatkeep_node::{Key, Roster};
 use vatkeep_store::{RealDisk, Store};
@@ -78,6 +78,16 @@ async fn audit(world: &World) {
     }
 }
 
+async fn await_confirmation(world: &World) {
+    for kernel in 0..3 {
+        let is_running = async || {
+            let status = world.network.operator(kernel).await.unwrap().status().await;
+            status.is_ok_and(|status| matches!(status.mode, Mode::Running))
+        };
+        eventually("its peers have confirmed the copy", is_running).await;
+    }
+}
+
 async fn upgrade(world: &World, kernel: usize, vat: &str) {
     let leader = world.network.ready(kernel).await.unwrap();
     world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
@@ -100,6 +110,7 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
     for (copies, archive) in archives() {
         let (mut world, _scratch) = unpack_as_a_copy(&archive, copies);
         world.network.start_all().await.unwrap();
+        await_confirmation(&world).await;
         for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
             upgrade(&world, kernel, vat).await;
         }
