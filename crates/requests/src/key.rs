@@ -6,10 +6,16 @@ use std::borrow::Cow;
 /// a backslash. That form means the same by every route, so that a client may look up whichever it has saved.
 pub fn plain_key(spelling: &str) -> Cow<'_, str> {
     let mut key = Cow::Borrowed(spelling);
-    while let Some(inner) = unquote(&key) {
+    while let Some(inner) = unquote(&key).or_else(|| unfold(&key)) {
         key = inner.into();
     }
     key
+}
+
+/// A header that is set twice reaches us as one, if a library or a proxy has joined its values.
+fn unfold(text: &str) -> Option<String> {
+    let (first, rest) = text.split_once(", ")?;
+    (!first.is_empty() && rest.split(", ").all(|other| other == first)).then(|| first.to_owned())
 }
 
 fn unquote(text: &str) -> Option<String> {
@@ -35,6 +41,16 @@ mod tests {
             assert_eq!(plain_key(key), key);
             assert_eq!(plain_key(&format!("{key:?}")), key);
             assert_eq!(plain_key(&format!("{:?}", format!("{key:?}"))), key);
+        }
+    }
+
+    #[test]
+    fn a_key_is_the_same_when_its_header_was_set_twice() {
+        for spelling in ["k, k", "k, k, k", r#""k", "k""#] {
+            assert_eq!(plain_key(spelling), "k");
+        }
+        for key in ["k, j", "k, k, j", "1,1", ", "] {
+            assert_eq!(plain_key(key), key);
         }
     }
 }
