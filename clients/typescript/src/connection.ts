@@ -1,0 +1,122 @@
+/**
+ * One stream to one copy, with no retries. Every request that is not cancelled gets exactly one answer.
+ * When the stream ends, those still open fail as in doubt.
+ */
+
+import type { Stream } from "./dial.js";
+import { unsent, type Failure } from "./errors.js";
+import { decode } from "./values.js";
+
+const MAX_UNSENT_LENGTH = 64 << 20;
+/** While requests are open and nothing arrives, the gateway is pinged this often. */
+const PING_MS = 100;
+/** A stream that answers no ping for this long is doubted, and then given up. */
+export const DOUBTED_MS = 1_000;
+const DEAD_MS = 15_000;
+/** Pings queue behind a request, so a long one has this much more, which is what the gateway allows it. */
+const LONG_REQUEST_MS = 30_000;
+const LONG_REQUEST_LENGTH = 64 << 10;
+
+export interface Answer {
+  id?: number;
+  result?: unknown;
+  pending?: boolean;
+  error?: Failure;
+}
+
+export class Connection {
+  isClosed = false;
+  /** It has been silent for long enough to look for another way to the leader. */
+  isDoubted = false;
+  readonly #open = new Map<number, (answer: Answer) => void>();
+  #lastId = 0;
+  #longId = 0;
+  #unsent = "";
+  #unread = "";
+  /** Counted in pings, so that a pause of this process is not taken for the kernel's. */
+  #silentMs = 0;
+  #pinger: NodeJS.Timeout | undefined;
+
+  constructor(readonly stream: Stream) {
+    stream.socket
+      .setEncoding("utf8")
+      .on("data", (text: string) => this.#read(text))
+      .on("error", (error) => this.close(error.message))
+      .on("end", () => this.close("it closed the connection"))
+      .on("close", () => this.close("it closed the connection"));
+  }
+
+  /** `fields` are those of the request's line, but for its `id`, which this returns. */
+  send(fields: string, answer: (answer: Answer) => void): number {
+    const id = ++this.#lastId;
+    if (this.isClosed) {
+      answer({ error: unsent("Unavailable", "the connection has closed", true) });
+    } else if (this.#unsent.length + this.stream.socket.writableLength > MAX_UNSENT_LENGTH) {
+      answer({ error: unsent("Unavailable", "requests are made faster than the kernel reads them", true) });
+    } else {
+      if (fields.length > LONG_REQUEST_LENGTH) this.#longId = id;
+      this.#open.set(id, answer);
+      this.#pinger ??= setInterval(() => this.#ping(), PING_MS).unref();
+      this.#write(id, fields);
+    }
+    return id;
+  }
+
+  /** Stops waiting for a request. Its call carries on. */
+  cancel(id: number): void {
+    if (this.#open.delete(id)) this.#write(id, '"op":"cancel"');
+  }
+
+  close(why: string): void {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    clearInterval(this.#pinger);
+    this.stream.reset();
+    const message = `no answer came from ${this.stream.address}: ${why}`;
+    const error: Failure = { code: "Interrupted", effect: "in_doubt", message, retry: true };
+    this.#open.forEach((answer) => answer({ error }));
+    this.#open.clear();
+  }
+
+  #write(id: number, fields: string): void {
+    if (this.#unsent === "") process.nextTick(() => this.#flush());
+    this.#unsent += `{"id":${id},${fields}}\n`;
+  }
+
+  #flush(): void {
+    if (!this.isClosed) this.stream.socket.write(this.#unsent);
+    this.#unsent = "";
+  }
+
+  #read(text: string): void {
+    this.#silentMs = 0;
+    this.isDoubted = false;
+    const lines = text.split("\n");
+    lines[0] = this.#unread + lines[0];
+    this.#unread = lines.pop()!;
+    for (const line of lines) {
+      let answer: Answer;
+      try {
+        answer = { ...(decode(line) as Answer) };
+      } catch (error) {
+        return this.close(`it sent a malformed line: ${String(error)}`);
+      }
+      if (answer.id === undefined) return this.close(String(answer.error?.message));
+      this.#open.get(answer.id)?.(answer);
+      this.#open.delete(answer.id);
+    }
+  }
+
+  #ping(): void {
+    if (this.#open.size === 0 && this.#silentMs === 0) {
+      clearInterval(this.#pinger);
+      this.#pinger = undefined;
+      return;
+    }
+    const overdueMs = this.#silentMs - (this.#open.has(this.#longId) ? LONG_REQUEST_MS : 0);
+    if (overdueMs > DEAD_MS) return this.close(`it has been silent for ${this.#silentMs / 1000} s`);
+    this.isDoubted = overdueMs > DOUBTED_MS;
+    if (this.#silentMs > 0) this.#write(0, '"op":"ping"');
+    this.#silentMs += PING_MS;
+  }
+}

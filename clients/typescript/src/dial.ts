@@ -1,0 +1,107 @@
+/** Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees, or a relay. */
+
+import { request, type IncomingMessage } from "node:http";
+import { connect, isIP, type Socket } from "node:net";
+import * as tls from "node:tls";
+
+import { isFailure, unsent, type Failure } from "./errors.js";
+
+const CONNECT_MS = 5_000;
+/** A copy holds a standby's request for this long. */
+const STANDBY_MS = 20_000;
+const MAX_RESPONSE_LENGTH = 64 << 10;
+
+/** The scheme, host and port of a kernel's address or of a capability URL. */
+export function origin(address: string): string {
+  const text = address.includes("//") ? address.trim() : `http://${address.trim()}`;
+  if (!/^https?:/i.test(text) || !URL.canParse(text)) {
+    throw new TypeError("a kernel's address is http://HOST:PORT or https://HOST:PORT");
+  }
+  return new URL(text).origin;
+}
+
+export interface Ask {
+  /** The copy holds its answer back until it serves in a later term than this. */
+  after?: number;
+  /** A follower carries the stream to the leader. */
+  isRelayed?: boolean;
+}
+
+export interface Stream {
+  address: string;
+  term: number;
+  isRelayed: boolean;
+  socket: Socket;
+  /** A plain close would let the system go on sending, and a request that was given up would run later. */
+  reset(): void;
+}
+
+export function dial(
+  address: string,
+  trust: tls.ConnectionOptions | undefined,
+  { after, isRelayed = false }: Ask,
+  signal: AbortSignal,
+): Promise<Stream | Failure> {
+  const url = new URL(address);
+  const [host, isTls] = [url.hostname.replace(/^\[|\]$/g, ""), url.protocol === "https:"];
+  const port = Number(url.port || (isTls ? 443 : 80));
+  // A standby writes nothing while it waits, so only a probe draws a reset from a machine that has rebooted.
+  const tcp = connect({ host, port, noDelay: true, keepAlive: true, keepAliveInitialDelay: 1000 }).unref();
+  const servername = isIP(host) ? undefined : host;
+  const secure = isTls ? tls.connect({ host, servername, ...trust, socket: tcp }) : undefined;
+  const socket = secure ?? tcp;
+  const reset = (): void => {
+    if (!tcp.connecting && tcp.writable && socket.writable) tcp.resetAndDestroy();
+    socket.destroy();
+  };
+
+  return new Promise((resolve) => {
+    let isOver = false;
+    const end = (result: Stream | Failure): void => {
+      if (isOver) return;
+      isOver = true;
+      clearTimeout(timer);
+      signal.removeEventListener("abort", giveUp);
+      if ("code" in result) reset();
+      resolve(result);
+    };
+    const fail = (why: string): void =>
+      end(
+        secure?.authorizationError
+          ? unsent("Unavailable", `cannot trust ${address}: ${why}`, false)
+          : unsent("Unavailable", `cannot reach ${address}: ${why}`, true),
+      );
+    const onError = (error: NodeJS.ErrnoException): void => fail(error.message || String(error.code));
+    const giveUp = (): void => fail("it did not answer in time");
+    const timer = setTimeout(giveUp, CONNECT_MS + (after === undefined ? 0 : STANDBY_MS)).unref();
+    signal.addEventListener("abort", giveUp);
+    tcp.on("error", onError);
+    secure?.on("error", onError);
+
+    const headers = { host: url.host, connection: "upgrade", upgrade: "vatkeep-stream/1" };
+    request({
+      createConnection: () => socket,
+      path: after === undefined ? "/v1/stream" : `/v1/stream?after=${after}`,
+      headers: isRelayed ? { ...headers, "vatkeep-relay": "1" } : headers,
+    })
+      .on("upgrade", ({ headers }) => {
+        end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, socket, reset });
+      })
+      .on("response", (response) => {
+        readRefusal(response).then(end, () => fail(`it is not a kernel: HTTP ${response.statusCode}`));
+      })
+      .on("error", onError)
+      .end();
+  });
+}
+
+async function readRefusal(response: IncomingMessage): Promise<Failure> {
+  let text = "";
+  for await (const part of response.setEncoding("utf8")) {
+    text += part as string;
+    if (text.length > MAX_RESPONSE_LENGTH) break;
+  }
+  const { error } = JSON.parse(text) as { error: unknown };
+  if (!isFailure(error)) throw new TypeError("not a kernel's error");
+  return error;
+}
