@@ -8,7 +8,9 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
+from urllib.error import URLError
+from urllib.request import urlopen
 
 from vatkeep import Client, Ref
 
@@ -16,13 +18,15 @@ ROOT = Path(__file__).resolve().parents[3]
 PROGRAM = os.environ.get("VATKEEP", str(ROOT / "target/release/vatkeep"))
 # Only a stuck test waits this long.
 PATIENCE_S = 90
+T = TypeVar("T")
 
 
-def eventually(holds: Callable[[], object]) -> None:
+def eventually(holds: Callable[[], T]) -> T:
     deadline = time.monotonic() + PATIENCE_S
-    while not holds():
+    while not (found := holds()):
         assert time.monotonic() < deadline
         time.sleep(0.02)
+    return found
 
 
 class Cluster(ExitStack):
@@ -58,9 +62,24 @@ class Cluster(ExitStack):
     def address(self, slot: int) -> str:
         return str(self.slots[slot]["clients"])
 
+    def slots_of(self, kernel: int) -> range:
+        return range(kernel * self.copies, (kernel + 1) * self.copies)
+
+    def addresses(self, kernel: int = 0) -> list[str]:
+        return [self.address(slot) for slot in self.slots_of(kernel)]
+
     def client(self, kernel: int = 0, timeout_s: float = PATIENCE_S) -> Client:
-        slots = range(kernel * self.copies, (kernel + 1) * self.copies)
-        return self.enter_context(Client([self.address(slot) for slot in slots], timeout_s=timeout_s))
+        return self.enter_context(Client(self.addresses(kernel), timeout_s=timeout_s))
+
+    def get(self, slot: int, path: str) -> str:
+        try:
+            with urlopen(self.address(slot) + path) as response:
+                return str(response.read().decode())
+        except (URLError, ConnectionError):
+            return ""
+
+    def leader(self, kernel: int = 0) -> int:
+        return eventually(lambda: [s for s in self.slots_of(kernel) if self.get(s, "/health/ready")])[0]
 
     def deploy_probe(self, slot: int = 0) -> Ref:
         return Ref(self.operate(slot, "vat", "deploy", "probe", ROOT / "crates/vats/wasm/probe.wasm"))

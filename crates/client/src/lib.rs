@@ -23,6 +23,7 @@ mod dial;
 mod leader;
 mod request;
 mod retries;
+pub mod settlement;
 
 pub use address::Address;
 pub use admin::Admin;

@@ -1,0 +1,172 @@
+package vatkeep;
+
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * One stream to one copy, with no retries. Every request that is not cancelled gets exactly one
+ * answer. When the stream ends, those still open fail as in doubt.
+ */
+final class Connection {
+  /** A stream that answers no ping for this long is doubted, and then given up. */
+  static final long DOUBTED_MS = 1_000;
+  private static final long DEAD_MS = 15_000;
+  /** While requests are open and nothing arrives, the gateway is pinged this often. */
+  private static final long PING_MS = 100;
+  /** Pings queue behind a request, so a long one has as much more as the gateway allows it. */
+  private static final long LONG_REQUEST_MS = 30_000;
+  private static final int LONG_REQUEST_BYTES = 64 << 10;
+  private static final long MAX_UNSENT_BYTES = 64 << 20;
+  private static final byte[] PING = Values.encode(Map.of("op", "ping"));
+  private static final byte[] CANCEL = Values.encode(Map.of("op", "cancel"));
+
+  record Answer(Long id, JsonNode result, Boolean pending, Failure error) {}
+
+  /** The request is a JSON object, to which the ID is added. */
+  private record Line(long id, byte[] request) {}
+
+  final Stream stream;
+  boolean isClosed;
+  /** It has been silent for long enough to look for another way to the leader. */
+  boolean isDoubted;
+  private final Map<Long, Consumer<Answer>> open = new LinkedHashMap<>();
+  private final BlockingQueue<Line> unsent = new LinkedBlockingQueue<>();
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private long lastId;
+  private long longId;
+  /** Counted in pings, so that a pause of this process is not taken for the kernel's. */
+  private long silentMs;
+  private boolean isPinging;
+
+  Connection(Stream stream) {
+    this.stream = stream;
+    Threads.SOCKETS.execute(() -> closeAfter(this::read));
+    Threads.SOCKETS.execute(() -> closeAfter(this::write));
+  }
+
+  /** Returns how to stop waiting for the answer. The call then carries on. */
+  Runnable send(byte[] request, Consumer<Answer> answer) {
+    long id = ++lastId;
+    open.put(id, answer);
+    if (unsentBytes.get() > MAX_UNSENT_BYTES) {
+      String why = "requests are made faster than the kernel reads them";
+      Threads.LOOP.execute(() -> pass(new Answer(id, null, null, Failure.unavailable(why, true))));
+    } else {
+      longId = request.length > LONG_REQUEST_BYTES ? id : longId;
+      queue(id, request);
+    }
+    if (!isPinging) {
+      isPinging = true;
+      Threads.after(PING_MS, this::ping);
+    }
+    return () -> {
+      open.remove(id);
+      queue(id, CANCEL);
+    };
+  }
+
+  void close(String why) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    stream.reset();
+    // This wakes the writer, which then fails.
+    queue(0, PING);
+    String message = "no answer came from " + stream.address + ": " + why;
+    Failure failure = Failure.of("Interrupted", Effect.IN_DOUBT, message, true);
+    List.copyOf(open.keySet()).forEach(id -> pass(new Answer(id, null, null, failure)));
+  }
+
+  private void queue(long id, byte[] request) {
+    unsentBytes.addAndGet(request.length);
+    unsent.add(new Line(id, request));
+  }
+
+  private void pass(Answer answer) {
+    Consumer<Answer> waiter = open.remove(answer.id());
+    if (waiter != null) {
+      waiter.accept(answer);
+    } else if (answer.id() == null) {
+      close(answer.error() == null ? "it sent a malformed line" : answer.error().message());
+    }
+  }
+
+  private void ping() {
+    long overdueMs = silentMs - (open.containsKey(longId) ? LONG_REQUEST_MS : 0);
+    if (isClosed || (open.isEmpty() && silentMs == 0)) {
+      isPinging = false;
+    } else if (overdueMs > DEAD_MS) {
+      close("it has been silent for " + silentMs / 1000 + " s");
+    } else {
+      isDoubted = overdueMs > DOUBTED_MS;
+      if (silentMs > 0) {
+        queue(0, PING);
+      }
+      silentMs += PING_MS;
+      Threads.after(PING_MS, this::ping);
+    }
+  }
+
+  /** This and the next two run outside the loop. */
+  private void closeAfter(Callable<String> work) {
+    FutureTask<String> task = new FutureTask<>(work);
+    task.run();
+    Threads.LOOP.execute(() -> {
+      try {
+        close(task.get());
+      } catch (ExecutionException | InterruptedException e) {
+        close(e.getMessage());
+      }
+    });
+  }
+
+  private String write() throws IOException, InterruptedException {
+    while (true) {
+      Line line = unsent.take();
+      stream.output.write(("{\"id\":" + line.id() + ",").getBytes(StandardCharsets.UTF_8));
+      stream.output.write(line.request(), 1, line.request().length - 1);
+      stream.output.write('\n');
+      if (unsentBytes.addAndGet(-line.request().length) == 0) {
+        stream.output.flush();
+      }
+    }
+  }
+
+  private String read() throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    ByteArrayBuilder line = new ByteArrayBuilder();
+    for (int length = stream.input.read(buffer); length >= 0; length = stream.input.read(buffer)) {
+      List<Answer> answers = new ArrayList<>();
+      int start = 0;
+      for (int end = 0; end < length; end++) {
+        if (buffer[end] == '\n') {
+          line.write(buffer, start, end - start);
+          answers.add(Values.JSON.readValue(line.toByteArray(), Answer.class));
+          line.reset();
+          start = end + 1;
+        }
+      }
+      line.write(buffer, start, length - start);
+      Threads.LOOP.execute(() -> {
+        silentMs = 0;
+        isDoubted = false;
+        answers.forEach(this::pass);
+      });
+    }
+    return "it closed the connection";
+  }
+}

@@ -1,0 +1,54 @@
+"""What can stand between a client and a kernel."""
+
+import socket
+import threading
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+
+class Proxy:
+    """Passes bytes to `target`. While `passes` is clear it passes none, and closes nothing."""
+
+    def __init__(self, stack, target):
+        self.target = urlsplit(target)
+        self.passes = threading.Event()
+        self.passes.set()
+        # Each is given to one connection, in place of the kernel's answer.
+        self.pages = []
+        # So many answers with a result or an error are lost, each with its connection.
+        self.losses = 0
+        server = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=512))
+        stack.callback(server.shutdown, socket.SHUT_RDWR)
+        stack.callback(self.passes.set)
+        self.address = f"http://127.0.0.1:{server.getsockname()[1]}"
+        _start(self.accept, server)
+
+    def accept(self, server):
+        while True:
+            _start(self.serve, server.accept()[0])
+
+    def serve(self, near):
+        with near, socket.create_connection((self.target.hostname, self.target.port)) as far:
+            _start(self.ask, near, far)
+            while (data := far.recv(1 << 16)) and self.passes.wait():
+                if self.pages:
+                    status, body = self.pages.pop()
+                    head = f"HTTP/1.1 {status} Proxy\r\nConnection: close\r\nContent-Length: {len(body)}"
+                    return near.sendall(f"{head}\r\n\r\n{body}".encode())
+                if self.losses and (b'"result"' in data or b'"error"' in data):
+                    self.losses -= 1
+                    break
+                near.sendall(data)
+            near.shutdown(socket.SHUT_RDWR)
+
+    def ask(self, near, far):
+        while (data := near.recv(1 << 16)) and self.passes.wait():
+            far.sendall(data)
+
+
+def _start(work, *args):
+    def run():
+        with suppress(OSError):
+            work(*args)
+
+    threading.Thread(target=run, daemon=True).start()

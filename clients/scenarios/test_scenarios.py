@@ -1,0 +1,227 @@
+"""What every client library does, against real kernels."""
+
+import math
+import signal
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from cluster import PATIENCE_S, Cluster, eventually
+from drive import COMMANDS, Banks, Driver, Failed
+from proxies import Proxy
+
+from vatkeep import Ref
+
+pytestmark = pytest.mark.parametrize("language", COMMANDS)
+
+
+@pytest.fixture
+def kernel(tmp_path):
+    with Cluster(tmp_path, kernels=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def copies(tmp_path):
+    with Cluster(tmp_path, kernels=1, copies=3) as cluster:
+        yield cluster
+
+
+def fails(how):
+    return pytest.raises(Failed, match=f"^{how}")
+
+
+def results(answers):
+    return sorted(answer.result(2 * PATIENCE_S) for answer in answers)
+
+
+def test_typed_methods_move_an_amount_with_every_digit(tmp_path, language):
+    with Cluster(tmp_path, kernels=3) as cluster:
+        banks, amount = Banks(cluster, language, accounts=2, balance=2**61), 2**60 + 1
+        hub, escrow, (payer, payee) = banks.hub, banks.escrow, banks.tellers
+        began, id = time.time(), hub.do("new_id")
+        assert (uuid.UUID(id).version, str(uuid.UUID(id))) == (7, id)
+        assert int(1000 * began) <= uuid.UUID(id).int >> 80 <= 1000 * time.time()
+
+        assert hub.do("status", escrow, id) is None
+        for _ in range(2):
+            assert hub.do("settle", escrow, id, payer, payee, 1, amount)["outcome"] == "committed"
+        assert hub.do("status", escrow, id)["applied"]
+        refund = hub.do("settle", escrow, hub.do("new_id"), payer, payee, 1, amount)
+        assert (refund["outcome"], refund["code"]) == ("refunded", "insufficient_funds")
+        with fails("Rejected Threw") as refusal:
+            hub.do("settle", escrow, hub.do("new_id"), hub.do("teller", escrow, "bank0", 1), payee, 2, 1)
+        assert refusal.value.data == {"code": "not_allowed", "repeat": False}
+
+        for bank, ledger, moved in zip(banks.drivers, banks.ledgers, [-amount, amount], strict=True):
+            assert bank.do("balance", ledger, 1)["balance"] == 2**61 + moved
+            page = bank.do("statement", ledger, None)
+            assert [(row["id"], row["amount"]) for row in page["rows"]] == [(None, 2**61)] * 2 + [(id, moved)]
+            assert bank.do("statement", ledger, page["next"])["rows"] == []
+
+
+def test_values_come_back_unchanged(kernel, language):
+    client, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
+    sample = {
+        "unsigned": 2**128 - 1,
+        "signed": -(2**127),
+        "float": -math.inf,
+        "text": '{"$ref": 0}\r\n😀',
+        "bytes": bytes(range(256)) * 4096,
+    }
+    echoed = client.call(probe, "echo", sample | {"refs": [probe], "by_number": {"7": "seven"}})
+    assert client.do("read", probe, "same", [probe, echoed.pop("refs")[0]]) is True
+    assert echoed == sample | {"by_number": {"7": "seven"}}
+
+
+def test_the_class_of_an_error_says_what_is_known(kernel, language):
+    client, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
+    with fails("Rejected Threw did_not_run") as thrown:
+        client.call(probe, "add_then_throw", "no")
+    assert thrown.value.data == 2**128 - 1
+
+    assert [client.call(probe, "add", 1, key="a key/with?odd&text+é") for _ in range(2)] == [1, 1]
+    with fails("OutcomeUnknown KeyReused in_doubt"):
+        client.call(probe, "add", 2, key="a key/with?odd&text+é")
+    for mebibytes in [3, 5]:
+        with fails("Refused TooLarge did_not_run"):
+            client.call(probe, "echo", {"text": "x" * (mebibytes << 20)})
+    with fails("OutcomeUnknown UnknownKey in_doubt"):
+        client.do("outcome", probe, "never used")
+
+    made = client.call(probe, "make")
+    for operation in ["pin", "revoke", "revoke"]:
+        client.do(operation, made)
+    with fails("Refused UrlRevoked did_not_run"):
+        client.call(made, "add", 1)
+    with fails("OutcomeUnknown UrlRevoked in_doubt"):
+        client.call(made, "add", 1, key="saved")
+
+
+def test_a_call_that_times_out_can_be_found_by_its_key(kernel, language):
+    client, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
+    hasty = Driver(kernel, language, kernel.addresses(), timeout_s=0.3)
+    first = client.begin("call", probe, "hold", [], "k")
+    eventually(lambda: not client.begin("is_pending", probe, "k").exception())
+    eventually(lambda: "Unknown TimedOut" in str(hasty.begin("call", probe, "hold", [], "k").exception()))
+    assert client.do("is_pending", probe, "k") is True
+    client.call(probe, "release", "done")
+    assert client.do("outcome", probe, "k") == first.result(PATIENCE_S) == "done"
+    assert client.do("is_pending", probe, "k") is False
+
+    [ticket] = client.call(probe, "ticket")
+    assert client.do("is_pending", ticket, None) is True
+    client.call(probe, "release", "also")
+    assert client.do("outcome", ticket, None) == "also"
+
+
+def test_a_call_that_reached_no_kernel_did_not_run_unless_its_key_was_saved(kernel, language):
+    proxy = Proxy(kernel, kernel.address(0))
+    proxy.passes.clear()
+    client = Driver(kernel, language, [proxy.address.replace("http", "https")], 0.3, certify(kernel, "ca"))
+    with fails("Refused (Unavailable|TimedOut) did_not_run"):
+        client.call(Ref("0" * 32), "add", 1)
+    with fails("OutcomeUnknown (Unavailable|TimedOut) in_doubt"):
+        client.call(Ref("0" * 32), "add", 1, key="saved")
+
+
+def test_a_proxy_s_pages_and_lost_answers_run_nothing_twice(kernel, language):
+    probe, proxy = kernel.deploy_probe(), Proxy(kernel, kernel.address(0))
+    client = Driver(kernel, language, [proxy.address])
+    proxy.pages = [(504, '{"error": {"code": 504}}'), (502, "<html>"), (200, '{"queued": 1}'), (503, "null")]
+    proxy.losses = 2
+    assert [client.call(probe, "add", 1) for _ in range(2)] == [1, 2]
+    assert (proxy.pages, proxy.losses) == ([], 0)
+    proxy.losses = 1
+    with fails("Rejected Threw in_doubt"):
+        client.call(probe, "add_then_throw", "no")
+
+
+def test_calls_each_run_once_through_backpressure_and_a_crash(tmp_path, language):
+    with Cluster(tmp_path, kernels=2) as cluster:
+        client = Driver(cluster, language, cluster.addresses())
+        probe = cluster.introduce(1, cluster.deploy_probe(1), 0)
+        cluster.kill(0)
+        cluster.kill(1)
+        cluster.restart(0, "[limits]\npeer_outbox_entries = 4")
+        counts = [client.begin("call", probe, "add", [1], None) for _ in range(60)]
+        refusals = "vatkeep_client_busy_answers_total"
+        eventually(lambda: refusals in (text := cluster.get(0, "/metrics")) and f"{refusals} 0" not in text)
+        cluster.kill(0)
+        cluster.restart(0)
+        cluster.restart(1)
+        assert results(counts) == list(range(1, 61))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_open_calls_move_to_the_next_leader_and_run_once(copies, language, fault):
+    client, probe = Driver(copies, language, copies.addresses()), copies.deploy_probe(copies.leader())
+    assert client.call(probe, "add", 0) == 0
+    leader = copies.leader()
+    counts = [client.begin("call", probe, "add_later", [1, ms % 100], None) for ms in range(1000)]
+    counts[0].result(PATIENCE_S)
+    copies.signal(leader, fault)
+    if fault == signal.SIGSTOP:
+        copies.callback(copies.signal, leader, signal.SIGCONT)
+    counts += [client.begin("call", probe, "add", [1], None) for _ in range(200)]
+    assert results(counts) == list(range(1, 1201))
+    # Its standbys do not keep a program alive.
+    client.process.stdin.close()
+    assert client.process.wait(PATIENCE_S) == 0
+
+
+def test_one_follower_s_address_is_enough(copies, language):
+    leader = copies.leader()
+    client = Driver(copies, language, [copies.address((leader + 1) % 3)])
+    assert client.call(copies.deploy_probe(leader), "add", 1) == 1
+
+
+def test_calls_go_through_a_follower_while_the_leader_cannot_be_reached(copies, language):
+    probe = copies.deploy_probe(copies.leader())
+    proxies = [Proxy(copies, address) for address in copies.addresses()]
+    for slot in range(3):
+        copies.kill(slot)
+    for slot in range(3):
+        path = Path(copies.slots[slot]["dir"], "kernel.toml")
+        for address, proxy in zip(copies.addresses(), proxies, strict=True):
+            assert f'"{address}"' in path.read_text()
+            path.write_text(path.read_text().replace(f'"{address}"', f'"{proxy.address}"'))
+        copies.restart(slot)
+    addresses = [proxy.address for proxy in proxies]
+    client = Driver(copies, language, addresses)
+    assert client.call(probe, "add", 1) == 1
+    direct = proxies.pop(copies.leader())
+    direct.passes.clear()
+    assert client.call(probe, "add", 1) == 2
+    assert Driver(copies, language, addresses).call(probe, "add", 1) == 3
+    direct.passes.set()
+    for proxy in proxies:
+        proxy.passes.clear()
+    assert client.call(probe, "add", 1) == 4
+
+
+def certify(kernel, name, *more):
+    home = kernel.slots[0]["dir"]
+    request = f"openssl req -x509 -newkey ed25519 -nodes -keyout {name}.key -out {name}.crt -subj /CN={name}"
+    subprocess.run([*request.split(), *more], cwd=home, check=True)
+    return f"{home}/{name}.crt"
+
+
+def test_under_tls_only_a_trusted_kernel_is_called(kernel, language):
+    probe, authority, stranger = kernel.deploy_probe(), certify(kernel, "ca"), certify(kernel, "other")
+    extensions = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    certify(kernel, "port", "-CA", "ca.crt", "-CAkey", "ca.key", *extensions)
+    kernel.kill(0)
+    kernel.restart(0, '[client_tls]\ncertificate = "port.crt"\nkey = "port.key"')
+
+    address = kernel.address(0).replace("http:", "https:")
+    client = Driver(kernel, language, [address], authority=authority)
+    assert client.call(probe, "add", 1) == 1
+    kernel.kill(0)
+    kernel.restart(0)
+    assert client.call(probe, "add", 1) == 2
+    for where, trusted in [(address, stranger), (address.replace("127.0.0.1", "localhost"), authority)]:
+        with fails("Refused Unavailable did_not_run .*(cannot trust|certificate)"):
+            Driver(kernel, language, [where], 10 * PATIENCE_S, trusted).call(probe, "add", 1)
