@@ -88,6 +88,8 @@ def test_the_class_of_an_error_says_what_is_known(kernel, language):
     for mebibytes in [3, 5]:
         with fails("Refused TooLarge did_not_run"):
             client.call(probe, "echo", {"text": "x" * (mebibytes << 20)})
+    with fails("Rejected BadArguments did_not_run"):
+        client.call(probe, "add", float(2**53))
     with fails("OutcomeUnknown UnknownKey in_doubt"):
         client.do("outcome", probe, "never used")
 
