@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::rig::Rig;
@@ -25,13 +25,8 @@ impl<'a> Apart<'a> {
     /// the rest.
     pub async fn begin(rig: &'a Rig, kernels: Range<usize>) -> Result<Self> {
         let apart = Self { rig, kernels, cores: sched_getaffinity(None)? };
-        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| apart.cores.is_set(core)).collect();
-        let (ours, theirs) = (&cores[..cores.len().div_ceil(2)], &cores[cores.len() / 2..]);
-        let [ours, theirs] = [ours, theirs].map(|half| {
-            let mut set = CpuSet::new();
-            half.iter().for_each(|&core| set.set(core));
-            set
-        });
+        let cores = listed(&apart.cores);
+        let [ours, theirs] = [&cores[..cores.len().div_ceil(2)], &cores[cores.len() / 2..]].map(set_of);
         apart.arrange(&ours, &theirs, true).await?;
         Ok(apart)
     }
@@ -52,6 +47,29 @@ impl<'a> Apart<'a> {
         }
         confine(std::process::id(), ours)
     }
+}
+
+/// Returns `each` cores for each copy of a kernel. This process, and those that it starts, keep to the rest.
+pub fn set_aside(each: usize, copies: usize) -> Result<Vec<Vec<usize>>> {
+    let cores = listed(&sched_getaffinity(None)?);
+    ensure!(
+        each * copies < cores.len(),
+        "--cores leaves none of this machine's {} for the load",
+        cores.len()
+    );
+    let (aside, rest) = cores.split_at(each * copies);
+    confine(std::process::id(), &set_of(rest))?;
+    Ok(aside.chunks(each).map(Vec::from).collect())
+}
+
+fn listed(cores: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
+}
+
+fn set_of(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    set
 }
 
 fn confine(process: u32, cores: &CpuSet) -> Result<()> {

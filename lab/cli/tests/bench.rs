@@ -106,8 +106,18 @@ fn a_hub_reconciles_repairs_restarts_and_sweeps() {
 
 #[test]
 fn a_hub_is_timed_with_full_and_small_tables_and_collects_a_cycle() {
-    let args = "hub --peers 2 --references 2000 --from 100 --to 115 --step-s 1";
+    let args = "hub --real-members --peers 2 --references 2000 --from 100 --to 115 --step-s 1";
     bench(args, "swaps_per_s p99_ms peak_table_ratio collect_s");
+}
+
+#[test]
+fn played_members_give_a_hub_the_cranks_that_real_ones_do() {
+    let args =
+        "hub --hold-swaps --peers 2 --references 400 --from 100 --to 100 --step-s 1 --no-ratio --collect-s 0";
+    let [real, played] = ["--real-members", ""]
+        .map(|members| bench(&format!("{args} {members}"), "p99_ms")["cranks_per_swap"].as_f64().unwrap());
+    // A drill also closes its stations, and its clients look up old IDs.
+    assert!((0.9..=1.0).contains(&(played / real)), "{played} against {real}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 pub use check::{Checker, Report, Timeline};
 pub use drive::{Machines, Options};
-use history::{Event, Outage};
+use history::{Event, Outage, Phase};
 use vatkeep_local::Network;
 use vatkeep_rig::Programs;
 use workload::Workload;
@@ -101,11 +101,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         machines: args.machines,
     };
     if options.machines.are_several() {
-        drive::run(&workload, &options, drive::Discard, async |_| Ok(()))?;
+        drive::run(&workload, &options, drive::Discard, async |_, _| Ok(()))?;
         eprintln!("This machine has finished. Gather every machine's history for `vatkeep-lab check`.");
         return Ok(ExitCode::SUCCESS);
     }
-    let mut checker = drive::run(&workload, &options, Checker::default(), async |_| Ok(()))?;
+    let mut checker = drive::run(&workload, &options, Checker::default(), async |_, _| Ok(()))?;
     if workload.pass.max_wire_ratio.is_some() && has_twin {
         let twin = Event::Wire { bytes: drive::twin_wire_bytes(&workload, &options)?, twin: true };
         checker = drive::append(&options, checker, twin)?;
@@ -113,13 +113,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     announce(&checker.judge()?, args.json, args.timeline)
 }
 
-/// Runs a workload on this machine. `afterwards` is given the kernels once they have been audited.
+/// Runs a workload on this machine. `watch` is given the kernels at the end of each phase.
 pub fn judged(
     workload: &Workload,
     options: &Options,
-    afterwards: impl AsyncFnOnce(&Network) -> Result<()>,
+    watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
 ) -> Result<Report> {
-    drive::run(workload, options, Checker::default(), afterwards)?.judge()
+    drive::run(workload, options, Checker::default(), watch)?.judge()
 }
 
 /// Directories may hold different runs; each run gets its own report.

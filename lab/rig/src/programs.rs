@@ -22,6 +22,9 @@ pub struct Programs {
     /// Swap on a test vat, with the messages of 0.5: a hold object, a reserve, a commit and a receipt for each leg.
     #[arg(long, global = true, conflicts_with = "modules")]
     pub hold_swaps: bool,
+    /// By copy, the only cores that kernel 0 may use.
+    #[arg(skip)]
+    pub first_kernels_cores: Vec<Vec<usize>>,
 }
 
 fn kernels(text: &str) -> Result<RangeInclusive<usize>> {
@@ -45,6 +48,11 @@ impl Programs {
         self.modules.is_some() && self.chooses(kernel)
     }
 
+    /// The first argument of a drill's `escrow` or `ledger`.
+    pub fn drill_role(&self, role: &str) -> String {
+        format!("{role}{}", if self.hold_swaps { " with holds" } else { "" })
+    }
+
     /// A network that has not been started, in which each kernel has its program. `adjust` changes the defaults.
     pub fn network(&self, kernels: usize, adjust: impl FnOnce(Options) -> Options) -> Result<Network> {
         let network = Network::create(adjust(Options::new(Self::own()?, kernels)))?;
@@ -55,13 +63,21 @@ impl Programs {
     fn assign(&self, network: &Network) -> Result<()> {
         let (last, kernels) = (self.only.iter().map(|range| *range.end()).max(), network.kernels());
         ensure!(last < Some(kernels), "--only must name kernels from 0 to {}", kernels - 1);
-        let Some(path) = &self.program else {
-            ensure!(last.is_none() || self.modules.is_some(), "--only needs --program or --modules");
-            return Ok(());
-        };
-        let path = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
-        for slot in network.slots().into_iter().filter(|slot| self.chooses(slot.kernel)) {
-            network.set_program(slot, priority::kernel(&path));
+        let has_others = self.program.is_some() || self.modules.is_some();
+        ensure!(last.is_none() || has_others, "--only needs --program or --modules");
+        for slot in network.slots() {
+            let mut program = match self.program.as_ref().filter(|_| self.chooses(slot.kernel)) {
+                Some(path) => priority::kernel(
+                    &path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?,
+                ),
+                None => Self::own()?,
+            };
+            if let Some(cores) = self.first_kernels_cores.get(slot.copy).filter(|_| slot.kernel == 0) {
+                let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+                let confined = std::mem::replace(&mut program.path, "taskset".into());
+                program.args.splice(..0, ["--cpu-list".into(), cores.into(), confined.into()]);
+            }
+            network.set_program(slot, program);
         }
         Ok(())
     }

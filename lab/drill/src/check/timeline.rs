@@ -62,6 +62,17 @@ struct Second {
 }
 
 impl Timeline {
+    pub fn add(&mut self, start: Micros, wait_ms: f64, is_committed: bool) {
+        self.0.entry(start / SECOND).or_default().waits_ms.push(wait_ms);
+        if is_committed {
+            self.0.entry((start + micros(wait_ms / 1e3)) / SECOND).or_default().committed += 1;
+        }
+    }
+
+    pub fn committed(&self) -> usize {
+        self.0.values().map(|second| second.committed).sum()
+    }
+
     /// The waits that start in these seconds, and how many settlements commit in them.
     pub fn over(&self, seconds: Range<i64>) -> (Waits, usize) {
         let seconds = self.0.range(seconds).map(|(_, second)| second);
@@ -99,11 +110,8 @@ fn by_second<'a>(samples: impl Iterator<Item = &'a Sample<'a>>, from: Micros) ->
 
 /// A network that was already slower than `worst_calm_ms` before the first fault must come back to that.
 pub fn report(run: &Run, samples: &[Sample<'_>], worst_calm_ms: f64, report: &mut Report) {
-    for (at, waits_ms) in by_second(samples.iter(), 0) {
-        report.timeline.0.insert(at, Second { waits_ms, committed: 0 });
-    }
-    for ended in samples.iter().filter_map(committed_at) {
-        report.timeline.0.entry(ended / SECOND).or_default().committed += 1;
+    for sample in samples {
+        report.timeline.add(sample.start, sample.wait_ms, committed_at(sample).is_some());
     }
 
     let Some(first) = run.faults.windows.iter().map(|window| window.from).min() else { return };

@@ -71,7 +71,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
     workload: &Workload,
     options: &Options,
     sink: T,
-    afterwards: impl AsyncFnOnce(&Network) -> Result<()>,
+    watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
 ) -> Result<T> {
     let machine = options.machines.this(workload)?;
     let mut earlier = load::Earlier::default();
@@ -110,12 +110,8 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         let site =
             Site::build(workload, options, machine, recording.recorder(), threads, overdue.handle().clone())
                 .await?;
-        let all = async {
-            phases(&site, began, earlier, options.stop_when_behind).await?;
-            afterwards(&site.network).await
-        };
         tokio::select! {
-            result = all => result,
+            result = phases(&site, began, earlier, options.stop_when_behind, watch) => result,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         }
     });
@@ -129,7 +125,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
 pub fn twin_wire_bytes(workload: &Workload, options: &Options) -> Result<u64> {
     eprintln!("Running again without faults, for max_wire_ratio.");
     let options = Options { programs: options.programs.clone(), ..Options::default() };
-    run(&workload.without_faults(), &options, WireBytes(None), async |_| Ok(()))?
+    run(&workload.without_faults(), &options, WireBytes(None), async |_, _| Ok(()))?
         .0
         .ok_or(anyhow::anyhow!("the twin run never drained"))
 }
@@ -151,6 +147,7 @@ async fn phases(
     began: Instant,
     earlier: load::Earlier,
     stop_when_behind: bool,
+    mut watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
 ) -> Result<()> {
     let time = site.workload.time;
     let resumed = site.resumed;
@@ -164,6 +161,7 @@ async fn phases(
     } else {
         end_phase(site, Phase::Setup, began.elapsed().as_secs_f64(), true);
     }
+    watch(Phase::Setup, &site.network).await?;
 
     site.clock.begin();
     if !resumed {
@@ -175,13 +173,14 @@ async fn phases(
     let drained = tokio::time::timeout(patience(time.drain_s), audit::drain(site, faults, load)).await;
     end_phase(site, Phase::Drain, site.clock.now_s() - load_s, drained.is_ok());
     site.record_usage(&before);
+    watch(Phase::Drain, &site.network).await?;
 
     let began = Instant::now();
     let audited = audit::run(site, patience(time.audit_s)).await;
     end_phase(site, Phase::Audit, began.elapsed().as_secs_f64(), audited);
     site.record(Event::End { machine: site.machine.place });
     site.board.leave(patience(time.audit_s)).await;
-    Ok(())
+    watch(Phase::Audit, &site.network).await
 }
 
 fn end_phase(site: &Site, phase: Phase, took_s: f64, finished: bool) {

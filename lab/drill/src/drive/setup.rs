@@ -146,7 +146,7 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
     let (workload, client, generation) =
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
     let module = &site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?;
-    let told = |role: &str| format!("{role}{}", if site.programs.hold_swaps { " with holds" } else { "" });
+    let told = |role: &str| site.programs.drill_role(role);
     // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
     let first = async || admin.deploy("escrow-0", module, &(told("escrow"), kernel, 0)).await.map(drop);
     site.compiled.get_or_try_init(first).await?;

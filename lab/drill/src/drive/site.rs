@@ -15,7 +15,6 @@ use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::{runtime::Handle, sync::OnceCell};
 use vatkeep_client::{Address, Client};
-use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
 use vatkeep_node::Dir;
 use vatkeep_proxy::{End, Proxy, Shape, source_ip};
@@ -89,10 +88,7 @@ impl Site {
         let is_new = dir.as_ref().is_none_or(|dir| !dir.exists());
         let network = options.programs.network(workload.kernels, |mut local| {
             (local.dir, local.copies, local.spread) = (dir, workload.copies, machine.spread.clone());
-            if let Some(entries) = workload.outbox_limit {
-                let kernel_outbox_entries = local.limits.kernel_outbox_entries.max(entries);
-                local.limits = Limits { peer_outbox_entries: entries, kernel_outbox_entries, ..local.limits };
-            }
+            local.limits = workload.limits();
             local
         })?;
         let clock = Clock::new(machine.start_unix_s);

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, ops::Deref};
 
 use anyhow::{Result, anyhow};
 pub use fields::*;
+use vatkeep_kernel::Limits;
 
 /// How many standing references one call makes, and one record keeps.
 pub const REFS_IN_A_BATCH: u64 = 500;
@@ -49,6 +50,15 @@ impl Workload {
         workload.peers = workload.pairs();
         validate::load(&workload)?;
         Ok(workload)
+    }
+
+    pub fn limits(&self) -> Limits {
+        let usual = Limits::default();
+        self.outbox_limit.map_or(usual, |entries| Limits {
+            peer_outbox_entries: entries,
+            kernel_outbox_entries: usual.kernel_outbox_entries.max(entries),
+            ..usual
+        })
     }
 
     pub fn ledgers(&self) -> usize {

@@ -18,7 +18,7 @@ const CALLS_AT_ONCE: usize = 32;
 
 impl Workload {
     /// Whether the escrows of `origin` connect the ledgers of `peer`.
-    fn settles_at(&self, origin: usize, peer: usize) -> bool {
+    pub fn settles_at(&self, origin: usize, peer: usize) -> bool {
         let mut streams = self.streams.iter().map(|stream| stream.get_ref());
         self.peers[origin].contains_key(&peer)
             && streams.any(|stream| {

@@ -1,5 +1,10 @@
 //! The hub of `workloads/hub.toml` with no fault, under a rate that rises in steps until it falls behind: once with
-//! its full tables and once with small ones. Each is a drill, so every invariant is checked.
+//! its full tables and once with small ones. Its members are [played], or are the real kernels of a drill.
+
+mod holds;
+mod member;
+mod played;
+mod stream;
 
 use std::time::{Duration, Instant};
 
@@ -7,15 +12,16 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
 use toml::{Table, Value};
 use vatkeep_client::Ref;
+use vatkeep_drill::history::Phase;
 use vatkeep_drill::workload::Workload;
 use vatkeep_drill::{Options, Timeline};
-use vatkeep_local::{Network, Object};
+use vatkeep_local::{Network, Object, Slot, Usage};
 
-use crate::report::Report;
-use crate::rig;
+use crate::report::{MIB, Report};
 use crate::waits::s_since;
+use crate::{apart, rig};
 
-const WORKLOAD: &str = include_str!("../../../workloads/hub.toml");
+const WORKLOAD: &str = include_str!("../../../../workloads/hub.toml");
 const HUB: usize = 0;
 const FIRST_MEMBER: usize = 7;
 const SMALL_REFERENCES: u32 = 400;
@@ -33,7 +39,7 @@ pub struct Args {
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     from: u32,
     /// The rate that no step passes.
-    #[arg(long, default_value_t = 40_000)]
+    #[arg(long, default_value_t = 300_000)]
     to: u32,
     /// How long each step lasts. The first is made twice, to warm up.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
@@ -41,42 +47,78 @@ pub struct Args {
     /// Leave out the run with small tables, and so `table_ratio`.
     #[arg(long)]
     no_ratio: bool,
-    /// How long to wait for the garbage cycle to be collected.
+    /// Give each copy of the hub this many cores to itself.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: Option<u16>,
+    /// Run each member as a kernel, in a drill. They then need several times the hub's cores.
+    #[arg(long)]
+    real_members: bool,
+    /// How long to wait for a garbage cycle through a real member to be collected.
     #[arg(long, default_value_t = 90)]
     collect_s: u64,
 }
 
-/// What one step came to.
+/// What one run came to.
+#[derive(Default)]
+struct Climb {
+    timeline: Timeline,
+    /// How late played operations began.
+    lateness: Option<Timeline>,
+    load_s: f64,
+}
+
 #[derive(Clone, Copy)]
 struct Step {
     swaps_per_s: f64,
     p50_ms: f64,
     p99_ms: f64,
+    late_p99_ms: f64,
+}
+
+/// What the hub has done since it started: its CPU over all copies, and its leader's counts.
+const COSTS: [&str; 5] = ["cpu_us", "cranks", "entries", "records", "logged_bytes"];
+
+async fn costs(network: &Network) -> Result<[f64; COSTS.len()]> {
+    let counted = network.status(HUB).await?.counters;
+    let cpu_us = usages(network).map(|usage| usage.cpu.as_micros() as u64).sum();
+    Ok([cpu_us, counted.cranks, counted.entries_received, counted.records, counted.record_bytes]
+        .map(|it| it as f64))
+}
+
+fn usages(network: &Network) -> impl Iterator<Item = Usage> {
+    (0..network.copies()).map(|copy| network.usage(Slot { kernel: HUB, copy }))
 }
 
 pub fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     ensure!(args.from <= args.to, "--from must be at most --to");
-    let mut collect_s = f64::NAN;
-    let collect = async |network: &Network| {
-        collect_s = collect_a_cycle(network, rig, Duration::from_secs(args.collect_s)).await?;
+    let mut rig = rig.clone();
+    if let Some(cores) = args.cores {
+        rig.programs.first_kernels_cores = apart::set_aside(cores.into(), rig.copies)?;
+    }
+    let (mut spent, mut rss_bytes, mut collect_s) = ([0.0; COSTS.len()], 0, None);
+    let watch = async |ended: Phase, network: &Network| {
+        if ended == Phase::Audit {
+            collect_s = Some(collect_a_cycle(network, &rig, Duration::from_secs(args.collect_s)).await?);
+        } else {
+            spent.iter_mut().zip(costs(network).await?).for_each(|(before, now)| *before = now - *before);
+            rss_bytes = usages(network).map(|usage| usage.peak_rss_bytes).max().unwrap_or(0);
+        }
         Ok(())
     };
-    let (drill, steps) = climb(args, rig, args.references, collect)?;
+    let (steps, swaps) = climb(args, &rig, args.references, watch)?;
     let best = held(&steps);
-    report.at_least("swaps_per_s", best.swaps_per_s, 16_000.0);
+    report.at_least("swaps_per_s", best.swaps_per_s, if rig.copies == 1 { 100_000.0 } else { 60_000.0 });
     report.figure("p50_ms", best.p50_ms);
     report.at_most("p99_ms", best.p99_ms, P99_LIMIT_MS);
     report.figure("peak_swaps_per_s", peak(&steps));
-    report.at_most("collect_s", collect_s, 60.0);
-    for (key, figure) in [
-        ("max_rss_mib", drill.max_rss_mib),
-        ("sync_p99_ms", drill.sync_p99_ms),
-        ("generator_late_p99_ms", drill.generator_late_p99_ms),
-    ] {
-        report.figure(key, figure.0.unwrap_or(f64::NAN));
+    report.figure("generator_late_p99_ms", best.late_p99_ms);
+    report.figure("max_rss_mib", rss_bytes as f64 / MIB);
+    for (name, spent) in COSTS.into_iter().zip(spent) {
+        report.figure(&format!("{name}_per_swap"), spent / swaps as f64);
     }
+    collect_s.into_iter().for_each(|seconds| report.at_most("collect_s", seconds, 60.0));
     if !args.no_ratio {
-        let (_, small) = climb(args, rig, SMALL_REFERENCES, async |_| Ok(()))?;
+        let (small, _) = climb(args, &rig, SMALL_REFERENCES, async |_, _| Ok(()))?;
         report.figure("small_swaps_per_s", held(&small).swaps_per_s);
         report.figure("small_p99_ms", held(&small).p99_ms);
         report.figure("small_peak_swaps_per_s", peak(&small));
@@ -91,55 +133,55 @@ fn held(steps: &[Step]) -> Step {
     let p99_ms = steps.iter().map(|step| step.p99_ms).fold(f64::NAN, f64::min);
     let prompt = steps.iter().copied().filter(|step| step.p99_ms <= P99_LIMIT_MS);
     let fastest = prompt.max_by(|a, b| a.swaps_per_s.total_cmp(&b.swaps_per_s));
-    fastest.unwrap_or(Step { swaps_per_s: 0.0, p50_ms: f64::NAN, p99_ms })
+    fastest.unwrap_or(Step { swaps_per_s: 0.0, p50_ms: f64::NAN, p99_ms, late_p99_ms: f64::NAN })
 }
 
 fn peak(steps: &[Step]) -> f64 {
     steps.iter().map(|step| step.swaps_per_s).fold(0.0, f64::max)
 }
 
-/// Returns the steps that ran to their end, without the warm-up.
+/// Returns the steps that ran to their end, without the warm-up, and how many settlements were committed in all.
 fn climb(
     args: &Args,
     rig: &rig::Args,
     references: u32,
-    afterwards: impl AsyncFnOnce(&Network) -> Result<()>,
-) -> Result<(vatkeep_drill::Report, Vec<Step>)> {
+    watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
+) -> Result<(Vec<Step>, usize)> {
     let rising = std::iter::successors(Some(f64::from(args.from)), |rate| Some(rate * STEP_RATIO));
     let rates: Vec<f64> =
         [f64::from(args.from)].into_iter().chain(rising.take_while(|rate| *rate <= args.to.into())).collect();
-    let text = workload(args, references, &rates).context("hub.toml has changed its shape")?;
-    let options = Options {
-        programs: rig.programs.clone(),
-        keep: rig.keep.as_ref().map(|dir| dir.join(format!("{references}-references"))),
-        stop_when_behind: true,
-        ..Options::default()
-    };
+    let text = workload(args, rig, references, &rates).context("hub.toml has changed its shape")?;
     let workload = Workload::parse(&text, Some(rig.seed), Some(rig.copies))?;
-    let drill = vatkeep_drill::judged(&workload, &options, afterwards)?;
-    ensure!(drill.violations.is_empty(), "{}", drill.violations.join("; "));
+    let keep = rig.keep.as_ref().map(|dir| dir.join(format!("{references}-references")));
+    let mut late_p99_ms = f64::NAN;
+    let Climb { timeline, lateness, load_s } = if args.real_members || !rig.programs.hold_swaps {
+        let options =
+            Options { programs: rig.programs.clone(), keep, stop_when_behind: true, ..Options::default() };
+        let drill = vatkeep_drill::judged(&workload, &options, watch)?;
+        ensure!(drill.violations.is_empty(), "{}", drill.violations.join("; "));
+        late_p99_ms = drill.generator_late_p99_ms.0.unwrap_or(f64::NAN);
+        Climb { timeline: drill.timeline, lateness: None, load_s: drill.load_s }
+    } else {
+        played::run::<holds::Holds>(&workload, &rig::Args { keep, ..rig.clone() }, watch)?
+    };
 
     eprintln!("With {references} references a peer:\n offered  swaps/s    p50 ms    p99 ms");
-    let whole_steps = (drill.load_s / f64::from(args.step_s)) as usize;
-    let step = |(place, rate): (usize, &f64)| {
-        let step = Step::of(&drill.timeline, place as i64, args.step_s.into());
-        eprintln!("{rate:>8.0} {:>8.0} {:>9.1} {:>9.1}", step.swaps_per_s, step.p50_ms, step.p99_ms);
-        step
+    let step_s = i64::from(args.step_s);
+    let step = |(place, rate): (i64, &f64)| {
+        let seconds = place * step_s..(place + 1) * step_s;
+        let (waits, committed) = timeline.over(seconds.clone());
+        let (swaps_per_s, [p50_ms, p99_ms]) =
+            (committed as f64 / step_s as f64, [50.0, 99.0].map(|percent| waits.percentile(percent)));
+        eprintln!("{rate:>8.0} {swaps_per_s:>8.0} {p50_ms:>9.1} {p99_ms:>9.1}");
+        let late_p99_ms = lateness.as_ref().map_or(late_p99_ms, |late| late.over(seconds).0.percentile(99.0));
+        Step { swaps_per_s, p50_ms, p99_ms, late_p99_ms }
     };
-    let steps = rates.iter().enumerate().take(whole_steps).skip(1).map(step).collect();
-    Ok((drill, steps))
-}
-
-impl Step {
-    fn of(timeline: &Timeline, place: i64, step_s: i64) -> Self {
-        let (waits, committed) = timeline.over(place * step_s..(place + 1) * step_s);
-        let swaps_per_s = committed as f64 / step_s as f64;
-        Self { swaps_per_s, p50_ms: waits.percentile(50.0), p99_ms: waits.percentile(99.0) }
-    }
+    let steps = (0..).zip(&rates).take((load_s / step_s as f64) as usize).skip(1).map(step).collect();
+    Ok((steps, timeline.committed()))
 }
 
 /// The file, with these sizes and rates and no fault. Its streams keep their shares of the rate.
-fn workload(args: &Args, references: u32, rates: &[f64]) -> Option<String> {
+fn workload(args: &Args, rig: &rig::Args, references: u32, rates: &[f64]) -> Option<String> {
     let mut file: Table = WORKLOAD.parse().ok()?;
     let (kernels, step_s) = (FIRST_MEMBER as i64 + i64::from(args.peers), f64::from(args.step_s));
     file.remove("fault");
@@ -149,6 +191,10 @@ fn workload(args: &Args, references: u32, rates: &[f64]) -> Option<String> {
     file["link"][0]["standing_refs"] = references.into();
     file["time"]["load_s"] = (rates.len() as f64 * step_s).into();
     let streams = file["stream"].as_array_mut()?;
+    if rig.programs.hold_swaps {
+        let mix = streams[0]["mix"].as_table_mut()?;
+        mix["swap"] = (mix.remove("pipelined")?.as_integer()? + mix["swap"].as_integer()?).into();
+    }
     let weights =
         streams.iter().map(|stream| stream["rate"][0][1].as_integer()).collect::<Option<Vec<_>>>()?;
     for (stream, weight) in streams.iter_mut().zip(&weights) {
