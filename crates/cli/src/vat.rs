@@ -57,7 +57,7 @@ pub enum VatVerb {
 #[derive(clap::Args)]
 pub struct Code {
     name: String,
-    /// A .wasm file, or example:escrow, example:ledger or example:questions
+    /// A .wasm or .ts file, or example:escrow, example:ledger or example:questions
     module: String,
     #[command(flatten)]
     arguments: Arguments,
@@ -72,6 +72,9 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
         Some(_) => bail!(
             "there is no {source}; the examples are example:escrow, example:ledger and example:questions"
         ),
+        None if vatkeep_typescript::is_source(source.as_ref()) => {
+            vatkeep_typescript::build(&base.join(source))
+        }
         None => {
             let path = base.join(source);
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))

@@ -59,6 +59,10 @@ struct Exchange {
 }
 
 impl Exchange {
+    fn new(state: State) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(state), changed: Condvar::new(), is_running: true.into() })
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         // A read that fails unwinds through the kernel's side, which then abandons the crank.
         self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
@@ -83,6 +87,32 @@ impl Exchange {
     }
 }
 
+/// The instances that the latest such cranks left, at most one for each thread.
+#[derive(Default)]
+pub(crate) struct Instances(Mutex<VecDeque<Box<Instance>>>);
+
+impl Instances {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<Box<Instance>>> {
+        self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
+    fn take(&self, compiled: &Compiled) -> Option<Box<Instance>> {
+        let mut kept = self.lock();
+        kept.iter().position(|instance| instance.is_of(compiled)).and_then(|place| kept.remove(place))
+    }
+
+    fn keep(&self, instance: Box<Instance>) {
+        let mut kept = self.lock();
+        kept.push_front(instance);
+        kept.truncate(crate::MAX_CRANK_THREADS);
+    }
+}
+
+/// A host that refuses everything.
+pub(crate) fn no_host() -> impl Host {
+    Asker::new(Exchange::new(State::Abandoned), Time(0), Moment(0), 0)
+}
+
 /// The kernel's side. Dropping it abandons the crank.
 pub(crate) struct Aside(Arc<Exchange>);
 
@@ -93,27 +123,15 @@ impl Aside {
         fuel: u64,
         delivery: Delivery<'_>,
         host: &mut dyn Host,
-        place: Arc<()>,
+        place: Arc<Instances>,
     ) -> std::io::Result<Self> {
-        let exchange = Arc::new(Exchange {
-            state: Mutex::new(State::Running),
-            changed: Condvar::new(),
-            is_running: true.into(),
-        });
+        let exchange = Exchange::new(State::Running);
         let mut laid_out = vec![0; delivery.size_bytes()];
         delivery.write(&mut laid_out);
-        let mut asker = Asker {
-            exchange: exchange.clone(),
-            now: host.now(),
-            moment: host.moment(),
-            fuel_per_lent_byte: host.fuel_per_lent_byte(),
-            lent: Lent::default(),
-            walk: None,
-            owed_bytes: 0,
-        };
+        let mut asker = Asker::new(exchange.clone(), host.now(), host.moment(), host.fuel_per_lent_byte());
         thread::Builder::new().name("crank".into()).stack_size(MAX_STACK_BYTES + (1 << 20)).spawn(
             move || {
-                let mut instance = Instance::new(&compiled);
+                let mut instance = place.take(&compiled).map_or_else(|| Instance::new(&compiled), Ok);
                 let (end, fuel) = match &mut instance {
                     Ok(instance) => {
                         instance.crank_laid_out(fuel, laid_out, &mut asker, &mut Spare::default())
@@ -122,6 +140,12 @@ impl Aside {
                 };
                 if asker.owed_bytes > 0 {
                     _ = asker.ask(|_| Ok(()));
+                }
+                // One that grew is slow to drop, so that waits until the kernel has its answer.
+                let mut instance = instance.ok();
+                let is_as_large = |it: &mut Box<Instance>| it.memory().len() == compiled.image.memory_bytes;
+                if let Some(instance) = instance.take_if(is_as_large).and_then(Instance::reset) {
+                    place.keep(instance);
                 }
                 asker.exchange.set(asker.exchange.lock(), State::Ended(end, fuel));
                 drop((instance, place));
@@ -241,6 +265,10 @@ struct Asker {
 }
 
 impl Asker {
+    fn new(exchange: Arc<Exchange>, now: Time, moment: Moment, fuel_per_lent_byte: u64) -> Self {
+        Self { exchange, now, moment, fuel_per_lent_byte, lent: Lent::default(), walk: None, owed_bytes: 0 }
+    }
+
     fn ask<T: Send>(
         &mut self,
         mut ask: impl FnMut(&mut dyn Host) -> Result<T, Fault> + Send,

@@ -1,6 +1,7 @@
 //! Turns modules into code that is ready to instantiate, once a process and, with a cache, once a machine.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -11,12 +12,14 @@ use crate::cache::Cache;
 use crate::instance::{State, initial_image};
 use crate::memory::Image;
 use crate::pages::Pages;
-use crate::{MAX_STACK_BYTES, check, child, imports, rewrite};
+use crate::{MAX_MODULE_BYTES, MAX_STACK_BYTES, check, child, imports, program, rewrite};
 
 #[derive(Clone)]
 pub(crate) struct Compiled {
     pub linked: InstancePre<State>,
     pub image: Arc<Image>,
+    /// If the image is a loaded program's: where a new instance has the interpreter's own data.
+    pub interpreter_data: Option<Range<usize>>,
 }
 
 /// Cheap to clone; clones share what has been compiled. It keeps no threads while idle.
@@ -84,6 +87,18 @@ impl Compiler {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());
         }
+        let compiled = match program::split(module).filter(|_| module.len() <= MAX_MODULE_BYTES) {
+            Some((interpreter, program)) => {
+                let interpreter = self.compiled(CodeId(blake3::hash(interpreter).into()), interpreter)?;
+                let image = Arc::new(program::load(&interpreter, program)?);
+                Compiled { image, interpreter_data: Some(interpreter.image.stretch()), ..interpreter }
+            }
+            None => self.compile(code, module)?,
+        };
+        Ok(self.ready().entry(code).or_insert(compiled).clone())
+    }
+
+    fn compile(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
         check::check(module)?;
         let Shared { linker, cache, .. } = &*self.0;
         let engine = linker.engine();
@@ -99,7 +114,7 @@ impl Compiler {
             .instantiate_pre(&native)
             .map_err(|error| format!("the module needs a host function that this kernel lacks: {error:#}"))?;
         let image = initial_image(&linked).map_err(|error| format!("the module cannot start: {error:#}"))?;
-        Ok(self.ready().entry(code).or_insert(Compiled { linked, image: Arc::new(image) }).clone())
+        Ok(Compiled { linked, image: Arc::new(image), interpreter_data: None })
     }
 
     fn ready(&self) -> MutexGuard<'_, HashMap<CodeId, Compiled>> {

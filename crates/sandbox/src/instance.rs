@@ -14,6 +14,7 @@ use wasmtime::{
 };
 
 use crate::MAX_MEMORY_BYTES;
+use crate::check::PAGE_BYTES;
 use crate::compiler::Compiled;
 use crate::memory::Image;
 use crate::rewrite::{CARDS_EXPORT, CRANK_EXPORT, FUEL_EXPORT, MEMORY_EXPORT};
@@ -201,6 +202,13 @@ pub fn initial_image(linked: &InstancePre<State>) -> wasmtime::Result<Image> {
 impl Instance {
     pub fn new(compiled: &Compiled) -> wasmtime::Result<Box<Self>> {
         let (mut store, instance, memory) = instantiate(&compiled.linked)?;
+        if let Some(data) = compiled.interpreter_data.clone() {
+            let pages = (compiled.image.memory_bytes - memory.data_size(&store)) / PAGE_BYTES;
+            memory.grow(&mut store, pages as u64)?;
+            for range in [data, compiled.image.stretch()] {
+                compiled.image.restore_range(memory.data_mut(&mut store), range);
+            }
+        }
         let cards = instance.get_memory(&mut store, CARDS_EXPORT).expect("it was added");
         store.data_mut().memories = Some([memory, cards]);
         let fuel = instance.get_global(&mut store, FUEL_EXPORT).expect("it was added");
@@ -213,6 +221,14 @@ impl Instance {
             image: compiled.image.clone(),
             store,
         }))
+    }
+
+    pub fn memory(&mut self) -> &[u8] {
+        parts(&mut self.store).0
+    }
+
+    pub fn is_of(&self, compiled: &Compiled) -> bool {
+        Arc::ptr_eq(&self.image, &compiled.image)
     }
 
     /// If this unwinds, the instance must be dropped.

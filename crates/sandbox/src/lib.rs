@@ -16,11 +16,13 @@ mod imports;
 mod instance;
 mod memory;
 mod pages;
+mod program;
 mod rewrite;
 mod seals;
 
 pub use child::compile_in_children;
 pub use compiler::Compiler;
+pub use program::with_program;
 
 use std::sync::{Arc, OnceLock};
 
@@ -55,7 +57,7 @@ pub struct Sandbox {
     /// By vat.
     asides: HashMap<u32, Aside>,
     /// Each thread that runs a crank has a clone.
-    threads: Arc<()>,
+    threads: Arc<aside::Instances>,
     spare: Spare,
 }
 

@@ -9,6 +9,8 @@ use crate::rewrite::{CARD_BYTES, SPILL_BYTES};
 pub struct Image {
     start: usize,
     bytes: Vec<u8>,
+    /// The size of the whole memory.
+    pub memory_bytes: usize,
 }
 
 impl Image {
@@ -16,7 +18,12 @@ impl Image {
         let used = |card: &[u8]| card != [0; CARD_BYTES];
         let first = fresh.chunks(CARD_BYTES).position(used).unwrap_or(0);
         let end = fresh.chunks(CARD_BYTES).rposition(used).map_or(0, |last| last + 1);
-        Self { start: first * CARD_BYTES, bytes: fresh[first * CARD_BYTES..end * CARD_BYTES].to_vec() }
+        let bytes = fresh[first * CARD_BYTES..end * CARD_BYTES].to_vec();
+        Self { start: first * CARD_BYTES, bytes, memory_bytes: fresh.len() }
+    }
+
+    pub fn stretch(&self) -> Range<usize> {
+        self.start..self.start + self.bytes.len()
     }
 
     /// Restores whatever is marked, and clears the marks.

@@ -1,0 +1,195 @@
+//! The functions that `Engine` in `engine.ts` declares.
+
+use vatkeep_abi::{AlarmId, Deadline, Host, Moment, Raise, Time, ValueBuf};
+use vatkeep_guest::layout::LEVELS;
+
+use crate::fault::{self, trap};
+use crate::history::{self, act, bytes_step, handle_step, number_step};
+use crate::js::{self, Js, Kind};
+use crate::objects::{self, OBJECTS};
+use crate::promises::{self, PROMISES, RESOLVERS};
+use crate::read::{self, Rules};
+use crate::waits::{self, Wanted};
+use crate::write::{self, Form};
+use crate::{call, maps, send, vat};
+
+/// A span, a time or a label. A fraction is rounded up, and `Infinity` is the most.
+fn amount(value: Js) -> u64 {
+    match value.kind() {
+        Kind::Integer(number) => number.max(0) as u64,
+        Kind::Float(number) if !number.is_nan() => number.ceil() as u64,
+        _ => trap("a span, a time or a label must be a number"),
+    }
+}
+
+fn optional(value: Js) -> Option<Js> {
+    Some(value).filter(|value| *value != Js::UNDEFINED)
+}
+
+fn index(value: Js) -> usize {
+    amount(value) as usize
+}
+
+fn text(value: Js) -> &'static str {
+    if let Kind::String = value.kind() { value.text() } else { trap("a name or an address must be a string") }
+}
+
+fn deadline(is_wall: Js, ms: Js) -> Deadline {
+    if is_wall == true.into() { Deadline::Wall(Time(amount(ms))) } else { Deadline::Steady(Moment(amount(ms))) }
+}
+
+fn reference(value: Js) -> vatkeep_abi::Handle {
+    promises::handle_of(value).unwrap_or_else(|| trap("this needs a reference"))
+}
+
+/// An object of this vat that has this method.
+fn listener(value: Js, method: &str) -> vatkeep_abi::Handle {
+    let object = objects::own(value);
+    match object.class().filter(|class| class.method(method).is_none()) {
+        Some(class) => trap(&format!("{} has no {method} method", class.name)),
+        None => object.handle,
+    }
+}
+
+fn resolver(value: Js) -> (vatkeep_abi::Handle, usize) {
+    *RESOLVERS.of(value).unwrap_or_else(|| trap("this needs a Resolver"))
+}
+
+fn saved_text(bytes: &[u8]) -> Option<&str> {
+    vatkeep_guest::text(bytes).filter(|text| !text.is_empty())
+}
+
+/// QuickJS's clock, for `Date`. It also seeds its hash tables from this, before there is a context.
+#[unsafe(no_mangle)]
+extern "C" fn __rquickjs_host_now_us() -> f64 {
+    if js::context().is_null() { 1.0 } else { number_step(|host| Ok(host.now().0)) as f64 * 1000.0 }
+}
+
+macro_rules! natives {
+    ($($name:ident($($argument:ident),*) $body:block)*) => {
+        pub fn all() -> Js {
+            let all = Js::object();
+            $(
+                #[allow(irrefutable_let_patterns, unreachable_code, clippy::diverging_sub_expression)]
+                let code: js::Function = |_, arguments| {
+                    let &[$($argument,)* ..] = arguments else { unreachable!("they are padded") };
+                    Js::from($body)
+                };
+                all.define(stringify!($name), Js::function(code, <[&str]>::len(&[$(stringify!($argument)),*]), None));
+            )*
+            all
+        }
+    };
+}
+
+natives! {
+    connect(hooks) { vat::HOOKS.set(hooks) }
+    declare(id, constructor) { vat::CONSTRUCTORS.with_borrow_mut(|all| all.push((index(id), constructor))) }
+    freeze(value) { write::freeze(value) }
+    abort(message) { fault::abort(message.text()) as Js }
+    trap(message) { trap(message.text()) as Js }
+    check(of, value) {
+        let checked = write::write(value, Form::Message).and_then(|it| read::read(it, index(of), Rules::Message));
+        match checked {
+            Ok(value) => Js::array(&[value]),
+            Err(error) => error.of("value").as_str().into(),
+        }
+    }
+
+    create(constructor) { objects::create(constructor) }
+    isObject(value) { OBJECTS.of(value).is_some() }
+    prototypeOf(value) { OBJECTS.of(value).and_then(|object| object.class()).map(|class| class.prototype) }
+    revoke(object) { objects::own(object).revoke() }
+    fingerprint(value) {
+        let handle = reference(value);
+        Js::big_unsigned(number_step(|host| host.fingerprint(handle)))
+    }
+    watch(target, watcher) {
+        let (target, watcher) = (reference(target), listener(watcher, "onBroken"));
+        act(|host| host.watch(target, watcher));
+    }
+    wakeAtGroupEnd(object) {
+        let object = listener(object, "onGroupEnd");
+        act(|host| host.wake_at_group_end(object));
+    }
+
+    mapGet(map, key) { maps::bound(map).get(key) }
+    mapHas(map, key) { maps::bound(map).has(key) }
+    mapSet(map, key, value) { maps::bound(map).set(key, value) }
+    mapDelete(map, key) { maps::bound(map).delete(key) }
+    mapNext(map, from, is_inclusive) { maps::bound(map).next(from, is_inclusive == true.into()) }
+
+    sender(target, options) {
+        let expiry_ms = optional(options).map(|options| amount(options.get("expiryMs")));
+        send::sender(target, expiry_ms)
+    }
+    call(result, target, method, arguments) {
+        send::call(target, text(method), &arguments.items().collect::<Vec<_>>(), index(result), None)
+    }
+    notify(target, method, arguments, label) {
+        send::notify(target, text(method), &arguments.items().collect::<Vec<_>>(), amount(label))
+    }
+    tail(method, arguments) { call::tail(method, arguments) }
+
+    isPromise(value) { PROMISES.of(value).is_some() }
+    settled(promise) {
+        let promise = promises::sent(promise);
+        let has_settled = number_step(|host| Ok(host.outcome(promise.handle)?.is_some().into())) == 1;
+        has_settled.then(|| waits::settlement(promise.outcome()))
+    }
+    awaitOne(promise, yes, no) { f64::from(waits::add(Wanted::One(promises::sent(promise)), [yes, no])) }
+    awaitAll(list, ends_at_rejection, yes, no) {
+        let join = if ends_at_rejection == true.into() { Wanted::All } else { Wanted::AllSettled };
+        f64::from(waits::add(join(list.items().map(promises::sent).collect()), [yes, no]))
+    }
+    awaitTime(is_wall, ms, wake) { f64::from(waits::add(Wanted::Timer(deadline(is_wall, ms)), [wake, wake])) }
+    cancelWait(id) { waits::cancel(amount(id) as u32) }
+
+    open(result, is_wall, ms) {
+        let deadline = optional(ms).map(|ms| deadline(is_wall, ms));
+        let pair = history::step(|host| Ok(ValueBuf { body: Vec::new(), refs: <[_; 2]>::from(host.open(deadline)?).into() }));
+        Js::array(&[promises::promise(pair.refs[0], index(result)), promises::resolver(pair.refs[1], index(result))])
+    }
+    fulfil(this, value) {
+        let (handle, of) = resolver(this);
+        let of = if PROMISES.of(value).is_some() { crate::program::UNKNOWN } else { of };
+        let value = write::message(value, of).unwrap_or_else(|error| trap(&error.of("value")));
+        number_step(|host| host.fulfil(handle, value).map(u64::from)) == 1
+    }
+    reject(this, error) {
+        let ((handle, _), (message, data)) = (resolver(this), call::thrown(error));
+        number_step(|host| host.reject(handle, message, data).map(u64::from)) == 1
+    }
+
+    grant(name, object) {
+        let (name, object) = (text(name), optional(object).map(|object| objects::own(object).handle));
+        act(|host| host.grant(name, object));
+    }
+    granted(interface, address, name) {
+        let (address, name) = (text(address), text(name));
+        objects::reference(handle_step(|host| host.granted(address, name))).seen_as(index(interface))
+    }
+    address() { saved_text(bytes_step(|host| Ok(host.address()?.into()))) }
+    caller() { saved_text(bytes_step(|host| Ok(host.caller()?.unwrap_or_default().into()))) }
+
+    moment() { number_step(|host| Ok(host.moment().0)) as f64 }
+    random() { Js::big_unsigned(number_step(|host| Ok(host.random()))) }
+    incarnation() { Js::big_unsigned(number_step(|host| Ok(host.incarnation()))) }
+    log(level, line) {
+        if vat::is_loaded() && history::is_live() {
+            let (level, line) = (LEVELS[index(level)], line.text());
+            history::host().log(level, line);
+        }
+    }
+    alarm(name, subject, advice, when, ms) {
+        let when = match when.text() {
+            "now" => Raise::Now,
+            "after" => Raise::AfterMs(amount(ms)),
+            "at" => Raise::At(Time(amount(ms))),
+            "restore" => Raise::At(Raise::RESTORE),
+            _ => Raise::Never,
+        };
+        let (alarm, advice) = (AlarmId { name: text(name), subject: subject.text() }, text(advice));
+        act(|host| host.set_alarm(alarm, advice, when));
+    }
+}

@@ -1,0 +1,271 @@
+//! References, and the records of this vat's own objects.
+//!
+//! A record is read at its first use in each stretch, and written at the stretch's end if it has changed. Its values
+//! are then frozen, since other calls may change the record before this one goes on.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use vatkeep_abi::{Handle, Host, Value};
+
+use crate::cbor::{self, Item};
+use crate::fault::{abort, trap};
+use crate::js::{Atom, Js, Kind};
+use crate::misfit::Misfit;
+use crate::native::{Exotic, Native};
+use crate::program::{Field, Type, TypeId, UNKNOWN};
+use crate::read::{self, Reader, Rules};
+use crate::vat::{self, Class, type_of, vat};
+use crate::write::{self, Form, Writer};
+use crate::{history, maps};
+
+pub static OBJECTS: Native<Object> = Native::new();
+
+const EMPTY_RECORD: Value<'static> = Value { body: b"\xa0", refs: &[] };
+
+pub struct Object {
+    pub handle: Handle,
+    pub js: Js,
+    /// The types that it has come by in this call, which declare its methods.
+    pub interfaces: RefCell<Vec<TypeId>>,
+    /// Once it is known in this stretch. Only a live object of this vat has one.
+    class: Cell<Option<Option<&'static Class>>>,
+    /// It stays when the object is revoked.
+    pub last_class: Cell<Option<&'static Class>>,
+    record: Cell<Option<&'static Record>>,
+}
+
+struct Record {
+    read: Value<'static>,
+    /// By the class's fields.
+    values: Vec<Cell<Js>>,
+    /// Fields of later code, which old code keeps as they are.
+    unknown: Vec<(&'static str, Js)>,
+    may_have_changed: Cell<bool>,
+    is_new: bool,
+}
+
+thread_local! {
+    static BY_HANDLE: RefCell<Vec<Option<&'static Object>>> = const { RefCell::new(Vec::new()) };
+    /// Those whose class is known in this stretch.
+    static USED: RefCell<Vec<&'static Object>> = const { RefCell::new(Vec::new()) };
+}
+
+pub fn reference(handle: Handle) -> &'static Object {
+    let new = |js| Object {
+        handle,
+        js,
+        interfaces: RefCell::default(),
+        class: Cell::new(None),
+        last_class: Cell::new(None),
+        record: Cell::new(None),
+    };
+    BY_HANDLE.with_borrow_mut(|all| {
+        all.resize(all.len().max(handle.0 as usize + 1), None);
+        *all[handle.0 as usize].get_or_insert_with(|| OBJECTS.wrap(new).1)
+    })
+}
+
+pub fn create(constructor: Js) -> Js {
+    let Some(class) = vat().classes.iter().find(|class| class.constructor == constructor) else {
+        trap("a stored class must be declared at the top level of a .ts file, and name the class that it extends")
+    };
+    let object = reference(history::handle_step(|host| host.create(class.number, EMPTY_RECORD)));
+    object.know_class(Some(class));
+    object.record.set(Some(Box::leak(Box::new(Record::blank(class, EMPTY_RECORD, true)))));
+    object.js
+}
+
+/// A live object of this vat, or else a trap.
+pub fn own(value: Js) -> &'static Object {
+    let object = OBJECTS.of(value).filter(|object| object.class().is_some());
+    object.unwrap_or_else(|| trap("this needs an object of this vat that has not been revoked"))
+}
+
+/// Writes what has changed.
+pub fn save() {
+    let mut seen = Some(BTreeSet::new());
+    for object in USED.take() {
+        let (Some(Some(class)), Some(record)) = (object.class.get(), object.record.get()) else { continue };
+        if record.may_have_changed.get() {
+            let mut writer = Writer::new(Form::Stored);
+            writer.seen = seen;
+            record.write(class, &mut writer);
+            if writer.out.as_value() != record.read {
+                history::sure(history::host().write(object.handle, writer.out.as_value()));
+            }
+            seen = writer.seen;
+        }
+    }
+    write::check_frozen_bytes();
+}
+
+/// A replay has come to the end of a stretch.
+pub fn forget() {
+    for object in USED.take() {
+        object.class.set(None);
+        if let Some(record) = object.record.take().filter(|record| record.may_have_changed.get()) {
+            record.values.iter().for_each(|value| write::freeze(value.get()));
+        }
+    }
+}
+
+impl Record {
+    fn blank(class: &Class, read: Value<'static>, is_new: bool) -> Self {
+        let values = vec![Cell::new(Js::UNDEFINED); class.fields.len()];
+        Self { read, values, unknown: Vec::new(), may_have_changed: Cell::new(is_new), is_new }
+    }
+
+    fn read(class: &'static Class, row: Value<'static>) -> Result<Self, Misfit> {
+        let (mut record, mut reader) = (Self::blank(class, row, false), Reader::of_row(row));
+        let Item::Map(mut left) = reader.item()? else { unreachable!("a record is a map") };
+        let mut seen = vec![false; class.fields.len()];
+        let sure = |field, value: Result<Js, Misfit>| {
+            value.unwrap_or_else(|error| trap(&format!("the stored {}", error.at_field(class.name, field))))
+        };
+        while cbor::has_more(&mut reader.from, &mut left) {
+            let name = reader.key()?;
+            match class.fields.iter().position(|field| field.key.is_none() && field.stored_as == name) {
+                Some(place) => {
+                    let field = &class.fields[place];
+                    record.values[place].set(sure(field, reader.versioned(field)));
+                    seen[place] = true;
+                }
+                None if history::IS_OLD_CODE.get() => record.unknown.push((name, reader.value(UNKNOWN)?)),
+                None => reader.fit(UNKNOWN, 0)?,
+            }
+        }
+        for (place, field) in class.fields.iter().enumerate() {
+            if field.key.is_none() && !seen[place] {
+                let default = read::read(class.defaults[place].as_value(), field.current(), Rules::Exact);
+                record.values[place].set(sure(field, default));
+            }
+        }
+        Ok(record)
+    }
+
+    fn write(&self, class: &Class, writer: &mut Writer) {
+        let fields = || class.fields.iter().zip(&self.values).filter(|(field, _)| field.key.is_none());
+        writer.put(Item::Map(Some((fields().count() + self.unknown.len()) as u64)));
+        for (field, value) in fields() {
+            writer.put(Item::Text(&field.stored_as));
+            writer.versioned(value.get(), field).unwrap_or_else(|error| abort(&error.at_field(class.name, field)));
+        }
+        for &(name, value) in &self.unknown {
+            writer.put(Item::Text(name));
+            writer.value(value).unwrap_or_else(|error| abort(&error.of(name)));
+        }
+    }
+}
+
+impl Object {
+    pub fn seen_as(&self, interface: TypeId) -> Js {
+        let mut interfaces = self.interfaces.borrow_mut();
+        if interface != UNKNOWN && !interfaces.contains(&interface) {
+            interfaces.push(interface);
+        }
+        self.js
+    }
+
+    pub fn know_class(&'static self, class: Option<&'static Class>) -> Option<&'static Class> {
+        self.class.set(Some(class));
+        self.last_class.set(class.or(self.last_class.get()));
+        USED.with_borrow_mut(|used| used.push(self));
+        class
+    }
+
+    pub fn class(&'static self) -> Option<&'static Class> {
+        self.class.get().unwrap_or_else(|| {
+            let place = history::number_step(|host| {
+                Ok(host.class_of(self.handle)?.and_then(vat::class_numbered).map_or(0, |it| it.id as u64 + 1))
+            });
+            self.know_class(place.checked_sub(1).map(|id| &vat().classes[id as usize]))
+        })
+    }
+
+    pub fn revoke(&self) {
+        history::act(|host| host.revoke(self.handle));
+        self.class.set(Some(None));
+        self.record.set(None);
+    }
+
+    fn record(&self, class: &'static Class) -> &'static Record {
+        self.record.get().unwrap_or_else(|| {
+            let row = history::step(|host| host.read(self.handle).map(Value::to_buf));
+            let record = Record::read(class, row).unwrap_or_else(|error| trap(&error.of(class.name)));
+            let record: &Record = Box::leak(Box::new(record));
+            self.record.set(Some(record));
+            record
+        })
+    }
+}
+
+#[cold]
+pub fn not_own(name: &str) -> ! {
+    trap(&format!("cannot use `{name}` of an object that is revoked, or is another vat's; call it through E()"))
+}
+
+/// Checking as a field is assigned gives the line. What is changed in place is checked as it is written.
+fn check_assignment(class: &Class, field: &Field, value: Js) {
+    if !matches!(
+        (type_of(field.current()), value.kind()),
+        (Type::Number, Kind::Integer(_))
+            | (Type::BigInt, Kind::ShortBigInt(_))
+            | (Type::Boolean, Kind::Boolean(_))
+            | (Type::String, Kind::String)
+    ) && let Err(error) = Writer::new(Form::Stored).versioned(value, field)
+    {
+        trap(&error.at_field(class.name, field));
+    }
+}
+
+impl Exotic for Object {
+    fn get(&'static self, key: Atom) -> Js {
+        if key == vat().then {
+            return Js::UNDEFINED;
+        }
+        let Some(class) = self.class() else {
+            // Libraries look for these on anything.
+            let is_probe =
+                !matches!(key.value().kind(), Kind::String) || matches!(key.text(), "toJSON" | "constructor");
+            return if is_probe { Js::UNDEFINED } else { not_own(key.text()) };
+        };
+        let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
+            let method = class.methods.iter().find(|method| method.key == key).map(|method| method.function);
+            return method.unwrap_or_else(|| vat::hook("get", &[class.prototype, key.value(), self.js]));
+        };
+        if class.fields[place].key.is_some() {
+            return maps::of(self, class, &class.fields[place]);
+        }
+        let record = self.record(class);
+        let value = record.values[place].get();
+        if value.is_object() && OBJECTS.of(value).is_none() {
+            record.may_have_changed.set(true);
+        }
+        value
+    }
+
+    fn set(&'static self, key: Atom, value: Js, is_definition: bool) {
+        let Some(class) = self.class() else { not_own(key.text()) };
+        let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
+            if is_definition || vat::hook("set", &[class.prototype, key.value(), value, self.js]) != true.into() {
+                trap(&format!("{} declares no field `{}`", class.name, key.text()));
+            }
+            return;
+        };
+        let (field, record) = (&class.fields[place], self.record(class));
+        if is_definition && record.is_new && value == Js::UNDEFINED {
+            // A field with no first value, which its constructor has yet to set.
+        } else if field.key.is_none() {
+            check_assignment(class, field, value);
+        } else if !(is_definition && record.is_new) {
+            trap(&format!("the map `{}` cannot be replaced; move or delete its entries", field.name));
+        }
+        record.values[place].set(value);
+        record.may_have_changed.set(true);
+    }
+
+    fn keys(&'static self) -> &'static [Atom] {
+        self.class().map_or(&[], |class| &class.field_keys)
+    }
+}

@@ -1,0 +1,331 @@
+//! Checking CBOR against a type, and making JavaScript values of it.
+//!
+//! The type says which integers are `bigint`s, and what a reference's methods return.
+
+use std::collections::BTreeMap;
+
+use vatkeep_abi::{Host, Value};
+
+use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
+use crate::js::Js;
+use crate::misfit::{Misfit, Step, Why};
+use crate::program::{Field, Literal, Type, TypeId, UNKNOWN};
+use crate::vat::{self, type_of, vat};
+use crate::{history, objects, promises};
+
+pub const MAX_DEPTH: usize = 64;
+const MALFORMED: Why = Why::Other("is not well-formed CBOR");
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rules {
+    /// As JSON would have it: any integer may be a `bigint`, and `null` stands for `undefined`. Undeclared properties are dropped.
+    Message,
+    /// The same, but a class may be another vat's, since that may run the same code.
+    Result,
+    /// Undeclared properties are dropped.
+    Stored,
+    Exact,
+}
+
+/// The variant of a union that fits, how many properties it drops, and what follows the value.
+type Choice = (TypeId, usize, &'static [u8]);
+
+pub struct Reader {
+    pub from: Value<'static>,
+    rules: Rules,
+    dropped: usize,
+    /// By the value's address and the union. Without it, nested unions would take exponential time.
+    choices: BTreeMap<(usize, TypeId), Result<Choice, Misfit>>,
+}
+
+pub fn read(from: Value<'static>, of: TypeId, rules: Rules) -> Result<Js, Misfit> {
+    Reader::new(from, rules).value(of)
+}
+
+fn item_type(list: &Type, index: usize) -> Option<TypeId> {
+    let Type::List { items, rest } = list else { return Some(UNKNOWN) };
+    items.get(index).copied().or(*rest)
+}
+
+/// With its place, if it is declared by name.
+fn property_type(object: &Type, name: &str) -> Option<(TypeId, Option<usize>)> {
+    let Type::Object { properties, rest } = object else { return Some((UNKNOWN, None)) };
+    let place = properties.iter().position(|property| property.0 == name);
+    Some((place.map(|place| properties[place].1).or(*rest)?, place))
+}
+
+fn declared(object: &'static Type) -> &'static [(String, TypeId)] {
+    if let Type::Object { properties, .. } = object { properties } else { &[] }
+}
+
+fn left_off(list: &'static Type, count: usize) -> &'static [TypeId] {
+    if let Type::List { items, .. } = list { items.get(count..).unwrap_or(&[]) } else { &[] }
+}
+
+impl Reader {
+    pub fn new(from: Value<'static>, rules: Rules) -> Self {
+        Self { from, rules, dropped: 0, choices: BTreeMap::new() }
+    }
+
+    /// Old code must not drop what newer code has added.
+    pub fn of_row(row: Value<'static>) -> Self {
+        Self::new(row, if history::IS_OLD_CODE.get() { Rules::Exact } else { Rules::Stored })
+    }
+
+    fn is_message(&self) -> bool {
+        matches!(self.rules, Rules::Message | Rules::Result)
+    }
+
+    pub fn value(&mut self, of: TypeId) -> Result<Js, Misfit> {
+        let start = self.from;
+        self.fit(of, 0)?;
+        self.from = start;
+        self.make(of)
+    }
+
+    /// A field's value or a map's, which is migrated if it is of an earlier version.
+    pub fn versioned(&mut self, field: &'static Field) -> Result<Js, Misfit> {
+        let start = self.from;
+        let version = if let Item::Version(version) = self.item()? {
+            version
+        } else {
+            self.from = start;
+            0
+        };
+        let mut value = self.value(*field.versions.get(version).ok_or(Why::Other("is of a later version"))?)?;
+        for step in version..field.versions.len() - 1 {
+            let steps = vat().classes[field.declared_by].constructor.get("migrations").get(&field.name);
+            let migrated = history::without_host(|| steps.item(step as u32).call(&[value]));
+            let written = crate::write::write(migrated, crate::write::Form::Stored)?;
+            value = read(written, field.versions[step + 1], Rules::Exact)?;
+        }
+        Ok(value)
+    }
+
+    pub fn item(&mut self) -> Result<Item<'static>, Misfit> {
+        cbor::take(&mut self.from).ok_or_else(|| MALFORMED.into())
+    }
+
+    /// A Rust map may have integers for keys.
+    pub fn key(&mut self) -> Result<&'static str, Misfit> {
+        match self.item()? {
+            Item::Text(text) => Ok(text),
+            Item::Integer(integer) | Item::Big(integer) => Ok(big(integer).text()),
+            _ => Err(Why::Other("has a key that is neither text nor an integer").into()),
+        }
+    }
+
+    /// What something of this type is if it was left out.
+    fn absent(&self, of: TypeId) -> Result<Js, Misfit> {
+        let schema = &vat().program.schema;
+        if schema.admits(of, &Type::Undefined) {
+            Ok(Js::UNDEFINED)
+        } else if self.is_message() && schema.admits(of, &Type::Null) {
+            Ok(Js::NULL)
+        } else {
+            Err(Why::Expected(of, None).into())
+        }
+    }
+
+    /// Passes over one value.
+    pub fn fit(&mut self, of: TypeId, depth: usize) -> Result<(), Misfit> {
+        let (wanted, is_message) = (type_of(of), self.is_message());
+        match wanted {
+            Type::Union(variants) => {
+                let (_, dropped, rest) = self.choose(of, variants, depth)?;
+                (self.dropped, self.from.body) = (self.dropped + dropped, rest);
+                return Ok(());
+            }
+            Type::Void if is_message => return self.fit(UNKNOWN, depth),
+            Type::Unsupported(why) => crate::fault::trap(why),
+            _ => {}
+        }
+        let item = self.item()?;
+        let is_promise = |handle| history::host().is_promise(handle) == Ok(true);
+        let fits = match (wanted, item) {
+            (_, Item::List(_) | Item::Map(_)) if depth >= MAX_DEPTH => {
+                return Err(Why::Other("is nested over 64 deep").into());
+            }
+            (Type::Unknown | Type::List { .. }, Item::List(left)) => return self.fit_list(wanted, left, depth),
+            (Type::Unknown | Type::Object { .. }, Item::Map(left)) => return self.fit_map(wanted, left, depth),
+            (_, Item::Version(_)) => return Err(MALFORMED.into()),
+            (Type::Unknown | Type::Number, Item::Float(number)) => number.abs() <= MAX_SAFE_INTEGER as f64,
+            (Type::Number, Item::Integer(integer)) => integer.number().is_some(),
+            (Type::Undefined, Item::Null) | (Type::BigInt, Item::Integer(_)) => is_message,
+            (Type::Unknown, _)
+            | (Type::Undefined | Type::Void, Item::Undefined)
+            | (Type::Null, Item::Null)
+            | (Type::Boolean, Item::Boolean(_))
+            | (Type::BigInt, Item::Big(_))
+            | (Type::String, Item::Text(_))
+            | (Type::Bytes, Item::Bytes(_)) => true,
+            (Type::Literal(literal), _) => is_literal(literal, item, is_message),
+            (Type::Own(class), Item::Ref(handle)) if self.rules == Rules::Message => {
+                let own = objects::reference(handle).class();
+                own.is_some_and(|own| vat().program.schema.ancestry(own.id).any(|it| it == *class))
+            }
+            (Type::Ref(_) | Type::Own(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
+            (Type::Promise(_), Item::Ref(handle)) => is_promise(handle),
+            _ => false,
+        };
+        if fits { Ok(()) } else { Err(Why::Expected(of, Some(item)).into()) }
+    }
+
+    fn fit_list(&mut self, list: &'static Type, mut left: cbor::Left, depth: usize) -> Result<(), Misfit> {
+        let mut count = 0;
+        while cbor::has_more(&mut self.from, &mut left) {
+            let of = item_type(list, count).ok_or_else(|| Why::Undeclared.into());
+            of.and_then(|of| self.fit(of, depth + 1)).map_err(|error| error.within(Step::Item(count)))?;
+            count += 1;
+        }
+        for (index, &of) in (count..).zip(left_off(list, count)) {
+            self.absent(of).map_err(|error| error.within(Step::Item(index)))?;
+        }
+        Ok(())
+    }
+
+    fn fit_map(&mut self, object: &'static Type, mut left: cbor::Left, depth: usize) -> Result<(), Misfit> {
+        let mut seen = vec![false; declared(object).len()];
+        while cbor::has_more(&mut self.from, &mut left) {
+            let name = self.key()?;
+            let fitted = match property_type(object, name) {
+                Some((of, place)) => {
+                    place.inspect(|&place| seen[place] = true);
+                    self.fit(of, depth + 1)
+                }
+                None if self.rules == Rules::Exact => Err(Why::Undeclared.into()),
+                None => {
+                    self.dropped += 1;
+                    self.fit(UNKNOWN, depth + 1)
+                }
+            };
+            fitted.map_err(|error| error.within(Step::Property(name)))?;
+        }
+        for ((name, of), _) in declared(object).iter().zip(seen).filter(|(_, is_seen)| !is_seen) {
+            self.absent(*of).map_err(|error| error.within(Step::Property(name)))?;
+        }
+        Ok(())
+    }
+
+    /// The first variant of those that drop the fewest properties. Nothing is taken.
+    fn choose(&mut self, union: TypeId, variants: &[TypeId], depth: usize) -> Result<Choice, Misfit> {
+        let (start, dropped) = (self.from, self.dropped);
+        let place = (start.body.as_ptr() as usize, union);
+        if let Some(known) = self.choices.get(&place) {
+            return known.clone();
+        }
+        let item = self.item()?;
+        let mut best: Result<Choice, Option<Misfit>> = Err(None);
+        for &variant in variants {
+            (self.from, self.dropped) = (start, 0);
+            match (self.fit(variant, depth), &best) {
+                (Ok(()), Ok((_, fewest, _))) if *fewest <= self.dropped => {}
+                (Ok(()), _) => best = Ok((variant, self.dropped, self.from.body)),
+                (Err(error), Err(nearest)) if error.nearness() > nearest.as_ref().map_or(0, Misfit::nearness) => {
+                    best = Err(Some(error));
+                }
+                (Err(_), _) => {}
+            }
+            if let Ok((_, 0, _)) = best {
+                break;
+            }
+        }
+        (self.from, self.dropped) = (start, dropped);
+        let best = best.map_err(|nearest| nearest.unwrap_or_else(|| Why::Expected(union, Some(item)).into()));
+        if let Item::List(_) | Item::Map(_) = item {
+            self.choices.insert(place, best.clone());
+        }
+        best
+    }
+
+    /// Takes one value, which fits.
+    fn make(&mut self, of: TypeId) -> Result<Js, Misfit> {
+        let wanted = type_of(of);
+        match wanted {
+            Type::Union(variants) => return self.choose(of, variants, 0).and_then(|choice| self.make(choice.0)),
+            Type::Undefined | Type::Void => return self.fit(UNKNOWN, 0).map(Js::from),
+            _ => {}
+        }
+        Ok(match self.item()? {
+            Item::Integer(integer) if matches!(wanted, Type::BigInt | Type::Literal(Literal::BigInt(_))) => {
+                big(integer)
+            }
+            Item::List(mut left) => {
+                let mut items = Vec::new();
+                while cbor::has_more(&mut self.from, &mut left) {
+                    items.push(self.make(item_type(wanted, items.len()).expect("it fits"))?);
+                }
+                let given = items.len();
+                for &of in left_off(wanted, given) {
+                    items.push(self.absent(of)?);
+                }
+                while items.len() > given && items.pop_if(|last| *last == Js::UNDEFINED).is_some() {}
+                Js::array(&items)
+            }
+            Item::Map(mut left) => {
+                let (object, mut seen) = (Js::object(), vec![false; declared(wanted).len()]);
+                while cbor::has_more(&mut self.from, &mut left) {
+                    let name = self.key()?;
+                    let Some((of, place)) = property_type(wanted, name) else {
+                        self.fit(UNKNOWN, 0)?;
+                        continue;
+                    };
+                    place.inspect(|&place| seen[place] = true);
+                    object.define(name, self.make(of)?);
+                }
+                for ((name, of), _) in declared(wanted).iter().zip(seen).filter(|(_, is_seen)| !is_seen) {
+                    if self.absent(*of)? == Js::NULL {
+                        object.define(name, Js::NULL);
+                    }
+                }
+                object
+            }
+            item => plain(item, of),
+        })
+    }
+}
+
+fn is_literal(literal: &Literal, item: Item<'_>, is_message: bool) -> bool {
+    match (literal, item) {
+        (Literal::Boolean(wanted), Item::Boolean(found)) => *wanted == found,
+        (Literal::String(wanted), Item::Text(found)) => wanted == found,
+        (Literal::Number(bits), Item::Float(found)) => f64::from_bits(*bits) == found,
+        (Literal::Number(bits), Item::Integer(found)) => Some(f64::from_bits(*bits)) == found.number(),
+        (Literal::BigInt(wanted), Item::Integer(found)) => is_message && Integer::of(*wanted) == found,
+        (Literal::BigInt(wanted), Item::Big(found)) => Integer::of(*wanted) == found,
+        _ => false,
+    }
+}
+
+/// An item that holds no others.
+pub fn plain(item: Item<'_>, of: TypeId) -> Js {
+    match item {
+        Item::Undefined => Js::UNDEFINED,
+        Item::Null => Js::NULL,
+        Item::Boolean(is_true) => is_true.into(),
+        Item::Integer(integer) => integer.number().map_or_else(|| big(integer), Js::from),
+        Item::Big(integer) => big(integer),
+        Item::Float(number) => number.into(),
+        Item::Text(text) => text.into(),
+        Item::Bytes(bytes) => Js::from_bytes(bytes),
+        Item::Ref(handle) => match *type_of(of) {
+            Type::Promise(result) => promises::promise(handle, result),
+            Type::Resolver(result) => promises::resolver(handle, result),
+            Type::Ref(interface) => objects::reference(handle).seen_as(interface),
+            Type::Own(_) => objects::reference(handle).seen_as(of),
+            _ if history::host().is_promise(handle) == Ok(true) => promises::promise(handle, UNKNOWN),
+            _ => objects::reference(handle).js,
+        },
+        Item::List(_) | Item::Map(_) | Item::Version(_) => unreachable!("it holds others"),
+    }
+}
+
+fn big(Integer { is_negative, size }: Integer) -> Js {
+    match i64::try_from(size) {
+        Ok(size) => Js::big(if is_negative { !size } else { size }),
+        Err(_) => {
+            let [high, low] = [size >> 64, size].map(|half| Js::big_unsigned(half as u64));
+            vat::hook("wide", &[is_negative.into(), high, low])
+        }
+    }
+}

@@ -1,0 +1,142 @@
+/**
+ * Timers and joins. A call lasts for as long as anything waits for the kernel, so a join stops waiting for its
+ * members once it has its answer.
+ */
+
+import type { Sent } from "./calls.js";
+import { engine } from "./engine.js";
+import { Elapsed } from "./errors.js";
+
+type Handler = (value: unknown) => void;
+/** Begins to wait, and returns a function that stops that. */
+type Begin = (yes: Handler, no: Handler) => () => void;
+
+abstract class Thenable {
+  abstract then(yes?: Handler, no?: Handler): Promise<unknown>;
+
+  catch(no: Handler): Promise<unknown> {
+    return this.then(undefined, no);
+  }
+
+  finally(last: () => void): Promise<unknown> {
+    return this.then().finally(last);
+  }
+}
+
+/** The engine adds its `then`. */
+export abstract class KernelPromise extends Thenable {
+  settled(): PromiseSettledResult<unknown> | undefined {
+    return engine.settled(this);
+  }
+}
+
+/** A promise that waits only while something waits for it. */
+class Wait extends Thenable {
+  #begin: Begin;
+
+  constructor(begin: Begin) {
+    super();
+    this.#begin = begin;
+  }
+
+  begin(yes: Handler, no: Handler): () => void {
+    const settle = (isFulfilled: boolean) => (value: unknown) => {
+      this.#begin = (yes, no) => {
+        (isFulfilled ? yes : no)(value);
+        return () => undefined;
+      };
+      this.#begin(yes, no);
+    };
+    return this.#begin(settle(true), settle(false));
+  }
+
+  then(yes?: Handler, no?: Handler): Promise<unknown> {
+    return new Promise((yes, no) => void this.begin(yes, no)).then(yes, no);
+  }
+}
+
+const asPromise = <T>(begin: Begin): Promise<T> => new Wait(begin) as unknown as Promise<T>;
+const stopper = (id: number) => (): void => engine.cancelWait(id);
+const isKernels = (value: unknown): boolean => engine.isPromise(value);
+const isWait = (value: unknown): boolean => isKernels(value) || value instanceof Wait;
+
+function begin(wait: unknown, yes: Handler, no: Handler): () => void {
+  return wait instanceof Wait ? wait.begin(yes, no) : stopper(engine.awaitOne(wait, yes, no));
+}
+
+for (const name of ["all", "allSettled", "any", "race"] as const) {
+  const standard = Promise[name].bind(Promise) as (members: unknown[]) => Promise<unknown>;
+  const join = (given: Iterable<unknown>): Promise<unknown> => {
+    const members = [...given];
+    if (!members.some(isWait)) return standard(members);
+    // The kernel then wakes the call once, however many there are.
+    if ((name === "all" || name === "allSettled") && members.every(isKernels)) {
+      return asPromise((yes, no) => stopper(engine.awaitAll(members, name === "all", yes, no)));
+    }
+    const joined = asPromise((yes, no) => {
+      const stoppers: (() => void)[] = [];
+      const stop = (): void => stoppers.forEach((stop) => stop());
+      const follow = (member: unknown): unknown =>
+        isWait(member) ? new Promise((yes, no) => stoppers.push(begin(member, yes, no))) : member;
+      const end = (handler: Handler) => (value: unknown) => {
+        stop();
+        handler(value);
+      };
+      standard(members.map(follow)).then(end(yes), end(no));
+      return stop;
+    });
+    return members.every(isWait) ? joined : joined.then();
+  };
+  Object.assign(Promise, { [name]: join });
+}
+
+/** Milliseconds by the kernel's steady clock, for measuring spans. It means nothing to another kernel. */
+export function moment(): number {
+  return engine.moment();
+}
+
+const timer = (isWall: boolean, ms: number): Promise<void> => asPromise((wake) => stopper(engine.awaitTime(isWall, ms, wake)));
+
+/** Awaiting it always ends the crank. The span lasts its length whatever the wall clock does. */
+export function sleep(ms: number): Promise<void> {
+  return timer(false, engine.moment() + ms);
+}
+
+/** Until a time by the wall clock, as from `Date.now()`. */
+export function sleepUntil(time: number): Promise<void> {
+  return timer(true, time);
+}
+
+function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
+  if (!isWait(wait)) {
+    engine.trap("a timeout is for calls, sleeps and joins of them; to limit a method of your own, call it through E(this)");
+  }
+  return asPromise((yes, no) => {
+    let timer: number | undefined = undefined;
+    let isOver = false;
+    const end = (handler: Handler) => (value: unknown) => {
+      if (isOver) return;
+      isOver = true;
+      if (timer !== undefined) stop();
+      handler(value);
+    };
+    const stopWait = begin(wait, end(yes), end(no));
+    if (isOver) return stopWait;
+    const id = (timer = engine.awaitTime(isWall, ms, end(() => no(new Elapsed()))));
+    const stop = (): void => {
+      engine.cancelWait(id);
+      stopWait();
+    };
+    return stop;
+  });
+}
+
+/** Gives what `wait` does, or throws `Elapsed` after the span. */
+export function timeout<T>(ms: number, wait: Sent<T> | Promise<T>): Promise<T> {
+  return limited(false, engine.moment() + ms, wait);
+}
+
+/** The same, at a time by the wall clock. */
+export function timeoutAt<T>(time: number, wait: Sent<T> | Promise<T>): Promise<T> {
+  return limited(true, time, wait);
+}

@@ -1,0 +1,129 @@
+use serde_json::json;
+use vatkeep_testkit::admin::Command;
+
+use crate::*;
+
+fn upgrade(world: &World, kernel: Kernel, members: &str) -> Result<(), String> {
+    world.upgrade(kernel, "vat", &module(&class(members))[..], ()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn an_upgrade_that_does_not_fit_what_is_stored_is_refused() {
+    let waits = "async wait() { await sleep(1000) }";
+    // The versions in turn, whether a call is open, and what is said of the last.
+    let cases: &[(&[&str], bool, &str)] = &[
+        (&["n = 0", "n = 0n"], false, "`Desk.n` may hold number, which cannot be read as bigint"),
+        (&["n = 0", "m = 0"], false, "loses `Desk.n`"),
+        (&["n?: number", "n = 0"], false, "may hold undefined"),
+        (&["n = 0", "n = new StoredMap<1, 1>()"], false, "between a map and a field"),
+        (&["", "at = Date.now()"], false, "give it a constant first value"),
+        (&["", "n = 1", "n = 2"], false, "another first value"),
+        (&["n = 0", "static dropped = ['Desk.n']", "", "n = 0"], false, "was dropped"),
+        (&["m = new StoredMap<string, 1>()", "m = new StoredMap<number, 1>()"], false, "`Desk.m.key`"),
+        (
+            &["m = new StoredMap<1, { a: 1 }>()", "m = new StoredMap<1, { a: 1; b: 1 }>()"],
+            false,
+            "`Desk.m.b` may be missing",
+        ),
+        (
+            &["v?: { k: 'a'; n: number } | { k: 'b' }", "v?: { k: 'a' } | { k: 'b' }"],
+            false,
+            "loses `Desk.v.n`",
+        ),
+        (&["n = 0; static migrations = { n: [(old: number) => old] }", "n = 0"], false, "migration"),
+        (&["n = 0", "n = 0n; static migrations = { n: [(old: number) => old] }"], false, "must be bigint"),
+        (
+            &["n = 0", "n = 0; static migrations = { n: [(old: number) => Date.now()] }"],
+            false,
+            "only its argument",
+        ),
+        (&["", "onUpgrade() { throw new Error('not now') }"], false, "not now"),
+        (&["s: 'a' = 'a'", "s: 'a' | 'b' = 'a'"], true, "calls are open…`Desk.s`"),
+        (&["v?: { a: 1 }", "v?: { a: 1; b?: 1 }"], true, "they would lose `Desk.v.b`"),
+        (&["s: 'a' = 'a'", "s: 'a' | 'b' = 'a'"], false, ""),
+        (&["s: 'a' = 'a'", "s: string = 'a'; static despiteOpenCalls = ['Desk.s']"], true, ""),
+        (&["n = 0", "m = 0; more = [1]; static renamed = { m: 'n' }"], true, ""),
+    ];
+    for (versions, is_call_open, text) in cases {
+        let (world, [kernel, _]) = world();
+        let desk = deploy(&world, kernel, &module(&class(&format!("{waits} {}", versions[0]))));
+        let open = is_call_open.then(|| desk.call::<()>("wait", ()));
+        world.run();
+        let (last, between) = versions[1..].split_last().unwrap();
+        between.iter().for_each(|members| upgrade(&world, kernel, members).unwrap());
+        match upgrade(&world, kernel, last) {
+            Err(error) if !text.is_empty() => assert_says(&error, text),
+            other => assert!(other.is_ok() && text.is_empty(), "{versions:?}: {other:?}"),
+        }
+        open.map(|open| open.wait()).transpose().unwrap();
+    }
+}
+
+#[test]
+fn no_other_vats_code_can_take_a_vats_place() {
+    let (world, [a, b]) = world();
+    let desk = module(&class(""));
+    deploy(&world, a, &example("escrow"));
+    deploy(&world, b, vatkeep_vats::PROBE);
+    let refusal = |kernel, module: &[u8]| world.upgrade(kernel, "vat", module, ()).unwrap_err().to_string();
+    assert_says(&refusal(a, &desk), "root is a `Escrow`, not a `Desk`");
+    assert_says(&refusal(a, vatkeep_vats::PROBE), "right module");
+    assert_says(&refusal(b, &desk), "stored by Rust");
+}
+
+#[test]
+fn records_are_migrated_as_they_are_read() {
+    let (world, [kernel, _]) = world();
+    let first = "motto = 'hi'; total = 3; prices = new StoredMap<number, number>(); put(n: number) { this.prices.set(n, n) }";
+    let desk = deploy(&world, kernel, &module(&class(first)));
+    desk.ask("put", (1,));
+    let second = "const FEE = 2n * 5n; export default class Shop extends Stored {
+        static storedAs = 'Desk'; static dropped = ['Desk.motto']; static renamed = { sum: 'total' };
+        static migrations = { sum: [(euros: number) => 100 * euros], prices: [(euros: number) => ({ cents: BigInt(100 * euros) })] };
+        sum = 0; fee = FEE; note?: string; prices = new StoredMap<number, { cents: bigint }>();
+        onUpgrade(more: number) { this.sum += more; this.prices.set(2, { cents: 7n }) }
+        all() { return [this.sum, this.fee, this.note, ...this.prices] } }";
+    for sum in [301, 302] {
+        world.upgrade(kernel, "vat", &module(&format!("{second} // {sum}"))[..], (1,)).unwrap();
+        assert_eq!(desk.ask("all", ()), json!([sum, 10, null, [1, { "cents": 100 }], [2, { "cents": 7 }]]));
+    }
+}
+
+#[test]
+fn a_suspended_call_finishes_on_the_engine_and_the_code_that_began_it() {
+    let fail = "try { check<[]>([1]) } catch (error) { return error.message }";
+    let code =
+        |step: u32| format!("count = 0; async add() {{ await sleep(1000); this.count += {step}; {fail} }}");
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&class(&code(1))));
+    let open = desk.call::<String>("add", ());
+    world.run();
+
+    // Another engine, which words one message differently.
+    let more = "tag = 'new'; onUpgrade() { this.tag = 'set' } all() { return [this.count, this.tag] }";
+    let mut next = module(&class(&format!("{} {more}", code(10))));
+    let at = next.windows(24).position(|bytes| bytes == b"not in its declared type").unwrap();
+    next[at..at + 3].copy_from_slice(b"NOT");
+    world.upgrade(kernel, "vat", &next[..], ()).unwrap();
+    world.crash_and_restart(kernel);
+
+    assert_says(&open.wait().unwrap(), "is not in");
+    assert_says(desk.ask("add", ()).as_str().unwrap(), "is NOT in");
+    assert_eq!(desk.ask("all", ()), json!([11, "set"]));
+}
+
+#[test]
+fn new_code_can_take_over_or_cancel_an_open_call() {
+    let (world, [kernel, _]) = world();
+    let first = "async begin(n: bigint) { return tail(this.wait, n + 1n) } private async wait(n: bigint) { await sleep(1000); return 'old' }";
+    let desk = deploy(&world, kernel, &module(&class(first)));
+    let calls = [0, 1, 2].map(|n| desk.call::<String>("begin", (n,)));
+    world.run();
+    let second = "onTakeOver({ args }: OpenCall) { if (args[0] === 1n) return tail(this.finish, 'new') }
+        private async finish(text: string) { await sleep(1); return text }
+        onCancel({ method, args, target }: OpenCall) { return `${method} ${args} ${target === this}` }";
+    upgrade(&world, kernel, second).unwrap();
+    world.advance(Duration::from_millis(10));
+    world.admin(kernel, Command::CancelCall { id: world.suspended_calls(kernel)[0].id }).unwrap();
+    assert_eq!(calls.map(|call| call.wait().unwrap()), ["new", "wait 2 true", "old"]);
+}
