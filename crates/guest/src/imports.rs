@@ -38,8 +38,8 @@ unsafe extern "C" {
     pub unsafe fn take(reply: *mut u32);
 
     /// Saves the statics, the frames, `bits`, and each grain from `heap` on whose bit is set. Seals nest two deep.
-    pub safe fn seal(statics: &Extent, frames: &[Extent; 2], heap: usize, bits: &Span<'_, u64>);
-    /// Puts the latest seal's statics back, but for `kept`. Returns 1 if all else that it saved is unchanged.
+    pub safe fn seal(statics: &Extent, frames: &[Extent; 3], heap: usize, bits: &Span<'_, u64>);
+    /// If all that the latest seal saved but the statics is unchanged, puts those back, but for `kept`, and returns 1.
     pub unsafe fn unseal(kept: &[Extent; 3]) -> u32;
 
     pub safe fn now() -> u64;

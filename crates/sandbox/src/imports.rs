@@ -15,7 +15,6 @@ use wasmtime::{Caller, Engine, Linker, Result};
 use crate::check::IMPORT_MODULE;
 use crate::instance::{Crank, Spare, State, Stop, earn, parts};
 use crate::memory::mark;
-use crate::seals::set_grains;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
 const CALL_FUEL: u64 = 100;
@@ -272,14 +271,11 @@ fn seal(vat: &mut Vat<'_>, [statics, frames, heap, bits]: [u32; 4]) -> Result<()
     let (memory, cards, state) = parts(vat);
     let args = Args { memory, bytes_read: 0 };
     let ([statics], frames) =
-        (args.extents(statics).map_err(trap)?, args.extents::<2>(frames).map_err(trap)?);
+        (args.extents(statics).map_err(trap)?, args.extents::<3>(frames).map_err(trap)?);
     let [at, words] = args.words(bits).map_err(trap)?;
-    let bits = args.slice(at, 8 * words as usize).map_err(trap)?;
-    // A block that is freed may keep its bytes, but not its bits.
-    let blocks =
-        std::iter::once(at as usize..at as usize + bits.len()).chain(set_grains(heap as usize, bits));
-    let fuel = state.seals.seal(memory, cards, statics, blocks.chain(frames)).ok_or_else(bad_seal)?;
-    charge(&mut state.crank().0.host_fuel, fuel as u64 + u64::from(words))
+    let bits = at as usize..at as usize + 8 * words as usize;
+    let fuel = state.seals.seal(memory, cards, statics, &frames, heap as usize, bits).ok_or_else(bad_seal)?;
+    charge(&mut state.crank().0.host_fuel, fuel as u64)
 }
 
 fn unseal(vat: &mut Vat<'_>, kept: u32) -> Result<u32> {

@@ -301,8 +301,8 @@ impl Instance {
         if memory.len() != self.initial_bytes {
             return None;
         }
+        state.seals.reset(cards);
         self.image.restore(memory, cards);
-        state.seals.reset();
         state.reply.clear();
         state.reply.shrink_to(KEPT_REPLY_BYTES);
         Some(self)

@@ -1,5 +1,6 @@
 //! The attribute macros of `vatkeep-sdk`. Import them from there.
 
+mod captures;
 mod data;
 mod methods;
 mod packed;

@@ -212,7 +212,7 @@ impl<'a> Method<'a> {
         quote!(#text #guard => Self::#entry(call),)
     }
 
-    /// Parameters that take a value or a borrow of one, and the tuple that sends them.
+    /// Parameters that take a value or a borrow of one, and the tuple that sends them, which leaves them to their judges.
     fn sending(&self, object: &Type) -> (TokenStream, TokenStream) {
         let (mut parameters, mut values) = (Vec::new(), Vec::new());
         for (name, of) in self.names.iter().zip(&self.types) {
@@ -223,7 +223,7 @@ impl<'a> Method<'a> {
                 (quote!(::core::borrow::Borrow<#of>), quote!(borrow))
             };
             parameters.push(quote!(#name: impl #bound));
-            values.push(quote!(<_ as #bound>::#method(&#name)));
+            values.push(quote!(::vatkeep_sdk::AsWritten(<_ as #bound>::#method(&#name))));
         }
         (quote!(#(#parameters),*), quote!((#(#values,)*)))
     }
@@ -245,7 +245,7 @@ impl<'a> Method<'a> {
             #(#docs)*
             fn #name(self, #parameters) -> Self::Sent<#value> {
                 let #args = #values;
-                #(#judges.assert_arrives(#args.#places);)*
+                #(#judges.assert_arrives(#args.#places.0);)*
                 ::vatkeep_sdk::Target::call::<#value>(self, #text, #args)
             }
         }
@@ -258,8 +258,8 @@ impl<'a> Method<'a> {
         let [args, copy] = ["args", "copy"].map(|name| Ident::new(name, Span::mixed_site()));
         let (places, judges) = self.judges(object);
         let are_plain =
-            quote!(true #(&& #judges.proves(#args.#places, ::vatkeep_sdk::__private::Claim::Plain))*);
-        let are_same = quote!(|#copy: &_| true #(&& #judges.is_same(#args.#places, &#copy.#places))*);
+            quote!(true #(&& #judges.proves(#args.#places.0, ::vatkeep_sdk::__private::Claim::Plain))*);
+        let are_same = quote!(|#copy: &_| true #(&& #judges.is_same(#args.#places.0, &#copy.#places))*);
         let read_as = if types.is_empty() { quote!([(); 0]) } else { quote!((#(#types,)*)) };
         quote! {
             #[doc(hidden)]
@@ -297,6 +297,7 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
         });
         functions.push((function.clone(), hook, ends_group));
         if function.sig.asyncness.is_some() {
+            crate::captures::trace(&mut function.sig, &mut function.block);
             crate::tails::mark(&mut function.block);
         }
     }

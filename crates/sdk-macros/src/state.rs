@@ -145,6 +145,13 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
     Ok(quote! {
         #codec
 
+        impl #generics ::vatkeep_sdk::Sendable for #name #arguments #bounds {
+            #[inline(always)]
+            fn assert_claim(&self, claim: ::vatkeep_sdk::__private::Claim) {
+                ::vatkeep_sdk::__private::assert_claim(self, claim);
+            }
+        }
+
         impl #generics ::vatkeep_sdk::Stored for #name #arguments #bounds {
             const VERSION: u8 = #version;
 

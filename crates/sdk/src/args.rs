@@ -5,7 +5,7 @@ use std::cell::Cell;
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 
-use crate::{Any, Error, Result, cbor, crank};
+use crate::{Any, Error, Result, Sendable, cbor, crank, data::Claim};
 
 /// Reads arguments in order.
 pub struct Args<'a> {
@@ -94,8 +94,15 @@ fn bad_argument(name: &str, present: bool, error: cbor::Error) -> Error {
     })
 }
 
+/// Encodes a call's arguments for `send`.
+#[inline(always)]
+pub(crate) fn sending<R>(args: &impl Arguments, send: impl FnOnce(Value<'_>) -> R) -> R {
+    args.assert_claim(Claim::Arrives);
+    cbor::with_encoded(cbor::Form::Plain, args.as_list(), send)
+}
+
 /// A tuple of up to twelve arguments: `()`, `(a,)`, `(a, b)`.
-pub trait Arguments {
+pub trait Arguments: Sendable {
     #[doc(hidden)]
     fn as_list(&self) -> &impl Serialize;
 
@@ -114,7 +121,7 @@ macro_rules! tuples {
         }
     };
     ($first:ident $($rest:ident)*) => {
-        impl<$first: Serialize $(, $rest: Serialize)*> Arguments for ($first, $($rest),*) {
+        impl<$first: Sendable $(, $rest: Sendable)*> Arguments for ($first, $($rest),*) {
             fn as_list(&self) -> &impl Serialize {
                 self
             }

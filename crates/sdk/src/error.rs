@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Code, Effect, End, Rejection, Value};
 
-use crate::{Bytes, Elapsed, cbor};
+use crate::{Bytes, Elapsed, Sendable, cbor, data::Claim};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -58,7 +58,8 @@ impl Error {
     /// Adds a value for the caller's program to read. It must hold no references.
     #[must_use]
     #[track_caller]
-    pub fn with_data(mut self, data: &impl Serialize) -> Self {
+    pub fn with_data(mut self, data: &impl Sendable) -> Self {
+        data.assert_claim(Claim::Arrives);
         let data = cbor::encode(data);
         assert!(data.refs.is_empty(), "an error's data cannot hold references");
         self.0.data = data.body.into();

@@ -22,6 +22,7 @@ use vatkeep_guest::seal::{self, Extent};
 use crate::{
     Data,
     buffer::{Buffer, Draft},
+    captures::Allowance,
     cbor::{self, Form},
     crank,
     data::Claim,
@@ -69,6 +70,9 @@ pub(crate) struct History {
     /// The trail's digest at that wait.
     expected: u32,
     pub tables: Tables,
+    pub allowance: Allowance,
+    /// A closure that changed the method's memory. That is sound for as long as the method is not replayed.
+    leak: Option<&'static Location<'static>>,
     /// With the length that `steps` had then.
     stop: Option<(Stop, usize)>,
 }
@@ -83,6 +87,8 @@ impl History {
         trail: Trail::EMPTY,
         expected: 0,
         tables: Tables::NONE,
+        allowance: Allowance::FIRST,
+        leak: None,
         stop: None,
     };
 
@@ -93,7 +99,7 @@ impl History {
             self.steps.body.clear();
             self.steps.refs.clear();
         }
-        self.tables = Tables::NONE;
+        (self.tables, self.allowance, self.leak) = (Tables::NONE, Allowance::FIRST, None);
         self.tables.watch();
         self.trail.clear();
         self.trail.meet(head.args.refs);
@@ -158,6 +164,16 @@ impl History {
 
     fn is_replaying(&self) -> bool {
         !self.ahead.body.is_empty()
+    }
+
+    /// Traps unless a replay would find the method's variables as they are.
+    pub fn assert_replayable(&mut self) {
+        if let Some(at) = self.leak {
+            panic!(
+                "the closure at {at} changed a variable of its method, which then waited; return what the method needs"
+            );
+        }
+        self.tables.assert_none();
     }
 
     pub fn stop(&mut self, stop: Stop) {
@@ -422,7 +438,7 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
 /// A step that runs the vat's own code. All that the method learns of it is what is saved, which the first run reads just as
 /// a replay does.
 #[inline(always)]
-pub(crate) fn value_step<R: Data>(at: &Location<'_>, act: impl Fn() -> R) -> R {
+pub(crate) fn value_step<R: Data>(at: &'static Location<'static>, act: impl Fn() -> R) -> R {
     let recorded;
     read_saved(match begin(VALUE) {
         Begin::Direct => return act(),
@@ -443,10 +459,13 @@ pub(crate) fn value_step<R: Data>(at: &Location<'_>, act: impl Fn() -> R) -> R {
 }
 
 #[inline(never)]
-fn record_sealed(at: &Location<'_>, act: &dyn Fn() -> ValueBuf) -> ValueBuf {
-    let Some(saved) = seal::sealed(crank::with(Extent::of), act) else {
-        panic!("the closure at {at} changed a variable of its method; return what the method needs")
-    };
+fn record_sealed(at: &'static Location<'static>, act: &dyn Fn() -> ValueBuf) -> ValueBuf {
+    let has_leaked = with(|history| history.leak.is_some());
+    let (saved, is_unchanged) =
+        if has_leaked { (act(), true) } else { seal::sealed(crank::with(Extent::of), act) };
+    if !is_unchanged {
+        with(|history| history.leak = Some(at));
+    }
     end_with_value(&saved.body, &saved.refs);
     saved
 }

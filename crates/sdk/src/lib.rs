@@ -37,6 +37,7 @@
 mod alarm;
 mod args;
 mod buffer;
+mod captures;
 pub mod cbor;
 mod clock;
 mod crank;
@@ -62,7 +63,7 @@ mod wait;
 pub use alarm::Alarm;
 pub use args::{Args, Arguments};
 pub use clock::{Moment, Time, incarnation, kernel_may_have_lost_state, now, random};
-pub use data::Data;
+pub use data::{AsWritten, Data, Sendable};
 pub use error::{Error, Result};
 pub use grant::{address, caller, granted, withdraw_grant};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
@@ -97,8 +98,9 @@ pub mod __private {
     pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
+        captures::{Capture, TraceCapture},
         crank::log,
-        data::{Claim, Codec, Judge, Judged, Unread},
+        data::{Claim, Codec, Judge, Judged, Unread, assert_claim},
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},

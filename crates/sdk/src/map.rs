@@ -95,6 +95,12 @@ impl<K: MapKey, V: Stored> Map<K, V> {
         with_key(key, |key| crank::host(|host| Ok(host.map_get(self.id(), key)?.is_some())))
     }
 
+    /// Says that the crank will read these entries, so that those which are not in memory are fetched together. Otherwise a
+    /// batch that gives up at an absent entry is run again for each that is on the disk.
+    pub fn prefetch(&self, keys: impl IntoIterator<Item = impl Borrow<K>>) {
+        keys.into_iter().for_each(|key| _ = self.contains::<K>(key.borrow()));
+    }
+
     pub fn insert<Q: KeyPart + ?Sized>(&mut self, key: &Q, value: &V)
     where
         K: Borrow<Q>,

@@ -10,6 +10,7 @@ use vatkeep_abi::{Handle, Value};
 
 use crate::{
     Arguments, Data, Error, Object, Promise, Result,
+    args::sending,
     cbor::{self, Form},
     clock, crank, history, lending, stored,
     vat::Methods,
@@ -157,7 +158,7 @@ impl<T: Object> Ref<T> {
     }
 
     /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
-    /// that is why it cannot change the method's own variables. Doing so through an atomic or a lock traps, and through a
+    /// that is why it cannot change the method's own variables. Doing so through an atomic or a lock traps at the next wait, and through a
     /// `Cell` does not compile:
     ///
     /// ```compile_fail,E0277
@@ -254,9 +255,7 @@ impl<T> Target<T> for Ref<T> {
     type Sent<R> = Promise<R>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
-        Promise::from_handle(cbor::with_encoded(Form::Plain, args.as_list(), |args| {
-            send(self.0, method, args)
-        }))
+        Promise::from_handle(sending(&args, |args| send(self.0, method, args)))
     }
 
     fn __reference(self) -> Self {
@@ -301,9 +300,7 @@ impl<T> Target<T> for Expiring<T> {
     type Sent<R> = Promise<R>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
-        Promise::from_handle(cbor::with_encoded(Form::Plain, args.as_list(), |args| {
-            send_expiring(self.target.0, self.span_ms, method, args)
-        }))
+        Promise::from_handle(sending(&args, |args| send_expiring(self.target.0, self.span_ms, method, args)))
     }
 
     fn __reference(self) -> Ref<T> {
@@ -337,7 +334,7 @@ impl<T> Target<T> for OneWay<T> {
     type Sent<R> = Result<()>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Result<()> {
-        cbor::with_encoded(Form::Plain, args.as_list(), |args| notify(self.target, self.label, method, args))
+        sending(&args, |args| notify(self.target, self.label, method, args))
     }
 
     fn __reference(self) -> Ref<T> {

@@ -16,7 +16,8 @@ use vatkeep_guest::{
 };
 
 use crate::{
-    Args, Arguments, Error, Object, Ref, Result, cbor, crank,
+    Args, Arguments, Error, Object, Ref, Result, Sendable, cbor, crank,
+    data::Claim,
     history::{self, Head, History, Stop},
     schema::{self, MapField, Type},
     stored,
@@ -89,6 +90,7 @@ pub struct Restart {
 
 impl Restart {
     pub fn new(method: &'static str, args: impl Arguments) -> Self {
+        args.assert_claim(Claim::ReadsBack);
         Self { method, args: cbor::encode_as(cbor::Form::Exact, args.as_list()) }
     }
 }
@@ -97,7 +99,8 @@ impl Restart {
 pub struct Reply(ValueBuf);
 
 impl Reply {
-    pub fn new(value: &impl Serialize) -> Self {
+    pub fn new(value: &impl Sendable) -> Self {
+        value.assert_claim(Claim::Arrives);
         Self(cbor::encode(value))
     }
 }

@@ -112,7 +112,7 @@ fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
         Limit::After(span) => Some(clock::end_of(span).into()),
     };
     history::with(|history| {
-        history.tables.assert_none();
+        history.assert_replayable();
         history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline });
     });
     Poll::Pending

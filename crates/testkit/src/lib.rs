@@ -140,6 +140,11 @@ impl World {
         Remote { world: self, reference }
     }
 
+    /// The fuel that built modules have burnt so far.
+    pub fn fuel(&self) -> u64 {
+        self.network().programs.fuel.get()
+    }
+
     /// Every line that vats have logged, as `vat: text`.
     pub fn logs(&self) -> Vec<String> {
         self.network().logs.clone()

@@ -3,7 +3,7 @@
 use std::{
     alloc::System,
     any::TypeId,
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
     panic::{self, AssertUnwindSafe},
     rc::Rc,
@@ -55,6 +55,7 @@ impl Program for &[u8] {
 pub struct Programs {
     natives: Rc<RefCell<Vec<(TypeId, Native)>>>,
     make_vm: Option<MakeVm>,
+    pub(crate) fuel: Rc<Cell<u64>>,
 }
 
 impl Programs {
@@ -64,7 +65,12 @@ impl Programs {
 
     pub(crate) fn vm(&self) -> Box<dyn Vm> {
         let modules = self.make_vm.as_ref().map(|make| make());
-        Box::new(NativeVm { natives: self.natives.clone(), loaded: BTreeMap::new(), modules })
+        Box::new(NativeVm {
+            natives: self.natives.clone(),
+            loaded: BTreeMap::new(),
+            modules,
+            fuel: self.fuel.clone(),
+        })
     }
 }
 
@@ -72,6 +78,7 @@ struct NativeVm {
     natives: Rc<RefCell<Vec<(TypeId, Native)>>>,
     loaded: BTreeMap<CodeId, Native>,
     modules: Option<Box<dyn Vm>>,
+    fuel: Rc<Cell<u64>>,
 }
 
 impl Vm for NativeVm {
@@ -89,7 +96,12 @@ impl Vm for NativeVm {
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         match self.loaded.get(&code) {
             Some(native) => (trapping(|| native(delivery, host)), FUEL),
-            None => self.modules.as_mut().expect("the module was loaded").run(code, fuel, delivery, host),
+            None => {
+                let (end, used) =
+                    self.modules.as_mut().expect("the module was loaded").run(code, fuel, delivery, host);
+                self.fuel.update(|sum| sum + used);
+                (end, used)
+            }
         }
     }
 }

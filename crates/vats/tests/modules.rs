@@ -32,10 +32,27 @@ fn a_closure_leaves_no_trace_in_its_method() {
 }
 
 #[test]
-#[should_panic = "OutOfFuel"]
-fn known_issue_a_loop_of_steps_costs_the_square_of_its_list() {
-    let payments = vec![("x".repeat(100), 1); 10_000];
-    assert_eq!(replays(&world()).call("add_each", (payments,)).wait(), Ok(10_000));
+fn a_method_that_waits_no_more_may_share_caches_with_its_closures() {
+    let numbers = Vec::from_iter(0..40_u64);
+    assert_eq!(replays(&world()).call("share_caches", ()).wait(), Ok((numbers.clone(), numbers)));
+}
+
+#[test]
+fn a_step_does_not_pay_for_its_methods_arguments_or_variables() {
+    let world = world();
+    let replays = replays(&world);
+    let payments = |count| vec![("x".repeat(100), 1); count];
+    assert_eq!(replays.call("add_each", (payments(10_000),)).wait(), Ok(10_000));
+
+    let fuel = |items, steps: u64| {
+        let before = world.fuel();
+        assert_eq!(replays.call("add_first", (payments(items), steps)).wait(), Ok(2 * steps));
+        world.fuel() - before
+    };
+    // A method's first long crank is begun twice.
+    fuel(10_000, 1);
+    let for_a_step = (fuel(10_000, 200) - fuel(10_000, 100)) / 100;
+    assert!(for_a_step < 5000, "{for_a_step}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Keeps code that a replay will skip from leaving a trace in the code that it will run again.
 //!
 //! A method's memory is its future, its stack, and each block that was allocated while it [owned](own) the heap.
-//! [`sealed`] compares all of that before and after a step, and in a module it also undoes what the step did to
+//! [`sealed`] compares all of that before and after a step, and if it is unchanged, a module also undoes what the step did to
 //! statics. No type can promise as much: a borrowed atomic or lock has every auto trait.
 
 #[cfg_attr(target_arch = "wasm32", path = "module.rs")]
@@ -116,16 +116,16 @@ pub fn run_method<F>(mut future: Pin<&mut F>, mut poll: impl FnMut(Pin<&mut F>))
     });
 }
 
-/// Runs a step, and gives `None` if that changed the method's memory. `kept` is a static whose changes stay.
-pub fn sealed<R>(kept: Extent, step: &dyn Fn() -> R) -> Option<R> {
+/// Runs a step, and says whether the method's memory is unchanged. `kept` is a static whose changes stay.
+pub fn sealed<R>(kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
     let (future, top) = METHOD.with(|method| (method.future.get(), method.stack_top.get()));
     let mut outcome = None;
     beneath(&mut |bottom| {
         // An argument's default may take a step before the method has any variables.
         let frames = if top == 0 { [Extent(bottom, 0); 2] } else { [future, Extent(bottom, top - bottom)] };
-        outcome = memory::sealed(&frames, kept, step);
+        outcome = Some(memory::sealed(&frames, kept, step));
     });
-    outcome
+    outcome.expect("the step has run")
 }
 
 /// An allocator that knows which blocks are a method's. Without it, only the method's frames are compared.

@@ -14,8 +14,12 @@ unsafe extern "C" {
     static __heap_base: u8;
 }
 
-/// A bit for each grain of the heap. Blocks begin at grains.
-pub struct Blocks(Vec<u64>);
+pub struct Blocks {
+    /// One for each grain of the heap. Blocks begin at grains.
+    bits: Vec<u64>,
+    /// A block that is freed may keep its bytes, so a seal compares this count too.
+    freed: u32,
+}
 
 /// The first grain, and how many there are.
 #[inline(always)]
@@ -24,13 +28,13 @@ fn grains(Extent(at, bytes): Extent) -> (usize, usize) {
 }
 
 impl Blocks {
-    pub const NONE: Self = Self(Vec::new());
+    pub const NONE: Self = Self { bits: Vec::new(), freed: 0 };
 
     #[inline(always)]
     fn flip(&mut self, (mut first, mut count): (usize, usize)) {
         while count != 0 {
             let bits = count.min(64 - first % 64);
-            self.0[first / 64] ^= u64::MAX.wrapping_shr((bits as u32).wrapping_neg()) << (first % 64);
+            self.bits[first / 64] ^= u64::MAX.wrapping_shr((bits as u32).wrapping_neg()) << (first % 64);
             (first, count) = (first.wrapping_add(bits), count.wrapping_sub(bits));
         }
     }
@@ -39,8 +43,8 @@ impl Blocks {
     pub fn add(&mut self, block: Extent) {
         let (first, count) = grains(block);
         let last_word = first.wrapping_add(count) / 64;
-        if last_word >= self.0.len() {
-            self.0.resize(last_word + 8, 0);
+        if last_word >= self.bits.len() {
+            self.bits.resize(last_word + 2, 0);
         }
         self.flip((first, count));
     }
@@ -48,28 +52,28 @@ impl Blocks {
     #[inline(always)]
     pub fn remove(&mut self, block: Extent) -> bool {
         let (first, count) = grains(block);
-        let is_owned = self.0.get(first / 64).is_some_and(|word| word >> (first % 64) & 1 == 1);
+        let is_owned = self.bits.get(first / 64).is_some_and(|word| word >> (first % 64) & 1 == 1);
         if is_owned {
+            self.freed = self.freed.wrapping_add(1);
             self.flip((first, count));
         }
         is_owned
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.bits.clear();
     }
 }
 
-fn seal(frames: &[Extent; 2]) {
+fn seal(frames: &[Extent; 3], bits: &[u64]) {
     let (start, end) = (&raw const __global_base as usize, &raw const __data_end as usize);
-    let heap = &raw const __heap_base as usize;
-    with_blocks(|blocks| imports::seal(&Extent(start, end - start), frames, heap, &span(&blocks.0)));
+    imports::seal(&Extent(start, end - start), frames, &raw const __heap_base as usize, &span(bits));
 }
 
 fn unseal(kept: Extent) -> bool {
     let kept = [kept, METHOD.with(Extent::of), Extent::of(&heap::HEAP)];
     // SAFETY: the statics become what they were at the seal, when the same frames ran. Any block that they then pointed
-    // to was a method's, so if one has been freed or changed, the caller is told, and traps.
+    // to was a method's, so if one has been freed or changed, they are left as they are.
     unsafe { imports::unseal(&kept) == 1 }
 }
 
@@ -77,12 +81,11 @@ pub fn begin(is_first: bool, kept: Extent) {
     if !is_first {
         unseal(kept);
     }
-    seal(&[Extent(0, 0); 2]);
+    seal(&[Extent(0, 0); 3], &[]);
 }
 
 #[inline(always)]
-pub fn sealed<R>(frames: &[Extent; 2], kept: Extent, step: &dyn Fn() -> R) -> Option<R> {
-    seal(frames);
-    let result = step();
-    unseal(kept).then_some(result)
+pub fn sealed<R>(&[future, stack]: &[Extent; 2], kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
+    with_blocks(|blocks| seal(&[future, stack, Extent::of(&blocks.freed)], &blocks.bits));
+    (step(), unseal(kept))
 }

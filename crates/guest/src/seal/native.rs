@@ -39,8 +39,8 @@ impl Blocks {
 
 pub fn begin(_is_first: bool, _kept: Extent) {}
 
-pub fn sealed<R>(frames: &[Extent], _kept: Extent, step: &dyn Fn() -> R) -> Option<R> {
+pub fn sealed<R>(frames: &[Extent], _kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
     let before = with_blocks(|blocks| blocks.copy_with(frames));
     let result = step();
-    with_blocks(|blocks| blocks.copy_with(frames) == before).then_some(result)
+    (result, with_blocks(|blocks| blocks.copy_with(frames) == before))
 }

@@ -2,12 +2,13 @@
 //!
 //! A write whose card is `c` lies within `c * CARD_BYTES .. (c + 1) * CARD_BYTES + SPILL_BYTES`. Most writes are near
 //! an earlier one through the same local, such as a function's frame or a struct. A mark is left out if the same card
-//! has been marked on every path to the write, and the local has not been set since.
+//! has been marked on every path to the write, and the local has not been set since. A [seal](crate::seals) clears the heap's
+//! cards, so only the marks of statics and of the function's frame are trusted after a call.
 
 use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 use wasmparser::{ContType, FrameKind, FuncType, ModuleArity, Operator, RefType, SubType};
 
-use super::{CARDS, Effect, Outline, Scratch, Step, depths};
+use super::{CALLS, CARDS, Effect, Outline, Scratch, Step, depths, is_call};
 
 const CARD_SHIFT: u32 = 9;
 pub const CARD_BYTES: usize = 1 << CARD_SHIFT;
@@ -51,6 +52,8 @@ pub struct Barrier<'a> {
     outline: &'a Outline,
     scratch: Scratch,
     marks: Marks,
+    /// The local whose value was given to a global, which in Rust's code is the stack pointer.
+    stack: Option<u32>,
     frames: Vec<Frame>,
     /// The top of the operand stack. Nothing is known of what lies below.
     operands: Vec<Option<Sum>>,
@@ -62,6 +65,7 @@ impl<'a> Barrier<'a> {
             outline,
             scratch,
             marks: Some(Vec::new()),
+            stack: None,
             frames: vec![Frame::default()],
             operands: Vec::new(),
         }
@@ -139,6 +143,9 @@ impl<'a> Barrier<'a> {
             Loop { .. } => {
                 let outline = self.outline;
                 self.forget_marks(|local| outline.sets(step.place, local));
+                if outline.sets(step.place, CALLS) {
+                    self.forget_heap();
+                }
                 self.frames.push(Frame { is_loop: true, ..Frame::default() });
             }
             Else => {
@@ -152,6 +159,8 @@ impl<'a> Barrier<'a> {
             }
             Br { relative_depth } | BrIf { relative_depth } => self.branch(*relative_depth),
             BrTable { targets } => depths(targets).for_each(|depth| self.branch(depth)),
+            GlobalSet { .. } if let Some(Sum(local, 0)) = self.operand(0) => self.stack = local,
+            operator if is_call(operator) => self.forget_heap(),
             _ => {}
         }
         if matches!(step.operator, Br { .. } | BrTable { .. } | Return | Unreachable) {
@@ -159,12 +168,17 @@ impl<'a> Barrier<'a> {
         }
     }
 
-    /// What was known at the start of a loop stays true, since a card stays marked for the rest of the crank.
+    /// What was known at the start of a loop stays true, since all that the loop could undo was forgotten there.
     fn branch(&mut self, depth: u32) {
         let frame = self.frames.iter_mut().nth_back(depth as usize).expect("the module is valid");
         if !frame.is_loop {
             merge(&mut frame.at_end, &self.marks);
         }
+    }
+
+    fn forget_heap(&mut self) {
+        let stack = self.stack;
+        self.forget_marks(|local| Some(local) != stack);
     }
 
     fn forget_marks(&mut self, is_set: impl Fn(u32) -> bool) {
@@ -182,6 +196,7 @@ impl<'a> Barrier<'a> {
         use Operator::*;
         if let LocalSet { local_index } | LocalTee { local_index } = *operator {
             self.forget_marks(|local| local == local_index);
+            self.stack.take_if(|stack| *stack == local_index);
             for operand in &mut self.operands {
                 operand.take_if(|sum| sum.0 == Some(local_index));
             }

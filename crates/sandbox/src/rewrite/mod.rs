@@ -352,6 +352,7 @@ impl Outline {
                 Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
                     outline.sets.push((local_index, place));
                 }
+                operator if is_call(&operator) => outline.sets.push((CALLS, place)),
                 _ => {}
             }
         }
@@ -364,6 +365,13 @@ impl Outline {
         let next = self.sets.get(self.sets.partition_point(|&set| set < (local, start)));
         next.is_some_and(|&set| set < (local, self.blocks[&start].end))
     }
+}
+
+/// In an outline, each call sets this local, which no function has.
+const CALLS: u32 = u32::MAX;
+
+fn is_call(operator: &Operator<'_>) -> bool {
+    matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. })
 }
 
 fn depths<'a>(table: &'a wasmparser::BrTable<'_>) -> impl Iterator<Item = u32> + 'a {

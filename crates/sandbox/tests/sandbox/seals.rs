@@ -4,9 +4,9 @@ use vatkeep_abi::End;
 
 use crate::support::Vat;
 
-/// The statics are at 512, the frames at 520, the bits at 536 and what is kept at 544. All are empty until stored to.
-const SEAL: &str = "(call $seal (i32.const 512) (i32.const 520) (i32.const 0x40000000) (i32.const 536))";
-const UNSEAL: &str = "(drop (call $unseal (i32.const 544)))";
+/// The statics are at 512, the frames at 520, the bits at 544 and what is kept at 552. All are empty until stored to.
+const SEAL: &str = "(call $seal (i32.const 512) (i32.const 520) (i32.const 0x40000000) (i32.const 544))";
+const UNSEAL: &str = "(drop (call $unseal (i32.const 552)))";
 
 fn extent(at: u32, start: u32, bytes: u32) -> String {
     format!("(i64.store (i32.const {at}) (i64.const {}))", u64::from(bytes) << 32 | u64::from(start))
@@ -20,9 +20,9 @@ fn a_seal_that_is_outside_memory_or_out_of_turn_traps() {
         SEAL.repeat(2),
         extent(512, u32::MAX, u32::MAX),
         extent(520, 1, 1 << 30),
-        extent(536, 536, 1),
-        extent(536, 0, u32::MAX),
-        extent(544, 1 << 30, 1),
+        extent(544, 544, 1),
+        extent(544, 0, u32::MAX),
+        extent(552, 1 << 30, 1),
         whole(520) + &whole(528),
     ] {
         let (end, _) = Vat::new("", &format!("{before} {SEAL} {UNSEAL}")).run(0);
@@ -32,7 +32,7 @@ fn a_seal_that_is_outside_memory_or_out_of_turn_traps() {
 
 #[test]
 fn statics_are_put_back_and_no_seal_reaches_the_next_crank() {
-    let (statics, kept) = (extent(512, 4096, 8192), extent(544, 4098, 1));
+    let (statics, kept) = (extent(512, 4096, 8192), extent(552, 4098, 1));
     let mut vat = Vat::new(
         r#"(data (i32.const 4096) "abcd")"#,
         &format!(
@@ -42,4 +42,27 @@ fn statics_are_put_back_and_no_seal_reaches_the_next_crank() {
         ),
     );
     assert_eq!([vat.returned(0), vat.returned(0)], [b".Ab.d"; 2]);
+}
+
+#[test]
+fn only_a_change_within_a_seal_counts_and_the_heap_is_reset() {
+    // One word of bits, at 600, owns the first grain of a heap at 8192.
+    let bits = extent(544, 600, 1) + "(i64.store (i32.const 600) (i64.const 1))";
+    let seal = SEAL.replace("0x40000000", "8192");
+    let store = |offset, byte| format!("(i32.store8 offset={offset} (local.get 0) (i32.const {byte}))");
+    let step = |nth: u32, offset| {
+        let (before, within) = (store(0, nth + 1), store(offset, 9));
+        format!(
+            "{before} {seal} {within} (i32.store8 offset={nth} (i32.const 701) (call $unseal (i32.const 552)))"
+        )
+    };
+    let steps = step(0, 16) + &step(1, 16) + &step(2, 15) + &seal;
+    let mut vat = Vat::new(
+        "",
+        &format!(
+            "{bits} (local.set 0 (i32.const 8192)) (i32.store8 (i32.const 700) (i32.load8_u (local.get 0)))
+             {steps} (call $finish (i32.const 700) (i32.const 4))"
+        ),
+    );
+    assert_eq!([vat.returned(0), vat.returned(0)], [[0, 1, 1, 0]; 2]);
 }

@@ -36,7 +36,7 @@ use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
-pub(crate) use read_back::{assert_arrives, assert_reads_back, try_alone};
+pub(crate) use read_back::{assert_arrives, assert_reads_back, differ_only_by_nan, try_alone};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;

@@ -62,15 +62,26 @@ fn compare_carefully<T: Codec>(written: Value<'_>, is_same: &dyn Fn(&T) -> bool)
 /// Outside a crank the sender is a client, whose message is just what it writes.
 #[inline(never)]
 fn arrives<T: Codec>(value: &T, is_same: impl Fn(&T, &T) -> bool) -> bool {
-    !crank::is_running()
-        || with_encoded(Form::Plain, value, |written| {
-            let mut decoder = Decoder::new(written.body);
-            let copy = quietly(|| decoder.read::<T>(written.refs)).ok();
-            let has_asked = !decoder.into_skipped().is_empty();
-            let is_misread = has_asked && copy.as_ref().is_some_and(|copy| !is_same(value, copy));
-            crank::discard(copy);
-            !is_misread
-        })
+    !crank::is_running() || !is_copy_by_asking(value, |copy| !is_same(value, copy))
+}
+
+/// Whether the value's reader asks what comes next, and makes a copy that passes `test`.
+fn is_copy_by_asking<T: Codec>(value: &T, test: impl FnOnce(&T) -> bool) -> bool {
+    with_encoded(Form::Plain, value, |written| {
+        let mut decoder = Decoder::new(written.body);
+        let copy = quietly(|| decoder.read::<T>(written.refs)).ok();
+        let passes = !decoder.into_skipped().is_empty() && copy.as_ref().is_some_and(test);
+        crank::discard(copy);
+        passes
+    })
+}
+
+/// A value with a NaN in it equals nothing. Its copy stands for it if the two are written alike, and there was no variant to mistake.
+#[cold]
+#[inline(never)]
+pub(crate) fn differ_only_by_nan<T: Codec + PartialEq>(value: &T, copy: &T) -> bool {
+    let written = |value| encode_as::<T>(Form::Exact, value);
+    value.ne(value) && copy.ne(copy) && written(value) == written(copy) && !is_copy_by_asking(value, |_| true)
 }
 
 pub(crate) fn assert_arrives<T: Codec>(value: &T, is_same: impl Fn(&T, &T) -> bool) {

@@ -33,10 +33,12 @@
 //! # }
 //! ```
 
+mod sendable;
 mod standard;
 
 use std::marker::PhantomData;
 
+pub use sendable::{AsWritten, Sendable, assert_claim};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::cbor;
@@ -79,7 +81,7 @@ pub struct Judged<T: ?Sized>(pub PhantomData<T>);
 
 pub struct AsData;
 pub struct ByEquality;
-/// For a type that cannot be read as itself, such as a result that is only for clients.
+/// For a type that cannot be read as itself, such as a result that borrows.
 pub struct Unread;
 
 pub trait Judge {
@@ -122,26 +124,24 @@ impl AsData {
 
     #[inline(always)]
     pub fn assert_arrives<T: Data>(&self, value: &T) {
-        if !value.proves(Claim::Arrives) {
-            cbor::assert_arrives(value, T::is_same);
-        }
+        assert_claim(value, Claim::Arrives);
     }
 }
 
 impl ByEquality {
     #[inline(always)]
-    pub fn is_same<T: PartialEq>(&self, value: &T, copy: &T) -> bool {
-        value == copy
+    pub fn is_same<T: Codec + PartialEq>(&self, value: &T, copy: &T) -> bool {
+        value == copy || cbor::differ_only_by_nan(value, copy)
     }
 
     #[inline(always)]
     pub fn proves<T: Codec + PartialEq>(&self, value: &T, claim: Claim) -> bool {
-        cbor::try_alone(value, claim, T::eq)
+        cbor::try_alone(value, claim, |value, copy| self.is_same(value, copy))
     }
 
     #[inline(always)]
     pub fn assert_arrives<T: Codec + PartialEq>(&self, value: &T) {
-        cbor::assert_arrives(value, T::eq);
+        cbor::assert_arrives(value, |value, copy| self.is_same(value, copy));
     }
 }
 
@@ -158,5 +158,7 @@ impl Unread {
     }
 
     #[inline(always)]
-    pub fn assert_arrives<T: ?Sized>(&self, _: &T) {}
+    pub fn assert_arrives<T: Sendable + ?Sized>(&self, value: &T) {
+        value.assert_claim(Claim::Arrives);
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::{
     places::{Place, Role, parts_of},
+    probe::Inside,
     sdk4,
     shape::{MADE, SET},
 };
@@ -203,6 +204,16 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
     new.iter().enumerate().filter(|(_, place)| place.is_untagged()).filter_map(complain).collect()
 }
 
+/// The first place that may be stored, and that nothing shows to be free of untagged enums.
+pub(super) fn unproven<'a>(
+    stored: &Index<'_>,
+    mut places: impl Iterator<Item = &'a Place>,
+) -> Option<&'a Place> {
+    places.find(|place| {
+        stored.get(&place.path).is_some() && place.inside.is_some_and(|look| look() != Inside::Tagged)
+    })
+}
+
 /// The first place at which a value could not be read back, or be shown to be the same.
 pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option<Complaint> {
     let complain = |place: &Place| {
@@ -210,7 +221,7 @@ pub(super) fn unsound<'a>(mut places: impl Iterator<Item = &'a Place>) -> Option
             "u128" | "i128" if place.is_copied && !place.path.contains(MADE) => {
                 "which serde cannot read within a tagged, untagged or flattened type"
             }
-            _ if place.is_written && place.hides_variants.is_some_and(|search| search()) => {
+            _ if place.is_written && place.inside.is_some_and(|look| look() == Inside::Untagged) => {
                 "and has an untagged enum that could be read as another variant unseen. Make it, and each type around it, a \
                  #[record]. In that upgrade, or if no two of its variants are ever written alike, list the place in `Vat::UNCHECKED`"
             }

@@ -96,6 +96,14 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
              records are to have the new one, list the place in `Vat::UNCHECKED`"
         );
     }
+    let checked = new.places().filter(|place| !is_among(&place.path, excused.stored));
+    if let Some(Place { path, kind, .. }) = compare::unproven(&old, checked) {
+        bail!(
+            "`{path}` is {kind}, and may have an untagged enum whose variants have moved. Once you have checked that it \
+             reads what the old code stored, list the place in `Vat::UNCHECKED`. If it is made of #[record]s, later \
+             upgrades are checked for you"
+        );
+    }
     let mut unsaved = String::new();
     for (path, meaning) in sdk4::unsaved(&old, &new).filter(|(path, _)| !is_among(path, excused.stored)) {
         unsaved += &format!(", `{path}` ({meaning})");

@@ -8,6 +8,7 @@
 use super::{
     defaults::{self, Filler},
     is_within,
+    probe::Inside,
     shape::{MADE, MapField, Part, SET, Shape, TUPLE, Type, UNREAD, Usage},
 };
 use crate::vat::Class;
@@ -39,8 +40,8 @@ pub(super) struct Place {
     pub meaning: Option<String>,
     /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
     pub is_copied: bool,
-    /// Whether it has an untagged enum that is no `#[record]`. Asking runs the type's own code. This is not stored.
-    pub hides_variants: Option<fn() -> bool>,
+    /// For a type that is no `#[record]`. Asking runs the type's own code. This is not stored.
+    pub inside: Option<fn() -> Inside>,
     /// Its author has stated its name. This is not stored.
     pub is_stated: bool,
     /// The paths, from this, of parts under `#[cfg]`, and whether only tests have each. This is not stored.
@@ -297,8 +298,8 @@ impl Lister {
                 }
                 Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),
                 Shape::Of(kind, parts) => break (kind.to_owned(), parts),
-                Shape::Opaque(name, bytes, hides_variants) => {
-                    place.hides_variants = hides_variants;
+                Shape::Opaque(name, bytes, inside) => {
+                    place.inside = Some(inside);
                     let name = without_modules(name);
                     break (format!("{name} ({bytes} bytes, {NO_RECORD}"), Vec::new());
                 }

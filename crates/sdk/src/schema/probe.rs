@@ -1,8 +1,8 @@
-//! Finds an untagged enum in a type that does not describe itself.
+//! Proves that a type which does not describe itself has no untagged enum.
 //!
 //! Such an enum writes nothing of its variant, and the schema cannot list them, so an upgrade that reordered them would
-//! pass. But the enum shows itself to a reader, by asking for serde's copy of whatever comes.
-//! So the type is read from nothing, once for each way into it.
+//! pass. The type is read from nothing, once for each way into it. The proof holds only if every part was reached, and was
+//! asked for by a reader that serde wrote. Anything else, known or not, leaves the type [`Inside::Unseen`].
 
 use std::any::type_name;
 
@@ -14,8 +14,16 @@ use serde::{
 
 use crate::cbor::{self, Error};
 
-/// A type with more ways into it is searched only so far.
 const MOST_WAYS: usize = 1000;
+
+/// What is known of a type's parts, from the best to the worst.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Inside {
+    #[default]
+    Tagged,
+    Unseen,
+    Untagged,
+}
 
 #[derive(Default)]
 struct Probe {
@@ -24,25 +32,34 @@ struct Probe {
     turns: usize,
     /// The visitors on this way. Meeting one again ends it, since a type may be within itself.
     met: Vec<&'static str>,
-    has_found: bool,
+    inside: Inside,
 }
 
-pub(super) fn has_untagged_enum<T: DeserializeOwned>() -> bool {
-    search(|probe| _ = T::deserialize(probe))
+pub(super) fn look_inside<T: DeserializeOwned>() -> Inside {
+    walk(|probe| _ = T::deserialize(probe))
 }
 
-fn search(read: fn(&mut Probe)) -> bool {
+fn walk(read: fn(&mut Probe)) -> Inside {
     let mut probe = Probe::default();
     for _ in 0..MOST_WAYS {
         (probe.turns, probe.met) = (0, Vec::new());
         cbor::quietly(|| read(&mut probe));
         while probe.way.pop_if(|(nth, count)| *nth + 1 >= *count).is_some() {}
         match probe.way.last_mut() {
-            Some((nth, _)) if !probe.has_found => *nth += 1,
-            _ => break,
+            Some((nth, _)) if probe.inside != Inside::Untagged => *nth += 1,
+            _ => return probe.inside,
         }
     }
-    probe.has_found
+    probe.inside.max(Inside::Unseen)
+}
+
+/// Whether serde derived this visitor, or has it for a standard type. Such a one reads the same parts whatever their values.
+fn is_serdes<V>() -> bool {
+    let name = type_name::<V>().trim_start_matches('<');
+    match name.split_once('<').map_or(name, |(path, _)| path) {
+        path if path.starts_with("serde") && path.contains("::de::impls::") => true,
+        path => path.ends_with("::_::") && name.contains("::__Visitor"),
+    }
 }
 
 /// Whether this is serde's visitor that copies any value.
@@ -55,20 +72,31 @@ fn dead_end() -> Error {
 }
 
 impl Probe {
+    fn lose_sight_if(&mut self, is_lost: bool) {
+        if is_lost {
+            self.inside = self.inside.max(Inside::Unseen);
+        }
+    }
+
+    /// Which of so many ways to take here.
+    fn turn(&mut self, count: usize) -> usize {
+        if self.turns == self.way.len() {
+            self.way.push((0, count));
+        }
+        self.turns += 1;
+        self.way[self.turns - 1].0
+    }
+
     fn enter<V>(&mut self, count: usize) -> Result<Parts<'_>, Error> {
         if self.met.contains(&type_name::<V>()) {
             return Err(dead_end());
         }
         self.met.push(type_name::<V>());
-        Ok(Parts { probe: self, left: count, name: None })
+        Ok(Parts { probe: self, left: count, name: None, is_serdes: is_serdes::<V>() })
     }
 
     fn enter_one_of<V>(&mut self, names: &[&'static str]) -> Result<Parts<'_>, Error> {
-        if self.turns == self.way.len() {
-            self.way.push((0, names.len()));
-        }
-        let name = *names.get(self.way[self.turns].0).ok_or_else(dead_end)?;
-        self.turns += 1;
+        let name = *names.get(self.turn(names.len())).ok_or_else(dead_end)?;
         self.enter::<V>(1).map(|parts| Parts { name: Some(name), ..parts })
     }
 }
@@ -92,18 +120,28 @@ impl<'de> Deserializer<'de> for &mut Probe {
         deserialize_bool => visit_bool(true);
     }
 
-    forward_to_deserialize_any!(unit unit_struct identifier ignored_any);
+    forward_to_deserialize_any!(unit unit_struct identifier);
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
-        self.has_found |= is_copier::<V>();
-        Err(dead_end())
+    /// A visitor that looks into neither a list nor a map has no parts.
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if is_copier::<V>() {
+            self.inside = Inside::Untagged;
+            return Err(dead_end());
+        }
+        if self.turn(2) == 0 { self.deserialize_seq(visitor) } else { self.deserialize_map(visitor) }
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_unit()
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.lose_sight_if(!is_serdes::<V>());
         visitor.visit_some(self)
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
+        self.lose_sight_if(!is_serdes::<V>());
         visitor.visit_newtype_struct(self.enter::<V>(1)?.probe)
     }
 
@@ -130,10 +168,13 @@ impl<'de> Deserializer<'de> for &mut Probe {
 
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         names: &[&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if name == vatkeep_abi::REF_KEY {
+            return Err(dead_end());
+        }
         visitor.visit_map(self.enter_one_of::<V>(names)?)
     }
 
@@ -152,18 +193,25 @@ struct Parts<'a> {
     probe: &'a mut Probe,
     left: usize,
     name: Option<&'static str>,
+    is_serdes: bool,
 }
 
 impl<'de> de::SeqAccess<'de> for Parts<'_> {
     type Error = Error;
 
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
+        if !self.is_serdes {
+            self.probe.lose_sight_if(true);
+            return Err(dead_end());
+        }
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
-        match self.name {
-            Some(name) => seed.deserialize(name.into_deserializer()).map(Some),
-            None => seed.deserialize(&mut *self.probe).map(Some),
-        }
+        let item = match self.name {
+            Some(name) => seed.deserialize(name.into_deserializer()),
+            None => seed.deserialize(&mut *self.probe),
+        };
+        self.probe.lose_sight_if(item.is_err() && left > 0);
+        item.map(Some)
     }
 }
 
@@ -171,11 +219,12 @@ impl<'de> de::MapAccess<'de> for Parts<'_> {
     type Error = Error;
 
     fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Error> {
-        de::SeqAccess::next_element_seed(self, seed)
+        de::SeqAccess::next_element_seed(self, seed).inspect_err(|_| self.probe.lose_sight_if(true))
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        // A flattened or adjacently tagged type asks for the copy itself, and is no untagged enum.
+        // A flattened or tagged type asks for the copy itself, and is no untagged enum.
+        self.probe.lose_sight_if(is_copier::<V>());
         if is_copier::<V>() { Err(dead_end()) } else { seed.deserialize(&mut *self.probe) }
     }
 }
@@ -201,7 +250,7 @@ impl<'de> de::VariantAccess<'de> for Parts<'_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, len: usize, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_seq(Parts { probe: self.probe, left: len, name: None })
+        visitor.visit_seq(Parts { left: len, name: None, ..self })
     }
 
     fn struct_variant<V: Visitor<'de>>(

@@ -5,7 +5,10 @@ use std::{
     marker::PhantomData,
 };
 
-use super::{defaults::Filler, probe};
+use super::{
+    defaults::Filler,
+    probe::{self, Inside},
+};
 use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time, data::Codec};
 
 /// A type, described only when asked, since one may contain itself.
@@ -21,8 +24,8 @@ pub enum Shape {
     Default(Filler, Type),
     /// Stored as the other type is, but not to be taken for it.
     Meaning(&'static str, Box<Shape>),
-    /// A type that does not describe itself: its name, its size, and how to search it for an untagged enum.
-    Opaque(&'static str, usize, Option<fn() -> bool>),
+    /// A type that does not describe itself: its name, its size, and how to look inside it.
+    Opaque(&'static str, usize, fn() -> Inside),
     /// A [`Map`]'s key and value.
     Map(Type, Type),
     Record {
@@ -135,13 +138,13 @@ pub trait DescribeHeld {
 
 impl<T> DescribeHeld for Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), None)
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), || Inside::Unseen)
     }
 }
 
 impl<T: Codec> DescribeHeld for &Held<T> {
     fn shape(&self) -> Shape {
-        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), Some(probe::has_untagged_enum::<T>))
+        Shape::Opaque(std::any::type_name::<T>(), size_of::<T>(), probe::look_inside::<T>)
     }
 }
 

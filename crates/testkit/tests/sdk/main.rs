@@ -15,7 +15,7 @@ mod plain;
 mod renames;
 mod replay;
 mod schemas;
-mod unchecked;
 mod upgrades;
 mod values;
+mod variants;
 mod waiting;

@@ -350,8 +350,7 @@ fn nor_can_a_closure_that_no_macro_sees() {
 }
 
 #[test]
-#[should_panic = "changed a variable of its method"]
-fn known_issue_a_closure_that_fills_a_harmless_cache_traps() {
+fn a_closure_may_fill_a_cache_of_a_method_that_waits_no_more() {
     let world = World::new();
     assert_eq!(wallet(&world).fill_cache().wait(), Ok(5));
 }

@@ -58,6 +58,12 @@ impl Till {
             "methods" => _ = order("add", "any").map(|method| made.notify().call::<()>(method, (1,))),
             "reads" => _ = order(given, made).map(|till| till.read(|till| till.cash)),
             "objects" => _ = order(1, 2).map(|cash| Ref::new(Self { cash })),
+            "captures" => _ = order(1, 2).map(|cash| made.update(|till| till.cash = cash)),
+            "fields" => {
+                let kept = (order(1, 2), || "no data", String::new());
+                drop(kept.2);
+                made.update(move |till| assert!(till.add(kept.0[0]) > 0, "{}", (kept.1)()));
+            }
             "joins" => _ = join_all(&order(promises[0], promises[1])).await,
             other => bail!("no such swap as {other}"),
         }
@@ -71,7 +77,8 @@ fn a_replay_that_only_swaps_two_steps_traps_and_can_be_retried() {
     let world = World::new();
     let [kernel] = world.kernels();
     let till = world.deploy::<Till>(kernel, "till", run, ());
-    let swaps = ["targets", "arguments", "references", "methods", "reads", "objects", "joins"];
+    let swaps =
+        ["targets", "arguments", "references", "methods", "reads", "objects", "captures", "fields", "joins"];
     for (counted, swap) in (0..).zip(swaps) {
         let counting = till.count(swap);
         world.run();

@@ -36,6 +36,7 @@ impl Replays {
             "static's list" => in_a_step(this, || *NOTES.lock().unwrap() = Vec::new()),
             _ => in_a_step(this, || assert_eq!(*shared.clone().lock().unwrap(), count.load(Relaxed))),
         }
+        sleep(Duration::ZERO).await;
         std::hint::black_box((&count, &shared, &counts));
     }
 
@@ -50,6 +51,27 @@ impl Replays {
         let first_seen = this.read(|_| seen + TABLE[0]);
         sleep(Duration::ZERO).await;
         (first_seen, seen)
+    }
+
+    /// The method and its closures share two caches, as they would those of regular expressions.
+    pub async fn share_caches(this: Ref<Self>) -> (Vec<u64>, Vec<u64>) {
+        sleep(Duration::ZERO).await;
+        let own = Mutex::new(Vec::new());
+        let note = |number| [&own, &NOTES].iter().for_each(|notes| notes.lock().unwrap().push(number));
+        for number in (0..40).step_by(2) {
+            note(number);
+            in_a_step(this, || note(number + 1));
+        }
+        (own.into_inner().unwrap(), NOTES.lock().unwrap().clone())
+    }
+
+    /// Each step names a whole argument and a whole variable, and the method changes its heap between them.
+    pub async fn add_first(this: Ref<Self>, payments: Vec<(String, u64)>, count: usize) -> u64 {
+        let (copy, mut sum) = (payments.clone(), std::hint::black_box(Box::new(0)));
+        for nth in 0..count {
+            *sum += this.read(|_| payments[nth].1 + copy[nth].1);
+        }
+        *sum
     }
 
     pub async fn add_each(this: Ref<Self>, payments: Vec<(String, u64)>) -> u64 {

@@ -1,6 +1,6 @@
 //! Upgrades after which every record could be read, but some as another value.
 
-use vatkeep_sdk::{KeyBuf, KeyPart, KeyReader, MapKey};
+use vatkeep_sdk::{KeyBuf, KeyPart, KeyReader, MapKey, serde::de};
 
 use super::*;
 
@@ -258,10 +258,61 @@ fn an_unchecked_place_is_not_searched() {
 type Takings = Vec<(Ref<bare::Desk>, Sum)>;
 vat_beside!(takings, { takings: Option<Takings> });
 
+no_records! {
+    #[serde(tag = "kind")]
+    pub enum SumInside { Paid { sum: Sum } }
+
+    #[serde(tag = "kind", content = "sum")]
+    pub enum SumBeside { Paid(Sum) }
+
+    pub struct FlatSums { #[serde(flatten)] rest: BTreeMap<String, Sum> }
+
+    pub struct SumsByHost(BTreeMap<std::net::Ipv4Addr, Sum>);
+
+    pub enum Simple { Desk(Ref), Spans(Vec<Duration>), Named { name: Option<String>, next: Box<Simple> }, Pair(u8, Any) }
+}
+
+/// It reads a sum only after a 2.
+#[derive(Serialize, PartialEq)]
+#[serde(crate = "vatkeep_sdk::serde")]
+pub struct Counted(u8, Option<Sum>);
+
+impl<'de> Deserialize<'de> for Counted {
+    fn deserialize<D: de::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Items;
+        impl<'de> de::Visitor<'de> for Items {
+            type Value = Counted;
+
+            fn expecting(&self, _: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                Ok(())
+            }
+
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Counted, A::Error> {
+                let count = items.next_element()?.unwrap_or(0);
+                Ok(Counted(count, if count == 2 { items.next_element()? } else { None }))
+            }
+        }
+        from.deserialize_tuple(2, Items)
+    }
+}
+
+vat_beside!(sum_inside, { sum: Option<SumInside> });
+vat_beside!(sum_beside, { sum: Option<SumBeside> });
+vat_beside!(flat_sums, { sum: Option<FlatSums> });
+vat_beside!(sums_by_host, { sum: Option<SumsByHost> });
+vat_beside!(counted_sum, { sum: Option<Counted> });
+vat_beside!(vouched_sum, { sum: Option<SumInside> }; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1.sum"];);
+vat_beside!(simple, { simple: Option<Simple>, code: Option<Code> });
+
 #[test]
-#[should_panic = "it was not found"]
-fn known_issue_an_untagged_enum_after_a_reference_is_not_found() {
-    refusal(&[bare::run, takings::run], false).expect("it was not found");
+fn a_type_that_is_no_record_is_upgraded_only_if_all_of_it_is_seen_to_be_tagged() {
+    let unseen: [Run; _] =
+        [takings::run, sum_inside::run, sum_beside::run, flat_sums::run, sums_by_host::run, counted_sum::run];
+    for code in unseen {
+        assert_refused(&[bare::run, code, code], false, "may have an untagged enum");
+    }
+    assert_eq!(refusal(&[sum_inside::run, vouched_sum::run], false), None);
+    assert_eq!(refusal(&[simple::run, simple::run], false), None);
 }
 
 vat_beside!(charges, { #[serde(flatten)] charges: BTreeMap<String, u64> }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip"];);
