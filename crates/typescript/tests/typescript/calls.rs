@@ -19,7 +19,7 @@ fn a_settlement_is_whole_whenever_a_kernel_crashes_or_is_cut_off() {
         banks[1].ask("deposit", (1, 100));
         let settle = |id: &str, amount: i64| {
             let leg = |bank: usize, amount| Leg { bank: banks[bank].reference(), account: 1, amount };
-            escrow.call::<String>("settle", (id, [leg(0, amount), leg(1, -amount)]))
+            escrow.call::<String>("settle", (id, AsWritten([leg(0, amount), leg(1, -amount)])))
         };
         let (rent, yacht) = (settle("rent", 30), settle("yacht", 500));
         (0..steps).for_each(|_| _ = world.step());
@@ -150,11 +150,11 @@ fn a_grant_is_called_by_name_and_learns_its_caller() {
     let [office, other] = offices(&world, kernels);
     let address = other.ask("desk", (true,));
     assert_eq!(
-        [office.ask("visit", (&address,)), other.ask("who", ())],
+        [office.ask("visit", (AsWritten(&address),)), other.ask("who", ())],
         [json!(kernels[0].address_of("vat")), json!(null)]
     );
     other.ask("desk", (false,));
-    office.fails("visit", (&address,), Code::NoSuchObject, "");
+    office.fails("visit", (AsWritten(&address),), Code::NoSuchObject, "");
 }
 
 #[test]

@@ -11,8 +11,8 @@ use std::sync::LazyLock;
 
 use serde_json::Value;
 use vatkeep_sandbox::{Compiler, Sandbox};
-use vatkeep_sdk::Arguments;
 use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{Arguments, AsWritten};
 use vatkeep_testkit::{Kernel, Limits, Remote, World};
 
 static COMPILER: LazyLock<Compiler> = LazyLock::new(|| {

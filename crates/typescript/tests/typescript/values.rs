@@ -49,10 +49,11 @@ fn arguments_are_checked_against_their_types() {
         match expected {
             Ok(value) => {
                 let shown: Value =
-                    serde_json::from_str(desk.ask(&format!("m{n}"), (given,)).as_str().unwrap()).unwrap();
+                    serde_json::from_str(desk.ask(&format!("m{n}"), (AsWritten(given),)).as_str().unwrap())
+                        .unwrap();
                 assert_eq!(shown[0], *value, "{of}");
             }
-            Err(text) => desk.fails(&format!("m{n}"), (given,), Code::BadArguments, text),
+            Err(text) => desk.fails(&format!("m{n}"), (AsWritten(given),), Code::BadArguments, text),
         }
     }
     desk.fails("m0", (), Code::BadArguments, "`it` must be number, but is missing");
