@@ -1,7 +1,7 @@
 //! Two kernels with no disk, link or sandbox, for counting the instructions of their steps under `cachegrind`.
 //!
-//! `steps echo COUNT` makes awaited calls between two vats. `steps hold COUNT` makes clients' calls with keys, each of which
-//! passes an object, is returned another, and calls that.
+//! `steps echo COUNT IN_FLIGHT` makes awaited calls between two vats. `steps hold COUNT IN_FLIGHT` makes clients' calls with keys,
+//! each of which passes an object, is returned another, and calls that. With one in flight, each message has a batch of its own.
 
 use vatkeep_abi::{CodeId, Delivery, End, Host, NULL_BODY, REF_BODY, Time, Until, Value, ValueBuf, Vm};
 use vatkeep_kernel::{
@@ -12,7 +12,6 @@ use vatkeep_wire::{Incarnation, KernelId, Protocol, Token};
 
 const IDS: [KernelId; 2] = [KernelId([1; 8]), KernelId([2; 8])];
 const NULL: Value<'_> = Value { body: NULL_BODY, refs: &[] };
-const IN_FLIGHT: u64 = 50;
 const ECHOES_PER_REQUEST: u8 = 100;
 
 struct Empty;
@@ -130,24 +129,30 @@ impl Network {
 }
 
 fn main() {
-    let [_, method, count] = &Vec::from_iter(std::env::args())[..] else {
-        panic!("usage: steps echo|hold COUNT")
+    let [_, method, count, in_flight] = &Vec::from_iter(std::env::args())[..] else {
+        panic!("usage: steps echo|hold COUNT IN_FLIGHT")
     };
-    let per_round = IN_FLIGHT * if method == "echo" { ECHOES_PER_REQUEST.into() } else { 1 };
+    let [count, in_flight] = [count, in_flight].map(|text| text.parse::<u64>().expect("it is a number"));
+    let per_round = in_flight * if method == "echo" { ECHOES_PER_REQUEST.into() } else { 1 };
     let mut network = Network::new();
     let no_args = ClientValue { body: NULL_BODY.into(), refs: Vec::new() };
     let deploy = Command::Deploy { vat: "vat".into(), module: Vec::new(), args: no_args };
     let [target, url] = [0, 1].map(|nth| network.url(nth, &deploy));
     let Answer::Name(name) = network.command(1, &Command::Share { url }) else { panic!("it gives a name") };
     let args = ClientValue { body: REF_BODY.into(), refs: vec![network.url(0, &Command::Import { name })] };
-    for _ in 0..count.parse::<u64>().expect("COUNT is a number") / per_round {
+    for _ in 0..count / per_round {
         let call = |id: u64| Request::Call {
             target,
             method: method.clone(),
             args: args.clone(),
             key: Some(id.to_string()),
         };
-        assert!(network.ask(0, call, IN_FLIGHT).iter().all(|reply| matches!(reply, Reply::Outcome(Ok(_)))));
+        assert!(network.ask(0, call, in_flight).iter().all(|reply| matches!(reply, Reply::Outcome(Ok(_)))));
     }
-    println!("{:?} cranks", network.kernels.map(|mut kernel| kernel.status().counters.cranks));
+    for counters in network.kernels.map(|mut kernel| kernel.status().counters) {
+        let [cranks, look_ups, rows, bytes] =
+            [counters.cranks, counters.row_look_ups, counters.rows_logged, counters.record_bytes]
+                .map(|all| all as f64 / count as f64);
+        println!("{cranks:.1} cranks, {look_ups:.1} look-ups, {rows:.1} rows, {bytes:.0} bytes");
+    }
 }
