@@ -14,9 +14,11 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::Graph,
-    history::History,
+    history::{History, Past},
+    operate::{Operator, STOPPED_ADVICE},
+    peers::PairPart,
     secrets::Secrets,
-    state::{Backing, FORMAT, HistoryTables, Ids, META_KEY, Meta, TABLES, Tables, all_tables},
+    state::{Backing, FORMAT, HistoryTables, Ids, KernelTables, META_KEY, Meta, TABLES, all_tables},
     timers::Timers,
     vats::VatPart,
     waits::Waits,
@@ -24,11 +26,13 @@ use crate::{
 
 /// A kernel that is reading its log.
 pub struct Recovery {
-    db: Tables,
+    db: KernelTables,
     history: HistoryTables,
     graph: Graph,
     log: Log,
     vats: VatPart,
+    peers: PairPart,
+    operator: Operator,
     clients: ClientPart,
     timers: Timers,
     limits: Limits,
@@ -61,12 +65,28 @@ impl Recovery {
         let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
         backing.last_stored_id.set(meta.as_ref().map_or(0, |meta| meta.last_id));
-        let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
+        let (db, graph) = (KernelTables::new(&backing), Graph::new(&backing));
         let (vats, clients, timers) =
             (VatPart::new(vm, &backing), ClientPart::new(&backing), Timers::new(&backing));
         let history = HistoryTables::new(&backing);
+        let (peers, operator) = (PairPart::new(&backing), Operator::new(&backing));
         let log = Log::new(backing, limits.checkpoint_bytes);
-        Self { db, history, graph, log, vats, clients, timers, limits, boot, machine: None, secrets, meta }
+        Self {
+            db,
+            history,
+            graph,
+            log,
+            vats,
+            peers,
+            operator,
+            clients,
+            timers,
+            limits,
+            boot,
+            machine: None,
+            secrets,
+            meta,
+        }
     }
 
     /// Lets spans count the time since the last boot, if that had the same clock. Read `machine` just after `boot.now`.
@@ -126,6 +146,8 @@ impl Recovery {
             graph,
             log,
             vats,
+            peers,
+            operator,
             clients,
             timers,
             limits,
@@ -156,25 +178,20 @@ impl Recovery {
             secrets,
             scheduler: Default::default(),
             vats,
-            peers: Default::default(),
+            peers,
             clients,
             cycles: Default::default(),
             audits: Default::default(),
-            commands: Default::default(),
+            operator,
             mail: Default::default(),
-            is_delivering: false,
+
             outputs: Default::default(),
             counters: Default::default(),
         };
-        kernel.db.pairs.keep_resident(&Default::default());
-        kernel.db.anchor.keep_resident(&Default::default());
-        kernel.db.roster.keep_resident(&Default::default());
-        kernel.db.markers.keep_resident(&Default::default());
-        kernel.load_turned_away();
-        kernel.db.installs.keep_resident(&Default::default());
+        kernel.db.anchor.keep_resident(&0);
+        kernel.operator.load();
         kernel.with_vats(|vats| vats.load(&meta));
-        kernel.load_peers();
-        kernel.resume_canvass();
+        kernel.with_pairs(|pairs| pairs.load());
         kernel.recall_room();
         kernel.start(boot.start);
         kernel.with_clients(|clients| clients.load(stored_format));
@@ -189,10 +206,12 @@ impl Kernel {
         if start != Start::Resume {
             self.with_vats(|vats| vats.raise_alarms_of_a_restore());
         }
-        self.stop_old_code(is_new);
+        for vat in self.operator.vats_to_stop(Past::new(&self.history), self.vats.read_only(), is_new) {
+            self.with_vats(|vats| vats.stop(vat, STOPPED_ADVICE));
+        }
         self.with_history(|history| history.start(start));
         if is_new {
-            self.end_every_pair(Code::PeerRestarted { state_lost: true });
+            self.with_pairs(|pairs| pairs.end_every_pair(Code::PeerRestarted { state_lost: true }));
             self.record_action(format!("begin incarnation {}", self.history.incarnation()));
         }
         self.with_vats(|vats| vats.begin_to_reject_restarted());

@@ -16,7 +16,7 @@ use crate::{
         BEHIND_EPOCHS, FULL_STEPS_PER_BATCH, LOW_SPACE_EPOCH_BYTES, LOW_SPACE_STALL_BYTES, STALL_EPOCHS,
         STEP_BYTES, STEPS_PER_EPOCH,
     },
-    room::{Room, long_part},
+    room::Room,
     state::{AnyTable, Backing, Footprints, META_KEY, Meta, all_tables},
     waits::{Probing, Waiter},
 };
@@ -240,15 +240,18 @@ impl Kernel {
             self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
             self.log.epoch_ended_idle = false;
         }
-        self.answer_questions();
+        self.with_pairs(|pairs| pairs.answer_questions());
         let ends_idle = self.idle_epoch_end_at().is_some_and(|due| due <= self.clock.now.steady_us);
-        if self.log.has_changes() || ends_idle || self.trim_is_due() {
-            self.trim_outboxes();
+        if self.log.has_changes()
+            || ends_idle
+            || self.peers.trim_at.is_some_and(|due| due <= self.clock.now.steady_us)
+        {
+            self.with_pairs(|pairs| pairs.trim_outboxes());
         }
         let record = (self.log.has_changes() || ends_idle).then(|| {
             self.clients.save();
             self.vats.save();
-            self.save_pairs();
+            self.with_pairs(|pairs| pairs.save_pairs());
             self.save_room();
             self.write_record(ends_idle)
         });
@@ -256,7 +259,7 @@ impl Kernel {
         self.log.before_batch_bytes = self.log.before_step_bytes;
         self.look_at_room();
         self.scheduler.sealed();
-        let peers = self.announce_to_peers();
+        let peers = self.with_pairs(|pairs| pairs.announce_to_peers());
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
     }
 
@@ -265,7 +268,7 @@ impl Kernel {
         let most_bytes =
             self.log.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
         (self.meta.open_promises, self.meta.trapped_calls) =
-            (self.vats.open_promises, self.vats.trapped_calls);
+            (self.graph.open_promises, self.vats.trapped_calls);
         self.timers.note_saved(self.clock.uptime_ms());
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
@@ -298,7 +301,7 @@ impl Kernel {
     /// How much the store may grow as all that has begun is finished, whether it succeeds or fails.
     fn owed_bytes(&self) -> u64 {
         self.vats.unfinished_calls() * OWED_PER_CALL_BYTES
-            + self.vats.open_promises * OWED_PER_PROMISE_BYTES
+            + self.graph.open_promises * OWED_PER_PROMISE_BYTES
             + self.peers.outbox.entries * OWED_PER_ENTRY_BYTES
     }
 
@@ -402,10 +405,7 @@ impl Kernel {
     pub(crate) fn recall_room(&mut self) {
         self.db.growth.keep_resident(&0);
         self.log.room.growth = self.db.growth.get(&0).copied().unwrap_or_default();
-        for pair in &mut self.peers.pairs {
-            let outbox = pair.outbox();
-            pair.long_bytes = long_part(outbox.bytes, outbox.entries);
-        }
+
         self.with_vats(|vats| vats.recall_withheld());
         self.look_at_room();
     }

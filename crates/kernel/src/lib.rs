@@ -22,7 +22,7 @@ mod commit;
 mod cycles;
 mod graph;
 mod history;
-mod jobs;
+
 mod limits;
 mod mail;
 mod operate;
@@ -33,16 +33,13 @@ mod router;
 mod schedule;
 mod secrets;
 mod state;
+mod step;
 mod timers;
 mod vats;
 mod waits;
 
-use vatkeep_abi::Time;
-
 use crate::{
-    history::Past,
-    policy::Policy,
-    state::{Meta, Tables},
+    state::{KernelTables, Meta},
     waits::{Probing, Waits},
 };
 
@@ -60,7 +57,7 @@ pub struct Kernel {
     history: History,
     meta: Meta,
     ids: state::Ids,
-    db: Tables,
+    db: KernelTables,
     graph: graph::Graph,
     log: commit::Log,
     secrets: secrets::Secrets,
@@ -70,43 +67,15 @@ pub struct Kernel {
     stopwatch: schedule::Stopwatch,
     vats: vats::VatPart,
     waits: waits::Waits,
-    peers: peers::Peers,
+    peers: peers::PairPart,
     clients: clients::ClientPart,
     cycles: cycles::Cycles,
     audits: operate::Audits,
-    commands: operate::Commands,
+    operator: operate::Operator,
     mail: mail::Mail,
-    is_delivering: bool,
+
     outputs: Vec<Output>,
     counters: admin::Counters,
-}
-
-impl Kernel {
-    pub fn history(&self) -> &History {
-        &self.history
-    }
-
-    fn wall(&self) -> Time {
-        self.clock.now.wall
-    }
-
-    fn is_running(&self) -> bool {
-        self.history.is_running()
-    }
-
-    fn alarm(&mut self, text: String) {
-        self.outputs.push(Output::Alarm(text));
-    }
-
-    #[inline]
-    fn policy(&self) -> Policy<'_> {
-        let Self { limits, clock, log, waits, vats, peers, .. } = self;
-        Policy { limits, clock, log, waits, vats, peers }
-    }
-
-    fn past(&self) -> Past<'_> {
-        Past::new(&self.history)
-    }
 }
 
 impl Probing for Kernel {

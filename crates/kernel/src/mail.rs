@@ -8,6 +8,8 @@
 //! 3. A reference in the mail holds nothing, so nothing is collected while any is on its way.
 //! 4. A pair passes a promise as it is when the mail arrives, with the values of all the settled ones that it leads to. So
 //!    such mail is *urgent*: the vats settle nothing and send nothing until it has been delivered.
+//! 5. What a pair then tells the vats of that promise is a [`FollowUp`], which they take before anything else.
+//! 6. A pair cannot probe the vats' rows for its mail, so its probe posts each [`Need`], and the vats' probe follows.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -19,11 +21,12 @@ use vatkeep_wire::{
 };
 
 use crate::{
-    graph::Way,
+    graph::{Slots, Way},
+    peers::Tally,
     policy::Cost,
     state::{
-        Call, Import, Load, Message, ObjectId, Outcome, OutcomeKey, PairId, PromiseId, Relay, Slot, VatId,
-        Work,
+        Call, Decider, Given, Import, Listener, Load, Message, ObjectId, Outcome, OutcomeKey, PairId,
+        PromiseId, Relay, ReplyTo, Slot, VatId, Work,
     },
 };
 
@@ -62,6 +65,10 @@ pub(crate) enum ToPairs {
     },
     /// The dormant promise that held this parcel waits for the peer now.
     Open(Import, PromiseId),
+    /// No more calls will be sent to this question.
+    Finish(PairId, Question),
+    /// Compares both directions row by row, for this audit.
+    Audit(PairId, u64),
     /// One of the promises that the peer was to decide waits for it no more.
     Decided(PairId),
     /// A history that is lost may have sent the next call.
@@ -112,14 +119,82 @@ pub(crate) struct GrantCall {
     pub expires_in_ms: Option<u64>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly all of it is calls")]
 pub(crate) enum ToVats {
     /// A client's call has been admitted. Its result has a number, and no row yet.
-    Call { way: Way, call: Call, result: PromiseId, key: Option<OutcomeKey> },
+    Call {
+        way: Way,
+        call: Call,
+        result: PromiseId,
+        key: Option<OutcomeKey>,
+    },
     /// The promise waits on itself.
     Stuck(PromiseId),
     /// A client has asked for the outcome of this promise, which is dormant.
     Rouse(PromiseId),
+    PeerCall(Incoming),
+    /// The peer has decided promise `id`, which it owed as `question`.
+    Answer {
+        pair: PairId,
+        question: Question,
+        id: PromiseId,
+        outcome: Arc<Outcome>,
+    },
+    /// The peer has sent something else that a vat could notice, or has ended, so its calls may be [overtaken](crate::vats) no more.
+    Heard(PairId),
+    /// The pair that was to decide it has ended.
+    Lost(PromiseId, Box<Rejection>),
+    /// An import that is watched has broken.
+    Broken(ObjectId, Code),
+    /// A one-way call from before release 0.5 has failed.
+    SendFailed {
+        vat: u32,
+        label: u64,
+        method: Box<str>,
+        error: Box<Rejection>,
+    },
+}
+
+/// A peer's call, with its names turned into IDs.
+pub(crate) struct Incoming {
+    pub pair: PairId,
+    pub callee: Callee,
+    pub method: SmolStr,
+    pub args: Message,
+    /// An [`ReplyTo::Asker`], unless it is one-way.
+    pub reply: ReplyTo,
+    pub hops: u8,
+}
+
+pub(crate) enum Callee {
+    Slot(Slot),
+    /// With its sender's address.
+    Grant(Box<(GrantName, Box<str>)>),
+    /// The call fails with this.
+    None(Box<Rejection>),
+}
+
+pub(crate) struct GrantName {
+    pub vat: SmolStr,
+    pub name: SmolStr,
+}
+
+pub(crate) enum FollowUp {
+    Listen(PromiseId, Listener),
+    Unlisten(PromiseId, Listener),
+    /// The call to a grant that has this result has joined a stream, or cannot.
+    Sent(PromiseId, Decider),
+    Unsent(PromiseId, Box<Rejection>),
+    /// There are stored sequels, to be ended behind all that has been put off.
+    Sequels,
+}
+
+/// What the vats will be asked to do, if the step that is being probed goes ahead.
+pub(crate) enum Need {
+    Settle(PromiseId, Slots),
+    Pass(PairId, Slots),
+    Unlisten(PromiseId, Listener),
+    Watches(ObjectId),
+    Grant(GrantName),
 }
 
 /// A promise that a client waits for, or that has a key, has settled. `owner` stores the outcome.
@@ -140,6 +215,12 @@ pub(crate) enum ToKernel {
     NewMode,
     /// The promise has begun to wait for something older than itself.
     Waits(PromiseId),
+    /// A comparison that this audit waits for has ended.
+    Compared(u64, Tally),
+    /// Or its pair with this peer has ended first.
+    NotCompared(u64, vatkeep_wire::KernelId),
+    /// These are the marks that the peer was given on its last connection.
+    Given(vatkeep_wire::KernelId, Given),
     /// Part of a trace has come by this pair. `behind` are the kernels that it passed before, its author first.
     Trace {
         pair: PairId,
@@ -153,6 +234,8 @@ pub(crate) enum ToKernel {
 pub(crate) struct Mail {
     pairs: VecDeque<ToPairs>,
     pub vats: VecDeque<ToVats>,
+    pub follow_ups: VecDeque<FollowUp>,
+    pub needs: Vec<Need>,
     pub clients: VecDeque<ToClients>,
     pub kernel: VecDeque<ToKernel>,
     /// About how much the pairs' mail will write.
@@ -165,7 +248,11 @@ pub(crate) struct Mail {
 impl Mail {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.pairs.is_empty() & self.vats.is_empty() & self.clients.is_empty() & self.kernel.is_empty()
+        self.pairs.is_empty()
+            & self.vats.is_empty()
+            & self.follow_ups.is_empty()
+            & self.clients.is_empty()
+            & self.kernel.is_empty()
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 /// Lower it with each file that gives up `impl Kernel`. Never raise it: add to an owner's step instead.
-const FILES_WITH_THE_WHOLE_KERNEL: usize = 38;
+const FILES_WITH_THE_WHOLE_KERNEL: usize = 10;
 
 fn files_with(text: &str, path: &Path) -> usize {
     match fs::read_dir(path) {

@@ -21,23 +21,17 @@ use vatkeep_wire::Token;
 
 use self::waits::Callee;
 use crate::{
-    ClientValue, Kernel, Limits, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
-    admin::Counters,
-    clock::Clock,
-    commit::Log,
-    graph::{Graph, Way, undeliverable},
-    history::Past,
-    mail::Mail,
+    ClientValue, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
+    graph::{Way, undeliverable},
     peers::Peers,
-    policy::{Class, Policy, Pressure},
-    secrets::Secrets,
+    policy::{Class, Pressure},
     state::{
-        Backing, Call, ClientRows, ClientTables, Ids, Message, OutcomeKey, PromiseId, Recorded, ReplyTo,
-        Slot, Tagged, Tail, Timer, TimerKey,
+        Backing, Call, ClientRows, ClientTables, Message, OutcomeKey, PromiseId, Recorded, ReplyTo, Slot,
+        Tagged, Tail, Timer, TimerKey,
     },
-    timers::Timers,
+    step::step,
     vats::Vats,
-    waits::{Probing, Waiter, Waits},
+    waits::{Probing, Waiter},
 };
 
 pub(crate) use self::door::Line;
@@ -75,96 +69,19 @@ impl ClientPart {
     }
 }
 
-/// All that a step of the clients can touch, grouped as in a [`crate::vats::VatStep`].
-pub(crate) struct ClientStep<'a> {
-    clients: &'a mut Clients,
-    db: &'a mut ClientTables,
-
-    limits: &'a Limits,
-    clock: &'a Clock,
-    past: Past<'a>,
-    vats: &'a Vats,
-    peers: &'a Peers,
-
-    graph: &'a mut Graph,
-    timers: &'a mut Timers,
-
-    ids: &'a mut Ids,
-    secrets: &'a mut Secrets,
-    log: &'a mut Log,
-    waits: &'a mut Waits,
-    counters: &'a mut Counters,
-    outputs: &'a mut Vec<Output>,
-    mail: &'a mut Mail,
+step! {
+    ClientStep of kernel.clients: ClientPart {
+        clients: Clients,
+        db: ClientTables,
+    } sees {
+        vats: &'a Vats = &kernel.vats,
+        peers: &'a Peers = &kernel.peers,
+    }
 }
 
-impl<'a> ClientStep<'a> {
-    #[inline]
-    pub fn of(kernel: &'a mut Kernel) -> Self {
-        let ClientPart { clients, db } = &mut kernel.clients;
-        let Kernel {
-            limits,
-            clock,
-            vats,
-            peers,
-            graph,
-            timers,
-            ids,
-            secrets,
-            log,
-            waits,
-            counters,
-            outputs,
-            mail,
-            ..
-        } = kernel;
-        let past = Past::new(&kernel.history);
-        Self {
-            clients,
-            db,
-            limits,
-            clock,
-            past,
-            vats,
-            peers,
-            graph,
-            timers,
-            ids,
-            secrets,
-            log,
-            waits,
-            counters,
-            outputs,
-            mail,
-        }
-    }
-
-    #[inline]
-    fn policy(&self) -> Policy<'_> {
-        Policy {
-            limits: self.limits,
-            clock: self.clock,
-            log: self.log,
-            waits: self.waits,
-            vats: self.vats,
-            peers: self.peers,
-        }
-    }
-
-    #[inline]
-    fn way(&mut self, target: Slot) -> Way {
-        self.graph.way(target, self.vats, self.peers)
-    }
-
+impl ClientStep<'_> {
     fn expire_after(&mut self, ms: u64, timer: Timer) -> TimerKey {
         self.timers.expire_after(self.clock, self.ids, ms, timer)
-    }
-}
-
-impl Probing for ClientStep<'_> {
-    #[inline]
-    fn waits(&mut self) -> &mut Waits {
-        self.waits
     }
 }
 

@@ -32,8 +32,9 @@ use crate::{
     peers::{PairRows, Peers},
     schedule::Source,
     secrets::Secrets,
-    state::{ExportRow, ObjectId, PairId, PromiseId, Slot},
-    vats::{VatReader, Vats},
+    state::{ExportRow, ObjectId, PairId, PromiseId, Slot, VatTables},
+    step::ReadOnly,
+    vats::Vats,
     waits::{Probing, Waits},
 };
 
@@ -169,7 +170,7 @@ pub(crate) struct CollectorStep<'a> {
     log: &'a Log,
     past: Past<'a>,
     vats: &'a Vats,
-    vat_reader: VatReader<'a>,
+    vat_reader: ReadOnly<'a, VatTables>,
     peers: &'a Peers,
     pair_rows: PairRows<'a>,
 
@@ -190,15 +191,15 @@ impl Probing for CollectorStep<'_> {
 impl<'a> CollectorStep<'a> {
     pub fn of(kernel: &'a mut Kernel) -> Self {
         let Kernel { cycles, limits, clock, log, peers, graph, secrets, waits, counters, mail, .. } = kernel;
-        let (past, pair_rows) = (Past::new(&kernel.history), PairRows::new(&kernel.db));
-        let vat_reader = kernel.vats.reader();
+        let (past, pair_rows) = (Past::new(&kernel.history), peers.rows());
+        let (vats, vat_reader) = kernel.vats.read_only();
         Self {
             cycles,
             limits,
             clock,
             log,
             past,
-            vats: vat_reader.vats,
+            vats,
             vat_reader,
             peers,
             pair_rows,

@@ -19,11 +19,12 @@ use vatkeep_abi::Rejection;
 
 use crate::state::{
     Backing, Counts, Decider, GraphTables, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
-    PromiseState, Reader, Slot, Tagged, promise_in,
+    PromiseState, Reader, Report, Slot, Tagged, promise_in,
 };
 
 pub(crate) use barrier::Watch;
 pub(crate) use needs::{MAX_DEPTH, Slots};
+pub(crate) use settled::SettledRuns;
 pub(crate) use suspects::Quarry;
 pub(crate) use ways::{Way, broken, target_rejected_as, undeliverable};
 
@@ -57,7 +58,9 @@ pub(crate) struct Graph {
     released: Vec<Slot>,
     /// What was last taken off the stored list, and so is known not to be on it.
     undeferred: Option<Slot>,
-    pub settled: settled::SettledRuns,
+    pub settled: SettledRuns,
+    /// Those that are pending, and not dormant.
+    pub open_promises: u64,
 }
 
 /// Reading.
@@ -73,6 +76,7 @@ impl Graph {
             released: Vec::new(),
             undeferred: None,
             settled: Default::default(),
+            open_promises: 0,
         }
     }
 
@@ -151,9 +155,24 @@ impl Graph {
         self.released.push(id.into());
     }
 
-    pub fn create_promise(&mut self, id: PromiseId, pending: Pending) {
+    pub fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>, since_s: u32) {
+        self.open_promises += u64::from(!matches!(decider, Decider::Dormant(_)));
+        let pending = Pending {
+            decider,
+            since_s,
+            listener: None,
+            more_listeners: 0,
+            queued_calls: 0,
+            queued_bytes: 0,
+            waiter: false,
+            report: report.map(Box::new),
+        };
         self.db.promises.create_new(id, Promise::new(pending));
         self.settled.open(id);
+    }
+
+    pub fn settled_runs(&mut self) -> &mut SettledRuns {
+        &mut self.settled
     }
 
     #[inline]

@@ -5,17 +5,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use vatkeep_wire::KernelId;
 
 use super::{
-    refuse,
-    status::DrainRate,
+    Answered, refuse, reply,
+    survey::{Survey, survey},
     walk::{Holder, Sight},
 };
 use crate::{
-    Kernel, RequestId,
+    Kernel, Output, RequestId,
     admin::{AdminError, Answer, AuditReport, JobInfo},
-    peers::{Ranges, Tally},
+    mail::{Mail, ToPairs},
+    peers::Tally,
     schedule::Source,
-    state::{Kind, ObjectId, Slot},
-    waits::Probing,
+    state::{Ids, ObjectId, Slot},
+    waits::{Probing, Waits},
 };
 
 /// A recount first sums holds into this many buckets, and counts exactly only in those that do not balance.
@@ -75,8 +76,6 @@ pub(crate) struct Audits {
     /// The first is under way if `walking`.
     walks: VecDeque<Purpose>,
     walking: bool,
-    pub ranges: Ranges,
-    pub(super) drain_rate: DrainRate,
 }
 
 impl Audits {
@@ -91,13 +90,18 @@ impl Audits {
         }
     }
 
-    fn is_awaited(&self, purpose: &Purpose) -> bool {
-        match purpose {
+    pub fn is_about_to_walk(&self) -> bool {
+        !self.walking && !self.walks.is_empty()
+    }
+
+    /// `None` if there is no walk.
+    pub fn is_walk_awaited(&self) -> Option<bool> {
+        Some(match self.walks.front()? {
             Purpose::Balance { audit, .. } | Purpose::Count { audit, .. } => {
                 self.open.get(audit).is_some_and(|audit| audit.request.is_some())
             }
             Purpose::Why(why) => why.request.is_some(),
-        }
+        })
     }
 }
 
@@ -144,17 +148,41 @@ impl Purpose {
     }
 }
 
-impl Kernel {
+/// All that a step of an audit can touch.
+pub(crate) struct AuditStep<'a> {
+    audits: &'a mut Audits,
+    survey: Survey<'a>,
+    ids: &'a mut Ids,
+    outputs: &'a mut Vec<Output>,
+    mail: &'a mut Mail,
+}
+
+impl Probing for AuditStep<'_> {
+    fn waits(&mut self) -> &mut Waits {
+        self.survey.waits
+    }
+}
+
+impl<'a> AuditStep<'a> {
+    pub fn of(kernel: &'a mut Kernel) -> Self {
+        let Kernel { audits, ids, outputs, mail, .. } = kernel;
+        Self { audits, survey: survey!(kernel), ids, outputs, mail }
+    }
+
+    fn answer(&mut self, id: RequestId, answered: Answered) {
+        self.outputs.push(reply(id, answered));
+    }
+
     pub(super) fn begin_audit(
         &mut self,
         request: RequestId,
         peer: Option<KernelId>,
         recount: bool,
     ) -> Result<(), AdminError> {
-        let pairs: Vec<_> = match peer.map(|peer| (peer, self.peers.live(peer))) {
+        let pairs: Vec<_> = match peer.map(|peer| (peer, self.survey.peers.live(peer))) {
             Some((_, Some(pair))) => vec![pair],
             Some((peer, None)) => return refuse(format!("this kernel has no tables with {peer}")),
-            None => self.peers.by_id.values().filter_map(|peer| peer.live).collect(),
+            None => self.survey.peers.by_id.values().filter_map(|peer| peer.live).collect(),
         };
         let id = self.ids.draw();
         // One part more than there are, so that an audit of nothing ends the same way as any other.
@@ -162,7 +190,7 @@ impl Kernel {
         let peers = pairs.len() as u64;
         let audit = Audit { request: Some(request), parts, peers, ..Audit::default() };
         self.audits.open.insert(id, audit);
-        pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
+        pairs.into_iter().for_each(|pair| self.mail.post(ToPairs::Audit(pair, id)));
         if recount {
             self.add_walk(Purpose::Balance { audit: id, sums: vec![0; BUCKETS as usize], rows: 0 });
         }
@@ -214,7 +242,7 @@ impl Kernel {
 
     pub(crate) fn describe_audit(&self) -> Option<JobInfo> {
         let audit = self.audits.open.values().next()?;
-        let comparing: u64 = self.peers.pairs.iter().map(|pair| pair.checks.compared()).sum();
+        let comparing: u64 = self.survey.peers.pairs.iter().map(|pair| pair.checks.compared()).sum();
         let recounting =
             if let Some(Purpose::Balance { rows, .. }) = self.audits.walks.front() { *rows } else { 0 };
         let rows_done = audit.tally.compared.saturating_add(audit.rows_recounted + comparing + recounting);
@@ -222,7 +250,7 @@ impl Kernel {
     }
 
     pub(super) fn begin_why(&mut self, request: RequestId, object: u64) -> Result<(), AdminError> {
-        if self.graph.objects().get(&ObjectId(object)).is_none() {
+        if self.survey.graph.objects().get(&ObjectId(object)).is_none() {
             return refuse(format!("no object has ID {object}"));
         }
         let slot = Slot::Object(ObjectId(object));
@@ -241,20 +269,11 @@ impl Kernel {
 
     fn add_walk(&mut self, purpose: Purpose) {
         self.audits.walks.push_back(purpose);
-        self.waits.wake(Source::Recount);
+        self.survey.waits.wake(Source::Recount);
     }
 
-    pub(crate) fn advance_recount(&mut self) -> bool {
-        self.give_up_walk() || self.advance_ranges() || self.advance_walk()
-    }
-
-    /// Ends the first walk if no one waits for it, or it takes too much memory. Returns whether it did.
-    fn give_up_walk(&mut self) -> bool {
-        let Some(purpose) = self.audits.walks.front() else { return false };
-        if self.audits.is_awaited(purpose) && !self.walk_is_too_large() {
-            return false;
-        }
-        self.abandon_walk();
+    /// Ends the first walk, since no one waits for it or it takes too much memory.
+    pub fn give_up_walk(&mut self) {
         self.audits.walking = false;
         match self.audits.walks.pop_front().expect("it was just found") {
             Purpose::Balance { audit, .. } => self.abandon_recount(audit, Tally::default()),
@@ -266,7 +285,6 @@ impl Kernel {
             }
             Purpose::Why(why) => why.request.into_iter().for_each(|id| self.answer(id, refuse(TOO_BUSY))),
         }
-        true
     }
 
     fn abandon_recount(&mut self, id: u64, tally: Tally) {
@@ -276,21 +294,21 @@ impl Kernel {
         self.finish_audit_part(id, tally);
     }
 
-    fn advance_walk(&mut self) -> bool {
+    pub fn advance_walk(&mut self) -> bool {
         let Some(mut purpose) = self.audits.walks.pop_front() else { return false };
         if !self.audits.walking {
-            self.begin_walk(&mut |sight| purpose.see(sight));
+            self.survey.begin_walk(&mut |sight| purpose.see(sight));
             self.audits.walking = true;
         }
         let mut has_seen = false;
-        let is_read = self.is_at_hand(Source::Recount, |kernel| {
-            kernel.audits.walking = kernel.continue_walk(&mut |sight| {
+        let is_read = self.is_at_hand(Source::Recount, |step| {
+            step.audits.walking = step.survey.continue_walk(&mut |sight| {
                 has_seen = true;
                 purpose.see(sight);
             });
         });
         if has_seen {
-            self.waits.note_headway(Source::Recount);
+            self.survey.waits.note_headway(Source::Recount);
         }
         if self.audits.walking {
             self.audits.walks.push_front(purpose);
@@ -327,7 +345,7 @@ impl Kernel {
                         stored.map_or("does not exist".to_owned(), |holds| format!("counts {holds} holds"));
                     tally.note(format!(
                         "{} {stored}, but {found} were found; nothing was changed",
-                        self.describe_slot(slot)
+                        self.survey.describe_slot(slot)
                     ));
                 }
                 self.finish_audit_part(audit, tally);
@@ -342,56 +360,17 @@ impl Kernel {
             }
             Purpose::Why(why) => {
                 let mut path = vec![match (why.root.or(why.export), why.next.is_empty()) {
-                    (Some((holder, _)), _) => self.describe_holder(holder),
+                    (Some((holder, _)), _) => self.survey.describe_holder(holder),
                     (None, true) => "nothing: it is garbage that has yet to be collected".to_owned(),
                     (None, false) => format!("something over {MAX_WHY_DEPTH} references away"),
                 }];
                 let first = why.root.or(why.export).map(|(_, slot)| slot);
                 let slots: Vec<_> = std::iter::successors(first, |slot| why.leads_to[slot]).collect();
-                path.extend(slots.into_iter().map(|slot| self.describe_slot(slot)));
+                path.extend(slots.into_iter().map(|slot| self.survey.describe_slot(slot)));
                 if let Some(request) = why.request {
                     self.answer(request, Ok(Answer::Path(path)));
                 }
             }
         }
-    }
-
-    fn describe_holder(&mut self, holder: Holder) -> String {
-        match holder {
-            Holder::Node(slot) => self.describe_slot(slot),
-            Holder::Export(pair) => {
-                format!("an export to peer {}; ask that kernel about its import", self.peers[pair].row.peer)
-            }
-            Holder::Vat(vat) => format!("vat {}", self.vats[vat].row.name),
-            Holder::Queue(vat) => format!("a call in the queue of vat {}", self.vats[vat].row.name),
-            Holder::Behind(promise) => format!("a call that waits for promise {}", promise.0),
-            Holder::Call(id) => format!("suspended call {}", id.0),
-            Holder::Watch(target) => format!("a watch on object {}", target.0),
-            Holder::Peer(pair, what) => format!("{what} peer {}", self.peers[pair].row.peer),
-            Holder::Url => "a client's URL".to_owned(),
-            Holder::Job => "a background job".to_owned(),
-        }
-    }
-
-    fn describe_slot(&mut self, slot: Slot) -> String {
-        let Slot::Object(id) = slot else { return format!("promise {}", slot.number()) };
-        let what = match self.graph.objects().get(&id).map(|object| &object.kind) {
-            Some(Kind::Local(local)) if local.root => {
-                format!("the root of vat {}", self.vats[local.vat].row.name)
-            }
-            Some(Kind::Local(local)) => format!("in vat {}", self.vats[local.vat].row.name),
-            Some(Kind::Import(import)) => {
-                format!(
-                    "an import of object {} of peer {}",
-                    import.export.number, self.peers[import.pair].row.peer
-                )
-            }
-            Some(Kind::Granted(it)) => format!("the grant {:?} of vat {:?}", it.name, it.vat),
-            Some(Kind::Parcel(promise)) => format!("the parcel of promise {}", promise.number()),
-            Some(Kind::Resolver { promise, .. }) => format!("the resolver of promise {}", promise.0),
-            Some(Kind::Broken(code)) => format!("broken: {}", code.name()),
-            None => "gone".to_owned(),
-        };
-        format!("object {} ({what})", id.0)
     }
 }

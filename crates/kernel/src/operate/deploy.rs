@@ -8,6 +8,7 @@ use crate::{
     ClientValue, Kernel, Refusal,
     admin::{AdminError, Answer},
     clients::{ClientStep, check_size},
+    history::Past,
     state::{Message, VatId, VatRow},
     vats::Cause,
 };
@@ -94,7 +95,7 @@ impl Kernel {
         self.with_vats(|vats| vats.offer_open_calls(vat));
         if is_other_code {
             self.note_code(vat, module);
-        } else if self.is_restored_on_old_code(vat) {
+        } else if self.operator.is_restored_on_old_code(Past::new(&self.history), vat) {
             self.note_code(vat, module);
             self.record_action(format!("keep the code of vat {name} after a restore"));
         }
@@ -102,12 +103,12 @@ impl Kernel {
     }
 
     pub(super) fn is_of_an_earlier_release(&mut self, vat: VatId) -> bool {
-        self.db.installs.get(&(vat, DEPLOYED)).is_none()
+        self.operator.db.installs.get(&(vat, DEPLOYED)).is_none()
     }
 
     pub(super) fn adopt_arguments(&mut self, name: &str, args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        if self.is_of_an_earlier_release(vat) && self.db.installs.get(&(vat, ADOPTED)).is_none() {
+        if self.is_of_an_earlier_release(vat) && self.operator.db.installs.get(&(vat, ADOPTED)).is_none() {
             self.note_arguments(vat, ADOPTED, args)?;
             self.record_action(format!("adopt the arguments of vat {name}"));
         }
@@ -123,7 +124,7 @@ impl Kernel {
 
     fn note_arguments(&mut self, vat: VatId, which: u8, args: &ClientValue) -> Result<(), AdminError> {
         let hash = self.hash_arguments(args)?;
-        self.db.installs.put((vat, which), hash);
+        self.operator.db.installs.put((vat, which), hash);
         Ok(())
     }
 
@@ -138,7 +139,7 @@ impl Kernel {
             return Ok(Some(false));
         }
         let hash = self.hash_arguments(args)?;
-        Ok(self.db.installs.get(&(vat, which)).map(|recorded| *recorded != hash))
+        Ok(self.operator.db.installs.get(&(vat, which)).map(|recorded| *recorded != hash))
     }
 
     /// Runs the first crank of `module`, and makes it the vat's code if that commits.
@@ -164,7 +165,7 @@ impl Kernel {
                 let mut row = [0; 32];
                 row[..url.0.len()].copy_from_slice(&url.0);
                 let free = self.earlier_urls(vat).iter().take_while(|url| url.is_some()).count();
-                self.db.installs.put((vat, EARLIER_URLS.start().saturating_add(free as u8)), row);
+                self.operator.db.installs.put((vat, EARLIER_URLS.start().saturating_add(free as u8)), row);
             }
             let url = ClientStep::of(self).new_url(root.into(), true);
             self.with_vats(|vats| vats.vat_mut(vat).row.url = url);
@@ -180,9 +181,14 @@ impl Kernel {
     /// Each row's URL, unless its revocation has been forgotten.
     fn earlier_urls(&mut self, vat: VatId) -> Vec<Option<Token>> {
         let rows = EARLIER_URLS.map_while(|row| {
-            let url = Token(*self.db.installs.get(&(vat, row))?.first_chunk()?);
+            let url = Token(*self.operator.db.installs.get(&(vat, row))?.first_chunk()?);
             Some((ClientStep::of(self).url(url) == Err(Refusal::UrlRevoked)).then_some(url))
         });
         rows.collect()
+    }
+
+    fn note_code(&mut self, vat: VatId, module: &[u8]) {
+        self.operator.note_code(Past::new(&self.history), vat, module);
+        self.with_vats(|vats| vats.unpark_changed(vat));
     }
 }

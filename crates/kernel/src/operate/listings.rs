@@ -4,9 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use vatkeep_wire::{Entry, KernelId, Payload, Question, Reference, Target, record};
 
-use super::refuse;
+use super::{refuse, survey::Survey};
 use crate::{
-    Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
     state::{
         Borrower, BreakKind, CallId, Decider, Expiry, PromiseId, ReplyTo, Report, Stage, Suspended, VatId,
@@ -89,7 +88,7 @@ fn was_given(text: &str) -> impl Fn(&Suspended) -> bool {
     move |call| finder.find(&call.state.body).is_some()
 }
 
-impl Kernel {
+impl Survey<'_> {
     pub(super) fn list_calls(&mut self, vat: Option<VatId>, stuck: bool, paging: Paging) -> Page<CallInfo> {
         self.list_calls_where(paging, |call, old_code| {
             vat.is_none_or(|vat| vat == call.vat)
@@ -102,7 +101,7 @@ impl Kernel {
         let was_given = was_given(text);
         let mut page = self.list_calls_where(paging, |call, _| was_given(call));
         page.rows.retain(|info| {
-            match self.vats.rows().suspended.get(&CallId(info.id)).map(|call| call.reply) {
+            match self.vat_db.rows().suspended.get(&CallId(info.id)).map(|call| call.reply) {
                 Some(ReplyTo::Promise(result)) => self.graph.pending(result).is_none(),
                 _ => true,
             }
@@ -117,8 +116,7 @@ impl Kernel {
         is_wanted: impl Fn(&Suspended, bool) -> bool,
     ) -> Page<CallInfo> {
         let mut filling = Filling::new(paging);
-        let mut reader = self.vats.reader();
-        let (vats, rows) = (reader.vats, reader.rows());
+        let (vats, rows) = (self.vats, self.vat_db.rows());
         rows.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
                 let row = &vats[call.vat].row;
@@ -153,8 +151,8 @@ impl Kernel {
         let mut filling = Filling::new(paging);
         let Some(pair) = known.pairs().next() else { return Ok(filling.page) };
         let from = paging.from.max(self.peers[pair].row.acknowledged + 1);
-        let start = (pair, self.chunk_holding(pair, from));
-        self.db.outbox.scan(&start, |(owner, first), chunk| {
+        let start = (pair, self.peers.chunk_holding(self.pair_db.rows().outbox, pair, from));
+        self.pair_db.rows().outbox.scan(&start, |(owner, first), chunk| {
             let mut rest = &chunk.entries[..];
             *owner == pair
                 && (*first..).take(chunk.count as usize).all(|number| {
@@ -176,17 +174,17 @@ impl Kernel {
     }
 
     fn open_promises(&mut self, mut filling: Filling<PromiseId>, from: u64) -> Page<PromiseId> {
-        if self.vats.open_promises == 0 {
+        if self.graph.open_promises == 0 {
             return filling.page;
         }
-        let from = self.graph.settled.skip(from);
+        let from = self.graph.settled_runs().skip(from);
         self.graph
             .promises()
             .scan(&PromiseId(from), |id, promise| filling.offer(id.0, || promise.stays().then_some(*id)));
         if let Some(next) =
             filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.waits.misses().any())
         {
-            self.graph.settled.note(from, next);
+            self.graph.settled_runs().note(from, next);
         }
         filling.page
     }
@@ -202,7 +200,7 @@ impl Kernel {
             let Some(pending) = self.graph.pending(id) else { continue };
             let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *vatkeep_requests::plain_key(text).as_bytes());
             let has_text = matches!(pending.decider, Decider::Suspended(call)
-                if self.vats.rows().suspended.get(&call).is_some_and(&was_given));
+                if self.vat_db.rows().suspended.get(&call).is_some_and(&was_given));
             if has_key || has_text {
                 page.rows.extend(self.describe_promise(id).map(|(info, _)| info));
             }
@@ -244,8 +242,7 @@ impl Kernel {
                 format!("promise {}, which it was resolved to", leader.0)
             }
             Decider::Suspended(call_id) => {
-                let mut reader = self.vats.reader();
-                let (vats, rows) = (reader.vats, reader.rows());
+                let (vats, rows) = (self.vats, self.vat_db.rows());
                 let call = rows.suspended.get(&call_id)?;
                 info.vat = Some(vats[call.vat].row.name.clone());
                 info.deadline = call.deadline.map(|deadline| self.clock.wall_at(deadline));
@@ -267,7 +264,11 @@ impl Kernel {
                 info.deadline = Some(match expiry {
                     Expiry::Stated(_) | Expiry::Span(_) => self.clock.wall_at(expiry.deadline()?),
                     Expiry::Default { uptime_ms, .. } => vatkeep_abi::Time(
-                        self.wall().0.saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())),
+                        self.clock
+                            .now
+                            .wall
+                            .0
+                            .saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())),
                     ),
                 });
                 "its vat, which left it open".to_owned()
@@ -292,7 +293,7 @@ impl Kernel {
 
     pub(super) fn list_dead_letters(&mut self, export: bool, paging: Paging) -> Page<DeadLetter> {
         let mut filling = Filling::new(paging);
-        self.db.dead_letters.scan(&paging.from, |id, letter| {
+        self.pair_db.rows().dead_letters.scan(&paging.from, |id, letter| {
             let (row, (entry, target, value)) =
                 (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
             let going = filling.offer(*id, || {
@@ -322,7 +323,7 @@ impl Kernel {
 
     pub(super) fn list_breaks_page(&mut self, paging: Paging) -> Page<Break> {
         let mut filling = Filling::new(paging);
-        self.db.breaks.scan(&paging.from, |last, breaks| {
+        self.pair_db.rows().breaks.scan(&paging.from, |last, breaks| {
             let row = &self.peers[breaks.pair].row;
             let kind = match breaks.kind {
                 BreakKind::Import => "import",
@@ -348,7 +349,10 @@ impl Kernel {
 
     pub(super) fn list_actions(&mut self, paging: Paging) -> Page<Action> {
         let mut filling = Filling::new(paging);
-        self.db.actions.scan(&paging.from, |id, action| filling.offer(*id, || Some(action.clone())));
+        self.operator_db
+            .rows()
+            .actions
+            .scan(&paging.from, |id, action| filling.offer(*id, || Some(action.clone())));
         filling.page
     }
 }

@@ -10,24 +10,55 @@ mod old_code;
 mod references;
 
 mod status;
+mod survey;
 mod walk;
 
-pub(crate) use audit::Audits;
-use vatkeep_abi::Effect;
+pub(crate) use audit::{AuditStep, Audits};
+pub(crate) use old_code::STOPPED_ADVICE;
+use std::rc::Rc;
 
-use self::deploy::{ADOPTED, DEPLOYED, OLD_CODE, UPGRADED};
+use vatkeep_abi::{Code, Effect};
+
+use self::{
+    deploy::{ADOPTED, DEPLOYED, OLD_CODE, UPGRADED},
+    survey::{Survey, survey},
+};
 use crate::{
     Kernel, Lookup, Output, Reply, RequestId,
-    admin::{Action, AdminError, Answer, Command},
+    admin::{Action, AdminError, Answer, Command, PeerInfo, Status},
     clients::ClientStep,
-    state::{CallId, ObjectId, Slot, Stage, VatId},
+    history::Past,
+    peers::PairStep,
+    state::{Backing, CallId, ObjectId, OperatorTables, Slot, Stage, Tagged, VatId},
     vats::{Cause, Obstacle, VatStep, sent_method},
     waits::{Probing, Waiter},
 };
 
+/// What operators have recorded, and their commands that have yet to run.
+pub(crate) struct Operator {
+    db: OperatorTables,
+    commands: Commands,
+}
+
+impl Operator {
+    pub fn new(backing: &Rc<Backing>) -> Self {
+        Self { db: OperatorTables::new(backing), commands: Commands::default() }
+    }
+
+    /// For logging, replaying and evicting rows.
+    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+        self.db.tagged()
+    }
+
+    pub fn load(&mut self) {
+        self.db.roster.keep_resident(&0);
+        self.db.installs.keep_resident(&Default::default());
+    }
+}
+
 /// Commands that have been put off.
 #[derive(Default)]
-pub(crate) struct Commands {
+struct Commands {
     /// For rows or a module.
     cold: Lookup<RequestId, Command>,
     /// For what a full step has left to later ones.
@@ -35,6 +66,10 @@ pub(crate) struct Commands {
 }
 
 type Answered = Result<Answer, AdminError>;
+
+fn reply(id: RequestId, answered: Answered) -> Output {
+    Output::Reply(id, Reply::Admin(Box::new(answered)))
+}
 
 fn refuse<T>(text: impl Into<String>) -> Result<T, AdminError> {
     Err(AdminError(text.into()))
@@ -59,10 +94,10 @@ impl Kernel {
                 return self
                     .answer(id, refuse("the disk is too full to finish earlier work; make room first"));
             }
-            return self.commands.behind_consequences.push((id, command));
+            return self.operator.commands.behind_consequences.push((id, command));
         }
         if matches!(command, Command::Outbox { .. }) {
-            self.close_chunks();
+            PairStep::of(self).close_chunks();
         }
         self.waits.begin_try(Waiter::Command(id));
         let listing = self.probe(|kernel| {
@@ -82,53 +117,55 @@ impl Kernel {
             self.finish_step();
             answered.into_iter().for_each(|answered| self.answer(id, answered));
         } else {
-            self.commands.cold.insert(id, command);
+            self.operator.commands.cold.insert(id, command);
         }
     }
 
     pub(crate) fn resume_command(&mut self, id: RequestId) {
-        let command = self.commands.cold.remove(&id).expect("it was put off");
+        let command = self.operator.commands.cold.remove(&id).expect("it was put off");
         self.command(id, command);
     }
 
     /// Those that still cannot go on wait again, in the same order.
     pub(crate) fn resume_commands_behind_consequences(&mut self) {
-        for (id, command) in std::mem::take(&mut self.commands.behind_consequences) {
+        for (id, command) in std::mem::take(&mut self.operator.commands.behind_consequences) {
             self.command(id, command);
         }
     }
 
     fn answer(&mut self, id: RequestId, answered: Answered) {
-        self.outputs.push(Output::Reply(id, Reply::Admin(Box::new(answered))));
+        self.outputs.push(reply(id, answered));
     }
 
     /// Adds something that the node did, such as a backup, to the record of admin actions.
     pub fn record_action(&mut self, what: String) {
         let id = self.ids.draw();
-        self.db.actions.create(id, Action { id, at: self.wall(), what });
+        self.operator.db.actions.create(id, Action { id, at: self.wall(), what });
     }
 
     /// Answers a command that only reads.
     fn list(&mut self, command: &Command) -> Result<Option<Answer>, AdminError> {
         Ok(Some(match *command {
             Command::Status => Answer::Status(Box::new(self.status())),
-            Command::Vats => Answer::Vats(self.list_vats()),
+            Command::Vats => Answer::Vats(status::list_vats(&self.vats)),
             Command::Peers => Answer::Peers(self.peers()),
             Command::Calls { ref vat, stuck, paging } => {
                 let vat = vat.as_ref().map(|name| self.vat_named(name)).transpose()?;
-                Answer::Calls(self.list_calls(vat, stuck, paging))
+                Answer::Calls(self.survey().list_calls(vat, stuck, paging))
             }
-            Command::Outbox { peer, paging } => Answer::Outbox(self.list_outbox(peer, paging)?),
-            Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
-            Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
-            Command::Find { ref text, paging } => Answer::Promises(self.find_calls(text, paging)),
-            Command::FindUnawaited { ref text, paging } => Answer::Calls(self.find_unawaited(text, paging)),
+            Command::Outbox { peer, paging } => Answer::Outbox(self.survey().list_outbox(peer, paging)?),
+            Command::Promises { paging } => Answer::Promises(self.survey().list_promises(paging)),
+            Command::Promise { id } => Answer::Promises(self.survey().promise_chain(id)?),
+            Command::Find { ref text, paging } => Answer::Promises(self.survey().find_calls(text, paging)),
+            Command::FindUnawaited { ref text, paging } => {
+                Answer::Calls(self.survey().find_unawaited(text, paging))
+            }
             Command::Waits => Answer::Waits(ClientStep::of(self).list_waits()),
             Command::DeadLetters { export, paging } => {
-                Answer::DeadLetters(self.list_dead_letters(export, paging))
+                Answer::DeadLetters(self.survey().list_dead_letters(export, paging))
             }
-            Command::Breaks { paging } => Answer::Breaks(self.list_breaks_page(paging)),
-            Command::Actions { paging } => Answer::Actions(self.list_actions(paging)),
+            Command::Breaks { paging } => Answer::Breaks(self.survey().list_breaks_page(paging)),
+            Command::Actions { paging } => Answer::Actions(self.survey().list_actions(paging)),
             _ => return Ok(None),
         }))
     }
@@ -146,8 +183,10 @@ impl Kernel {
             _ if !self.is_running() => {
                 return Err(self.past().unavailable().expect("it is not running").into());
             }
-            Command::Audit { peer, recount } => return self.begin_audit(id, peer, recount).map(|()| None),
-            Command::Why { object } => return self.begin_why(id, object).map(|()| None),
+            Command::Audit { peer, recount } => {
+                return AuditStep::of(self).begin_audit(id, peer, recount).map(|()| None);
+            }
+            Command::Why { object } => return AuditStep::of(self).begin_why(id, object).map(|()| None),
             Command::Deploy { ref vat, ref module, ref args } => Answer::Url(self.deploy(vat, module, args)?),
             Command::Upgrade { ref vat, ref module, ref args } => self.upgrade(vat, module, args)?,
             Command::Terminate { ref vat } => {
@@ -158,7 +197,7 @@ impl Kernel {
             }
             Command::DeleteDeadLetters { through } => {
                 // A number that was guessed or mistyped could take in letters that no one has seen.
-                if self.db.dead_letters.get(&through).is_none() {
+                if self.survey().pair_db.rows().dead_letters.get(&through).is_none() {
                     return refuse(format!("no dead letter has ID {through}"));
                 }
                 self.add_job(crate::state::Work::DeadLetters { through });
@@ -226,11 +265,8 @@ impl Kernel {
             Ok(()) => {}
             // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
             Err(error) if error.code == vatkeep_abi::Code::Threw => {
-                self.fail(
-                    call.reply,
-                    sent_method(&call.label),
-                    vatkeep_abi::Rejection { effect: Effect::Ran, ..error },
-                );
+                let error = vatkeep_abi::Rejection { effect: Effect::Ran, ..error };
+                self.with_vats(|vats| vats.fail(call.reply, sent_method(&call.label), error));
             }
             Err(error) => {
                 return refuse(format!("the cancel handler failed, and the call still waits: {error}"));
@@ -255,10 +291,12 @@ impl Kernel {
                 VatStep::of(self).need_to_wake(CallId(id));
                 VatStep::of(self).need_suspended(CallId(id));
             }
-            Command::DeleteDeadLetters { through } => _ = self.db.dead_letters.get(&through),
+            Command::DeleteDeadLetters { through } => {
+                _ = self.survey().pair_db.rows().dead_letters.get(&through)
+            }
             Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
             Command::Import { name } => {
-                if let Some(Slot::Object(id)) = self.need_name(name) {
+                if let Some(Slot::Object(id)) = PairStep::of(self).need_name(name) {
                     self.clients.rows().introductions.get(&id);
                 }
             }
@@ -271,7 +309,7 @@ impl Kernel {
         let Some(&vat) = self.vats.by_name.get(name) else { return };
         let (root, url) = (self.vats[vat].row.root, self.vats[vat].row.url);
         for which in [DEPLOYED, UPGRADED, ADOPTED, OLD_CODE] {
-            self.db.installs.get(&(vat, which));
+            self.operator.db.installs.get(&(vat, which));
         }
         let schema = VatStep::of(self).hidden_key(vat, vatkeep_abi::SCHEMA_KEY);
         self.vats.rows().maps.get(&schema);
@@ -279,5 +317,34 @@ impl Kernel {
         self.graph.need(root);
         ClientStep::of(self).need_url(url);
         self.revoked_root_url(vat);
+    }
+
+    /// What [`Kernel::set_roster_amendments`] last stored.
+    pub fn roster_amendments(&mut self) -> Option<&[u8]> {
+        self.operator.db.roster.get(&0).map(|bytes| &bytes[..])
+    }
+
+    pub fn set_roster_amendments(&mut self, bytes: Vec<u8>) {
+        self.operator.db.roster.put(0, bytes.into());
+    }
+
+    pub fn status(&mut self) -> Status {
+        let drained_per_s = PairStep::of(self).sample_drain_rate();
+        let mut alarms = VatStep::of(self).describe_alarms();
+        alarms.extend(self.operator.alarms_for_old_code(Past::new(&self.history), &self.vats));
+        let (audit, is_stalled) = (AuditStep::of(self).describe_audit(), self.is_stalled());
+        self.survey().status(drained_per_s, alarms, audit, is_stalled)
+    }
+
+    pub fn peers(&mut self) -> Vec<PeerInfo> {
+        self.survey().peers()
+    }
+
+    fn survey(&mut self) -> Survey<'_> {
+        survey!(self)
+    }
+
+    fn breakage(&mut self, id: ObjectId) -> Option<Code> {
+        self.graph.breakage(id, &self.vats, &self.peers)
     }
 }

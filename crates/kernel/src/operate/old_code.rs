@@ -8,11 +8,13 @@
 
 use vatkeep_abi::LATER_HISTORY;
 
-use super::{deploy::OLD_CODE, refuse};
+use super::{Operator, deploy::OLD_CODE, refuse};
 use crate::{
-    Kernel,
     admin::{AdminError, VatAlarm},
-    state::VatId,
+    history::Past,
+    state::{VatId, VatTables},
+    step::ReadOnly,
+    vats::Vats,
 };
 
 /// What a vat's [`OLD_CODE`] row may be, other than the history in which the operator last chose such code.
@@ -22,7 +24,7 @@ const STOPPED: [u8; 32] = [0xfe; 32];
 const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
     say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
-const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
+pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
     has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/operations.md. To let its code go on from the \
     older state, give that command the module that it has. That is refused for an escrow, a ledger or an arbiter.";
 
@@ -46,58 +48,58 @@ pub(super) fn check_not_withdrawn(module: &[u8]) -> Result<(), AdminError> {
     Ok(())
 }
 
-impl Kernel {
+impl Operator {
     /// The operator has given the vat this module.
-    pub(super) fn note_code(&mut self, vat: VatId, module: &[u8]) {
-        let row = if is_old(module) { self.history_hash() } else { REPLACED };
+    pub(super) fn note_code(&mut self, past: Past<'_>, vat: VatId, module: &[u8]) {
+        let row = if is_old(module) { history_hash(past) } else { REPLACED };
         self.db.installs.put((vat, OLD_CODE), row);
-        self.with_vats(|vats| vats.unpark_changed(vat));
     }
 
-    fn history_hash(&mut self) -> [u8; 32] {
-        *blake3::hash(&self.past().mark().to_le_bytes()).as_bytes()
-    }
-
-    pub(super) fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
-        self.past().mark() & LATER_HISTORY != 0 && {
-            let heeded = [REPLACED, self.history_hash()];
+    pub(super) fn is_restored_on_old_code(&mut self, past: Past<'_>, vat: VatId) -> bool {
+        past.mark() & LATER_HISTORY != 0 && {
+            let heeded = [REPLACED, history_hash(past)];
             self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
         }
     }
 
-    /// A program before 0.5 left no note of a module, though that may be a later one.
-    fn note_unlabelled_code(&mut self, vat: VatId) {
-        if self.is_restored_on_old_code(vat) && self.db.installs.get(&(vat, OLD_CODE)).is_none() {
-            let code = self.vats[vat].row.code;
-            if self.vats.rows().modules.get(&code).is_some_and(|module| !is_old(module)) {
+    /// At each boot, before any step.
+    pub fn vats_to_stop(
+        &mut self,
+        past: Past<'_>,
+        (vats, mut db): (&Vats, ReadOnly<'_, VatTables>),
+        is_new_incarnation: bool,
+    ) -> Vec<VatId> {
+        let mut all = Vec::from_iter(vats.by_name.values().copied());
+        all.retain(|&vat| {
+            // A program before 0.5 left no note of a module, though that may be a later one.
+            if self.is_restored_on_old_code(past, vat)
+                && self.db.installs.get(&(vat, OLD_CODE)).is_none()
+                && db.rows().modules.get(&vats[vat].row.code).is_some_and(|module| !is_old(module))
+            {
                 self.db.installs.put((vat, OLD_CODE), REPLACED);
             }
-        }
-    }
-
-    /// At each boot, before any step.
-    pub(crate) fn stop_old_code(&mut self, is_new_incarnation: bool) {
-        for vat in Vec::from_iter(self.vats.by_name.values().copied()) {
-            self.note_unlabelled_code(vat);
-            if is_new_incarnation && self.is_restored_on_old_code(vat) {
+            if is_new_incarnation && self.is_restored_on_old_code(past, vat) {
                 self.db.installs.put((vat, OLD_CODE), STOPPED);
             }
-            if self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED) {
-                self.with_vats(|vats| vats.stop(vat, STOPPED_ADVICE));
-            }
-        }
+            self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED)
+        });
+        all
     }
 
-    pub(super) fn alarms_for_old_code(&mut self) -> Vec<VatAlarm> {
-        let mut vats = self.vats.by_name.clone();
-        vats.retain(|_, vat| self.is_restored_on_old_code(*vat));
+    pub(super) fn alarms_for_old_code(&mut self, past: Past<'_>, all: &Vats) -> Vec<VatAlarm> {
+        let mut vats = all.by_name.clone();
+        vats.retain(|_, vat| self.is_restored_on_old_code(past, *vat));
         let alarm = |(vat, id): (String, VatId)| VatAlarm {
             subjects: vec![vat.clone()],
             vat,
             name: "restored_on_old_code".to_owned(),
-            advice: if self.vats[id].is_stopped() { STOPPED_ADVICE } else { ADVICE }.to_owned(),
+            advice: if all[id].is_stopped() { STOPPED_ADVICE } else { ADVICE }.to_owned(),
             count: 1,
         };
         vats.into_iter().map(alarm).collect()
     }
+}
+
+fn history_hash(past: Past<'_>) -> [u8; 32] {
+    *blake3::hash(&past.mark().to_le_bytes()).as_bytes()
 }

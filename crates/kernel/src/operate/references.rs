@@ -66,15 +66,20 @@ impl Kernel {
     }
 
     pub(super) fn recorded(&mut self, reference: &str) -> Origin {
-        self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default()
+        self.operator.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default()
     }
 
     pub(super) fn given(&mut self) -> String {
-        self.db.roster.get(&GIVEN).map(|text| String::from_utf8_lossy(text).into()).unwrap_or_default()
+        self.operator
+            .db
+            .roster
+            .get(&GIVEN)
+            .map(|text| String::from_utf8_lossy(text).into())
+            .unwrap_or_default()
     }
 
     pub(super) fn set_given(&mut self, text: &str) {
-        self.db.roster.put(GIVEN, text.as_bytes().to_vec().into());
+        self.operator.db.roster.put(GIVEN, text.as_bytes().to_vec().into());
     }
 
     pub(super) fn identify(&mut self, url: Token) -> Option<ObjectInfo> {
@@ -91,11 +96,11 @@ impl Kernel {
         if origin.calling.is_some() {
             self.record_action(format!("call for reference {reference}"));
         }
-        self.db.origins.put(origin_key(reference), origin);
+        self.operator.db.origins.put(origin_key(reference), origin);
     }
 
     pub(super) fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
-        let id = self.take_handoff(name, None, false);
+        let id = self.with_pairs(|pairs| pairs.take_handoff(name, None, false));
         match self.breakage(id) {
             Some(vatkeep_abi::Code::NoSuchObject) => {
                 return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));

@@ -2,57 +2,46 @@
 
 use vatkeep_wire::KernelId;
 
+use super::survey::Survey;
 use crate::{
-    Kernel,
-    admin::{Blocked, Counters, PeerInfo, RowCounts, Status, VatInfo},
+    admin::{Blocked, Counters, JobInfo, PeerInfo, RowCounts, Status, VatAlarm, VatInfo},
     graph::Quarry,
     peers::{Pair, Peer},
-    vats::VatStep,
+    state::Work,
+    vats::VatPart,
 };
 
-/// The drain rate is measured over at least this long.
-const RATE_WINDOW_US: u64 = 500_000;
-
-/// How fast streams have been moving, from the readings that status requests take.
-#[derive(Default)]
-pub(crate) struct DrainRate {
-    at_us: u64,
-    drained: u64,
-    per_s: f64,
-}
-
-impl Kernel {
-    /// What [`Kernel::set_roster_amendments`] last stored.
-    pub fn roster_amendments(&mut self) -> Option<&[u8]> {
-        self.db.roster.get(&0).map(|bytes| &bytes[..])
-    }
-
-    pub fn set_roster_amendments(&mut self, bytes: Vec<u8>) {
-        self.db.roster.put(0, bytes.into());
-    }
-
-    pub fn status(&mut self) -> Status {
-        let db = &self.db;
+impl Survey<'_> {
+    pub fn status(
+        &mut self,
+        drained_per_s: f64,
+        alarms: Vec<VatAlarm>,
+        audit: Option<JobInfo>,
+        is_stalled: bool,
+    ) -> Status {
         let rows = RowCounts {
             objects: self.graph.objects().len(),
             promises: self.graph.promises().len(),
-            open_promises: self.vats.open_promises,
-            suspended_calls: self.vats.rows().suspended.len(),
+            open_promises: self.graph.open_promises,
+            suspended_calls: self.vat_db.rows().suspended.len(),
             trapped_calls: self.vats.trapped_calls,
-            imports: db.imports.len(),
-            exports: db.exports.len(),
-            in_flight: db.answers.len() + db.passed.len() + db.pins.len() + db.claims.len(),
-            map_entries: self.vats.rows().maps.len(),
+            imports: self.pair_db.rows().imports.len(),
+            exports: self.pair_db.rows().exports.len(),
+            in_flight: self.pair_db.rows().answers.len()
+                + self.pair_db.rows().passed.len()
+                + self.pair_db.rows().pins.len()
+                + self.pair_db.rows().claims.len(),
+            map_entries: self.vat_db.rows().maps.len(),
             timers: self.timers.len(),
             urls: self.clients.rows().urls.len(),
             outcomes: self.clients.rows().keys.len() + self.clients.rows().outcomes.len(),
-            dead_letters: db.dead_letters.len(),
+            dead_letters: self.pair_db.rows().dead_letters.len(),
             suspects: self.graph.suspect_count(Quarry::Garbage),
         };
         let connected = || self.peers.pairs.iter().filter(|pair| pair.link.is_some());
         let inbound_entries: u64 = connected().map(Pair::inbound_entries).sum();
         let backlog = inbound_entries + connected().map(|pair| pair.outbox().entries).sum::<u64>();
-        let per_s = self.drain_rate();
+
         Status {
             id: self.history.id(),
             incarnation: self.history.incarnation(),
@@ -64,33 +53,24 @@ impl Kernel {
             outbox_bytes: self.peers.outbox.bytes,
             outbox_percent: Some(self.policy().outboxes_percent()),
             inbound_entries,
-            drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
-            jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),
+            drain_s: (backlog > 0 && drained_per_s > 0.0).then(|| backlog as f64 / drained_per_s),
+            jobs: self
+                .describe_jobs()
+                .into_iter()
+                .chain(audit)
+                .chain(self.peers.describe_canvass())
+                .collect(),
             counters: Counters {
                 steps_put_off: self.waits.steps_put_off,
                 rows_logged: self.log.backing().rows_logged.get(),
                 row_look_ups: self.log.backing().look_ups.get(),
-                ..self.counters
+                ..*self.counters
             },
-            alarms: [VatStep::of(self).describe_alarms(), self.alarms_for_old_code()].concat(),
+            alarms,
             time: self.scheduler.time,
             late: self.scheduler.is_late(),
-            blocked: self.explain_waits(),
+            blocked: self.explain_waits(is_stalled),
         }
-    }
-
-    /// Entries acknowledged or taken each second. It is sampled as outboxes are trimmed, too.
-    pub(crate) fn drain_rate(&mut self) -> f64 {
-        let (rate, at_us, drained) =
-            (&mut self.audits.drain_rate, self.clock.now.steady_us, self.peers.drained);
-        if at_us >= rate.at_us + RATE_WINDOW_US {
-            *rate = DrainRate {
-                at_us,
-                drained,
-                per_s: (drained - rate.drained) as f64 * 1e6 / (at_us - rate.at_us) as f64,
-            };
-        }
-        rate.per_s
     }
 
     pub fn peers(&mut self) -> Vec<PeerInfo> {
@@ -109,7 +89,7 @@ impl Kernel {
             incarnation: self.history.members().latest(id),
             connected: live.is_some_and(|pair| pair.link.is_some()),
             retired: self.history.members().is_retired(id),
-            want: self.want_if_member(id),
+            want: self.peers.want_if_member(self.history, id),
             sent: of_live(|pair| pair.row.sent),
             acknowledged: of_live(|pair| pair.row.acknowledged),
             received: of_live(|pair| pair.row.received),
@@ -126,33 +106,70 @@ impl Kernel {
         }
     }
 
-    pub(super) fn list_vats(&self) -> Vec<VatInfo> {
-        let describe = |(name, id): (&String, &crate::state::VatId)| {
-            let vat = &self.vats[*id];
-            VatInfo {
-                name: name.clone(),
-                code: hex::encode(self.vats.code_of(*id).0),
-                root: vat.row.root.0,
-                queued: vat.queue().entries,
-                cranks: vat.cranks,
-                rolled_back: vat.rolled_back,
-                slow: vat.is_slow(),
-                stopped: vat.is_stopped(),
-            }
-        };
-        self.vats.by_name.iter().map(describe).collect()
-    }
-
-    fn explain_waits(&mut self) -> Vec<Blocked> {
+    fn explain_waits(&mut self, is_stalled: bool) -> Vec<Blocked> {
         let line = |what: &str, waits_for: &str| Blocked { what: what.into(), waits_for: waits_for.into() };
         let cure = if self.policy().must_drain() {
             "an outbox to drain, or room on the disk"
         } else {
             "a checkpoint"
         };
-        let stalled = self.is_stalled().then(|| line("the whole kernel", cure));
-        let withheld = (self.vats.rows().withheld.len() > 0)
+        let stalled = is_stalled.then(|| line("the whole kernel", cure));
+        let withheld = (self.vat_db.rows().withheld.len() > 0)
             .then(|| line("a call with a long value", "room on the disk, or in an outbox"));
-        stalled.into_iter().chain(withheld).chain(self.waits.explain(&self.vats, &self.peers)).collect()
+        stalled.into_iter().chain(withheld).chain(self.waits.explain(self.vats, self.peers)).collect()
     }
+
+    /// The first few jobs, in words.
+    fn describe_jobs(&mut self) -> Vec<JobInfo> {
+        let mut jobs = Vec::new();
+        self.kernel_db.rows().jobs.slice(&0, 32, |_, job| {
+            let what = match job.work {
+                Work::Maps { owner, .. } => format!("deleting the maps of object {}", owner.0),
+                Work::Listeners(promise) => format!("waking the listeners of promise {}", promise.0),
+                Work::Watchers(target, _) => format!("telling the watchers of object {}", target.0),
+                Work::Restarted(_) => "rejecting promises that were open before the restart".to_owned(),
+                Work::Terminate { vat, .. } => format!("clearing terminated vat {}", self.vats[vat].row.name),
+                Work::EndPair { pair, step, .. } => {
+                    let row = &self.peers[pair].row;
+                    format!("clearing incarnation {} of peer {}: {step:?}", row.incarnation, row.peer)
+                }
+                Work::DeadLetters { through } => format!("deleting dead letters through {through}"),
+                Work::Reindex { .. } => "looking for the objects of missing imports".to_owned(),
+                Work::CountCalls => "counting the open calls of an earlier version".to_owned(),
+            };
+            jobs.push(JobInfo { what, rows_done: job.rows_done });
+        });
+        if self.graph.deferred_count() > 0 {
+            jobs.push(JobInfo {
+                what: format!("collecting {} released objects", self.graph.deferred_count()),
+                rows_done: 0,
+            });
+        }
+        if self.vat_db.rows().consequences.len() > 0 {
+            let what = format!(
+                "passing on the outcomes or calls of {} promises",
+                self.vat_db.rows().consequences.len()
+            );
+            jobs.push(JobInfo { what, rows_done: 0 });
+        }
+
+        jobs
+    }
+}
+
+pub(super) fn list_vats(vats: &VatPart) -> Vec<VatInfo> {
+    let describe = |(name, id): (&String, &crate::state::VatId)| {
+        let vat = &vats[*id];
+        VatInfo {
+            name: name.clone(),
+            code: hex::encode(vats.code_of(*id).0),
+            root: vat.row.root.0,
+            queued: vat.queue().entries,
+            cranks: vat.cranks,
+            rolled_back: vat.rolled_back,
+            slow: vat.is_slow(),
+            stopped: vat.is_stopped(),
+        }
+    };
+    vats.by_name.iter().map(describe).collect()
 }

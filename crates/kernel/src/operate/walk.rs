@@ -2,11 +2,11 @@
 
 use vatkeep_wire::{Question, Token};
 
+use super::survey::Survey;
 use crate::{
-    Kernel,
     state::{
         Borrower, CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId,
-        Work, all_tables, first_map_key, key_slot,
+        Work, first_map_key, key_slot,
     },
     timers::Dial,
 };
@@ -34,72 +34,63 @@ pub(super) enum Sight {
     Hold(Holder, Slot),
 }
 
-impl Kernel {
-    /// Fixes the moment, and shows the holds that are only in memory.
+impl Survey<'_> {
+    /// Fixes the moment, and shows the holds that are only in memory. Every task must have a row.
     pub(super) fn begin_walk(&mut self, see: &mut dyn FnMut(Sight)) {
-        self.vats.save();
         self.vats.wake_ups().for_each(|(vat, object)| see(Sight::Hold(Holder::Queue(vat), object.into())));
         for id in self.vats.by_name.values() {
             see(Sight::Hold(Holder::Vat(*id), self.vats[*id].row.root.into()));
         }
-        let (db, pair) = (&mut self.db, PairId(0));
+        let pair = PairId(0);
         self.graph.objects().freeze(ObjectId(0));
-        self.vats.rows().maps.freeze(first_map_key(ObjectId(0)));
+        self.vat_db.rows().maps.freeze(first_map_key(ObjectId(0)));
         self.graph.promises().freeze(PromiseId(0));
-        self.vats.rows().tasks.freeze((VatId(0), 0));
-        self.vats.rows().behind.freeze((PromiseId(0), 0));
-        self.vats.rows().suspended.freeze(CallId(0));
-        self.vats.rows().watches.freeze((ObjectId(0), ObjectId(0)));
-        db.exports.freeze((pair, ObjectId(0)));
-        db.answers.freeze((pair, Question::Result(0)));
-        db.passed.freeze((pair, 0));
-        db.pins.freeze((pair, 0));
+        self.vat_db.rows().tasks.freeze((VatId(0), 0));
+        self.vat_db.rows().behind.freeze((PromiseId(0), 0));
+        self.vat_db.rows().suspended.freeze(CallId(0));
+        self.vat_db.rows().watches.freeze((ObjectId(0), ObjectId(0)));
+        self.pair_db.rows().exports.freeze((pair, ObjectId(0)));
+        self.pair_db.rows().answers.freeze((pair, Question::Result(0)));
+        self.pair_db.rows().passed.freeze((pair, 0));
+        self.pair_db.rows().pins.freeze((pair, 0));
         self.clients.rows().urls.freeze(Token::default());
-        db.jobs.freeze(0);
+        self.kernel_db.rows().jobs.freeze(0);
         self.graph.loans().freeze(Borrower::Entry(pair, 0));
-        self.vats.rows().consequences.freeze(0);
+        self.vat_db.rows().consequences.freeze(0);
         self.graph.recounts().freeze(Slot::FIRST);
         self.timers.on(Dial::Uptime).freeze((0, 0));
     }
 
-    /// Whether the rows that are kept as they were take over half as much as the row cache may.
-    pub(super) fn walk_is_too_large(&mut self) -> bool {
-        let bytes: usize = all_tables!(self).iter().map(|table| table.frozen_bytes()).sum();
-        bytes > self.log.backing().budget.most_bytes.get() / 2
-    }
-
-    pub(super) fn abandon_walk(&mut self) {
-        all_tables!(self).into_iter().for_each(|table| table.thaw());
-    }
-
     /// Shows one more slice. Returns false once the walk has shown everything.
     pub(super) fn continue_walk(&mut self, see: &mut dyn FnMut(Sight)) -> bool {
-        let (db, limit) = (&mut self.db, 4 * self.limits.slice_rows);
+        let limit = 4 * self.limits.slice_rows;
         // The tables that change fastest go first, as each change to an unread row is saved.
         let mut hold =
             |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));
-        let more = db.answers.read_frozen(limit, |(pair, _), answer| {
+        let more = self.pair_db.rows().answers.read_frozen(limit, |(pair, _), answer| {
             hold(Holder::Peer(*pair, "an answer owed to"), &[answer.0])
-        }) || db.passed.read_frozen(limit, |(pair, _), id| {
+        }) || self.pair_db.rows().passed.read_frozen(limit, |(pair, _), id| {
             hold(Holder::Peer(*pair, "a promise passed by"), &[(*id).into()])
-        }) || db
+        }) || self
+            .pair_db
+            .rows()
             .pins
             .read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a handoff to"), &[(*id).into()]))
-            || self.vats.rows().tasks.read_frozen(limit, |(vat, _), task| {
+            || self.vat_db.rows().tasks.read_frozen(limit, |(vat, _), task| {
                 task.each_slot(|slot| hold(Holder::Queue(*vat), &[slot]))
             })
             || self
-                .vats
+                .vat_db
                 .rows()
                 .behind
                 .read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
-            || db.jobs.read_frozen(limit, |_, job| match job.work {
+            || self.kernel_db.rows().jobs.read_frozen(limit, |_, job| match job.work {
                 Work::Listeners(promise) => hold(Holder::Job, &[promise.into()]),
                 Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),
                 _ => {}
             })
             || self
-                .vats
+                .vat_db
                 .rows()
                 .consequences
                 .read_frozen(limit, |_, it| it.each_slot(|slot| hold(Holder::Job, &[slot])))
@@ -109,11 +100,11 @@ impl Kernel {
                 }
                 Borrower::Key(_) => {}
             })
-            || self.vats.rows().suspended.read_frozen(limit, |id, call| {
+            || self.vat_db.rows().suspended.read_frozen(limit, |id, call| {
                 hold(Holder::Call(*id), &call.state.slots);
                 call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));
             })
-            || self.vats.rows().watches.read_frozen(limit, |(target, watcher), ()| {
+            || self.vat_db.rows().watches.read_frozen(limit, |(target, watcher), ()| {
                 hold(Holder::Watch(*target), &[(*watcher).into()])
             })
             || self.timers.on(Dial::Uptime).read_frozen(limit, |_, timer| match *timer {
@@ -122,8 +113,12 @@ impl Kernel {
                 _ => {}
             })
             || self.clients.rows().urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
-            || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))
-            || self.vats.rows().maps.read_frozen(limit, |key, value| {
+            || self
+                .pair_db
+                .rows()
+                .exports
+                .read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))
+            || self.vat_db.rows().maps.read_frozen(limit, |key, value| {
                 hold(Holder::Node(key.0.into()), &value.slots);
                 hold(Holder::Node(key.0.into()), key_slot(key).as_slice());
             });
@@ -163,5 +158,44 @@ impl Kernel {
                 },
             );
         })
+    }
+
+    pub(super) fn describe_holder(&mut self, holder: Holder) -> String {
+        match holder {
+            Holder::Node(slot) => self.describe_slot(slot),
+            Holder::Export(pair) => {
+                format!("an export to peer {}; ask that kernel about its import", self.peers[pair].row.peer)
+            }
+            Holder::Vat(vat) => format!("vat {}", self.vats[vat].row.name),
+            Holder::Queue(vat) => format!("a call in the queue of vat {}", self.vats[vat].row.name),
+            Holder::Behind(promise) => format!("a call that waits for promise {}", promise.0),
+            Holder::Call(id) => format!("suspended call {}", id.0),
+            Holder::Watch(target) => format!("a watch on object {}", target.0),
+            Holder::Peer(pair, what) => format!("{what} peer {}", self.peers[pair].row.peer),
+            Holder::Url => "a client's URL".to_owned(),
+            Holder::Job => "a background job".to_owned(),
+        }
+    }
+
+    pub(super) fn describe_slot(&mut self, slot: Slot) -> String {
+        let Slot::Object(id) = slot else { return format!("promise {}", slot.number()) };
+        let what = match self.graph.objects().get(&id).map(|object| &object.kind) {
+            Some(Kind::Local(local)) if local.root => {
+                format!("the root of vat {}", self.vats[local.vat].row.name)
+            }
+            Some(Kind::Local(local)) => format!("in vat {}", self.vats[local.vat].row.name),
+            Some(Kind::Import(import)) => {
+                format!(
+                    "an import of object {} of peer {}",
+                    import.export.number, self.peers[import.pair].row.peer
+                )
+            }
+            Some(Kind::Granted(it)) => format!("the grant {:?} of vat {:?}", it.name, it.vat),
+            Some(Kind::Parcel(promise)) => format!("the parcel of promise {}", promise.number()),
+            Some(Kind::Resolver { promise, .. }) => format!("the resolver of promise {}", promise.0),
+            Some(Kind::Broken(code)) => format!("broken: {}", code.name()),
+            None => "gone".to_owned(),
+        };
+        format!("object {} ({what})", id.0)
     }
 }

@@ -16,9 +16,8 @@ use std::collections::BTreeMap;
 
 use vatkeep_wire::{Entry, KernelId, Payload, Reference};
 
-use super::Peer;
+use super::{PairStep, Peer};
 use crate::{
-    Kernel,
     graph::Way,
     schedule::Source,
     state::{Load, PairId},
@@ -49,7 +48,7 @@ pub(super) struct Account {
     incarnations: u64,
 }
 
-impl Kernel {
+impl PairStep<'_> {
     fn account(&mut self, pair: PairId) -> &mut Account {
         let member = self.peers[pair].row.peer;
         &mut self.peers.by_id.entry(member).or_default().account
@@ -74,7 +73,7 @@ impl Kernel {
     }
 
     /// Returns whether the member may begin another incarnation now.
-    pub(super) fn charge_incarnation(&mut self, member: KernelId) -> bool {
+    pub fn charge_incarnation(&mut self, member: KernelId) -> bool {
         let most = INCARNATIONS + self.clock.uptime_ms() / INCARNATION_GAP_MS;
         let account = &mut self.peers.by_id.entry(member).or_default().account;
         if account.incarnations >= most {
@@ -108,7 +107,7 @@ impl Kernel {
     }
 
     fn owes_acknowledgements(&mut self, id: PairId) -> bool {
-        let (pair, limits) = (&self.peers[id], &self.limits);
+        let (pair, limits) = (&self.peers[id], self.limits);
         let (outbox, received) = (pair.outbox(), pair.row.received);
         let acknowledged = pair.heard.map_or(pair.row.acknowledged, |heard| heard.received);
         let most = (limits.peer_outbox_entries / ANSWERS_SHARE, limits.peer_outbox_bytes / ANSWERS_SHARE);
@@ -127,7 +126,7 @@ impl Kernel {
     /// A home for which it has caused nothing may only have yet to be dialled.
     pub(super) fn has_handed_over_too_much(&mut self, pair: PairId, value: &Payload<'_>) -> bool {
         let most = (self.limits.peer_outbox_entries / ONWARD_SHARE).max(LEAST_ONWARD);
-        if self.is_space_low() {
+        if self.policy().is_space_low() {
             let is_unlinked = |it: &&Reference| matches!(it, Reference::Third { name, .. } if self.peers.link(name.home).is_none());
             let claims = value.refs.iter().filter(is_unlinked).count() as u64;
             return claims > 0 && self.account(pair).onward.values().sum::<u64>() + claims > LOW_SPACE_ONWARD;

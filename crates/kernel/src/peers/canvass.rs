@@ -17,9 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_wire::{self as wire, Entry, KernelId, trace::Party};
 
-use super::Peers;
+use super::{PairStep, Peers};
 use crate::{
-    Kernel,
     admin::JobInfo,
     history::Members,
     state::{EndStep, PairId, Work},
@@ -96,10 +95,34 @@ impl Peers {
         let has_parted = members.is_retired(member) || members.has_retired_us(member, members.latest(member));
         !has_parted && (self.live(member).is_some() || members.roster().contains(&member))
     }
+
+    pub fn unheard_members(&self) -> Vec<KernelId> {
+        let mut members = Vec::from_iter(self.canvass.unheard.keys().map(|key| key.0));
+        members.dedup();
+        members
+    }
+
+    pub fn describe_canvass(&self) -> Vec<JobInfo> {
+        let canvass = &self.canvass;
+        let own = canvass.unheard_for(None).next().map(|first| {
+            let count = canvass.unheard_for(None).count();
+            format!("keeping what a lost peer held until {count} more members have answered, such as {first}")
+        });
+        let passed_on = canvass.unheard.keys().find_map(|&(member, behalf)| {
+            let asker = self[behalf?].row.peer;
+            Some(format!(
+                "waiting for {member} to answer for {asker}, which has retired it; if it is gone, retire it here too"
+            ))
+        });
+        let untold = canvass.untold.keys().next().map(|(by, _)| {
+            format!("waiting for {by} to say that it has retired this kernel; if it has, retire it here too")
+        });
+        [own, passed_on, untold].into_iter().flatten().map(|what| JobInfo { what, rows_done: 0 }).collect()
+    }
 }
 
 /// Asking.
-impl Kernel {
+impl PairStep<'_> {
     /// The pair has ended, and all that it held is among its pins. Earlier answers may be from before its end.
     pub(super) fn keep_pins(&mut self, pair: PairId) {
         let row = &self.peers[pair].row;
@@ -154,7 +177,7 @@ impl Kernel {
     }
 
     /// We have retired a member. Those that have answered so far did not ask it for us.
-    pub(super) fn canvass_afresh(&mut self) {
+    pub fn canvass_afresh(&mut self) {
         self.begin_round(None);
     }
 
@@ -211,35 +234,10 @@ impl Kernel {
             }
         }
     }
-
-    /// The members that must answer before what a lost peer held is let go, here or at a peer that has retired them.
-    pub fn unheard_members(&self) -> Vec<KernelId> {
-        let mut members = Vec::from_iter(self.peers.canvass.unheard.keys().map(|key| key.0));
-        members.dedup();
-        members
-    }
-
-    pub(crate) fn describe_canvass(&self) -> Vec<JobInfo> {
-        let canvass = &self.peers.canvass;
-        let own = canvass.unheard_for(None).next().map(|first| {
-            let count = canvass.unheard_for(None).count();
-            format!("keeping what a lost peer held until {count} more members have answered, such as {first}")
-        });
-        let passed_on = canvass.unheard.keys().find_map(|&(member, behalf)| {
-            let asker = self.peers[behalf?].row.peer;
-            Some(format!(
-                "waiting for {member} to answer for {asker}, which has retired it; if it is gone, retire it here too"
-            ))
-        });
-        let untold = canvass.untold.keys().next().map(|(by, _)| {
-            format!("waiting for {by} to say that it has retired this kernel; if it has, retire it here too")
-        });
-        [own, passed_on, untold].into_iter().flatten().map(|what| JobInfo { what, rows_done: 0 }).collect()
-    }
 }
 
 /// Answering.
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn take_question(&mut self, asker: PairId, question: u64, canvass: &wire::Canvass) {
         match *canvass {
             wire::Canvass::Own { ref retired } => {

@@ -5,16 +5,14 @@
 
 use vatkeep_abi::{Code, Effect, Rejection};
 
-use crate::{
-    Kernel,
-    state::{Decider, PromiseId},
-};
+use super::PairStep;
+use crate::state::{Decider, PromiseId};
 
 pub(crate) fn is_loss(code: Code) -> bool {
     matches!(code, Code::PeerRestarted { state_lost: true } | Code::PeerRetired)
 }
 
-impl Kernel {
+impl PairStep<'_> {
     /// The peer may have passed the call on before, if an earlier connection carried it too.
     pub(super) fn doubt_answer(&mut self, id: PromiseId, mut error: Rejection) -> Rejection {
         if let Some(&Decider::Peer { pair, entry: entry @ 1.., .. }) = self.graph.decider(id)

@@ -5,20 +5,31 @@
 
 use vatkeep_wire::KernelId;
 
-use crate::{Kernel, state::PairId};
+use super::PairStep;
+use crate::state::PairId;
 
 /// How much of the 60 s a backlog may spend on the wire.
 const DRAIN_S: u64 = 45;
 /// A link that has never been timed is taken for one of 150 ms, which has room for six million short calls.
 pub(super) const UNTIMED_BYTES: u64 = 1200 << 20;
 
-impl Kernel {
+/// The drain rate is measured over at least this long.
+const RATE_WINDOW_US: u64 = 500_000;
+
+/// How fast streams have been moving, from the readings that status requests take.
+#[derive(Default)]
+pub(super) struct DrainRate {
+    at_us: u64,
+    drained: u64,
+    per_s: f64,
+}
+
+impl PairStep<'_> {
     pub(super) fn load_drainable(&mut self) {
         self.db.drainable.keep_resident(&PairId(0));
         self.db.drainable.slice(&PairId(0), usize::MAX, |id, bytes| self.peers[*id].drainable_bytes = *bytes);
     }
 
-    /// The link to this peer can carry at most so much.
     pub fn hear_link_rate(&mut self, peer: KernelId, bytes_per_s: u64) {
         let Some(id) = self.peers.live(peer) else { return };
         let bytes = match bytes_per_s.saturating_mul(DRAIN_S) {
@@ -29,5 +40,19 @@ impl Kernel {
             self.peers[id].drainable_bytes = bytes;
             self.db.drainable.put(id, bytes);
         }
+    }
+
+    /// Entries acknowledged or taken each second. It is sampled as outboxes are trimmed, too.
+    pub(crate) fn sample_drain_rate(&mut self) -> f64 {
+        let (rate, at_us, drained) =
+            (&mut self.peers.drain_rate, self.clock.now.steady_us, self.peers.drained);
+        if at_us >= rate.at_us + RATE_WINDOW_US {
+            *rate = DrainRate {
+                at_us,
+                drained,
+                per_s: (drained - rate.drained) as f64 * 1e6 / (at_us - rate.at_us) as f64,
+            };
+        }
+        rate.per_s
     }
 }

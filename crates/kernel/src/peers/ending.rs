@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{self as wire, Entry, Export, Question, Tag, record, v2::NOTHING};
+use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record, v2::NOTHING};
 
+use super::PairStep;
 use crate::{
-    Kernel,
     graph::broken,
+    mail::ToVats,
     state::{
         BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId,
-        PromiseState, ReplyTo, Standing, Work,
+        PromiseState, Standing, Work,
     },
+    vats::Watched,
 };
 
 impl PairRow {
@@ -57,13 +59,13 @@ impl Letter {
     }
 }
 
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn end_pair(&mut self, id: PairId, code: Code) {
         let peer = self.peers[id].row.peer;
         if self.peers.live(peer) == Some(id) {
             self.disconnect(peer);
         }
-        self.fix_calls(id, self.peers[id].loose_at);
+        self.mail.vats.push_back(ToVats::Heard(id));
         self.save_acknowledgement(id);
         self.pair_mut(id).row.standing = Standing::Ended(code);
         self.close_chunk(id);
@@ -87,13 +89,19 @@ impl Kernel {
     }
 
     /// Sweeps one slice. Returns what is left to do.
-    pub(crate) fn sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64) -> Option<Work> {
+    pub(crate) fn sweep_ended(
+        &mut self,
+        pair: PairId,
+        step: EndStep,
+        from: u64,
+        watched: &Watched,
+    ) -> Option<Work> {
         let limit = self.limits.step_rows();
         let again = |count: usize| (count == limit).then_some(0);
         let (resume, next_step) = match step {
             EndStep::Promises => (self.reject_lost_promises(pair, from), EndStep::Outbox),
             EndStep::Outbox => (self.keep_dead_letters(pair), EndStep::Watches),
-            EndStep::Watches => (self.fire_lost_watches(pair, from), EndStep::Claims),
+            EndStep::Watches => (self.fire_lost_watches(pair, watched), EndStep::Claims),
             EndStep::Claims if self.peers[pair].row.keeps_claims() => (None, EndStep::Passed),
             EndStep::Claims => (again(self.end_claims(pair, limit)), EndStep::Passed),
             EndStep::Passed => {
@@ -139,7 +147,7 @@ impl Kernel {
         if !locals.is_empty() {
             // Each gets an ID of its own, ending with the row's.
             let last = self.ids.draw_many(locals.len() as u64);
-            self.db.breaks.create(last, Breaks { at: self.wall(), pair, kind, locals });
+            self.db.breaks.create(last, Breaks { at: self.clock.now.wall, pair, kind, locals });
         }
     }
 
@@ -161,7 +169,7 @@ impl Kernel {
         for (pair, promises) in lost {
             self.list_breaks(pair, BreakKind::Promise, promises.iter().map(|(id, _)| id.0).collect());
             for (id, entry) in promises {
-                self.reject(id, self.peers[pair].row.loss(entry));
+                self.mail.vats.push_back(ToVats::Lost(id, self.peers[pair].row.loss(entry).into()));
             }
         }
         self.peers.lost_from = next.unwrap_or_default();
@@ -182,16 +190,8 @@ impl Kernel {
             match Entry::decode(bytes).expect("we encoded it") {
                 _ if number <= acknowledged => continue,
                 Entry::Call { method: "", .. } | Entry::Drop { object: NOTHING, .. } => continue,
-                Entry::Call {
-                    method,
-                    reply: wire::ReplyTo::OneWay(wire::Receipt { vat, label, .. }),
-                    ..
-                } => {
-                    self.fail(
-                        ReplyTo::OneWay { pair: None, vat, label },
-                        method,
-                        self.peers[pair].row.loss(number),
-                    );
+                Entry::Call { method, reply: wire::ReplyTo::OneWay(receipt), .. } => {
+                    self.fail_one_way(receipt, method, self.peers[pair].row.loss(number))
                 }
                 Entry::Call { .. }
                 | Entry::CallGrant { .. }
@@ -201,26 +201,23 @@ impl Kernel {
                 _ => continue,
             }
             let id = self.ids.draw();
-            self.db.dead_letters.create(id, Letter { at: self.wall(), pair, number, entry: bytes.to_vec() });
+            self.db
+                .dead_letters
+                .create(id, Letter { at: self.clock.now.wall, pair, number, entry: bytes.to_vec() });
         }
         self.pair_mut(pair).row.acknowledged = acknowledged.max(end - 1);
         Some(0)
     }
 
-    fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
-        let mut targets = Vec::new();
-        let (start, limit) = ((ObjectId(from), ObjectId(0)), self.limits.step_rows());
-        let more =
-            self.vats.rows().watches.slice(&start, limit, |(target, _), ()| targets.push(*target)).is_some();
-        targets.dedup();
-        for target in &targets {
+    fn fire_lost_watches(&mut self, pair: PairId, Watched { targets, has_more }: &Watched) -> Option<u64> {
+        for target in targets {
             if matches!(self.graph.object(*target).kind, Kind::Import(import) if import.pair == pair)
                 && let Some(code) = self.breakage(*target)
             {
                 self.fire_watches(*target, code);
             }
         }
-        targets.last().filter(|_| more).map(|last| last.0 + 1)
+        targets.last().filter(|_| *has_more).map(|last| last.0 + 1)
     }
 
     fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
@@ -244,5 +241,30 @@ impl Kernel {
             self.peers.unswept.retain(|other| *other != pair);
         }
         keys.last().map(|(_, last)| last.number)
+    }
+
+    /// Either has retired the other.
+    pub fn part_with(&mut self, peer: KernelId) {
+        for id in self.peers.by_id.entry(peer).or_default().pairs().collect::<Vec<_>>() {
+            // A store that is not known to be current may have sent more than it remembers.
+            if !self.history.is_running() {
+                self.pair_mut(id).row.left = u64::MAX;
+            }
+            self.end_pair(id, Code::PeerRetired);
+        }
+        self.peers.announced.push(peer);
+        self.canvass(Vec::new());
+        self.settle_onward(peer);
+    }
+
+    pub fn first_dead_letters(&mut self, through: u64, limit: usize) -> Vec<u64> {
+        self.db.dead_letters.keys(&0, limit, |id| *id <= through)
+    }
+
+    /// Returns whether there may be more.
+    pub fn delete_dead_letters(&mut self, through: u64, limit: usize) -> bool {
+        let ids = self.first_dead_letters(through, limit);
+        ids.iter().for_each(|id| self.db.dead_letters.remove_unread(id));
+        ids.len() == limit
     }
 }

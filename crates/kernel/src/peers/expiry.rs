@@ -5,13 +5,10 @@
 
 use bytes::Bytes;
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
-use vatkeep_wire::{Entry, KernelId, ReplyTo, record};
+use vatkeep_wire::{Entry, ReplyTo, record};
 
-use super::Pair;
-use crate::{
-    Kernel,
-    state::{Chunk, PairId},
-};
+use super::{Pair, PairStep};
+use crate::state::{Chunk, PairId};
 
 /// Acknowledgements are delayed and links are redialled, so a shorter wait than this says nothing about a peer.
 pub(crate) const LEAST_PATIENCE_MS: u64 = 1000;
@@ -75,7 +72,7 @@ pub(super) fn expired() -> Rejection {
     Rejection::new(Code::Overdue, Effect::DidNotRun, "the call expired before it had left")
 }
 
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn expire_next_call(&mut self, id: PairId, span_ms: u64) {
         // A span too long to be stored is over 49 days, and such a call is never withdrawn.
         if let Ok(span_ms) = u32::try_from(span_ms) {
@@ -87,14 +84,9 @@ impl Kernel {
         }
     }
 
-    /// Whether the next call with an expiry should find out at once if the peer is away, and if it is back.
-    pub fn is_watching(&self, peer: KernelId) -> bool {
-        let pair = self.peers.live(peer).map(|id| &self.peers[id]);
-        self.is_running() && pair.is_some_and(|pair| pair.is_watched && pair.row.imports.rows > 0)
-    }
-
     pub(super) fn note_outage(&mut self, id: PairId) {
-        let is_down = self.peers[id].link.is_none() && self.is_watching(self.peers[id].row.peer);
+        let is_down =
+            self.peers[id].link.is_none() && self.peers.is_watching(self.history, self.peers[id].row.peer);
         let since = &mut self.peers[id].down_since;
         *since = is_down.then(|| since.unwrap_or(self.clock.moment()));
     }

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use vatkeep_wire::{Entry, record};
 
-use super::Pair;
+use super::{Pair, PairStep};
 use crate::{
-    Kernel,
     limits::SHORT_BYTES,
     schedule::Source,
-    state::{Borrower, Load, PairId, REF_BYTES, ReplyTo},
+    state::{Borrower, Load, PairId, REF_BYTES, ReplyTo, VatId},
     waits::{Probing, Reason, Waiter},
 };
 
@@ -16,21 +15,38 @@ use crate::{
 const ENTRIES_AHEAD: u64 = 128;
 const BYTES_AHEAD: usize = 128 << 10;
 
-impl Kernel {
-    /// Why the pair's next entry cannot be taken now. `rest` is what follows it in its batch.
+impl PairStep<'_> {
+    /// Why the pair's next entry cannot be taken now, although its rows are at hand. `vat` is the one that it calls.
     #[inline]
-    pub(super) fn reason_to_wait(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> Option<Reason> {
-        let (source, mut vat) = (Source::Peer(pair), None);
-        if self.waits.is_waiting(source) {
-            return Some(Reason::Rows);
-        }
-        if !self.is_at_hand(source, |kernel| vat = kernel.need_entry(pair, entry)) {
-            self.read_ahead(pair, rest);
-            return Some(Reason::Rows);
-        }
-        vat.and_then(|vat| self.policy().holds_back(vat, source))
+    pub fn reason_to_wait(&mut self, pair: PairId, entry: &Entry<'_>, vat: Option<VatId>) -> Option<Reason> {
+        vat.and_then(|vat| self.policy().holds_back(vat, Source::Peer(pair)))
             .or_else(|| self.past_its_bounds(pair, entry))
             .or_else(|| self.lack_of_room(pair, entry))
+    }
+
+    /// A probe for the entries behind one that has missed. `rest` is what follows it in its batch.
+    #[cold]
+    pub fn need_entries_ahead(&mut self, pair: PairId, rest: &[u8]) {
+        // A second miss is of a row that the first led to, and the entries behind it will have such rows too.
+        let (received, is_deeper) =
+            (self.peers[pair].row.received, self.waits.tries(Source::Peer(pair).into()) > 1);
+        let Some(link) = &self.peers[pair].link else { return };
+        if self.waits.probed.get(&pair) > Some(&(received + ENTRIES_AHEAD / 2)) && !is_deeper {
+            return;
+        }
+        let later: Vec<Bytes> =
+            link.inbox.iter().take(ENTRIES_AHEAD as usize).map(|batch| batch.entries.clone()).collect();
+        let (mut entries, mut bytes) = (0, 0);
+        'inbox: for mut batch in [rest].into_iter().chain(later.iter().map(|batch| &batch[..])) {
+            while let Ok(entry) = record::take_sized(&mut batch) {
+                (entries, bytes) = (entries + 1, bytes + entry.len());
+                if entries > ENTRIES_AHEAD || bytes > BYTES_AHEAD {
+                    break 'inbox;
+                }
+                Entry::decode(entry).and_then(|entry| self.need_entry(pair, &entry));
+            }
+        }
+        self.waits.probed.insert(pair, received + entries);
     }
 
     /// A call that does not fit is declined. An answer cannot be.
@@ -44,42 +60,20 @@ impl Kernel {
         if bytes <= SHORT_BYTES || !self.log.room.is_last() {
             return None;
         }
-        let onward = self.asked(pair, *question).and_then(|id| self.destination(ReplyTo::Promise(id)));
+        let onward = self
+            .asked(pair, *question)
+            .and_then(|id| self.vats.destination(self.graph, ReplyTo::Promise(id)));
         (!self.policy().has_room_for_answer(bytes, onward)).then_some(Reason::RoomForAnswer { bytes, onward })
-    }
-
-    #[cold]
-    fn read_ahead(&mut self, pair: PairId, rest: &[u8]) {
-        // A second miss is of a row that the first led to, and the entries behind it will have such rows too.
-        let (received, is_deeper) =
-            (self.peers[pair].row.received, self.waits.tries(Source::Peer(pair).into()) > 1);
-        let Some(link) = &self.peers[pair].link else { return };
-        if self.waits.probed.get(&pair) > Some(&(received + ENTRIES_AHEAD / 2)) && !is_deeper {
-            return;
-        }
-        let later: Vec<Bytes> =
-            link.inbox.iter().take(ENTRIES_AHEAD as usize).map(|batch| batch.entries.clone()).collect();
-        let (mut entries, mut bytes) = (0, 0);
-        self.prefetch(|kernel| {
-            for mut batch in [rest].into_iter().chain(later.iter().map(|batch| &batch[..])) {
-                while let Ok(entry) = record::take_sized(&mut batch) {
-                    (entries, bytes) = (entries + 1, bytes + entry.len());
-                    if entries > ENTRIES_AHEAD || bytes > BYTES_AHEAD {
-                        return;
-                    }
-                    Entry::decode(entry).and_then(|entry| kernel.need_entry(pair, &entry));
-                }
-            }
-        });
-        self.waits.probed.insert(pair, received + entries);
     }
 
     /// [`Self::chunk_holding`], if the way to it is at hand.
     #[cold]
     pub(super) fn find_chunk(&mut self, pair: PairId, number: u64) -> Option<u64> {
         let mut key = 0;
-        self.is_at_hand(Waiter::Outbox(pair), |kernel| key = kernel.chunk_holding(pair, number))
-            .then_some(key)
+        self.is_at_hand(Waiter::Outbox(pair), |step| {
+            key = step.peers.chunk_holding(step.db.outbox.reader(), pair, number)
+        })
+        .then_some(key)
     }
 
     /// A probe for sending or removing it. Returns what it holds as it is sent, if it is at hand.
@@ -100,11 +94,11 @@ impl Kernel {
     ) -> u64 {
         let mut bytes = 0;
         let first = chunk;
-        let is_whole = self.is_at_hand(Waiter::Outbox(pair), |kernel| {
+        let is_whole = self.is_at_hand(Waiter::Outbox(pair), |step| {
             // The first may be partly sent, and the last is read only to see that it does not fit.
             while chunk <= sealed
                 && bytes <= room_bytes
-                && let Some(found) = kernel.need_chunk(pair, chunk)
+                && let Some(found) = step.need_chunk(pair, chunk)
             {
                 bytes += if chunk == first { 0 } else { found.bytes as usize };
                 chunk += found.entries;
@@ -121,8 +115,8 @@ impl Kernel {
         let Pair { row, tail_count, .. } = &self.peers[pair];
         let (mut chunk, last) =
             (row.first_chunk, (row.acknowledged + 1).min(row.sent - u64::from(*tail_count)));
-        self.is_at_hand(Waiter::Trim(pair), |kernel| {
-            while let Some(found) = (chunk <= last).then(|| kernel.need_chunk(pair, chunk)).flatten() {
+        self.is_at_hand(Waiter::Trim(pair), |step| {
+            while let Some(found) = (chunk <= last).then(|| step.need_chunk(pair, chunk)).flatten() {
                 chunk += found.entries;
             }
         })

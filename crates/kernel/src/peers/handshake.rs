@@ -5,10 +5,10 @@
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
-use super::Link;
+use super::{Link, PairStep};
 use crate::{
-    Kernel, LinkError, Output,
-    history::{HistoryStep, Verdict},
+    LinkError, Output,
+    mail::ToKernel,
     state::{Given, PairId, Standing},
 };
 
@@ -23,40 +23,33 @@ fn violation<T>(text: &str) -> Result<T, LinkError> {
     Err(LinkError::Violation(text.to_owned()))
 }
 
-impl Kernel {
-    /// Our half of a handshake. It does not disturb a connection that is up.
+impl PairStep<'_> {
     pub fn greet(&mut self, peer: KernelId) -> Hello {
         // The peer must be checked against every acknowledgement that we will act on.
         self.peers.live(peer).into_iter().for_each(|pair| self.save_acknowledgement(pair));
-        self.history.greet(&self.peers, peer)
+        self.history.greet(self.peers, peer)
     }
 
-    /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
-    pub fn connect(
-        &mut self,
-        peer: KernelId,
-        ours: Hello,
-        theirs: Hello,
-        protocol: Protocol,
-    ) -> Result<(), LinkError> {
-        let is_later = self.judge_hello(peer, theirs)?;
-        let their_received = self.check_streams(peer, ours, theirs)?;
-        if !self.with_history(|history| history.weigh_hello(peer, ours, theirs)) {
-            return Err(LinkError::Probe);
-        }
-        if self.speaks_an_earlier_version(Party { id: peer, incarnation: theirs.incarnation }, protocol) {
+    /// The last checks of a handshake. `is_later` if it is with a new incarnation.
+    pub fn admit_link(&mut self, party: Party, protocol: Protocol, is_later: bool) -> Result<(), LinkError> {
+        if self.speaks_an_earlier_version(party, protocol) {
             return Err(LinkError::PeerRolledBack);
         }
-        if is_later && !self.charge_incarnation(peer) {
+        if is_later && !self.charge_incarnation(party.id) {
             return violation("it has begun too many incarnations, and must wait");
         }
-        self.with_history(|history| history.drop_dispute(peer));
+        Ok(())
+    }
+
+    /// Takes the place of any earlier connection. Returns whether the pair was not live before.
+    pub fn open_link(&mut self, party: Party, ours: Hello, their_received: u64, protocol: Protocol) -> bool {
+        let (peer, before) = (party.id, self.peers.live(party.id));
         self.settle_onward(peer);
         self.disconnect(peer);
         let heard_at = self.meta.position;
-        let id = match self.peers.find(Party { id: peer, incarnation: theirs.incarnation }) {
+        let id = match self.peers.find(party) {
             Some(id) if self.peers[id].row.standing == Standing::Live => id,
-            rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
+            rumoured => self.meet_incarnation(peer, party.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
         let pair = self.pair_mut(id);
@@ -74,27 +67,22 @@ impl Kernel {
             expected: pair.row.received + 1,
             acknowledged: None,
             backlog: 0,
-            is_catching_up: None,
+
             shortest_outbox: pair.outbox().entries,
             unread: Default::default(),
             given: Given::since(heard_at + 1),
             heard_at,
         });
         self.note_version(id, protocol);
+        before != Some(id)
+    }
+
+    /// Sends what each connection begins with.
+    pub fn begin_to_talk(&mut self, peer: KernelId) {
+        let id = self.peers.live(peer).expect("it has connected");
         self.reconcile_on_connect(id);
         self.put_question(peer);
         self.call_if_absent(id);
-        self.cycles.retrace_waiters();
-        Ok(())
-    }
-
-    /// Heeds what a hello shows of the two kernels' histories, and opens no link. Returns whether it is from a new incarnation.
-    pub fn judge_hello(&mut self, peer: KernelId, theirs: Hello) -> Result<bool, LinkError> {
-        match self.with_history(|history| history.judge(peer, theirs)) {
-            Verdict::Latest => Ok(false),
-            Verdict::Later => Ok(true),
-            Verdict::Refused(error) => Err(error),
-        }
     }
 
     /// A batch has come that we may not take until its sender runs. That may be a copied store, which waits for us, so we
@@ -108,7 +96,7 @@ impl Kernel {
     }
 
     /// Returns how much of our stream the peer has.
-    fn check_streams(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
+    pub fn check_streams(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
         let knows_us = theirs.knows == self.history.incarnation();
         // The peer checks the mark that we greeted it with, so that must still be the newest.
         if ours != self.greet(peer) {
@@ -145,7 +133,7 @@ impl Kernel {
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
         self.peers.by_id.values_mut().for_each(|source| _ = source.met_rumours.remove(&peer));
-        HistoryStep::of(self).meet(peer, incarnation);
+
         let entry = self.peers.by_id.entry(peer).or_default();
         entry.live = Some(id);
         entry.rumoured.retain(|other| *other != id);
@@ -225,14 +213,13 @@ impl Kernel {
         }
     }
 
-    /// Forgets what was received but not yet taken; the peer sends it again.
     pub fn disconnect(&mut self, peer: KernelId) {
         let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else { return };
         let pair = self.pair_mut(id);
         let link = pair.link.take().expect("it is connected");
         pair.row.left = pair.row.left.max(link.next - 1);
         pair.row.open = false;
-        HistoryStep::of(self).note_given(peer, link.given);
+        self.mail.kernel.push_back(ToKernel::Given(peer, link.given));
         self.peers.roll_call.note_link_closed(peer);
     }
 
@@ -240,7 +227,7 @@ impl Kernel {
     pub(super) fn give_mark(&self, id: PairId) -> Mark {
         let pair = &self.peers[id];
         let newest = pair.link.as_ref().and_then(|link| link.given.newest());
-        self.history.mark(&self.secrets, pair.row.peer, newest.expect("its connection has been sealed"))
+        self.history.mark(self.secrets, pair.row.peer, newest.expect("its connection has been sealed"))
     }
 
     pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {

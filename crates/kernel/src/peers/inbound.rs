@@ -13,30 +13,34 @@ use vatkeep_abi::{
 };
 use vatkeep_wire::{
     self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
+    trace::{Party, Trace},
 };
 
+use super::{PairStep, Peers};
 use crate::{
-    Kernel, LinkError,
-    graph::{By, Way},
+    LinkError,
+    graph::{By, undeliverable},
+    mail::{Callee, FollowUp, GrantName, Incoming, ToKernel, ToVats},
     schedule::Source,
-    state::{
-        Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
-    },
-    waits::Step,
+    state::{Answer, Decider, Listener, Message, PairId, Print, PromiseId, ReplyTo, Slot},
 };
-
-/// A call that has been passed from promise to promise this often waits for its target to settle.
-const MAX_HOPS: u8 = 8;
 
 /// How far past the entry in hand a batch is fetched.
 const INBOX_LEAD_BYTES: usize = 512;
 
-/// What a peer's call is for, and how the peer named it.
-struct Callee {
-    slot: Result<Slot, Code>,
-    question: Option<Question>,
-    /// As [`Call::caller`].
-    caller: Option<Box<str>>,
+/// The batch at the head of an inbox, while its first entry is being taken.
+pub(crate) struct Head {
+    batch: Batch,
+    /// Where that entry is in it.
+    first: std::ops::Range<usize>,
+}
+
+impl Head {
+    /// The entries after the first.
+    #[inline]
+    pub fn rest(&self) -> &[u8] {
+        &self.batch.entries[self.first.end..]
+    }
 }
 
 fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
@@ -57,13 +61,12 @@ fn check_rejection(error: &Rejection) -> Result<(), &'static str> {
     )
 }
 
-impl Kernel {
-    /// Holds a batch in memory until `work` takes its entries. The link bounds how much is held.
+impl PairStep<'_> {
     pub fn receive(&mut self, peer: KernelId, batch: Batch) -> Result<(), LinkError> {
         let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else {
             return Ok(());
         };
-        if !self.is_running() || self.is_overdrawn(id) || self.waits_for_room(id) {
+        if !self.history.is_running() || self.is_overdrawn(id) || self.waits_for_room(id) {
             self.be_bound(id, batch.mark)?;
         }
         let link = self.peers[id].link.as_mut().expect("it is connected");
@@ -93,68 +96,69 @@ impl Kernel {
         Ok(())
     }
 
-    /// How many entries the peer says that it has not yet sent, for [`crate::admin::Status::drain_s`].
     pub fn hear_backlog(&mut self, peer: KernelId, entries: u64) {
         if let Some(link) = self.peers.live(peer).and_then(|id| self.peers[id].link.as_mut()) {
             link.backlog = entries.min(u64::from(u32::MAX));
         }
     }
 
-    /// Bytes received from the peer and not yet taken.
-    pub fn inbox_bytes(&self, peer: KernelId) -> usize {
-        self.peers.link(peer).map_or(0, |link| link.inbox_bytes)
-    }
-
-    pub(crate) fn take_entry(&mut self, id: PairId) -> Step {
-        let Some(link) = &mut self.peers[id].link else { return Step::Idle };
-        let Some(mut batch) = link.inbox.pop_front() else { return Step::Idle };
+    /// It must be given to [`Self::put_back`].
+    #[inline]
+    pub fn take_head(&mut self, pair: PairId) -> Option<Head> {
+        let batch = self.peers[pair].link.as_mut()?.inbox.pop_front()?;
         let mut rest = &batch.entries[..];
-        let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
-        let length = batch.entries.len() - rest.len();
+        let length = record::take_sized(&mut rest).expect("the batch's framing was checked").len();
         // The batch was decrypted on another core, or long ago.
         rest.get(INBOX_LEAD_BYTES..).inspect(|ahead| Print::of(*ahead).fetch());
         if self.log.footprints().step().is_some() {
             self.look_ahead(rest);
         }
-
-        let entry = self.read_entry(id, bytes);
-        let wait = entry.as_ref().and_then(|entry| self.reason_to_wait(id, entry, rest));
-        let link = self.peers[id].link.as_mut().expect("a probe closes no link");
-        if let Some(reason) = wait {
-            drop(entry);
-            link.inbox.push_front(batch);
-            return Step::Blocked(reason);
-        }
-        link.inbox_bytes -= length;
-        match entry.as_ref().map_or(Err("an entry is malformed"), |entry| self.check_entry(id, entry)) {
-            Ok(()) => {
-                let pair = self.pair_mut(id);
-                pair.row.received += 1;
-                pair.save_mark(batch.mark);
-                self.counters.entries_received += 1;
-                self.peers.drained += 1;
-                self.vats.forget_queued();
-                let entry = entry.as_ref().expect("it was checked");
-                self.keep_order_of(id, entry, |kernel| kernel.apply_entry(id, entry));
-                self.pay_for_queued();
-            }
-            Err(complaint) => {
-                self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned()))
-            }
-        }
-        drop(entry);
-        batch.entries.advance(length);
-        if let Some(link) = self.peers[id].link.as_mut().filter(|_| !batch.entries.is_empty()) {
-            link.inbox.push_front(batch);
-        }
-        Step::Done
+        let end = batch.entries.len() - rest.len();
+        Some(Head { batch, first: end - length..end })
     }
 
     #[inline]
-    fn read_entry<'a>(&self, pair: PairId, bytes: &'a [u8]) -> Option<Entry<'a>> {
+    pub fn put_back(&mut self, pair: PairId, Head { mut batch, first }: Head, is_taken: bool) {
+        let Some(link) = &mut self.peers[pair].link else { return };
+        if is_taken {
+            link.inbox_bytes -= first.end;
+            batch.entries.advance(first.end);
+        }
+        if !batch.entries.is_empty() {
+            link.inbox.push_front(batch);
+        }
+    }
+
+    /// `None` if it is malformed.
+    #[inline]
+    pub fn read_entry<'a>(&self, pair: PairId, head: &'a Head) -> Option<Entry<'a>> {
+        let bytes = &head.batch.entries[head.first.clone()];
         match self.peers[pair].link.as_ref()?.protocol {
             Protocol::V3 => Entry::decode(bytes),
             Protocol::V2 => wire::v2::read(Entry::decode(bytes)?, |it| self.is_open_canvass(pair, it)),
+        }
+    }
+
+    /// Takes what [`Self::read_entry`] gave, or closes the link.
+    #[inline]
+    pub fn take_entry(&mut self, id: PairId, head: &Head, entry: Option<&Entry<'_>>) {
+        let checked = entry
+            .ok_or("an entry is malformed")
+            .and_then(|entry| self.check_entry(id, entry).map(|()| entry));
+        let entry = match checked {
+            Ok(entry) => entry,
+            Err(complaint) => {
+                return self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned()));
+            }
+        };
+        let pair = self.pair_mut(id);
+        pair.row.received += 1;
+        pair.save_mark(head.batch.mark);
+        self.counters.entries_received += 1;
+        self.peers.drained += 1;
+        self.apply_entry(id, entry);
+        if self.vats.loose_at.contains_key(&id) && ends_overtaking(entry) {
+            self.mail.vats.push_back(ToVats::Heard(id));
         }
     }
 
@@ -243,7 +247,7 @@ impl Kernel {
             }
             Entry::Failed { receipt, method, error } => {
                 require(
-                    *receipt == self.past().receipt(pair, receipt.vat, receipt.label)
+                    *receipt == self.past.receipt(pair, receipt.vat, receipt.label)
                         && (receipt.vat as usize) < self.vats.all.len()
                         && method.len() <= MAX_METHOD_BYTES,
                     "it failed a call that we never made",
@@ -271,22 +275,20 @@ impl Kernel {
     fn apply_entry(&mut self, pair: PairId, entry: &Entry<'_>) {
         match *entry {
             Entry::Call { target, method, ref args, reply, hops } => {
-                let question = if let Target::Promise(question) = target { Some(question) } else { None };
-                let callee = Callee { slot: self.target_of(pair, target), question, caller: None };
+                let callee = match (self.target_of(pair, target), target) {
+                    (Ok(slot), _) => Callee::Slot(slot),
+                    (Err(_), Target::Promise(question)) => {
+                        Callee::None(self.forgotten_target(pair, question).into())
+                    }
+                    (Err(code), _) => Callee::None(undeliverable(code).into()),
+                };
                 self.take_call(pair, callee, method, args, reply, hops)
             }
             Entry::CallGrant { from, vat, grant, method, ref args, result } => {
-                match self.find_grant(vat, grant) {
-                    Ok(object) => {
-                        let caller = Some(crate::vats::address(self.peers[pair].row.peer, from));
-                        let callee = Callee { slot: Ok(object.into()), question: None, caller };
-                        self.take_call(pair, callee, method, args, wire::ReplyTo::Result(result), 0)
-                    }
-                    Err(error) => {
-                        self.discard(pair, &args.refs);
-                        self.send_resolution(pair, Question::Result(result), &Err(error));
-                    }
-                }
+                let grant = GrantName { vat: vat.into(), name: grant.into() };
+                let callee =
+                    Callee::Grant((grant, crate::vats::address(self.peers[pair].row.peer, from)).into());
+                self.take_call(pair, callee, method, args, wire::ReplyTo::Result(result), 0)
             }
             Entry::Expired { result, ref refs } => {
                 self.discard(pair, refs);
@@ -298,9 +300,7 @@ impl Kernel {
             Entry::Open { parcel, result } => self.open_parcel(pair, parcel, result),
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
-            Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, ref error } => {
-                self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error.clone())
-            }
+            Entry::Failed { receipt, method, ref error } => self.fail_one_way(receipt, method, error.clone()),
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
             Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
             Entry::Claimed { claim, found } => self.end_claim(pair, claim, found),
@@ -330,64 +330,41 @@ impl Kernel {
         }
     }
 
+    #[inline]
     fn take_call(
         &mut self,
         pair: PairId,
-        Callee { mut slot, question, caller }: Callee,
+        mut callee: Callee,
         method: &str,
         args: &Payload<'_>,
         reply: wire::ReplyTo,
         hops: u8,
     ) {
-        if !method.is_empty() && self.has_handed_over_too_much(pair, args) {
-            slot = Err(Code::OutboxFull);
+        let is_refused = !method.is_empty() && self.has_handed_over_too_much(pair, args);
+        if is_refused {
+            callee = Callee::None(undeliverable(Code::OutboxFull).into());
         }
-        let args = if method.is_empty() || slot == Err(Code::OutboxFull) {
+        // No limit refuses a flush, so it must carry nothing.
+        let args = if method.is_empty() || is_refused {
             self.discard(pair, &args.refs);
             Message::null()
         } else {
             self.message(pair, args)
         };
-        if method.is_empty() {
-            // No limit refuses a flush, so it must carry nothing, and wait for nothing but the calls ahead of it. Its
-            // sender has seen its target resolve. One that breaks these rules may have come by way of an honest kernel.
-            if let Ok(Slot::Promise(id)) = slot
-                && let leader = self.graph.last_leader(id)
-                && self.graph.pending(leader).is_some()
-            {
-                slot = Err(Code::BadTarget);
-            }
-        }
-        let mut way = slot.map_or_else(Way::Broken, |slot| self.way(slot));
         let reply = match reply {
-            wire::ReplyTo::Result(number) if self.policy().runs_at_once(way) && !method.is_empty() => {
-                ReplyTo::Asker(pair, number)
-            }
-            wire::ReplyTo::Result(number) => ReplyTo::Promise(self.owe_result(pair, number)),
+            wire::ReplyTo::Result(number) => ReplyTo::Asker(pair, number),
             wire::ReplyTo::OneWay(wire::Receipt { vat, label, proof }) => {
                 ReplyTo::OneWay { pair: Some((pair, proof)), vat, label }
             }
         };
-        let call = Call { method: method.into(), args, reply, caller };
-        if let Way::Peer(_, _, Slot::Promise(promise)) = way
-            && hops >= MAX_HOPS
-        {
-            way = Way::Behind(promise);
-        }
-        if !self.has_room_to_move_on(way, &call) {
-            way = Way::Broken(Code::OutboxFull);
-        }
-        match way {
-            Way::Broken(Code::BadTarget) if let Ok(slot) = slot => self.refuse_target(slot, &call),
-            Way::Broken(Code::BadTarget) if let Some(question) = question => {
-                let error = self.forgotten_target(pair, question);
-                self.fail(call.reply, &call.method, error);
-            }
-            Way::Peer(onward, target, slot) if method.is_empty() || !self.is_space_low() => {
-                self.send_call(onward, target, slot, call, hops.saturating_add(1))
-            }
-            _ => self.admit_for_peer(pair, way, call),
-        }
+        self.mail.vats.push_back(ToVats::PeerCall(Incoming {
+            pair,
+            callee,
+            method: method.into(),
+            args,
+            reply,
+            hops,
+        }));
     }
 
     fn take_resolution(
@@ -398,43 +375,14 @@ impl Kernel {
         keep: bool,
     ) {
         let id = self.asked(pair, question).expect("the entry was checked");
-        let outcome = match outcome {
+        let outcome = Arc::new(match outcome {
             Ok(payload) => Ok(self.message(pair, payload)),
             Err(error) => Err(self.doubt_answer(id, error.clone())),
-        };
-        let object = outcome.as_ref().ok().and_then(Message::as_reference);
-        let pipelined = matches!(self.graph.decider(id), Some(Decider::Peer { pipelined: true, .. }));
-        match object {
-            Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => {
-                self.embargo(pair, question, id, object)
-            }
-            _ => self.settle(id, Arc::new(outcome)),
-        }
-        if object.is_some() {
-            self.send(pair, &Entry::Finish(question));
-        }
+        });
+        self.mail.vats.push_back(ToVats::Answer { pair, question, id, outcome });
         if let (Question::Passed(number), false) = (question, keep) {
             self.forget_passed(pair, number);
         }
-    }
-
-    /// Whether direct calls to `object` stay behind those already sent along the pair's stream.
-    fn keeps_order(&mut self, pair: PairId, object: ObjectId) -> bool {
-        self.breakage(object).is_some()
-            || matches!(self.graph.object(object).kind, Kind::Import(import) if import.pair == pair)
-    }
-
-    /// Holds the promise back until a flush has followed the earlier calls along the old path.
-    fn embargo(&mut self, pair: PairId, question: Question, id: PromiseId, object: ObjectId) {
-        let flush = self.new_promise(Decider::Queued, None);
-        self.listen(flush, Listener::Embargo(id));
-        // It goes ahead of any calls that wait here, since those wait for it.
-        let call =
-            Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush), caller: None };
-        self.send_call(pair, Target::Promise(question), id.into(), call, 0);
-        self.graph.hold(object, By::Root);
-        self.set_decider(id, Decider::Embargo(object));
-        self.counters.embargoes += 1;
     }
 
     fn message(&mut self, pair: PairId, payload: &Payload<'_>) -> Message {
@@ -478,8 +426,8 @@ impl Kernel {
     pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {
         if let Some(answer) = self.db.answers.remove(&(pair, question)) {
             self.pair_mut(pair).row.held -= 1;
-            if let Some(id) = answer.promise() {
-                self.unlisten(id, Listener::peer(pair, question));
+            if let Some(id) = answer.promise().filter(|id| self.graph.pending(*id).is_some()) {
+                self.follow_up(FollowUp::Unlisten(id, Listener::peer(pair, question)));
             }
             self.graph.release(answer.0, By::Root);
         }
@@ -498,4 +446,30 @@ impl Kernel {
             self.graph.release(id, By::Root);
         }
     }
+
+    fn take_trace(&mut self, pair: PairId, ahead: &[Party], behind: Vec<Party>, trace: Trace) {
+        self.mail.kernel.push_back(ToKernel::Trace { pair, ahead: ahead.to_vec(), behind, trace });
+    }
+}
+
+impl Peers {
+    pub fn inbox_bytes(&self, peer: KernelId) -> usize {
+        self.link(peer).map_or(0, |link| link.inbox_bytes)
+    }
+}
+
+/// The vats judge a call for themselves. The rest of these bear only on what is collected, for which no time is promised.
+fn ends_overtaking(entry: &Entry<'_>) -> bool {
+    use Entry::{Call, CallGrant, Claim, Drop, Finish, Forget, Ping, Release};
+    !matches!(
+        entry,
+        Call { .. }
+            | CallGrant { .. }
+            | Finish(_)
+            | Forget(_)
+            | Drop { .. }
+            | Claim(_)
+            | Release { .. }
+            | Ping
+    )
 }

@@ -2,13 +2,13 @@
 
 use vatkeep_wire::{Entry, Question};
 
+use super::PairStep;
 use crate::{
-    Kernel,
-    mail::ToPairs,
-    state::{Consequence, Message, SequelStage},
+    mail::{FollowUp, ToPairs},
+    state::{Message, SequelStage},
 };
 
-impl Kernel {
+impl PairStep<'_> {
     #[inline]
     pub(crate) fn take_mail(&mut self, mail: ToPairs) {
         match mail {
@@ -28,6 +28,8 @@ impl Kernel {
                 _ = self.send(pair, &Entry::Failed { receipt, method: &method, error: *error })
             }
             ToPairs::Open(import, id) => self.ask_to_open(import.pair, import.export, id),
+            ToPairs::Finish(pair, question) => _ = self.send(pair, &Entry::Finish(question)),
+            ToPairs::Audit(pair, id) => self.audit_pair(pair, id),
             ToPairs::Decided(pair) => self.pair_mut(pair).row.awaited -= 1,
             ToPairs::MayHaveLeft(pair) => {
                 let row = &mut self.pair_mut(pair).row;
@@ -35,7 +37,7 @@ impl Kernel {
             }
             ToPairs::Overdraw(pair, vat, load) => self.overdraw(pair, vat, load),
             ToPairs::Surcharge(pair, entries) => {
-                self.peers.add_surcharge(pair, entries, &self.limits, &mut self.db)
+                self.peers.add_surcharge(pair, entries, self.limits, self.db)
             }
             // Only a peer that has entries waiting is sure to be dialled.
             ToPairs::Dial(pair) if self.peers[pair].outbox().entries == 0 => {
@@ -52,7 +54,7 @@ impl Kernel {
             ToPairs::EndSequels => {
                 self.send_stored_sequels(SequelStage::Sent);
                 if !self.db.sequels.is_empty() {
-                    self.put_off(Consequence::Sequels);
+                    self.follow_up(FollowUp::Sequels);
                 }
             }
         }

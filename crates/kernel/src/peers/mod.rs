@@ -1,4 +1,4 @@
-//! Peers, and the pairs of incarnations that streams and peer tables belong to.
+//! The owner of peers, and of the pairs of incarnations that streams and peer tables belong to.
 //!
 //! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
 //! anything again, so nothing meant for one incarnation can reach another.
@@ -17,10 +17,11 @@ mod needs;
 mod outbound;
 mod outbox;
 mod passing;
-mod ports;
+mod planting;
 mod reconcile;
 mod repair;
-mod retirement;
+mod wants;
+
 mod roll_call;
 mod rows;
 mod strays;
@@ -30,26 +31,36 @@ mod turned_away;
 
 use std::{
     collections::VecDeque,
-    ops::{Index, IndexMut},
+    ops::{Deref, Index, IndexMut},
+    rc::Rc,
+};
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use vatkeep_abi::{Code, Moment, Rejection};
+use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, Receipt, trace::Party};
+
+use crate::{
+    History, Output,
+    cycles::Cycles,
+    mail::{FollowUp, ToKernel, ToVats},
+    room::long_part,
+    schedule::{Pacers, Source},
+    state::{
+        Backing, Decider, Given, Kind, Load, Meta, Object, ObjectId, PairId, PairRow, PairTables, PromiseId,
+        Standing, Tagged, Work,
+    },
+    step::{ReadOnly, step},
+    vats::VatPart,
 };
 
 pub(crate) use account::ANSWERS_SHARE;
 pub(crate) use doubt::is_loss;
 pub(crate) use expiry::LEAST_PATIENCE_MS;
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
+pub(crate) use inbound::Head;
 pub(crate) use outbox::MAX_ENTRY_BYTES;
-pub(crate) use reconcile::{Ranges, Tally};
+pub(crate) use reconcile::Tally;
 pub(crate) use rows::PairRows;
-use vatkeep_abi::{Code, Moment, Rejection};
-use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
-
-use crate::{
-    Kernel, Output, Want,
-    history::HistoryStep,
-    schedule::Backlog,
-    state::{Given, Load, PairId, PairRow, Standing},
-};
 
 /// A pair with this incarnation becomes that of the first one that its peer shows, or that anyone names.
 const WHOEVER_ANSWERS: Incarnation = Incarnation(0);
@@ -76,8 +87,7 @@ pub(crate) struct Link {
     acknowledged: Option<u64>,
     /// Entries that the peer says it has yet to send.
     backlog: u64,
-    /// Not known until the peer has sent something.
-    is_catching_up: Option<bool>,
+
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
     unread: expiry::Unread,
@@ -116,8 +126,6 @@ pub(crate) struct Pair {
     /// About how much of its outbox is in long entries, past what a short one takes.
     pub long_bytes: u64,
     pub checks: reconcile::Checks,
-    /// The vat at which its latest calls may be [overtaken](crate::vats::overtaking).
-    pub loose_at: Option<crate::state::VatId>,
 }
 
 impl Pair {
@@ -147,7 +155,6 @@ impl Pair {
             drainable_bytes: drainable::UNTIMED_BYTES,
             long_bytes: 0,
             checks: Default::default(),
-            loose_at: None,
         }
     }
 
@@ -177,13 +184,6 @@ impl Pair {
     /// Entries that are still to be taken, both ways.
     pub fn backlog_entries(&self) -> u64 {
         self.outbox().entries + self.inbound_entries()
-    }
-
-    pub fn judge_catching_up(&mut self, judge: impl FnOnce(Option<bool>, Backlog) -> bool) -> bool {
-        let backlog =
-            Backlog { inbound_entries: self.inbound_entries(), all_entries: self.backlog_entries() };
-        let Some(link) = &mut self.link else { return false };
-        *link.is_catching_up.insert(judge(link.is_catching_up, backlog))
     }
 
     fn save_mark(&mut self, mark: Mark) {
@@ -229,7 +229,9 @@ pub(crate) struct Peers {
     /// When the outboxes are trimmed even if there is nothing else to log.
     pub trim_at: Option<u64>,
     /// Entries acknowledged or taken since boot.
-    pub drained: u64,
+    drained: u64,
+    drain_rate: drainable::DrainRate,
+    ranges: reconcile::Ranges,
     /// The pair that the last search for an object's exports found one in.
     last_exporter: PairId,
     /// The keys of that table, in the order in which they are forgotten.
@@ -274,8 +276,66 @@ impl Peers {
     }
 }
 
-impl Kernel {
-    pub(crate) fn load_peers(&mut self) {
+pub(crate) struct PairPart {
+    peers: Peers,
+    db: PairTables,
+}
+
+impl Deref for PairPart {
+    type Target = Peers;
+
+    fn deref(&self) -> &Peers {
+        &self.peers
+    }
+}
+
+impl PairPart {
+    pub fn new(backing: &Rc<Backing>) -> Self {
+        Self { peers: Peers::default(), db: PairTables::new(backing) }
+    }
+
+    /// For logging, replaying and evicting rows.
+    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+        self.db.tagged()
+    }
+
+    #[inline]
+    pub fn rows(&self) -> PairRows<'_> {
+        PairRows::new(&self.db)
+    }
+
+    pub fn read_only(&mut self) -> (&Peers, ReadOnly<'_, PairTables>) {
+        (&self.peers, (&mut self.db).into())
+    }
+}
+
+step! {
+    /// Of the graph's nodes it makes and changes only those that stand for something of a peer's.
+    PairStep of kernel.peers: PairPart {
+        peers: Peers,
+        db: PairTables,
+    } sees {
+        vats: &'a VatPart = &kernel.vats,
+        history: &'a History = &kernel.history,
+        cycles: &'a Cycles = &kernel.cycles,
+        meta: &'a Meta = &kernel.meta,
+        pacers: &'a mut Pacers = &mut kernel.scheduler.pacers,
+    }
+}
+
+impl PairStep<'_> {
+    pub fn load(&mut self) {
+        self.db.pairs.keep_resident(&PairId(0));
+        self.db.markers.keep_resident(&PairId(0));
+        self.load_turned_away();
+        self.load_peers();
+        self.resume_canvass();
+        for pair in &mut self.peers.pairs {
+            pair.long_bytes = long_part(pair.outbox().bytes, pair.outbox().entries);
+        }
+    }
+
+    fn load_peers(&mut self) {
         let peers = &mut self.peers;
         peers.by_id.extend(self.history.members().known().map(|id| (id, Peer::default())));
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
@@ -307,7 +367,7 @@ impl Kernel {
             }
         }
         self.load_drainable();
-        self.peers.surcharges = surcharges::Surcharges::load(&mut self.db);
+        self.peers.surcharges = surcharges::Surcharges::load(self.db);
         self.db.versions.keep_resident(&PairId(0));
         self.db.versions.slice(&PairId(0), usize::MAX, |id, number| {
             self.peers[*id].version = Protocol::ALL.into_iter().find(|it| *it as u8 == *number)
@@ -318,19 +378,12 @@ impl Kernel {
     }
 
     /// Goes on keeping what lost peers held before this boot.
-    pub(crate) fn resume_canvass(&mut self) {
+    fn resume_canvass(&mut self) {
         for id in (0..self.peers.pairs.len() as u32).map(PairId) {
             if self.peers[id].has_ended() {
                 self.keep_pins(id);
             }
         }
-    }
-
-    /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
-    pub fn set_roster(&mut self, roster: &[KernelId]) {
-        let newcomers = self.with_history(|history| history.set_roster(roster));
-        self.canvass(newcomers);
-        self.peers.announced.extend(self.peers.by_id.keys());
     }
 
     /// What the kernel wants of any of them may have changed.
@@ -418,7 +471,7 @@ impl Kernel {
                 let position = self.meta.position + 1;
                 link.given.note(position, self.secrets.nonce(position));
                 let given = link.given.from(link.heard_at);
-                HistoryStep::of(self).note_given(peer, given);
+                self.mail.kernel.push_back(ToKernel::Given(peer, given));
             }
             self.db.pairs.put(id, self.peers[id].row.clone());
             self.peers.announced.push(peer);
@@ -443,32 +496,62 @@ impl Kernel {
         peers
     }
 
-    /// Whether the member is to be dialled even if nothing is at stake with it.
-    pub fn has_yet_to_greet(&self, peer: KernelId) -> bool {
-        self.history.has_yet_to_greet(peer) || self.peers.canvass.awaits(peer)
+    #[inline]
+    fn breakage(&mut self, id: ObjectId) -> Option<Code> {
+        self.graph.breakage(id, self.vats, self.peers)
     }
 
-    pub fn want(&self, peer: KernelId) -> Want {
-        if self.history.members().is_member(peer) { self.want_if_member(peer) } else { Want::Nothing }
+    #[inline]
+    fn must_put_off(&self) -> bool {
+        self.vats.has_put_off() || self.log.is_step_full()
     }
 
-    pub(crate) fn want_if_member(&self, peer: KernelId) -> Want {
-        if !self.is_running() {
-            return if self.history.awaits(peer) { Want::Owed } else { Want::Nothing };
+    fn waits_for_room(&self, pair: PairId) -> bool {
+        self.waits.for_room().any(|(source, _)| source == Source::Peer(pair))
+    }
+
+    /// The roster has changed, and has these for the first time.
+    pub fn welcome(&mut self, newcomers: Vec<KernelId>) {
+        self.canvass(newcomers);
+        self.peers.announced.extend(self.peers.by_id.keys());
+    }
+
+    fn new_object(&mut self, kind: Kind) -> ObjectId {
+        let id = ObjectId(self.ids.draw());
+        self.graph.create_object(id, Object::new(self.secrets.branch(), kind));
+        id
+    }
+
+    fn new_promise(&mut self, decider: Decider) -> PromiseId {
+        let id = PromiseId(self.ids.draw());
+        self.graph.create_promise(id, decider, None, self.clock.uptime_s());
+        id
+    }
+
+    fn fire_watches(&mut self, id: ObjectId, code: Code) {
+        if self.graph.counts(id.into()).is_some_and(|counts| counts.watched) {
+            self.mail.vats.push_back(ToVats::Broken(id, code));
         }
-        let want = |id: PairId| {
-            let Pair { row, checks, .. } = &self.peers[id];
-            let unanswered = row.awaited > 0 || row.claims > 0 || row.held > 0 || checks.is_waiting();
-            let unanswered = unanswered || self.peers.canvass.has_asked(peer, id);
-            if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
-                Want::Owed
-            } else if row.imports.rows > 0 || row.exports.rows > 0 || self.peers.canvass.is_asking_for(id) {
-                Want::Table
-            } else {
-                Want::Nothing
-            }
-        };
-        let least = if self.has_yet_to_greet(peer) { Want::Table } else { Want::Nothing };
-        self.peers.by_id.get(&peer).into_iter().flat_map(Peer::pairs).map(want).fold(least, Want::max)
+    }
+
+    fn fail_one_way(&mut self, Receipt { vat, label, .. }: Receipt, method: &str, error: Rejection) {
+        self.mail.vats.push_back(ToVats::SendFailed {
+            vat,
+            label,
+            method: method.into(),
+            error: error.into(),
+        });
+    }
+
+    fn follow_up(&mut self, mail: FollowUp) {
+        self.mail.follow_ups.push_back(mail);
+    }
+
+    fn add_job(&mut self, work: Work) {
+        self.mail.kernel.push_back(ToKernel::Job(work));
+    }
+
+    fn alarm(&mut self, text: String) {
+        self.outputs.push(Output::Alarm(text));
     }
 }

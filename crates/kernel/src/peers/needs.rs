@@ -3,16 +3,18 @@
 use vatkeep_abi::MAX_GRANT_BYTES;
 use vatkeep_wire::{self as wire, Entry, Export, Name, Question, Reference, Tag, Target};
 
+use super::PairStep;
 use crate::{
-    Kernel,
     graph::Slots,
+    mail::{GrantName, Need},
     state::{
         Decider, EndStep, Listener, ObjectId, PairId, Pending, PromiseId, PromiseState, SequelStage, Slot,
         VatId,
     },
+    vats::Watched,
 };
 
-impl Kernel {
+impl PairStep<'_> {
     /// Returns the vat that the entry calls, if that is known.
     pub(crate) fn need_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Option<VatId> {
         match *entry {
@@ -31,8 +33,10 @@ impl Kernel {
                 self.db.answers.get(&(pair, Question::Result(result)));
                 self.need_references(pair, &args.refs);
                 // A longer name would be no key, and the entry is refused for it.
-                let target = (grant.len() <= MAX_GRANT_BYTES).then(|| self.find_grant(vat, grant))?.ok()?;
-                return self.graph.need_way(target.into());
+                (grant.len() <= MAX_GRANT_BYTES).then_some(())?;
+                let id = *self.vats.by_name.get(vat)?;
+                self.mail.needs.push(Need::Grant(GrantName { vat: vat.into(), name: grant.into() }));
+                return Some(id);
             }
             Entry::Expired { result, ref refs } => {
                 self.db.answers.get(&(pair, Question::Result(result)));
@@ -44,13 +48,13 @@ impl Kernel {
                     Question::Result(number) => PromiseId(number),
                     Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
                 };
-                self.need_to_settle(id, &value);
+                self.mail.needs.push(Need::Settle(id, value));
             }
             Entry::Open { parcel, result } => {
                 self.db.answers.get(&(pair, Question::Result(result)));
                 let id = self.in_parcel(parcel)?;
                 let value = self.graph.need_value_of(id);
-                self.need_to_pass(pair, &value);
+                self.mail.needs.push(Need::Pass(pair, value));
             }
             Entry::Finish(question) => self.need_answer(pair, question),
             Entry::Forget(number) => {
@@ -69,7 +73,7 @@ impl Kernel {
                 self.graph.need(import);
             }
             Entry::Gone { object, .. } => {
-                self.need_import(pair, object).map(|id| self.need_watches(id, self.limits.slice_rows))?
+                self.need_import(pair, object).map(|id| self.mail.needs.push(Need::Watches(id)))?
             }
             Entry::Reconcile(ref message) => self.need_reconcile(pair, message),
             _ => {}
@@ -79,7 +83,9 @@ impl Kernel {
 
     pub(super) fn need_answer(&mut self, pair: PairId, question: Question) {
         match self.db.answers.get(&(pair, question)).map(|answer| answer.0) {
-            Some(Slot::Promise(id)) => self.need_to_unlisten(id, Listener::peer(pair, question)),
+            Some(Slot::Promise(id)) => {
+                self.mail.needs.push(Need::Unlisten(id, Listener::peer(pair, question)))
+            }
             Some(object) => self.graph.need(object),
             None => {}
         }
@@ -149,7 +155,7 @@ impl Kernel {
         for key @ &(_, pair, id) in &keys {
             let Some(&number) = self.db.sequels.get(key) else { continue };
             if self.db.answers.get(&(pair, Question::Passed(number))).is_some() {
-                self.need_to_pass(pair, &[id.into()]);
+                self.mail.needs.push(Need::Pass(pair, Slots::from_slice(&[id.into()])));
             }
         }
         !keys.is_empty()
@@ -161,7 +167,8 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn need_to_sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64, limit: usize) {
+    pub(crate) fn need_to_sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64, watched: &Watched) {
+        let limit = self.limits.step_rows();
         let mut held = Slots::new();
         match step {
             EndStep::Promises if self.peers[pair].row.awaited == 0 => {}
@@ -174,18 +181,10 @@ impl Kernel {
                         lost.extend(self.peers[pair].has_ended().then_some(*id));
                     }
                 });
-                lost.into_iter().for_each(|id| self.need_to_settle(id, &[]));
+                self.mail.needs.extend(lost.into_iter().map(|id| Need::Settle(id, Slots::new())));
             }
             EndStep::Outbox => _ = self.need_chunk(pair, self.peers[pair].row.first_chunk),
-            EndStep::Watches => {
-                let mut targets = Vec::new();
-                self.vats
-                    .rows()
-                    .watches
-                    .slice(&(ObjectId(from), ObjectId(0)), limit, |key, ()| targets.push(key.0));
-                targets.dedup();
-                targets.into_iter().for_each(|target| self.need_watches(target, self.limits.slice_rows));
-            }
+            EndStep::Watches => self.mail.needs.extend(watched.targets.iter().copied().map(Need::Watches)),
             EndStep::Claims => self.need_claims(pair, limit),
             EndStep::Passed => {
                 for key in self.db.passed.keys(&(pair, 0), limit, |key| key.0 == pair) {

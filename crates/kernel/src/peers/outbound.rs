@@ -8,14 +8,12 @@ use smallvec::SmallVec;
 use vatkeep_abi::Code;
 use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference};
 
+use super::PairStep;
 use crate::{
-    Kernel, Lookup,
+    Lookup,
     graph::By,
-    mail::{GrantCall, Outgoing},
-    state::{
-        Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, SequelKey, SequelStage,
-        Slot,
-    },
+    mail::{FollowUp, GrantCall, Outgoing},
+    state::{Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, SequelKey, SequelStage, Slot},
 };
 
 /// What must follow an entry because of the references in it.
@@ -30,7 +28,7 @@ pub(super) struct Sequel {
     gone: Vec<(Export, Code)>,
 }
 
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn append_call(&mut self, call: &Outgoing) {
         let &Outgoing { pair, target, ref method, ref args, result, hops, expires_in_ms } = call;
         expires_in_ms.inspect(|span_ms| self.expire_next_call(pair, *span_ms));
@@ -47,10 +45,10 @@ impl Kernel {
         let &GrantCall { member, ref from, ref granted, ref method, ref args, result, expires_in_ms } = call;
         let pair = match self.pair_with_member(member) {
             Ok(pair) => pair,
-            Err(error) => return self.reject_later(result, error),
+            Err(error) => return self.follow_up(FollowUp::Unsent(result, error.into())),
         };
         let (question, entry) = (Question::Result(result.0), self.peers[pair].row.sent + 1);
-        self.set_decider(result, Decider::Peer { pair, question, entry, pipelined: false });
+        self.follow_up(FollowUp::Sent(result, Decider::Peer { pair, question, entry, pipelined: false }));
         self.pair_mut(pair).row.awaited += 1;
         expires_in_ms.inspect(|span_ms| self.expire_next_call(pair, *span_ms));
         let mut sequel = Sequel::default();
@@ -139,7 +137,7 @@ impl Kernel {
             self.send(pair, &Entry::Gone { object, code });
         }
         if !sequel.settled.is_empty() && self.db.sequels.is_empty() {
-            self.put_off(Consequence::Sequels);
+            self.follow_up(FollowUp::Sequels);
         }
         for (number, id) in sequel.settled {
             self.db.sequels.create((SequelStage::Owed, pair, id), number);
@@ -166,8 +164,7 @@ impl Kernel {
             let Some(key @ (_, pair, id)) = self.first_sequels(stage, 1).pop() else { return };
             let number = *self.db.sequels.get(&key).expect("it was just listed");
             // The answer holds the promise. A faulty peer can let go of it early.
-            let is_held =
-                |kernel: &mut Self| kernel.db.answers.get(&(pair, Question::Passed(number))).is_some();
+            let is_held = |step: &mut Self| step.db.answers.get(&(pair, Question::Passed(number))).is_some();
             if stage == SequelStage::Sent {
                 self.send(pair, &Entry::Forget(number));
             } else if !self.peers[pair].has_ended() && is_held(self) {

@@ -9,10 +9,11 @@
 use bytes::Bytes;
 use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record, v2};
 
-use super::expiry::withdraw;
+use super::{PairStep, Peers, expiry::withdraw};
 use crate::{
-    Kernel, LinkError,
-    state::{Borrower, Chunk, Load, Loan, PairId, VatId},
+    LinkError,
+    room::long_part,
+    state::{Borrower, Chunk, Load, Loan, PairId, Reader, VatId},
 };
 
 const CHUNK_BYTES: usize = 32 << 10;
@@ -31,7 +32,7 @@ pub(crate) fn skip_entries(mut entries: &[u8], count: u64) -> &[u8] {
     entries
 }
 
-impl Kernel {
+impl PairStep<'_> {
     /// Adds an entry to the pair's stream and returns its number. Does nothing if the pair has ended.
     pub(crate) fn send(&mut self, id: PairId, entry: &Entry<'_>) -> u64 {
         if self.peers[id].has_ended() { 0 } else { self.append(id, entry, 0) }
@@ -69,13 +70,13 @@ impl Kernel {
         }
         if self.peers[id].link.is_some() {
             let is_drop = matches!(entry, Entry::Drop { .. });
-            self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
+            self.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
         }
         if !matches!(entry, Entry::Call { .. } | Entry::CallGrant { .. }) {
             self.charge_answer(id, bytes);
         }
         self.log.count_written(bytes - borrowed_bytes);
-        self.note_entry(id, bytes);
+        self.peers[id].long_bytes += long_part(bytes, 1);
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         number
     }
@@ -111,35 +112,6 @@ impl Kernel {
         (0..self.peers.pairs.len() as u32).for_each(|id| self.close_chunk(PairId(id)));
     }
 
-    /// The key of the chunk that holds entry `number`, or that will. The pair's newest chunk must be closed.
-    pub(crate) fn chunk_holding(&mut self, id: PairId, number: u64) -> u64 {
-        let row = &self.peers[id].row;
-        if number > row.sent {
-            return row.sent + 1;
-        }
-        // No chunk has more entries than bytes, so the one that we want starts no further back than this.
-        let mut key = row.first_chunk;
-        self.db.outbox.scan(&(id, number.saturating_sub(CHUNK_BYTES as u64).max(key)), |found, _| {
-            let starts_in_time = *found <= (id, number);
-            if starts_in_time {
-                key = found.1;
-            }
-            starts_in_time
-        });
-        key
-    }
-
-    /// How many entries this connection has not yet been given.
-    pub fn backlog(&self, peer: KernelId) -> u64 {
-        self.peers.link(peer).map_or(0, |link| link.sealed.map_or(0, |sealed| sealed + 1 - link.next))
-    }
-
-    /// The newest entry for this peer that someone may be waiting for. Those after it only tidy its tables.
-    pub fn last_urgent(&self, peer: KernelId) -> u64 {
-        self.peers.live(peer).map_or(0, |id| self.peers[id].last_urgent)
-    }
-
-    /// The next entries for this connection: about `room_bytes`, or more if none fits. Call it straight after `seal`.
     pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
         let id = self.peers.live(peer)?;
         let link = self.peers[id].link.as_ref()?;
@@ -193,10 +165,11 @@ impl Kernel {
         Some(Batch { first, count, mark: self.give_mark(id), entries })
     }
 
-    pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<(), LinkError> {
-        let Some(id) = self.peers.live(peer) else { return Ok(()) };
+    /// Returns whether the peer has saved a mark of this connection.
+    pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<bool, LinkError> {
+        let Some(id) = self.peers.live(peer) else { return Ok(false) };
         let pair = &mut self.peers[id];
-        let Some(link) = &mut pair.link else { return Ok(()) };
+        let Some(link) = &mut pair.link else { return Ok(false) };
         link.heard_at = self.meta.position;
         if ack.received >= link.next {
             return Err(LinkError::Violation(format!(
@@ -208,14 +181,11 @@ impl Kernel {
         let is_bound = ack.received >= link.first;
         if ack.received > pair.heard.map_or(pair.row.acknowledged, |heard| heard.received) {
             pair.heard = Some(ack);
-            self.scheduler.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
+            self.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
             self.trim_soon(id);
             self.note_repayment(id);
         }
-        if is_bound {
-            self.with_history(|history| history.strike_off(peer));
-        }
-        Ok(())
+        Ok(is_bound)
     }
 
     pub(super) fn trim_soon(&mut self, id: PairId) {
@@ -225,13 +195,9 @@ impl Kernel {
         self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
     }
 
-    pub(crate) fn trim_is_due(&self) -> bool {
-        self.peers.trim_at.is_some_and(|due| due <= self.clock.now.steady_us)
-    }
-
     pub(crate) fn trim_outboxes(&mut self) {
         self.peers.trim_at = None;
-        self.drain_rate();
+        self.sample_drain_rate();
         for id in std::mem::take(&mut self.peers.to_trim).into_iter().rev() {
             self.peers[id].awaits_trim = false;
             // The sweep of an ended pair removes its chunks.
@@ -269,7 +235,7 @@ impl Kernel {
     pub(super) fn take_first_chunk(&mut self, id: PairId) -> Option<Chunk> {
         let first = self.peers[id].row.first_chunk;
         let chunk = self.db.outbox.remove(&(id, first))?;
-        let borrowed_bytes = self.graph.end_loan(Borrower::Entry(id, first), &mut self.log);
+        let borrowed_bytes = self.graph.end_loan(Borrower::Entry(id, first), self.log);
         let row = &mut self.pair_mut(id).row;
         row.first_chunk += u64::from(chunk.count);
         row.outbox_bytes -= chunk.entries.len() as u64 + borrowed_bytes;
@@ -327,5 +293,33 @@ impl Kernel {
         let (entry, mut entries) = (Entry::Resolve { question, outcome: Ok(value), keep }, Vec::new());
         record::write_sized(&mut entries, |out| record::append(out, &entry));
         Some(Chunk { entries: entries.into(), ..chunk.clone() })
+    }
+}
+
+impl Peers {
+    pub fn backlog(&self, peer: KernelId) -> u64 {
+        self.link(peer).map_or(0, |link| link.sealed.map_or(0, |sealed| sealed + 1 - link.next))
+    }
+
+    pub fn last_urgent(&self, peer: KernelId) -> u64 {
+        self.live(peer).map_or(0, |id| self[id].last_urgent)
+    }
+
+    /// The key of the chunk that holds entry `number`, or that will. The pair's newest chunk must be closed.
+    pub fn chunk_holding(&self, outbox: Reader<'_, (PairId, u64), Chunk>, id: PairId, number: u64) -> u64 {
+        let row = &self[id].row;
+        if number > row.sent {
+            return row.sent + 1;
+        }
+        // No chunk has more entries than bytes, so the one that we want starts no further back than this.
+        let mut key = row.first_chunk;
+        outbox.scan(&(id, number.saturating_sub(CHUNK_BYTES as u64).max(key)), |found, _| {
+            let starts_in_time = *found <= (id, number);
+            if starts_in_time {
+                key = found.1;
+            }
+            starts_in_time
+        });
+        key
     }
 }

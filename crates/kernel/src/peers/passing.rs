@@ -17,10 +17,10 @@ use std::sync::Arc;
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::{Entry, Export, Name, Passed, Protocol, Question, Reference, v2};
 
-use super::outbound::Sequel;
+use super::{PairStep, outbound::Sequel};
 use crate::{
-    Kernel,
     graph::By,
+    mail::FollowUp,
     state::{Decider, Kind, Listener, PairId, Promise, PromiseId, Relay, Slot, Timer},
 };
 
@@ -29,9 +29,9 @@ const EAGER_HOPS: u8 = 1;
 /// How long a promise may take to go round a ring of kernels and still be known again.
 const RETURN_MS: u64 = 10_000;
 
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Reference {
-        let own_name = self.past().promise_name(&self.secrets, id);
+        let own_name = self.past.promise_name(self.secrets, id);
         let relay = self.graph.promises().get(&id).and_then(|promise| promise.relay.as_deref().copied());
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
@@ -78,7 +78,7 @@ impl Kernel {
     /// It may be going round a ring in which no one keeps it.
     fn keep_for_its_return(&mut self, id: PromiseId) {
         self.graph.hold(id, By::Root);
-        self.timers.expire_after(&self.clock, &mut self.ids, RETURN_MS, Timer::Release(id));
+        self.timers.expire_after(self.clock, self.ids, RETURN_MS, Timer::Release(id));
     }
 
     pub(super) fn take_dormant(&mut self, pair: PairId, parcel: Export, origin: Name) -> PromiseId {
@@ -86,7 +86,7 @@ impl Kernel {
         if let Some(own) = self.own_promise(origin).filter(|id| self.may_stand_in(pair, *id)) {
             return own;
         }
-        let id = self.new_promise(Decider::Dormant(parcel.into()), None);
+        let id = self.new_promise(Decider::Dormant(parcel.into()));
         self.graph.hold(parcel, By::Node(id.into()));
         self.graph.examine_soon(id.into());
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops: EAGER_HOPS + 1, key: None }));
@@ -113,7 +113,7 @@ impl Kernel {
         self.add_answer(pair, question, id);
         match self.graph.value(id).map(|(owner, outcome)| (owner, Arc::clone(outcome))) {
             Some((owner, outcome)) => self.send_value_of(pair, question, Some(owner), &outcome),
-            None => self.listen(id, Listener::Result(pair, number)),
+            None => self.follow_up(FollowUp::Listen(id, Listener::Result(pair, number))),
         }
     }
 
@@ -142,7 +142,7 @@ impl Kernel {
         sequel.passed.insert(id, number);
         self.add_answer(pair, Question::Passed(number), id);
         if is_pending {
-            self.listen(id, Listener::Passed(pair, number));
+            self.follow_up(FollowUp::Listen(id, Listener::Passed(pair, number)));
         } else {
             sequel.settled.push((number, id));
         }
@@ -167,7 +167,7 @@ impl Kernel {
             return known.unwrap_or(*id);
         }
         let question = Question::Passed(number);
-        let id = self.new_promise(Decider::Peer { pair, question, entry: 0, pipelined: false }, None);
+        let id = self.new_promise(Decider::Peer { pair, question, entry: 0, pipelined: false });
         let row = &mut self.pair_mut(pair).row;
         (row.awaited, row.held) = (row.awaited + 1, row.held + 1);
         self.db.passed.create((pair, number), id);
@@ -190,8 +190,7 @@ impl Kernel {
 
     fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
         let id = PromiseId(origin.number);
-        let is_ours =
-            origin.home == self.history.id() && origin == self.past().promise_name(&self.secrets, id);
+        let is_ours = origin.home == self.history.id() && origin == self.past.promise_name(self.secrets, id);
         let is_known = |promise: &Promise| promise.relay.is_none() && !self.cycles.is_disowning(id);
         (is_ours && self.graph.promises().get(&id).is_some_and(is_known)).then_some(id)
     }
@@ -207,7 +206,7 @@ impl Kernel {
     /// The promise is garbage and is about to be emptied, so no mention may bring it back. Counting may have freed it.
     pub(crate) fn disown_promise(&mut self, id: PromiseId) {
         let unknown =
-            Box::new(Relay { origin: self.past().promise_name(&self.secrets, id), hops: 0, key: None });
+            Box::new(Relay { origin: self.past.promise_name(self.secrets, id), hops: 0, key: None });
         let relay = self.graph.promise_mut(id).and_then(|promise| promise.relay.replace(unknown));
         self.forget_relay(id, relay);
     }

@@ -14,8 +14,9 @@ use vatkeep_wire::{
     reconcile::{Digest, MAX_LISTED_DIFFERENCES, Reconcile, Scope},
 };
 
+use super::PairStep;
 use crate::{
-    Kernel,
+    mail::ToKernel,
     schedule::Source,
     state::{ExportRow, ObjectId, PairId},
     waits::Probing,
@@ -184,7 +185,7 @@ fn digest_of<'a>(rows: impl IntoIterator<Item = &'a Export>) -> Digest {
 
 const WHOLE_TABLE: Scope = Scope::Range { from: 0, upto: u64::MAX, list: false };
 
-impl Kernel {
+impl PairStep<'_> {
     pub(super) fn reconcile_on_connect(&mut self, pair: PairId) {
         // Its marker may have waited through a restart.
         self.waits.wake(Source::Recount);
@@ -241,7 +242,7 @@ impl Kernel {
         let askers = checks.check.into_iter().flat_map(|check| check.askers).chain(checks.next_askers);
         for asker in askers.chain(checks.awaited_reports.into_iter().map(Asker::Audit)) {
             if let Asker::Audit(id) = asker {
-                self.abandon_comparison(id, self.peers[pair].row.peer);
+                self.mail.kernel.push_back(ToKernel::NotCompared(id, self.peers[pair].row.peer));
             }
         }
     }
@@ -276,7 +277,7 @@ impl Kernel {
                     if *marker == id =>
                 {
                     let is_first = !std::mem::replace(is_echoed, true);
-                    self.audits.ranges.echoes.extend(is_first.then_some((pair, id, upto, digest)));
+                    self.peers.ranges.echoes.extend(is_first.then_some((pair, id, upto, digest)));
                     self.waits.wake(Source::Recount);
                 }
                 Some(Check { marker, .. }) if *marker == id => {
@@ -308,24 +309,24 @@ impl Kernel {
     /// Compares or echoes one range. Returns false if none is waiting.
     pub(crate) fn advance_ranges(&mut self) -> bool {
         let mut rows = Vec::new();
-        if let Some(&(pair, id, covered, theirs)) = self.audits.ranges.echoes.front() {
-            if !self.is_at_hand(Source::Recount, |kernel| rows = kernel.read_echoed(pair, covered)) {
+        if let Some(&(pair, id, covered, theirs)) = self.peers.ranges.echoes.front() {
+            if !self.is_at_hand(Source::Recount, |step| rows = step.read_echoed(pair, covered)) {
                 return false;
             }
-            self.audits.ranges.echoes.pop_front();
+            self.peers.ranges.echoes.pop_front();
             self.compare(pair, id, covered, rows, theirs, Vec::new());
             return true;
         }
         let mut read = None;
         let is_at_hand = !self.db.markers.is_empty()
-            && self.is_at_hand(Source::Recount, |kernel| {
-                read = kernel.next_marked_pair().and_then(|pair| {
-                    let &(id, from, upto) = kernel.db.markers.get(&pair)?;
-                    Some((pair, id, from, kernel.read_imports(pair, from, upto)))
+            && self.is_at_hand(Source::Recount, |step| {
+                read = step.next_marked_pair().and_then(|pair| {
+                    let &(id, from, upto) = step.db.markers.get(&pair)?;
+                    Some((pair, id, from, step.read_imports(pair, from, upto)))
                 });
             });
         let Some((pair, id, from, range)) = read.filter(|_| is_at_hand) else { return false };
-        self.audits.ranges.next_pair = pair.0 + 1;
+        self.peers.ranges.next_pair = pair.0 + 1;
         self.db.markers.remove(&pair);
         self.echo_range(pair, id, from, range, false);
         true
@@ -337,7 +338,7 @@ impl Kernel {
     }
 
     fn next_marked_pair(&mut self) -> Option<PairId> {
-        let starts = [PairId(self.audits.ranges.next_pair), PairId(0)];
+        let starts = [PairId(self.peers.ranges.next_pair), PairId(0)];
         starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
     }
 
@@ -408,7 +409,7 @@ impl Kernel {
                 rows.len() < limit
             }
         });
-        rows.into_iter().map(|(id, born)| self.past().export_name(&self.secrets, id, born)).collect()
+        rows.into_iter().map(|(id, born)| self.past.export_name(self.secrets, id, born)).collect()
     }
 
     /// We read more than the importer does, so that rows which it lacks seldom make it start again.
@@ -442,10 +443,10 @@ impl Kernel {
             let mut ours = self.peers[pair].row.exports;
             for (id, row) in saved {
                 if let Some(born) = self.db.exports.get(&(pair, id)).map(|live| live.born) {
-                    ours.change(self.past().export_name(&self.secrets, id, born), false);
+                    ours.change(self.past.export_name(self.secrets, id, born), false);
                 }
                 row.into_iter()
-                    .for_each(|row| ours.change(self.past().export_name(&self.secrets, id, row.born), true));
+                    .for_each(|row| ours.change(self.past.export_name(self.secrets, id, row.born), true));
             }
             refused.iter().for_each(|name| ours.change(*name, true));
             return match ours == theirs {
@@ -464,9 +465,7 @@ impl Kernel {
         ours.retain(|name| !saved.contains_key(&ObjectId(name.number)));
         let saved = saved.range(ObjectId(from)..=ObjectId(upto));
         ours.extend(
-            saved.filter_map(|(id, row)| {
-                Some(self.past().export_name(&self.secrets, *id, row.as_ref()?.born))
-            }),
+            saved.filter_map(|(id, row)| Some(self.past.export_name(self.secrets, *id, row.as_ref()?.born))),
         );
         ours.extend(refused.iter().filter(|name| (from..=upto).contains(&name.number)));
         if digest_of(&ours) != theirs {
@@ -511,5 +510,9 @@ impl Kernel {
         if !next.is_empty() {
             self.send_marker(pair, WHOLE_TABLE, Tally::default(), next);
         }
+    }
+
+    fn finish_audit_part(&mut self, id: u64, tally: Tally) {
+        self.mail.kernel.push_back(ToKernel::Compared(id, tally));
     }
 }

@@ -7,13 +7,10 @@ use std::collections::BTreeSet;
 
 use vatkeep_wire::{Entry, Export, Tag, reconcile::Reconcile};
 
-use super::Tally;
-use crate::{
-    Kernel,
-    state::{ExportRow, Import, Kind, Missing, ObjectId, PairId, Work},
-};
+use super::{PairStep, Tally};
+use crate::state::{ExportRow, Import, Kind, Missing, ObjectId, PairId, Work};
 
-impl Kernel {
+impl PairStep<'_> {
     /// The home's side. Both sets are as of the same marker.
     pub(super) fn repair(
         &mut self,

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_wire::{Entry, KernelId};
 
-use crate::{Kernel, state::PairId};
+use super::{PairStep, Peers};
+use crate::state::PairId;
 
 /// The least time between the starts of two, since any member can ask for one.
 const GAP_US: u64 = 1_000_000;
@@ -41,8 +42,7 @@ impl RollCall {
     }
 }
 
-impl Kernel {
-    /// We have dialled the peer and greeted it, or that connection has ended with no link.
+impl PairStep<'_> {
     pub fn set_dialled(&mut self, peer: KernelId, is_dialled: bool) {
         let roll = &mut self.peers.roll_call;
         if is_dialled {
@@ -66,11 +66,6 @@ impl Kernel {
         self.peers.roll_call.absent.insert(self.peers[pair].row.peer, Some((pair, ping)));
     }
 
-    pub(crate) fn next_roll_call_us(&self) -> Option<u64> {
-        let roll = &self.peers.roll_call;
-        (roll.is_wanted && roll.absent.is_empty()).then_some(roll.not_before_us)
-    }
-
     pub(super) fn advance_roll_call(&mut self) {
         let (pairs, now_us) = (&self.peers.pairs, self.clock.now.steady_us);
         let is_unanswered = |(id, ping): (PairId, u64)| {
@@ -78,7 +73,7 @@ impl Kernel {
             pair.heard.map_or(pair.row.acknowledged, |ack| ack.received) < ping
         };
         self.peers.roll_call.absent.retain(|_, ping| ping.is_none_or(is_unanswered));
-        if self.next_roll_call_us().is_none_or(|at_us| at_us > now_us) {
+        if self.peers.next_roll_call_us().is_none_or(|at_us| at_us > now_us) {
             return;
         }
         let roll = &mut self.peers.roll_call;
@@ -88,5 +83,12 @@ impl Kernel {
         for pair in Vec::from_iter(live.filter(|pair| self.peers[*pair].link.is_some())) {
             self.call_on(pair);
         }
+    }
+}
+
+impl Peers {
+    pub fn next_roll_call_us(&self) -> Option<u64> {
+        let roll = &self.roll_call;
+        (roll.is_wanted && roll.absent.is_empty()).then_some(roll.not_before_us)
     }
 }

@@ -6,14 +6,14 @@ use smallvec::SmallVec;
 use vatkeep_wire::{Question, Tag};
 
 use super::Peers;
-use crate::state::{Answer, ExportRow, Import, ObjectId, PairId, PromiseId, SequelStage, Tables};
+use crate::state::{Answer, ExportRow, Import, ObjectId, PairId, PairTables, PromiseId, SequelStage};
 
 #[derive(Clone, Copy)]
-pub(crate) struct PairRows<'a>(&'a Tables);
+pub(crate) struct PairRows<'a>(&'a PairTables);
 
 impl<'a> PairRows<'a> {
     #[inline]
-    pub fn new(db: &'a Tables) -> Self {
+    pub fn new(db: &'a PairTables) -> Self {
         Self(db)
     }
 

@@ -8,12 +8,10 @@
 use vatkeep_abi::Code;
 use vatkeep_wire::{Export, Name};
 
-use crate::{
-    Kernel,
-    state::{Kind, ObjectId, PairId, Standing, Stray},
-};
+use super::PairStep;
+use crate::state::{Kind, ObjectId, PairId, Standing, Stray};
 
-impl Kernel {
+impl PairStep<'_> {
     pub(crate) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
         let row = &self.peers[pair].row;
         Name { home: row.peer, incarnation: row.incarnation, number, tag }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::Peers;
 use crate::{
     Limits,
-    state::{PairId, Surcharge, Tables},
+    state::{PairId, PairTables, Surcharge},
 };
 
 /// The stored rows, and the sum of their entries.
@@ -17,7 +17,7 @@ use crate::{
 pub(crate) struct Surcharges(BTreeMap<PairId, Surcharge>, u64);
 
 impl Surcharges {
-    pub fn load(db: &mut Tables) -> Self {
+    pub fn load(db: &mut PairTables) -> Self {
         let mut all = Self::default();
         db.surcharges.keep_resident(&PairId(0));
         db.surcharges.slice(&PairId(0), usize::MAX, |pair, surcharge| all.set(*pair, *surcharge));
@@ -47,7 +47,7 @@ impl Peers {
         self.surcharges.0.keys().map(|pair| self.surcharge(*pair))
     }
 
-    pub(super) fn add_surcharge(&mut self, id: PairId, entries: u64, limits: &Limits, db: &mut Tables) {
+    pub(super) fn add_surcharge(&mut self, id: PairId, entries: u64, limits: &Limits, db: &mut PairTables) {
         let (pair, waiting) = (&self[id], self[id].outbox().entries);
         // What a live link has in flight is no backlog.
         if waiting > if pair.link.is_some() { limits.short_outbox_entries } else { 0 } {

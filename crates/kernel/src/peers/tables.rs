@@ -16,20 +16,19 @@ use smallvec::SmallVec;
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Export, Name, trace::Party, v2::NOTHING};
 
-use super::PairRows;
+use super::{PairRows, PairStep};
 use crate::{
-    Kernel,
     graph::By,
     state::{Claim, ExportRow, Import, Kind, ObjectId, PairId, Unconfirmed},
 };
 
-impl Kernel {
+impl PairStep<'_> {
     /// Our own object with that name, and the branch that made it.
     pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
         let id = ObjectId(name.number);
         let born =
             self.graph.objects().get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
-        (self.past().export_name(&self.secrets, id, born) == name).then_some((id, born))
+        (self.past.export_name(self.secrets, id, born) == name).then_some((id, born))
     }
 
     /// Our own object with that name, or else a broken one.
@@ -44,7 +43,7 @@ impl Kernel {
     pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
         let (born, exported) = (self.graph.object(id).born, self.export_count(id) > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
-        let name = self.past().export_name(&self.secrets, id, born);
+        let name = self.past.export_name(self.secrets, id, born);
         let old = exported
             .then(|| self.db.exports.get_mut(&(pair, id)))
             .flatten()
@@ -89,17 +88,14 @@ impl Kernel {
     /// Each pair that the object is exported to.
     pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
         let count = self.export_count(id);
-        let found = PairRows::new(&self.db).exports(&self.peers, id, count, self.peers.last_exporter);
+        let found = PairRows::new(self.db).exports(self.peers, id, count, self.peers.last_exporter);
         found.last().inspect(|(pair, _)| self.peers.last_exporter = *pair);
         found
     }
 
     pub(crate) fn announce_gone(&mut self, id: ObjectId, code: Code) {
         for (pair, row) in self.exports_of(id) {
-            self.send(
-                pair,
-                &Entry::Gone { object: self.past().export_name(&self.secrets, id, row.born), code },
-            );
+            self.send(pair, &Entry::Gone { object: self.past.export_name(self.secrets, id, row.born), code });
         }
     }
 
@@ -110,7 +106,7 @@ impl Kernel {
             .exports
             .get(&(pair, id))
             .copied()
-            .filter(|row| self.past().export_name(&self.secrets, id, row.born) == name);
+            .filter(|row| self.past.export_name(self.secrets, id, row.born) == name);
         self.peers[pair].checks.on_drop(name, seen, row.is_some());
         match row {
             Some(row) if seen >= row.mention => self.remove_export(pair, name),

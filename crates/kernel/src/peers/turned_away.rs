@@ -6,15 +6,15 @@
 use vatkeep_abi::{Code, Rejection};
 use vatkeep_wire::Question;
 
+use super::PairStep;
 use crate::{
-    Kernel,
     graph::{target_rejected_as, undeliverable},
     state::PairId,
 };
 
 const REMEMBERED: usize = 16_384;
 
-impl Kernel {
+impl PairStep<'_> {
     pub(crate) fn load_turned_away(&mut self) {
         let first = (PairId(0), Question::Result(0));
         self.db.turned_away.keep_resident(&first);

@@ -10,7 +10,7 @@ use super::{Pace, Source};
 use crate::Lookup;
 
 /// How long a source runs before the next is chosen. A step is never interrupted.
-pub(super) const TURN_NS: u64 = 60_000;
+pub(crate) const TURN_NS: u64 = 60_000;
 /// A backlog keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
 /// turn would make each batch log, acknowledge and grant credit to dozens of them.
 pub(super) const RUN_NS: u64 = 1_000_000;
@@ -61,7 +61,7 @@ impl Lane {
 
 /// What a peer's link has waiting.
 #[derive(Clone, Copy)]
-pub(crate) struct Backlog {
+pub(super) struct Backlog {
     pub inbound_entries: u64,
     /// Both ways. A live link always has some entries unacknowledged.
     pub all_entries: u64,
@@ -69,8 +69,8 @@ pub(crate) struct Backlog {
 
 /// What a source has waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub(super) struct Demand {
-    pub lane: Lane,
+pub(crate) struct Demand {
+    pub(super) lane: Lane,
     pub entries: u64,
 }
 

@@ -26,7 +26,7 @@ impl Meter for EvenLaps {
 pub(crate) struct Stopwatch {
     pub meter: Box<dyn Meter>,
     /// The sum of the meter's laps.
-    pub(super) clock_ns: u64,
+    pub clock_ns: u64,
 }
 
 impl Default for Stopwatch {

@@ -101,7 +101,9 @@ macro_rules! tables {
     };
 }
 
-pub(crate) const TABLES: usize = Tables::COUNT
+pub(crate) const TABLES: usize = KernelTables::COUNT
+    + PairTables::COUNT
+    + OperatorTables::COUNT
     + GraphTables::COUNT
     + VatTables::COUNT
     + ClientTables::COUNT
@@ -114,6 +116,8 @@ macro_rules! all_tables {
         let tagged = ($owners.db.tagged().chain($owners.graph.tables()).chain($owners.timers.tables()))
             .chain($owners.history.tagged())
             .chain($owners.vats.tables())
+            .chain($owners.peers.tables())
+            .chain($owners.operator.tables())
             .chain($owners.clients.tables());
         let mut all = [const { None }; $crate::state::TABLES];
         tagged.for_each(|(tag, table)| all[usize::from(tag) - 1] = Some(table));
@@ -212,7 +216,7 @@ tables! {
 }
 
 tables! {
-    Tables;
+    PairTables, read as PairReaders;
     18 pairs: PairId => PairRow, ordered false;
     /// Keyed by the number of each chunk's first entry.
     19 outbox: (PairId, u64) => Chunk, ordered false;
@@ -227,35 +231,24 @@ tables! {
     24 pins: (PairId, u64) => ObjectId, ordered false;
     /// Our unanswered claims, by their numbers in the stream to the home.
     25 claims: (PairId, u64) => Claim, ordered false;
-    30 jobs: u64 => Job, ordered true;
     /// Imports that a home says we should have rows for.
     33 missing: (PairId, Export) => Missing, ordered false;
     34 dead_letters: u64 => Letter, ordered false;
     35 breaks: u64 => Breaks, ordered false;
-    36 actions: u64 => Action, ordered false;
     /// Broken references that are in no peer table, by name and by ID.
     37 strays: vatkeep_wire::Name => ObjectId, ordered false,
         appended(|name| (u64::from_le_bytes(name.home.0), name.incarnation.0 as u32));
     38 stray_names: ObjectId => Stray, ordered false, numbered();
     /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
     39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
-    /// One row, at 0.
-    44 anchor: u8 => Anchor, ordered false;
     /// Only what was stored in format 3. Nothing reads it.
     45 met: KernelId => vatkeep_abi::Moment, ordered false;
-    /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given. The kernel reads
-    /// inside neither.
-    47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
     /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
     53 sequels: SequelKey => u64, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.
     55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
-    /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
-    57 installs: (VatId, u8) => [u8; 32], ordered false;
-    /// Where each reference of a network file came from, by the hash of its name.
-    58 origins: [u8; 32] => crate::admin::Origin, ordered false;
     60 surcharges: PairId => Surcharge, ordered false;
     /// Imports whose first claim is unanswered.
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
@@ -263,8 +256,27 @@ tables! {
     62 drainable: PairId => u64, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
-    /// One row, at 0.
-    69 growth: u8 => Growth, ordered false;
     /// The version of the protocol that each pair last spoke, if it has connected since format 5.
     72 versions: PairId => u8, ordered false;
+}
+
+tables! {
+    OperatorTables, read as OperatorRows;
+    36 actions: u64 => Action, ordered false;
+    /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given. The kernel reads
+    /// inside neither.
+    47 roster: u8 => serde_bytes::ByteBuf, ordered false;
+    /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
+    57 installs: (VatId, u8) => [u8; 32], ordered false;
+    /// Where each reference of a network file came from, by the hash of its name.
+    58 origins: [u8; 32] => crate::admin::Origin, ordered false;
+}
+
+tables! {
+    KernelTables, read as KernelRows;
+    30 jobs: u64 => Job, ordered true;
+    /// One row, at 0.
+    44 anchor: u8 => Anchor, ordered false;
+    /// One row, at 0.
+    69 growth: u8 => Growth, ordered false;
 }

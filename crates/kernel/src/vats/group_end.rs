@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_abi::Level;
 
-use super::{Cause, Obstacle, VatPart, VatStep};
+use super::{Cause, Obstacle, VatPart, VatStep, Vats};
 use crate::{
     Output,
     graph::By,
@@ -39,14 +39,9 @@ impl VatPart {
         !self.vats.group_end.asked.is_empty()
     }
 
-    /// All that are only in memory.
-    pub fn wake_ups(&self) -> impl Iterator<Item = (VatId, ObjectId)> {
-        self.vats.group_end.asked.iter().map(|(object, request)| (request.vat, *object))
-    }
-
-    pub fn due_wake_ups(&self) -> Vec<ObjectId> {
+    pub fn due_wake_ups(&self) -> Vec<(VatId, ObjectId)> {
         let due = self.vats.group_end.asked.iter().filter(|(_, request)| !request.is_for_next_batch);
-        due.map(|(object, _)| *object).collect()
+        due.map(|(object, request)| (request.vat, *object)).collect()
     }
 
     /// The object's wake-up is over, and nothing else has run since.
@@ -127,5 +122,12 @@ impl VatStep<'_> {
         }
         self.ask_to_wake(vat, object);
         self.graph.release(object, By::Root);
+    }
+}
+
+impl Vats {
+    /// All that are only in memory.
+    pub fn wake_ups(&self) -> impl Iterator<Item = (VatId, ObjectId)> {
+        self.group_end.asked.iter().map(|(object, request)| (request.vat, *object))
     }
 }

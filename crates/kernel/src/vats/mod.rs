@@ -6,6 +6,7 @@
 mod alarms;
 mod consequences;
 mod crank;
+mod from_peers;
 mod garbage;
 mod grants;
 mod group_end;
@@ -27,29 +28,22 @@ use vatkeep_abi::{Code, CodeId, Vm};
 
 use self::crank::{Act, Runner};
 use crate::{
-    Kernel, Limits, Output,
-    admin::Counters,
     clients::ClientPart,
-    clock::Clock,
-    commit::Log,
-    graph::{Graph, Way},
-    history::Past,
-    mail::{Mail, ToKernel, ToVats},
+    graph::Graph,
+    mail::{FollowUp, Need, ToKernel, ToVats},
     peers::{PairRows, Peers},
-    policy::Policy,
     schedule::Stopwatch,
-    secrets::Secrets,
     state::{
-        Backing, Consequence, Decider, Ids, ObjectId, PromiseId, Report, Slot, Tagged, VatId, VatRows,
+        Backing, Consequence, Decider, ObjectId, PairId, PromiseId, ReplyTo, Report, Tagged, VatId, VatRows,
         VatTables, Work,
     },
-    timers::Timers,
-    waits::{Probing, Waits},
+    step::{ReadOnly, step},
 };
 
 pub(crate) use self::{
     crank::{Cause, Obstacle},
     grants::{address, no_such_grant},
+    objects::Watched,
     promises::overdue,
     queue::Vats,
     suspend::sent_method,
@@ -103,8 +97,8 @@ impl VatPart {
         self.db.rows()
     }
 
-    pub fn reader(&mut self) -> VatReader<'_> {
-        VatReader { vats: &self.vats, db: &mut self.db }
+    pub fn read_only(&mut self) -> (&Vats, ReadOnly<'_, VatTables>) {
+        (&self.vats, (&mut self.db).into())
     }
 
     pub fn code_of(&self, vat: VatId) -> CodeId {
@@ -137,95 +131,39 @@ impl VatPart {
     pub fn forget_queued(&mut self) -> Option<VatId> {
         self.vats.last_queued.take()
     }
-}
 
-/// The vats and their rows, for work that runs alone and only reads them.
-pub(crate) struct VatReader<'a> {
-    pub vats: &'a Vats,
-    db: &'a mut VatTables,
-}
-
-impl VatReader<'_> {
-    pub fn rows(&mut self) -> VatRows<'_> {
-        self.db.rows()
+    /// The peer that the answer is for, if no one else is waiting for it.
+    pub fn destination(&self, graph: &mut Graph, reply: ReplyTo) -> Option<PairId> {
+        withheld::destination(graph, &self.db, reply)
     }
 }
 
-/// In order: what it owns, what it only reads, what is lent to one step at a time, and what each thread will have its own of.
-pub(crate) struct VatStep<'a> {
-    vats: &'a mut Vats,
-    db: &'a mut VatTables,
-    runner: &'a mut Runner,
-    agenda: &'a mut Agenda,
-
-    limits: &'a Limits,
-    clock: &'a Clock,
-    past: Past<'a>,
-    peers: &'a Peers,
-    pair_rows: PairRows<'a>,
-    clients: &'a ClientPart,
-
-    graph: &'a mut Graph,
-    timers: &'a mut Timers,
-
-    ids: &'a mut Ids,
-    secrets: &'a mut Secrets,
-    log: &'a mut Log,
-    waits: &'a mut Waits,
-    counters: &'a mut Counters,
-    outputs: &'a mut Vec<Output>,
-    mail: &'a mut Mail,
-    stopwatch: &'a mut Stopwatch,
+step! {
+    VatStep of kernel.vats: VatPart {
+        vats: Vats,
+        db: VatTables,
+        runner: Runner,
+        agenda: Agenda,
+    } sees {
+        peers: &'a Peers = &kernel.peers,
+        pair_rows: PairRows<'a> = kernel.peers.rows(),
+        clients: &'a ClientPart = &kernel.clients,
+        stopwatch: &'a mut Stopwatch = &mut kernel.stopwatch,
+    }
 }
 
-impl<'a> VatStep<'a> {
+impl VatStep<'_> {
     #[inline]
-    pub fn of(kernel: &'a mut Kernel) -> Self {
-        let VatPart { vats, db, runner, agenda } = &mut kernel.vats;
-        let Kernel {
-            limits,
-            clock,
-            peers,
-            clients,
-            graph,
-            timers,
-            ids,
-            secrets,
-            log,
-            waits,
-            counters,
-            outputs,
-            mail,
-            stopwatch,
-            ..
-        } = kernel;
-        let (past, pair_rows) = (Past::new(&kernel.history), PairRows::new(&kernel.db));
-        Self {
-            vats,
-            db,
-            runner,
-            agenda,
-            limits,
-            clock,
-            past,
-            peers,
-            pair_rows,
-            clients,
-            graph,
-            timers,
-            ids,
-            secrets,
-            log,
-            waits,
-            counters,
-            outputs,
-            mail,
-            stopwatch,
-        }
-    }
-
     pub fn take_mail(&mut self, mail: ToVats) {
         match mail {
+            ToVats::PeerCall(call) => self.take_call(call),
+            ToVats::Answer { pair, question, id, outcome } => self.take_answer(pair, question, id, outcome),
+            ToVats::Heard(pair) => self.fix_loose_calls(pair),
+            ToVats::Lost(id, error) => self.reject(id, *error),
+            ToVats::Broken(id, code) => self.fire_watches(id, code),
+            ToVats::SendFailed { vat, label, method, error } => {
+                self.fail(ReplyTo::OneWay { pair: None, vat, label }, &method, *error)
+            }
             ToVats::Stuck(id) => self.reject_stuck(id),
             ToVats::Rouse(id) => self.want_outcome(id),
             ToVats::Call { way, call, result, key: None } => self.admit_keyless(result, way, call),
@@ -237,23 +175,6 @@ impl<'a> VatStep<'a> {
     }
 
     #[inline]
-    fn policy(&self) -> Policy<'_> {
-        Policy {
-            limits: self.limits,
-            clock: self.clock,
-            log: self.log,
-            waits: self.waits,
-            vats: self.vats,
-            peers: self.peers,
-        }
-    }
-
-    #[inline]
-    fn way(&mut self, target: Slot) -> Way {
-        self.graph.way(target, self.vats, self.peers)
-    }
-
-    #[inline]
     fn breakage(&mut self, id: ObjectId) -> Option<Code> {
         self.graph.breakage(id, self.vats, self.peers)
     }
@@ -261,11 +182,24 @@ impl<'a> VatStep<'a> {
     fn add_job(&mut self, work: Work) {
         self.mail.kernel.push_back(ToKernel::Job(work));
     }
-}
 
-impl Probing for VatStep<'_> {
-    #[inline]
-    fn waits(&mut self) -> &mut Waits {
-        self.waits
+    pub fn follow_up(&mut self, mail: FollowUp) {
+        match mail {
+            FollowUp::Listen(id, listener) => self.listen(id, listener),
+            FollowUp::Unlisten(id, listener) => self.unlisten(id, listener),
+            FollowUp::Sent(id, decider) => self.set_decider(id, decider),
+            FollowUp::Unsent(id, error) => self.reject_later(id, *error),
+            FollowUp::Sequels => self.put_off(Consequence::Sequels),
+        }
+    }
+
+    pub fn need(&mut self, need: Need) {
+        match need {
+            Need::Settle(id, value) => self.need_to_settle(id, &value),
+            Need::Pass(pair, slots) => self.need_to_pass(pair, &slots),
+            Need::Unlisten(id, listener) => self.need_to_unlisten(id, listener),
+            Need::Watches(id) => self.need_watches(id, self.limits.slice_rows),
+            Need::Grant(grant) => _ = self.find_grant(&grant.vat, &grant.name).map(|id| self.graph.need(id)),
+        }
     }
 }

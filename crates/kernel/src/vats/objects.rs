@@ -4,7 +4,7 @@
 
 use vatkeep_abi::{Code, Effect, Rejection};
 
-use super::VatStep;
+use super::{VatPart, VatStep};
 use crate::{
     graph::By,
     mail::ToPairs,
@@ -124,5 +124,22 @@ impl VatStep<'_> {
             let vat = local.vat;
             self.enqueue(vat, Task::Broken { watcher, target, code });
         }
+    }
+}
+
+/// A slice of the objects that vats watch.
+#[derive(Default)]
+pub(crate) struct Watched {
+    pub targets: Vec<ObjectId>,
+    pub has_more: bool,
+}
+
+impl VatPart {
+    pub fn watched_from(&mut self, from: ObjectId, limit: usize) -> Watched {
+        let mut targets = Vec::new();
+        let next =
+            self.db.watches.slice(&(from, ObjectId(0)), limit, |(target, _), ()| targets.push(*target));
+        targets.dedup();
+        Watched { targets, has_more: next.is_some() }
     }
 }

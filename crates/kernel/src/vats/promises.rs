@@ -41,18 +41,7 @@ fn restarted() -> Rejection {
 
 impl VatStep<'_> {
     pub(crate) fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>) {
-        self.vats.open_promises += u64::from(!matches!(decider, Decider::Dormant(_)));
-        let pending = Pending {
-            decider,
-            since_s: self.clock.uptime_s(),
-            listener: None,
-            more_listeners: 0,
-            queued_calls: 0,
-            queued_bytes: 0,
-            waiter: false,
-            report: report.map(Box::new),
-        };
-        self.graph.create_promise(id, pending);
+        self.graph.create_promise(id, decider, report, self.clock.uptime_s());
     }
 
     pub(crate) fn new_promise(&mut self, decider: Decider, report: Option<Report>) -> PromiseId {
@@ -127,7 +116,7 @@ impl VatStep<'_> {
             }
             Decider::Embargo(object) => self.graph.release(object, By::Root),
             Decider::Dormant(parcel) => {
-                self.vats.open_promises += 1;
+                self.graph.open_promises += 1;
                 self.graph.settled.open(id);
                 self.graph.release(parcel, By::Node(id.into()));
             }
@@ -241,7 +230,7 @@ impl VatStep<'_> {
 
     pub(crate) fn settle_now(&mut self, id: PromiseId, outcome: Arc<Outcome>) {
         let Some(pending) = self.graph.settle(id, outcome.clone()) else { return };
-        self.vats.open_promises -= 1;
+        self.graph.open_promises -= 1;
         if let Ok(value) = &*outcome {
             self.graph.hold_all(&value.slots, By::Node(id.into()));
         }

@@ -22,7 +22,7 @@ use crate::{
     graph::{By, Way, undeliverable},
     policy::Class,
     schedule::Source,
-    state::{Call, CallId, CodeNo, Kind, Load, Local, Meta, ObjectId, Task, VatId, VatRow, Work},
+    state::{Call, CallId, CodeNo, Kind, Load, Local, Meta, ObjectId, PairId, Task, VatId, VatRow, Work},
     waits::{Reason, Step},
 };
 
@@ -142,7 +142,9 @@ pub(crate) struct Vats {
     /// How many calls clients have made to open promises. Each may reach any vat as a task like any other, and must not
     /// overtake its client's earlier calls.
     pub promise_calls: u64,
-    pub open_promises: u64,
+
+    /// The vat at which each peer's latest calls may be [overtaken](crate::vats::overtaking).
+    pub loose_at: BTreeMap<PairId, VatId>,
     pub trapped_calls: u64,
     pub(super) withheld: Withheld,
     pub(super) group_end: GroupEnd,
@@ -186,7 +188,7 @@ impl Task {
 
 impl VatStep<'_> {
     pub(crate) fn load(&mut self, meta: &Meta) {
-        (self.vats.open_promises, self.vats.trapped_calls) = (meta.open_promises, meta.trapped_calls);
+        (self.graph.open_promises, self.vats.trapped_calls) = (meta.open_promises, meta.trapped_calls);
         self.db.vats.keep_resident(&VatId(0));
         self.db.alarm_kinds.keep_resident(&VatId(0));
         self.db.codes.slice(&CodeNo(0), usize::MAX, |_, code| self.runner.codes.push((*code, false)));

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 
 use super::VatStep;
 use crate::{
+    graph::Graph,
     mail::ToPairs,
     policy::Want,
     schedule::Source,
-    state::{CallId, Listener, PairId, ReplyTo, Task, VatId},
+    state::{CallId, Listener, PairId, ReplyTo, Task, VatId, VatTables},
     waits::{Probing, Reason},
 };
 
@@ -33,25 +34,6 @@ impl VatStep<'_> {
     fn note_withheld(&mut self) {
         self.vats.withholds_for_store =
             !self.db.withheld.is_empty() && self.vats.withheld.pairs.contains_key(&STORE);
-    }
-
-    /// The peer that the answer is for, if no one else is waiting for it.
-    pub(crate) fn destination(&mut self, mut reply: ReplyTo) -> Option<PairId> {
-        for _ in 0..MAX_LINKS {
-            let pending = match reply {
-                ReplyTo::Asker(pair, _) => return Some(pair),
-                ReplyTo::Promise(id) => self.graph.pending(id)?,
-                ReplyTo::OneWay { .. } | ReplyTo::Nobody => return None,
-            };
-            reply =
-                match pending.listener.filter(|_| pending.more_listeners == 0 && pending.report.is_none())? {
-                    Listener::Result(pair, _) | Listener::Passed(pair, _) => return Some(pair),
-                    Listener::Follower(follower) => ReplyTo::Promise(follower),
-                    Listener::Call(call) => self.db.suspended.get(&call)?.reply,
-                    Listener::Embargo(_) => return None,
-                };
-        }
-        None
     }
 
     pub(crate) fn withhold(&mut self, want: Want, call: CallId) {
@@ -144,4 +126,26 @@ impl VatStep<'_> {
             self.db.suspended.get(&id);
         }
     }
+
+    /// As [`super::VatPart::destination`].
+    pub(crate) fn destination(&mut self, reply: ReplyTo) -> Option<PairId> {
+        destination(self.graph, self.db, reply)
+    }
+}
+
+pub(super) fn destination(graph: &mut Graph, db: &VatTables, mut reply: ReplyTo) -> Option<PairId> {
+    for _ in 0..MAX_LINKS {
+        let pending = match reply {
+            ReplyTo::Asker(pair, _) => return Some(pair),
+            ReplyTo::Promise(id) => graph.pending(id)?,
+            ReplyTo::OneWay { .. } | ReplyTo::Nobody => return None,
+        };
+        reply = match pending.listener.filter(|_| pending.more_listeners == 0 && pending.report.is_none())? {
+            Listener::Result(pair, _) | Listener::Passed(pair, _) => return Some(pair),
+            Listener::Follower(follower) => ReplyTo::Promise(follower),
+            Listener::Call(call) => db.suspended.peek(&call).ok()??.reply,
+            Listener::Embargo(_) => return None,
+        };
+    }
+    None
 }

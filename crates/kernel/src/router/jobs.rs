@@ -2,12 +2,12 @@
 
 use crate::{
     Kernel,
-    admin::JobInfo,
     clients::ClientStep,
     graph::By,
+    peers::PairStep,
     schedule::Source,
-    state::{Consequence, Job, Work},
-    vats::VatStep,
+    state::{Consequence, EndStep, Job, ObjectId, Work},
+    vats::{VatStep, Watched},
     waits::Probing,
 };
 
@@ -51,7 +51,7 @@ impl Kernel {
                 self.with_vats(|vats| vats.clear_maps(owner, rooted, limit)).then_some(work)
             }
             Work::Listeners(promise) => {
-                self.put_off(Consequence::Tell(promise));
+                self.with_vats(|vats| vats.put_off(Consequence::Tell(promise)));
                 self.graph.release(promise, By::Root);
                 None
             }
@@ -66,13 +66,14 @@ impl Kernel {
             Work::Terminate { vat, objects, from } => {
                 self.with_vats(|vats| vats.sweep_terminated(vat, objects, from))
             }
-            Work::EndPair { pair, step, from } => self.sweep_ended(pair, step, from),
-            Work::DeadLetters { through } => {
-                let ids = self.first_dead_letters(through, limit);
-                ids.iter().for_each(|id| self.db.dead_letters.remove_unread(id));
-                (ids.len() == limit).then_some(work)
+            Work::EndPair { pair, step, from } => {
+                let watched = self.watched_in(step, from);
+                self.with_pairs(|pairs| pairs.sweep_ended(pair, step, from, &watched))
             }
-            Work::Reindex { began, from } => self.reindex(began, from),
+            Work::DeadLetters { through } => {
+                PairStep::of(self).delete_dead_letters(through, limit).then_some(work)
+            }
+            Work::Reindex { began, from } => self.with_pairs(|pairs| pairs.reindex(began, from)),
             Work::CountCalls => ClientStep::of(self).count_calls(limit).then_some(work),
         };
         if let Some(work) = rest {
@@ -82,47 +83,6 @@ impl Kernel {
             self.db.jobs.create(id, Job { work, rows_done });
         }
         true
-    }
-
-    pub(crate) fn first_dead_letters(&mut self, through: u64, limit: usize) -> Vec<u64> {
-        self.db.dead_letters.keys(&0, limit, |id| *id <= through)
-    }
-
-    /// The first few jobs, in words.
-    pub(crate) fn describe_jobs(&mut self) -> Vec<JobInfo> {
-        let mut jobs = Vec::new();
-        self.db.jobs.slice(&0, 32, |_, job| {
-            let what = match job.work {
-                Work::Maps { owner, .. } => format!("deleting the maps of object {}", owner.0),
-                Work::Listeners(promise) => format!("waking the listeners of promise {}", promise.0),
-                Work::Watchers(target, _) => format!("telling the watchers of object {}", target.0),
-                Work::Restarted(_) => "rejecting promises that were open before the restart".to_owned(),
-                Work::Terminate { vat, .. } => format!("clearing terminated vat {}", self.vats[vat].row.name),
-                Work::EndPair { pair, step, .. } => {
-                    let row = &self.peers[pair].row;
-                    format!("clearing incarnation {} of peer {}: {step:?}", row.incarnation, row.peer)
-                }
-                Work::DeadLetters { through } => format!("deleting dead letters through {through}"),
-                Work::Reindex { .. } => "looking for the objects of missing imports".to_owned(),
-                Work::CountCalls => "counting the open calls of an earlier version".to_owned(),
-            };
-            jobs.push(JobInfo { what, rows_done: job.rows_done });
-        });
-        if self.graph.deferred_count() > 0 {
-            jobs.push(JobInfo {
-                what: format!("collecting {} released objects", self.graph.deferred_count()),
-                rows_done: 0,
-            });
-        }
-        if self.vats.has_put_off() {
-            let what = format!(
-                "passing on the outcomes or calls of {} promises",
-                self.vats.rows().consequences.len()
-            );
-            jobs.push(JobInfo { what, rows_done: 0 });
-        }
-        jobs.extend(self.describe_audit());
-        jobs
     }
 
     /// A probe for its next slice.
@@ -135,12 +95,23 @@ impl Kernel {
             Work::Terminate { vat, objects, from } => {
                 VatStep::of(self).need_to_sweep_terminated(vat, objects, from, limit)
             }
-            Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
-            Work::DeadLetters { through } => _ = self.first_dead_letters(through, limit),
+            Work::EndPair { pair, step, from } => {
+                let watched = self.watched_in(step, from);
+                self.need_for_pairs(|pairs| pairs.need_to_sweep_ended(pair, step, from, &watched))
+            }
+            Work::DeadLetters { through } => _ = PairStep::of(self).first_dead_letters(through, limit),
             Work::CountCalls => ClientStep::of(self).need_to_count_calls(limit),
             Work::Reindex { from, .. } => {
                 from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
             }
+        }
+    }
+
+    /// What this slice of an ended pair's sweep must be told of the vats' watches.
+    fn watched_in(&mut self, step: EndStep, from: u64) -> Watched {
+        match step {
+            EndStep::Watches => self.vats.watched_from(ObjectId(from), self.limits.step_rows()),
+            _ => Watched::default(),
         }
     }
 }
