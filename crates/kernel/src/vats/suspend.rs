@@ -20,6 +20,11 @@ pub(crate) fn sent_method(label: &str) -> &str {
     label.split_once(SENT_AS).or_else(|| label.split_once('.')).map_or(label, |(_, method)| method)
 }
 
+/// The label as its vat gave it.
+pub(crate) fn vats_own_label(label: &str) -> &str {
+    label.split_once(SENT_AS).map_or(label, |(own, _)| own)
+}
+
 /// A tail call changes a call's label, but the sender of a one-way call knows it by its first method.
 pub(crate) fn one_way_label(label: SmolStr, sent: &str) -> SmolStr {
     if sent_method(&label) == sent { label } else { [&label, SENT_AS, sent].concat().into() }

@@ -169,3 +169,39 @@ fn an_alarm_is_raised_unless_it_is_cleared_in_time() {
     world.advance(Duration::from_secs(3));
     assert_eq!(raised(), 1);
 }
+
+#[test]
+fn a_call_behind_a_cut_is_charged_for_its_cranks_before_and_after_its_wait() {
+    let source = class(
+        "begun = 0; count() { return this.begun } ping(): void {}
+        private churn(rounds: number) { for (let i = 0, x = 1; i < rounds; i++) x = (x * 31 + i) % 65521 }
+        async pay(other: Ref<Desk>, before: number, after: number) {
+          this.begun++; this.churn(before); await E(other).ping(); this.churn(after);
+        }",
+    );
+    let admitted = |(before, after): (u32, u32)| {
+        let (backlog_entries, short_outbox_entries) = (1200, 2);
+        let world = world_with(Limits {
+            backlog_entries,
+            kernel_outbox_entries: backlog_entries,
+            short_outbox_entries,
+            ..Limits::default()
+        });
+        let kernels = world.kernels();
+        let [near, far] = kernels.map(|kernel| deploy(&world, kernel, &module(&source)));
+        near.ask("pay", (far.reference(), before, after));
+        world.cut(kernels[0], kernels[1]);
+        for _ in 0..150 {
+            near.call::<()>("pay", (far.reference(), before, after));
+            world.run();
+        }
+        world.heal();
+        world.run();
+        near.ask("count", ()).as_u64().unwrap() - 1
+    };
+    let [plain, dear, dear_later] = [(0, 0), (1000, 0), (0, 1000)].map(admitted);
+    assert!(
+        plain > 100 && (10..25).contains(&dear) && (10..25).contains(&dear_later),
+        "{plain} {dear} {dear_later}"
+    );
+}

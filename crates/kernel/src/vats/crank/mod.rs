@@ -13,6 +13,7 @@ mod map_writes;
 mod needs;
 mod parking;
 mod rehearsal;
+mod surcharge;
 mod takeover;
 mod throttle;
 
@@ -56,6 +57,7 @@ pub(crate) struct Runner {
     pub joins: Joins,
     asides: aside::Asides,
     declined: takeover::Declined,
+    wakings: surcharge::Wakings,
     /// What clients' calls have met at each outbox.
     pressures: Lookup<PairId, OutboxPressure>,
 }
@@ -78,6 +80,7 @@ impl Runner {
             joins: Joins::default(),
             asides: Default::default(),
             declined: Default::default(),
+            wakings: Default::default(),
             pressures: Lookup::default(),
         }
     }
@@ -336,13 +339,19 @@ impl VatStep<'_> {
                 Err(error)
             }
             Ok(ending) => {
-                let waits = matches!(end, End::Wait { .. });
+                if let Cause::Resume { label, .. } = cause {
+                    self.runner.wakings.note(vat, label, fuel);
+                }
+                let surcharge = match &end {
+                    End::Wait { label, .. } => self.runner.wakings.entries(vat, label, fuel),
+                    _ => 0,
+                };
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
                 bulk.inspect(|bulk| self.log.room.note_rows(bulk.added_bytes, bulk.freed_bytes));
                 self.apply(&mut draft, code, ending, reply, cause.sent_method());
-                if waits {
-                    self.add_surcharges(&draft, fuel);
+                if surcharge > 0 {
+                    self.add_surcharges(&draft, surcharge);
                 }
                 Ok(())
             }

@@ -22,10 +22,6 @@ const BYTES_PER_DELAY_US: u64 = 64;
 /// while checkpoints are behind, and for this share of the time: a full outbox's 4 GiB then earn 17 s.
 const LONGEST_QUEUE_DELAY_US: u64 = 2_000_000;
 const LONG_QUEUE_SHARE: u64 = 4;
-/// A crank adds one entry to a surcharge for each so much fuel beyond that of a plain one, up to a limit.
-const PLAIN_FUEL: u64 = 20_000;
-const FUEL_PER_ENTRY: u64 = 1500;
-const MOST_PER_CRANK: u64 = 10;
 
 impl VatStep<'_> {
     /// Records overdrafts, and throttles a vat that floods a queue which others share.
@@ -70,17 +66,6 @@ impl VatStep<'_> {
             ..=LONGEST_QUEUE_DELAY_US => each_us,
             _ if could_stall => each_us / LONG_QUEUE_SHARE,
             _ => 0,
-        }
-    }
-
-    /// The crank has committed, and waits.
-    pub(super) fn add_surcharges(&mut self, draft: &Draft, fuel: u64) {
-        let entries = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_ENTRY).min(MOST_PER_CRANK);
-        for &(queue, load) in draft.queued.iter().filter(|(_, load)| entries > 0 && load.entries > 0) {
-            if let Queue::Outbox(pair) = queue {
-                let added = (entries * load.entries).div_ceil(draft.queued_in_outboxes.entries);
-                self.mail.post(ToPairs::Surcharge(pair, added));
-            }
         }
     }
 

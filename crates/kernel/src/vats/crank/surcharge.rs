@@ -1,0 +1,71 @@
+//! Estimating what a waiting call will cost to finish, in entries of an outbox. Fuel is the same in any language.
+
+use smol_str::SmolStr;
+
+use super::draft::Draft;
+use crate::{
+    Lookup,
+    mail::ToPairs,
+    policy::Queue,
+    state::VatId,
+    vats::{VatStep, suspend::vats_own_label},
+};
+
+/// A crank longer than a plain one is likely to set off more calls and drops: one for each so much fuel, up to a limit.
+const PLAIN_FUEL: u64 = 20_000;
+const FUEL_PER_SEQUEL: u64 = 1500;
+const MOST_SEQUELS: u64 = 10;
+/// Past that, a call's own cranks are most of its cost. So much fuel takes about as long as an entry does.
+const FUEL_PER_ENTRY: u64 = 40_000;
+/// As for a timeout, the answers, and the answers to what follows from them.
+const WAKINGS: u64 = 3;
+const DEAR_FUEL: u64 = MOST_SEQUELS * FUEL_PER_ENTRY / WAKINGS;
+const MOST_DEAR_METHODS: usize = 64;
+
+/// The recent average fuel of a waking, for each method whose wakings are dear.
+#[derive(Default)]
+pub(super) struct Wakings(Lookup<VatId, Vec<(SmolStr, u64)>>);
+
+impl Wakings {
+    #[inline]
+    pub fn note(&mut self, vat: VatId, label: &str, fuel: u64) {
+        if fuel > DEAR_FUEL || self.0.contains_key(&vat) {
+            self.average(vat, vats_own_label(label), fuel);
+        }
+    }
+
+    fn average(&mut self, vat: VatId, label: &str, fuel: u64) {
+        let methods = self.0.entry(vat).or_default();
+        match methods.iter().position(|(known, _)| known == label) {
+            Some(place) => methods[place].1 = methods[place].1 - methods[place].1 / 16 + fuel / 16,
+            None if fuel > DEAR_FUEL && methods.len() < MOST_DEAR_METHODS => {
+                methods.push((label.into(), fuel))
+            }
+            None => {}
+        }
+        methods.retain(|(_, fuel)| *fuel > DEAR_FUEL);
+        if methods.is_empty() {
+            self.0.remove(&vat);
+        }
+    }
+
+    /// A waking replays the crank that waited, so that is the least that it costs.
+    pub fn entries(&self, vat: VatId, label: &str, fuel: u64) -> u64 {
+        let known = self.0.get(&vat).and_then(|methods| methods.iter().find(|(known, _)| known == label));
+        let waking_fuel = fuel.max(known.map_or(0, |(_, fuel)| *fuel));
+        let sequels = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_SEQUEL).min(MOST_SEQUELS);
+        if waking_fuel > DEAR_FUEL { waking_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY } else { sequels }
+    }
+}
+
+impl VatStep<'_> {
+    /// The crank has committed.
+    pub(super) fn add_surcharges(&mut self, draft: &Draft, entries: u64) {
+        for &(queue, load) in draft.queued.iter().filter(|(_, load)| load.entries > 0) {
+            if let Queue::Outbox(pair) = queue {
+                let added = entries.saturating_mul(load.entries).div_ceil(draft.queued_in_outboxes.entries);
+                self.mail.post(ToPairs::Surcharge(pair, added));
+            }
+        }
+    }
+}
