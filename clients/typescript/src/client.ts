@@ -3,6 +3,7 @@ import type { ConnectionOptions } from "node:tls";
 import { unsent } from "./errors.js";
 import { newId } from "./ids.js";
 import { Leader } from "./leader.js";
+import type { RefTo, Remote } from "./remote.js";
 import { Room } from "./room.js";
 import { Tries, type Route } from "./tries.js";
 import { encode, Ref } from "./values.js";
@@ -21,15 +22,6 @@ export interface ClientOptions {
   /** Whom to trust at `https` addresses, such as `{ ca }`. The default is Node's authorities. */
   tls?: ConnectionOptions;
 }
-
-/** The methods of a vat's class, as a client calls them. */
-export type Remote<T> = {
-  [Name in keyof T as T[Name] extends (...args: never[]) => unknown ? Name : never]: T[Name] extends (
-    ...args: infer Args
-  ) => infer Result
-    ? (...args: Args) => Promise<Awaited<Result>>
-    : never;
-};
 
 /**
  * A client of one kernel. Its requests share one stream, which is opened on first use. Concurrent calls may
@@ -71,7 +63,7 @@ export class Client {
   }
 
   /** An object whose methods are those of the class `T`. Each is a `call`. */
-  object<T>(target: Ref | string): Remote<T> {
+  object<T>(target: RefTo<T> | string): Remote<T> {
     const ref = typeof target === "string" ? new Ref(target) : target;
     const get = (_: object, name: string | symbol): unknown =>
       typeof name === "string" && name !== "then" && name !== "toJSON"

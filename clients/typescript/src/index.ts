@@ -1,7 +1,8 @@
 /** The TypeScript client for Vatkeep kernels. */
 
-export { Client, PENDING, type ClientOptions, type Remote } from "./client.js";
+export { Client, PENDING, type ClientOptions } from "./client.js";
 export { OutcomeUnknown, Refused, Rejected, VatkeepError, type Effect } from "./errors.js";
 export { newId } from "./ids.js";
+export type { Outside, RefTo, Remote } from "./remote.js";
 export * from "./settlement.js";
-export { Ref } from "./values.js";
+export { encode, Ref } from "./values.js";

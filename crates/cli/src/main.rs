@@ -57,6 +57,9 @@ enum Command {
     /// Make a vat project
     New {
         directory: PathBuf,
+        /// Write it in TypeScript, and not in Rust
+        #[arg(long)]
+        typescript: bool,
         /// Take the SDK from this checkout of Vatkeep
         #[arg(long, value_name = "CHECKOUT", env = "VATKEEP_CHECKOUT")]
         sdk: Option<PathBuf>,
@@ -181,8 +184,13 @@ impl Command {
         Ok(match self {
             Self::Demo => demo::run().await?,
             Self::Up(up) => up.run(global).await?.into(),
-            Self::New { directory, sdk } => {
-                global.output().done(vatkeep_vats::template::create(&directory, sdk.as_deref())?)?.into()
+            Self::New { directory, typescript, sdk } => {
+                let create = if typescript {
+                    vatkeep_vats::template::create_typescript
+                } else {
+                    vatkeep_vats::template::create
+                };
+                global.output().done(create(&directory, sdk.as_deref())?)?.into()
             }
             Self::Init(init) => init.run(global)?.into(),
             Self::Run(_) => unreachable!("`main` runs a kernel outside the runtime"),

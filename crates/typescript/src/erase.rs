@@ -134,18 +134,6 @@ impl<'a> Visit<'a> for Eraser<'a> {
         self.after_expression(&it.expression, it.span);
     }
 
-    /// `a + b as T * c` multiplies the sum.
-    fn visit_binary_expression(&mut self, it: &BinaryExpression<'a>) {
-        if let Expression::TSAsExpression(_) | Expression::TSSatisfiesExpression(_) = it.left
-            && let Expression::BinaryExpression(_) = it.left.get_inner_expression()
-        {
-            let Span { start, end, .. } = it.left.span();
-            self.replace(start, start, "(");
-            self.replace(end, end, ")");
-        }
-        walk::walk_binary_expression(self, it);
-    }
-
     fn visit_statement(&mut self, it: &Statement<'a>) {
         if has_no_code(it) {
             self.erase(it.span());

@@ -72,7 +72,7 @@ fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
-fn confine(process: u32, cores: &CpuSet) -> Result<()> {
+pub fn confine(process: u32, cores: &CpuSet) -> Result<()> {
     for thread in std::fs::read_dir(format!("/proc/{process}/task"))? {
         match sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores) {
             Ok(()) | Err(rustix::io::Errno::SRCH) => {}

@@ -24,6 +24,7 @@ mod rig;
 mod rounds;
 mod settle;
 mod storm;
+mod typescript;
 mod waiters;
 
 use std::process::ExitCode;
@@ -77,6 +78,8 @@ enum Benchmark {
     Drops(drops::Args),
     /// Swaps beside a vat that walks a large table until it is stopped.
     Hog(hog::Args),
+    /// TypeScript vats: awaited calls, many modules, deploys and a backlog.
+    Typescript(typescript::Args),
     /// Each feature, small and large.
     Features(features::Args),
 }
@@ -104,6 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,
             Benchmark::Hog(args) => hog::run(args, rig, out).await,
+            Benchmark::Typescript(args) => typescript::run(args, rig, out).await,
             Benchmark::Features(args) => features::run(args, rig, out).await,
         }
     });

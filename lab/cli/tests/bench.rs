@@ -25,6 +25,14 @@ fn each_call_on_a_busy_pair_runs_once_and_gets_its_own_answer() {
 }
 
 #[test]
+fn each_call_between_typescript_vats_runs_once() {
+    bench(
+        "typescript --seconds 0.5 --window 64 --backlog 500",
+        "calls_per_s fifty_modules_mib deploy_s drain_s",
+    );
+}
+
+#[test]
 fn each_call_on_a_busy_pair_runs_once_with_three_copies() {
     bench("pair --seconds 0.5 --window 64 --copies 3 --rtt-ms 10", "calls_per_s");
 }

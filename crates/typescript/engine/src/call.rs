@@ -30,7 +30,8 @@ pub struct Head {
 
 impl Head {
     fn steps(&self) -> [ValueBuf; 2] {
-        let body = [&[self.is_message.into()], &self.class.to_le_bytes()[..], self.method.as_bytes()].concat();
+        let body =
+            [&[self.is_message.into()], &self.class.to_le_bytes()[..], self.method.as_bytes()].concat();
         [ValueBuf { body, refs: vec![self.target] }, self.arguments.to_buf()]
     }
 
@@ -42,7 +43,13 @@ impl Head {
         let (first, arguments) = (next(), next());
         let ([kind, class @ ..], method) = first.body.split_first_chunk::<5>().expect("it is a head");
         let method = vatkeep_guest::text(method).expect("it was text");
-        Self { target: first.refs[0], class: u32::from_le_bytes(*class), method, arguments, is_message: *kind == 1 }
+        Self {
+            target: first.refs[0],
+            class: u32::from_le_bytes(*class),
+            method,
+            arguments,
+            is_message: *kind == 1,
+        }
     }
 
     fn rules(&self) -> Rules {
@@ -70,13 +77,19 @@ const TAIL_IS_LAST: &str = "the method must return what tail() gives, and call i
 
 pub fn tail(function: Js, arguments: Js) -> Js {
     let head = CURRENT.get().unwrap_or_else(|| trap("only a method, or onTakeOver, can end with tail()"));
-    let bound = vat::class_numbered(head.class).and_then(|it| it.methods.iter().find(|it| it.function == function));
-    let Some(Bound { method, .. }) = bound else { trap("tail() takes a method of the object that was called") };
+    let bound =
+        vat::class_numbered(head.class).and_then(|it| it.methods.iter().find(|it| it.function == function));
+    let Some(Bound { method, .. }) = bound else {
+        trap("tail() takes a method of the object that was called")
+    };
     let arguments = write::write(arguments, Form::Stored)
         .and_then(|written| Reader::new(written, Rules::Stored).fit(method.parameters, 0).map(|()| written))
         .unwrap_or_else(|error| trap(&error.of_arguments(&method.parameter_names)));
     let mark = Js::object();
-    if TAIL.replace(Some((mark, Head { method: &method.name, arguments, is_message: false, ..head }))).is_some() {
+    if TAIL
+        .replace(Some((mark, Head { method: &method.name, arguments, is_message: false, ..head })))
+        .is_some()
+    {
         trap(TAIL_IS_LAST);
     }
     mark
@@ -149,7 +162,8 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
         }
         if outcome.is_some() && !had_returned {
             let Method { name, place, .. } = method;
-            let text = format!("{name} ({place}) has returned, but its answer waits for work that it did not await");
+            let text =
+                format!("{name} ({place}) has returned, but its answer waits for work that it did not await");
             history::host().log(Level::Warn, &text);
         }
         return suspend(class, &method.name, history::take(), open);
@@ -168,15 +182,21 @@ fn finish(method: &Method, value: Js) -> Result<End, String> {
     match TAIL.get() {
         // The next method begins in a crank of its own, as each of its replays will.
         Some((mark, head)) if mark == value => {
-            let (mut state, class) = (ValueBuf::default(), vat::class_numbered(head.class).expect("it was found"));
+            let (mut state, class) =
+                (ValueBuf::default(), vat::class_numbered(head.class).expect("it was found"));
             head.steps().iter().for_each(|step| history::push(&mut state, step.as_value()));
-            Ok(suspend(class, head.method, state, Open { promises: Vec::new(), until: Until::All, deadline: None }))
+            Ok(suspend(
+                class,
+                head.method,
+                state,
+                Open { promises: Vec::new(), until: Until::All, deadline: None },
+            ))
         }
         Some(_) => Err(format!("dropped its tail call: {TAIL_IS_LAST}")),
         None => {
             // The kernel has the result follow a promise.
-            let is_unchecked =
-                promises::PROMISES.of(value).is_some() || matches!(type_of(method.result), Type::Unsupported(_));
+            let is_unchecked = promises::PROMISES.of(value).is_some()
+                || matches!(type_of(method.result), Type::Unsupported(_));
             let result = write::message(value, if is_unchecked { UNKNOWN } else { method.result });
             let result = result.map_err(|error| format!("cannot return: {}", error.of("result")))?;
             objects::save();

@@ -120,7 +120,9 @@ fn take_head(from: &mut Value<'_>) -> Option<(u8, Left)> {
     let first = *from.body.split_off_first()?;
     let number = match first & 31 {
         small @ 0..24 => small.into(),
-        long @ 24..28 => take_bytes(from, 1 << (long - 24))?.iter().fold(0, |sum, &it| sum << 8 | u64::from(it)),
+        long @ 24..28 => {
+            take_bytes(from, 1 << (long - 24))?.iter().fold(0, |sum, &it| sum << 8 | u64::from(it))
+        }
         UNSTATED_LENGTH => return Some((first, None)),
         _ => return None,
     };

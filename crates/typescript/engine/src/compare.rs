@@ -17,7 +17,9 @@ pub fn loses(place: &str) -> String {
 pub fn serves(one: TypeId, other: TypeId) -> bool {
     let (schema, everything) = (&vat().program.schema, [String::new()]);
     schema.types[other] == Type::Void
-        || Comparison { may_drop: &everything, ..Comparison::new(schema, schema, &[]) }.check(one, other, "").is_ok()
+        || Comparison { may_drop: &everything, ..Comparison::new(schema, schema, &[]) }
+            .check(one, other, "")
+            .is_ok()
 }
 
 pub struct Comparison<'a> {
@@ -58,7 +60,9 @@ impl<'a> Comparison<'a> {
 
     pub fn add_place(&self, place: &str) -> Result<(), String> {
         if self.buried.iter().any(|buried| buried == place) && !is_listed(self.waived, place) {
-            return Err(format!("`{place}` was dropped, and its old data may still be there; use another name"));
+            return Err(format!(
+                "`{place}` was dropped, and its old data may still be there; use another name"
+            ));
         }
         Ok(())
     }
@@ -70,14 +74,19 @@ impl<'a> Comparison<'a> {
 
     fn compare(&mut self, written: TypeId, read: TypeId, place: &str) -> Result<(), String> {
         let (writer, reader) = (self.writer, self.reader);
-        let has_literal = |all: &[TypeId], it| all.iter().any(|&one| reader.types[one] == Type::Literal(Literal::Boolean(it)));
+        let has_literal = |all: &[TypeId], it| {
+            all.iter().any(|&one| reader.types[one] == Type::Literal(Literal::Boolean(it)))
+        };
         let fits = match (&writer.types[written], &reader.types[read]) {
-            (Type::Union(variants), _) => return variants.iter().try_for_each(|&it| self.check(it, read, place)),
+            (Type::Union(variants), _) => {
+                return variants.iter().try_for_each(|&it| self.check(it, read, place));
+            }
             (Type::Boolean, Type::Union(all)) if has_literal(all, true) && has_literal(all, false) => true,
             (_, Type::Union(variants)) => return self.choose(written, read, variants, place),
             (_, Type::Unknown) | (Type::Ref(_) | Type::Own(_), Type::Ref(_)) => true,
             (Type::Own(from), Type::Own(to)) => {
-                let now = reader.classes.iter().position(|it| it.stored_as == writer.classes[*from].stored_as);
+                let now =
+                    reader.classes.iter().position(|it| it.stored_as == writer.classes[*from].stored_as);
                 now.is_some_and(|now| reader.ancestry(now).any(|class| class == *to))
             }
             (Type::Promise(from), Type::Promise(to)) | (Type::Resolver(from), Type::Resolver(to)) => {
@@ -87,7 +96,9 @@ impl<'a> Comparison<'a> {
                 for index in 0..=from.len().max(to.len()) {
                     let may_be_missing = to.get(index).is_none_or(|&it| reader.admits(it, &Type::Undefined));
                     match (from.get(index).or(more.as_ref()), to.get(index).or(rest.as_ref())) {
-                        _ if index >= from.len() && !may_be_missing => return Err(self.mismatch(written, read, place)),
+                        _ if index >= from.len() && !may_be_missing => {
+                            return Err(self.mismatch(written, read, place));
+                        }
                         (Some(_), None) => return Err(self.mismatch(written, read, place)),
                         (Some(&from), Some(&to)) => self.check(from, to, place)?,
                         (None, _) => {}
@@ -96,9 +107,11 @@ impl<'a> Comparison<'a> {
                 true
             }
             (Type::Object { properties: from, rest: more }, Type::Object { properties: to, rest }) => {
-                let find = |all: &[(String, TypeId)], name: &str| all.iter().find(|it| it.0 == name).map(|it| it.1);
+                let find =
+                    |all: &[(String, TypeId)], name: &str| all.iter().find(|it| it.0 == name).map(|it| it.1);
                 // Tags first, so that the wrong variant of a union is soon left.
-                let is_tag = |property: &&(String, TypeId)| matches!(writer.types[property.1], Type::Literal(_));
+                let is_tag =
+                    |property: &&(String, TypeId)| matches!(writer.types[property.1], Type::Literal(_));
                 for (name, of) in from.iter().filter(is_tag).chain(from.iter().filter(|it| !is_tag(it))) {
                     let place = format!("{place}.{name}");
                     match find(to, name).or(*rest) {
@@ -126,7 +139,13 @@ impl<'a> Comparison<'a> {
     }
 
     /// As a reader does, this takes the variant that drops least.
-    fn choose(&mut self, written: TypeId, read: TypeId, variants: &[TypeId], place: &str) -> Result<(), String> {
+    fn choose(
+        &mut self,
+        written: TypeId,
+        read: TypeId,
+        variants: &[TypeId],
+        place: &str,
+    ) -> Result<(), String> {
         let (before, mut best) = (self.dropped.len(), None::<Vec<String>>);
         let mut errors = Vec::new();
         for &variant in variants {
@@ -139,7 +158,8 @@ impl<'a> Comparison<'a> {
                 Err(_) => {}
             }
         }
-        self.dropped.extend(best.ok_or_else(|| errors.pop().unwrap_or_else(|| self.mismatch(written, read, place)))?);
+        self.dropped
+            .extend(best.ok_or_else(|| errors.pop().unwrap_or_else(|| self.mismatch(written, read, place)))?);
         Ok(())
     }
 

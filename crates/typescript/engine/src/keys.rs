@@ -105,9 +105,13 @@ fn take(key: &mut Value<'_>, of: TypeId) -> Option<Js> {
         REF => Item::Ref(*key.refs.first()?),
         tag => {
             let is_negative = tag < BIG;
-            let digits = key.body.split_off(..usize::from(if is_negative { BIG - 1 - tag } else { tag - BIG }))?;
+            let digits =
+                key.body.split_off(..usize::from(if is_negative { BIG - 1 - tag } else { tag - BIG }))?;
             let digits = digits.iter().map(|&digit| if is_negative { !digit } else { digit });
-            Item::Big(Integer { is_negative, size: digits.fold(0, |sum, digit| sum << 8 | u128::from(digit)) })
+            Item::Big(Integer {
+                is_negative,
+                size: digits.fold(0, |sum, digit| sum << 8 | u128::from(digit)),
+            })
         }
     };
     Some(read::plain(item, of))

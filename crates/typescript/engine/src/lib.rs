@@ -120,7 +120,8 @@ fn crank(delivery: Delivery<'static>) -> Result<End, End> {
         }
         Delivery::Upgrade { root, args } => {
             upgrade::adopt(root, true).map_err(refuse)?;
-            hook(root_class, root, "onUpgrade", &arguments(root_class, "onUpgrade", args)?).unwrap_or_else(done)
+            hook(root_class, root, "onUpgrade", &arguments(root_class, "onUpgrade", args)?)
+                .unwrap_or_else(done)
         }
         Delivery::SendFailed { root, label, method, error } => {
             let failure = Js::object();

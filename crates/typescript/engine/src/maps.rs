@@ -42,7 +42,9 @@ impl Map {
     }
 
     fn sure<T>(&self, part: &str, result: Result<T, Misfit>) -> T {
-        result.unwrap_or_else(|error| trap(&format!("in {}.{}, {}", self.class.name, self.field.name, error.of(part))))
+        result.unwrap_or_else(|error| {
+            trap(&format!("in {}.{}, {}", self.class.name, self.field.name, error.of(part)))
+        })
     }
 
     fn key(&self, key: Js, may_be_prefix: bool) -> ValueBuf {
@@ -56,7 +58,8 @@ impl Map {
     /// The caller freezes it, unless it is to be changed and set again.
     pub fn get(&self, key: Js) -> Js {
         let (map, key) = (self.id(), self.key(key, false));
-        let row = history::step(|host| Ok(host.map_get(map, as_key(&key))?.map(Value::to_buf).unwrap_or_default()));
+        let row =
+            history::step(|host| Ok(host.map_get(map, as_key(&key))?.map(Value::to_buf).unwrap_or_default()));
         (!row.body.is_empty()).then(|| self.value(row)).into()
     }
 
@@ -81,7 +84,8 @@ impl Map {
 
     /// The first entry at or after `from`, which is `undefined` for the start.
     pub fn next(&self, from: Js, is_inclusive: bool) -> Option<Js> {
-        let (map, from) = (self.id(), if from == Js::UNDEFINED { ValueBuf::default() } else { self.key(from, true) });
+        let (map, from) =
+            (self.id(), if from == Js::UNDEFINED { ValueBuf::default() } else { self.key(from, true) });
         let mut row = history::step(|host| {
             let mut row = ValueBuf::default();
             if let Some(entry) = host.map_next(map, as_key(&from), is_inclusive)? {

@@ -52,7 +52,9 @@ impl Misfit {
             };
         }
         match self.0.0 {
-            Why::Expected(of, found) => format!("`{path}` must be {}, but is {}", schema().name(of, 3), name(found)),
+            Why::Expected(of, found) => {
+                format!("`{path}` must be {}, but is {}", schema().name(of, 3), name(found))
+            }
             Why::Undeclared => format!("`{path}` is not in its declared type"),
             Why::Other(text) => format!("`{path}` {text}"),
         }

@@ -35,7 +35,11 @@ fn text(value: Js) -> &'static str {
 }
 
 fn deadline(is_wall: Js, ms: Js) -> Deadline {
-    if is_wall == true.into() { Deadline::Wall(Time(amount(ms))) } else { Deadline::Steady(Moment(amount(ms))) }
+    if is_wall == true.into() {
+        Deadline::Wall(Time(amount(ms)))
+    } else {
+        Deadline::Steady(Moment(amount(ms)))
+    }
 }
 
 fn reference(value: Js) -> vatkeep_abi::Handle {

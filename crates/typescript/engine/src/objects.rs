@@ -68,7 +68,9 @@ pub fn reference(handle: Handle) -> &'static Object {
 
 pub fn create(constructor: Js) -> Js {
     let Some(class) = vat().classes.iter().find(|class| class.constructor == constructor) else {
-        trap("a stored class must be declared at the top level of a .ts file, and name the class that it extends")
+        trap(
+            "a stored class must be declared at the top level of a .ts file, and name the class that it extends",
+        )
     };
     let object = reference(history::handle_step(|host| host.create(class.number, EMPTY_RECORD)));
     object.know_class(Some(class));
@@ -149,7 +151,9 @@ impl Record {
         writer.put(Item::Map(Some((fields().count() + self.unknown.len()) as u64)));
         for (field, value) in fields() {
             writer.put(Item::Text(&field.stored_as));
-            writer.versioned(value.get(), field).unwrap_or_else(|error| abort(&error.at_field(class.name, field)));
+            writer
+                .versioned(value.get(), field)
+                .unwrap_or_else(|error| abort(&error.at_field(class.name, field)));
         }
         for &(name, value) in &self.unknown {
             writer.put(Item::Text(name));
@@ -202,7 +206,9 @@ impl Object {
 
 #[cold]
 pub fn not_own(name: &str) -> ! {
-    trap(&format!("cannot use `{name}` of an object that is revoked, or is another vat's; call it through E()"))
+    trap(&format!(
+        "cannot use `{name}` of an object that is revoked, or is another vat's; call it through E()"
+    ))
 }
 
 /// Checking as a field is assigned gives the line. What is changed in place is checked as it is written.
@@ -248,7 +254,9 @@ impl Exotic for Object {
     fn set(&'static self, key: Atom, value: Js, is_definition: bool) {
         let Some(class) = self.class() else { not_own(key.text()) };
         let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
-            if is_definition || vat::hook("set", &[class.prototype, key.value(), value, self.js]) != true.into() {
+            if is_definition
+                || vat::hook("set", &[class.prototype, key.value(), value, self.js]) != true.into()
+            {
                 trap(&format!("{} declares no field `{}`", class.name, key.text()));
             }
             return;

@@ -33,13 +33,26 @@ thread_local! {
 }
 
 pub fn register(hooks: Js) {
-    extern "C" fn on_event(_: *mut JSContext, event: JSPromiseHookType, _: JSValue, _: JSValue, _: *mut c_void) {
+    extern "C" fn on_event(
+        _: *mut JSContext,
+        event: JSPromiseHookType,
+        _: JSValue,
+        _: JSValue,
+        _: *mut c_void,
+    ) {
         IS_ADOPTING.set(event == quick::JSPromiseHookType_JS_PROMISE_HOOK_BEFORE);
     }
-    extern "C" fn on_rejection(_: *mut JSContext, promise: JSValue, why: JSValue, is_handled: bool, _: *mut c_void) {
+    extern "C" fn on_rejection(
+        _: *mut JSContext,
+        promise: JSValue,
+        why: JSValue,
+        is_handled: bool,
+        _: *mut c_void,
+    ) {
         // SAFETY: they are arguments from QuickJS.
         let (promise, why) = unsafe { (Js::keep(promise), Js::keep(why)) };
-        UNHANDLED.with_borrow_mut(|all| if is_handled { all.remove(&promise) } else { all.insert(promise, why) });
+        UNHANDLED
+            .with_borrow_mut(|all| if is_handled { all.remove(&promise) } else { all.insert(promise, why) });
     }
     // SAFETY: the runtime is live, and neither function uses its last argument.
     unsafe {
@@ -106,8 +119,11 @@ impl Promise {
         let outcome = self.outcome.get().unwrap_or_else(|| {
             match history::sure(history::host().outcome(self.handle)).expect("it has settled") {
                 Settled::Rejected(why) => Err(rejection(&why.clone())),
-                Settled::Fulfilled(value) => read::read(write::leak(value.to_buf()), self.result, Rules::Result)
-                    .map_err(|why| error(&why.of("result"), "BadResult", Effect::Ran, Js::UNDEFINED, false)),
+                Settled::Fulfilled(value) => {
+                    read::read(write::leak(value.to_buf()), self.result, Rules::Result).map_err(|why| {
+                        error(&why.of("result"), "BadResult", Effect::Ran, Js::UNDEFINED, false)
+                    })
+                }
             }
         });
         self.outcome.set(Some(outcome));

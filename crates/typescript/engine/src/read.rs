@@ -92,7 +92,8 @@ impl Reader {
             self.from = start;
             0
         };
-        let mut value = self.value(*field.versions.get(version).ok_or(Why::Other("is of a later version"))?)?;
+        let mut value =
+            self.value(*field.versions.get(version).ok_or(Why::Other("is of a later version"))?)?;
         for step in version..field.versions.len() - 1 {
             let steps = vat().classes[field.declared_by].constructor.get("migrations").get(&field.name);
             let migrated = history::without_host(|| steps.item(step as u32).call(&[value]));
@@ -146,8 +147,12 @@ impl Reader {
             (_, Item::List(_) | Item::Map(_)) if depth >= MAX_DEPTH => {
                 return Err(Why::Other("is nested over 64 deep").into());
             }
-            (Type::Unknown | Type::List { .. }, Item::List(left)) => return self.fit_list(wanted, left, depth),
-            (Type::Unknown | Type::Object { .. }, Item::Map(left)) => return self.fit_map(wanted, left, depth),
+            (Type::Unknown | Type::List { .. }, Item::List(left)) => {
+                return self.fit_list(wanted, left, depth);
+            }
+            (Type::Unknown | Type::Object { .. }, Item::Map(left)) => {
+                return self.fit_map(wanted, left, depth);
+            }
             (_, Item::Version(_)) => return Err(MALFORMED.into()),
             (Type::Unknown | Type::Number, Item::Float(number)) => number.abs() <= MAX_SAFE_INTEGER as f64,
             (Type::Number, Item::Integer(integer)) => integer.number().is_some(),
@@ -221,7 +226,9 @@ impl Reader {
             match (self.fit(variant, depth), &best) {
                 (Ok(()), Ok((_, fewest, _))) if *fewest <= self.dropped => {}
                 (Ok(()), _) => best = Ok((variant, self.dropped, self.from.body)),
-                (Err(error), Err(nearest)) if error.nearness() > nearest.as_ref().map_or(0, Misfit::nearness) => {
+                (Err(error), Err(nearest))
+                    if error.nearness() > nearest.as_ref().map_or(0, Misfit::nearness) =>
+                {
                     best = Err(Some(error));
                 }
                 (Err(_), _) => {}
@@ -242,7 +249,9 @@ impl Reader {
     fn make(&mut self, of: TypeId) -> Result<Js, Misfit> {
         let wanted = type_of(of);
         match wanted {
-            Type::Union(variants) => return self.choose(of, variants, 0).and_then(|choice| self.make(choice.0)),
+            Type::Union(variants) => {
+                return self.choose(of, variants, 0).and_then(|choice| self.make(choice.0));
+            }
             Type::Undefined | Type::Void => return self.fit(UNKNOWN, 0).map(Js::from),
             _ => {}
         }

@@ -32,7 +32,8 @@ pub fn sender(target: Js, expiry_ms: Option<u64>) -> Js {
 }
 
 fn handle(target: Js) -> Handle {
-    promises::handle_of(target).unwrap_or_else(|| trap("only a reference, or the promise of a call, can be called"))
+    promises::handle_of(target)
+        .unwrap_or_else(|| trap("only a reference, or the promise of a call, can be called"))
 }
 
 impl Exotic for Sender {
@@ -41,7 +42,9 @@ impl Exotic for Sender {
             let &(Sender { target, expiry_ms }, method) = METHODS.of(bound).expect("it was bound below");
             call(*target, method, arguments, result_of(*target, method), *expiry_ms)
         }
-        (key != vat().then).then(|| Js::function(send, 0, Some(METHODS.wrap(|_| (self, key.text())).0))).into()
+        (key != vat().then)
+            .then(|| Js::function(send, 0, Some(METHODS.wrap(|_| (self, key.text())).0)))
+            .into()
     }
 
     fn set(&'static self, _: Atom, _: Js, _: bool) {
@@ -117,7 +120,8 @@ fn result_of(target: Js, method: &str) -> TypeId {
             results.extend(class.and_then(|class| declared_by_class(class, method)));
         }
     }
-    let serves_all = |&&one: &&TypeId| results.iter().all(|&other| one == other || compare::serves(one, other));
+    let serves_all =
+        |&&one: &&TypeId| results.iter().all(|&other| one == other || compare::serves(one, other));
     match results.iter().find(serves_all) {
         Some(&result) => match type_of(result) {
             Type::Unsupported(why) => trap(why),
@@ -126,6 +130,8 @@ fn result_of(target: Js, method: &str) -> TypeId {
         None if results.is_empty() => trap(&format!(
             "this reference's declared type has no public method `{method}`; to give it another type, use check<Ref<T>>()"
         )),
-        None => trap(&format!("this reference's types disagree about what `{method}` returns; use call<Result>()")),
+        None => trap(&format!(
+            "this reference's types disagree about what `{method}` returns; use call<Result>()"
+        )),
     }
 }

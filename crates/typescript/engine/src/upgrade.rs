@@ -35,7 +35,9 @@ pub fn adopt(root: Handle, is_upgrade: bool) -> Result<(), String> {
     if is_upgrade {
         let old = sure(host().map_get(map, key(SCHEMA_KEY))).and_then(|row| row.body.strip_prefix(FORMAT));
         let old = old.and_then(|bytes| postcard::from_bytes(bytes).ok());
-        let old = old.ok_or("this vat's state was stored by Rust, or by a later release, so this code cannot read it")?;
+        let old = old.ok_or(
+            "this vat's state was stored by Rust, or by a later release, so this code cannot read it",
+        )?;
         saved.follow(&old).map_err(|why| format!("the new code does not fit what is stored: {why}"))?;
         if sure(host().has_open_calls()) {
             check_for_open_calls(&old.schema).map_err(|why| {
@@ -126,13 +128,19 @@ impl Saved {
                 check_field(types, before, field, &place)?;
             } else {
                 types.add_place(&place)?;
-                if field.key.is_none() && read::read(default.as_value(), field.current(), Rules::Exact).is_err() {
+                if field.key.is_none()
+                    && read::read(default.as_value(), field.current(), Rules::Exact).is_err()
+                {
                     let at = &field.place;
-                    return Err(format!("`{place}` ({at}) is new, so make it optional, or give it a constant first value"));
+                    return Err(format!(
+                        "`{place}` ({at}) is new, so make it optional, or give it a constant first value"
+                    ));
                 }
             }
             if relied_on.is_some_and(|was| *was != default.body) {
-                return Err(format!("`{place}` has another first value, which would change the records that lack it"));
+                return Err(format!(
+                    "`{place}` has another first value, which would change the records that lack it"
+                ));
             }
         }
         Ok(())
@@ -151,7 +159,8 @@ fn check_for_open_calls(old: &Schema) -> Result<(), String> {
             match counterpart(class, read) {
                 _ if is_listed(&waived, &place) => {}
                 Some(written) => check_field(&mut types, written, read, &place)?,
-                None if read.key.is_some() || read.default.is_none() && old.admits(read.current(), &Type::Undefined) => {}
+                None if read.key.is_some()
+                    || read.default.is_none() && old.admits(read.current(), &Type::Undefined) => {}
                 None => return Err(format!("`{place}` would be missing")),
             }
         }
@@ -166,7 +175,8 @@ fn check_for_open_calls(old: &Schema) -> Result<(), String> {
 fn try_root(root: Handle) {
     let root = objects::reference(root);
     for map in root.keys().iter().filter_map(|&key| maps::MAPS.of(root.get(key))) {
-        let entries = std::iter::successors(map.next(Js::UNDEFINED, true), |entry| map.next(entry.item(0), false));
+        let entries =
+            std::iter::successors(map.next(Js::UNDEFINED, true), |entry| map.next(entry.item(0), false));
         entries.take(TRIED_ENTRIES).for_each(drop);
     }
 }

@@ -41,7 +41,9 @@ pub fn add(wanted: Wanted, handlers: [Js; 2]) -> u32 {
 }
 
 pub fn cancel(id: u32) {
-    WAITS.with_borrow_mut(|waits| waits.binary_search_by_key(&id, |wait| wait.id).map(|it| waits.remove(it)).ok());
+    WAITS.with_borrow_mut(|waits| {
+        waits.binary_search_by_key(&id, |wait| wait.id).map(|it| waits.remove(it)).ok()
+    });
 }
 
 pub fn count() -> usize {
@@ -94,9 +96,11 @@ impl Wait {
         let outcome = match &self.wanted {
             Wanted::One(promise) => promise.outcome(),
             Wanted::All(promises) if rejection > 0 => promises[rejection as usize - 1].outcome(),
-            Wanted::All(promises) => {
-                promises.iter().map(|it| it.outcome()).collect::<Result<Vec<_>, _>>().map(|all| Js::array(&all))
-            }
+            Wanted::All(promises) => promises
+                .iter()
+                .map(|it| it.outcome())
+                .collect::<Result<Vec<_>, _>>()
+                .map(|all| Js::array(&all)),
             Wanted::AllSettled(promises) => {
                 Ok(Js::array(&promises.iter().map(|it| settlement(it.outcome())).collect::<Vec<_>>()))
             }
@@ -138,8 +142,8 @@ pub fn wake() -> Result<(), Open> {
     }
     let over = || over.as_chunks().0.as_chunks().0.iter().map(|pair: &[_; 2]| pair.map(u32::from_le_bytes));
     let mut ids = over().map(|[id, _]| id).peekable();
-    let ended: Vec<_> =
-        WAITS.with_borrow_mut(|waits| waits.extract_if(.., |wait| ids.next_if_eq(&wait.id).is_some()).collect());
+    let ended: Vec<_> = WAITS
+        .with_borrow_mut(|waits| waits.extract_if(.., |wait| ids.next_if_eq(&wait.id).is_some()).collect());
     assert!(ids.next().is_none(), "a replay has gone another way than its call");
     ended.into_iter().zip(over()).for_each(|(wait, [_, rejection])| wait.end(rejection));
     Ok(())

@@ -114,7 +114,9 @@ impl Writer {
             Kind::Float(number) if number.abs() > MAX_SAFE_INTEGER as f64 => {
                 return refuse("is a number past 2^53, which has lost digits; use a bigint");
             }
-            Kind::Float(number) if number.fract() == 0.0 => Item::Integer(Integer::of((number as i64).into())),
+            Kind::Float(number) if number.fract() == 0.0 => {
+                Item::Integer(Integer::of((number as i64).into()))
+            }
             Kind::Float(number) => Item::Float(number),
             Kind::ShortBigInt(number) => big(Integer::of(number.into())),
             Kind::BigInt => big(integer(value).ok_or(Why::Other("is a bigint past 128 bits"))?),

@@ -23,7 +23,9 @@ type Callable<T> = Exclude<
 
 /** The methods of `T`, as they are sent. */
 export type Calls<T> = {
-  [Name in Callable<T>]: T[Name] extends (...args: infer Args) => infer Result ? (...args: Args) => Sent<Awaited<Result>> : never;
+  [Name in Callable<T>]: T[Name] extends (...args: infer Args) => infer Result
+    ? (...args: Args) => Sent<Awaited<Result>>
+    : never;
 };
 
 /** The same, one-way. */
@@ -39,31 +41,38 @@ export const E: <T>(target: Target<T>, options?: { expiryMs: number }) => Calls<
 
 /** Sends one-way calls. Backpressure is thrown at once; a later failure goes to the root's `onSendFailed`, with `label`. */
 export function notify<T>(target: Target<T>, label = 0): Notices<T> {
-  const get = (_: object, method: PropertyKey) => (...args: unknown[]): void => {
-    const refusal = engine.notify(target, method, args, label);
-    if (refusal) throw refusal;
-  };
+  const get =
+    (_: object, method: PropertyKey) =>
+    (...args: unknown[]): void => {
+      const refusal = engine.notify(target, method, args, label);
+      if (refusal) throw refusal;
+    };
   return new Proxy({}, { get }) as Notices<T>;
 }
 
 /** Sends a call by its name, when you do not have the object's type. */
 export const call = typed(
-  (type) => <Result = unknown>(target: Target<unknown>, method: string, ...args: unknown[]): Sent<Result> =>
-    engine.call(type, target, method, args),
+  (type) =>
+    <Result = unknown>(target: Target<unknown>, method: string, ...args: unknown[]): Sent<Result> =>
+      engine.call(type, target, method, args),
 );
 
 /** Gives a copy of `value` as a `T`, by the rules for arguments, or throws. `check<Ref<T>>(ref)` gives a reference a type. */
 export const check = typed(
-  (type) => <T>(value: unknown): T => {
-    const checked = engine.check(type, value);
-    if (typeof checked === "string") throw new Error(checked);
-    return checked[0] as T;
-  },
+  (type) =>
+    <T>(value: unknown): T => {
+      const checked = engine.check(type, value);
+      if (typeof checked === "string") throw new Error(checked);
+      return checked[0] as T;
+    },
   () => engine.trap("check() needs its type written out, as in check<number>(value)"),
 );
 
 /** `return tail(this.method, …)` commits, and replaces the call with that one. It forgets all but the new arguments. */
-export function tail<Args extends unknown[], Result>(method: (...args: Args) => Result, ...args: Args): Result {
+export function tail<Args extends unknown[], Result>(
+  method: (...args: Args) => Result,
+  ...args: Args
+): Result {
   return engine.tail(method, args);
 }
 
@@ -87,13 +96,14 @@ export type Deadline = { forMs: number } | { until: number };
 
 /** Opens a promise. With no deadline it lasts 30 s, and does not survive a restart. */
 export const openPromise = typed(
-  (type) => <T = unknown>(deadline?: Deadline): { promise: Sent<T>; resolver: Resolver<T> } => {
-    const [promise, resolver] =
-      deadline && "until" in deadline
-        ? engine.open(type, true, Number(deadline.until))
-        : engine.open(type, false, deadline && engine.moment() + deadline.forMs);
-    return { promise, resolver };
-  },
+  (type) =>
+    <T = unknown>(deadline?: Deadline): { promise: Sent<T>; resolver: Resolver<T> } => {
+      const [promise, resolver] =
+        deadline && "until" in deadline
+          ? engine.open(type, true, Number(deadline.until))
+          : engine.open(type, false, deadline && engine.moment() + deadline.forMs);
+      return { promise, resolver };
+    },
 );
 
 /** A method that is not `async` can return this to fail, and yet keep what its crank did. */
@@ -119,7 +129,9 @@ export function withdrawGrant(name: string): void {
 
 /** A reference to whatever the vat at `address` grants as `name` when each call arrives. */
 export const granted = typed(
-  (type) => <T = unknown>(address: string, name: string): Ref<T> => engine.granted(type, address, name),
+  (type) =>
+    <T = unknown>(address: string, name: string): Ref<T> =>
+      engine.granted(type, address, name),
 );
 
 /** This vat's address, such as `3f9c2a7d41b0e865/ledger`. */

@@ -71,8 +71,13 @@ interface Engine {
   alarm(name: string, subject: unknown, advice: string, when: string, ms?: number): void;
 }
 
-declare const $engine: Engine;
-export const engine = $engine;
+declare const $engine: Engine | undefined;
+if (typeof $engine === "undefined") {
+  throw new Error(
+    "a vat runs only in a kernel: import it with `import type`, and deploy it with @vatkeep/vat/test",
+  );
+}
+export const engine: Engine = $engine;
 
 /** The builder turns `name<T>(…)` into `name.$of(type)(…)`. Without a type argument, the type is `unknown`. */
 export function typed<F extends object>(make: (type: TypeId) => F, untyped: object = make(0)): F {

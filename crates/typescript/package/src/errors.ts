@@ -2,9 +2,24 @@ import { engine } from "./engine.js";
 
 /** The kernel's reason for a rejection. `BadResult` is for a value that was not of its declared type. */
 export type Code =
-  | "Threw" | "Trapped" | "OutOfFuel" | "OutOfMemory" | "NoSuchMethod" | "BadArguments" | "NoSuchObject" | "BadTarget"
-  | "Revoked" | "VatTerminated" | "Overdue" | "Abandoned" | "Cycle" | "PeerRestarted" | "PeerRetired" | "OutboxFull"
-  | "QueueFull" | "BadResult";
+  | "Threw"
+  | "Trapped"
+  | "OutOfFuel"
+  | "OutOfMemory"
+  | "NoSuchMethod"
+  | "BadArguments"
+  | "NoSuchObject"
+  | "BadTarget"
+  | "Revoked"
+  | "VatTerminated"
+  | "Overdue"
+  | "Abandoned"
+  | "Cycle"
+  | "PeerRestarted"
+  | "PeerRetired"
+  | "OutboxFull"
+  | "QueueFull"
+  | "BadResult";
 
 /** What became of a call. Never undo something because a call is in doubt: it may have run. */
 export type Effect = "did_not_run" | "ran" | "in_doubt";
@@ -59,7 +74,8 @@ for (const name of ["TypeError", "ReferenceError", "RangeError"] as const) {
     }
   };
   const watched = new Proxy(Original, { construct, apply: (_, __, args) => construct(_, args, Original) });
-  Original.prototype.constructor = globalThis[name] = watched;
+  Object.assign(Original.prototype, { constructor: watched });
+  Object.assign(globalThis, { [name]: watched });
 }
 
 interface Frame {
@@ -78,7 +94,10 @@ function lineOf(frame: Frame): string {
 function prepareStackTrace(error: object, frames: Frame[]): string {
   const shown = frames.filter((frame) => frame.getFileName()?.startsWith("@vatkeep/") === false);
   const stack = shown.map(lineOf).join("\n");
-  const isBug = (error instanceof TypeError || error instanceof ReferenceError) && !isConstructing && !deliberate.has(error);
+  const isBug =
+    (error instanceof TypeError || error instanceof ReferenceError) &&
+    !isConstructing &&
+    !deliberate.has(error);
   if (isBug && isRunning && shown[0]?.getFileName() !== "node_modules") engine.abort(`${error}\n${stack}`);
   return stack;
 }
@@ -92,9 +111,12 @@ export function trapBugs(): void {
 
 export function explain(error: unknown): [string, unknown] | undefined {
   if (!(error instanceof Error)) return [String(error), undefined];
-  const mayBeBug = error instanceof TypeError || error instanceof ReferenceError || error instanceof RangeError;
+  const mayBeBug =
+    error instanceof TypeError || error instanceof ReferenceError || error instanceof RangeError;
   if ((mayBeBug && !deliberate.has(error)) || error.name === "InternalError") return undefined;
   const isKernels = error instanceof Rejection && error.code !== "Threw";
-  const message = isKernels ? `${error.code} (${error.effect.replaceAll("_", " ")}): ${error.message}` : error.message;
+  const message = isKernels
+    ? `${error.code} (${error.effect.replaceAll("_", " ")}): ${error.message}`
+    : error.message;
   return [message, "data" in error ? error.data : undefined];
 }

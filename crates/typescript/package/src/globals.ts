@@ -33,7 +33,10 @@ function show(value: unknown): string {
   return typeof part === "string" ? part : (JSON.stringify(part, showPart) ?? typeof part);
 }
 
-const logger = (level: number) => (...parts: unknown[]): void => engine.log(level, parts.map(show).join(" "));
+const logger =
+  (level: number) =>
+  (...parts: unknown[]): void =>
+    engine.log(level, parts.map(show).join(" "));
 
 const constants: unknown[] = [];
 
@@ -42,7 +45,8 @@ function $declare(classes: [number, unknown][], values: unknown[]): void {
   constants.push(...values);
 }
 
-const refuseChange = (): never => engine.trap("a module's constant is reset after every crank, so it cannot change; use a field");
+const refuseChange = (): never =>
+  engine.trap("a module's constant is reset after every crank, so it cannot change; use a field");
 
 /** A package's objects are left alone, since they may keep caches. */
 function freezeConstants(): void {
@@ -52,7 +56,10 @@ function freezeConstants(): void {
   for (const value of all) {
     if (value instanceof Uint8Array) engine.freeze(value);
     const isCollection = [Map, Set, WeakMap, WeakSet, Date].some((type) => value instanceof type);
-    const isOwn = typeof value === "function" ? constants.includes(value) : Object(value) === value && prototypes.has(Object.getPrototypeOf(value));
+    const isOwn =
+      typeof value === "function"
+        ? constants.includes(value)
+        : Object(value) === value && prototypes.has(Object.getPrototypeOf(value));
     if (!isCollection && !isOwn) continue;
     if (value instanceof Map || value instanceof Set) {
       value.forEach((item: unknown, key: unknown) => all.add(item).add(key));
@@ -61,7 +68,8 @@ function freezeConstants(): void {
       if (property.enumerable) all.add(property.value);
     }
     for (const name of isCollection ? Object.getOwnPropertyNames(Object.getPrototypeOf(value)) : []) {
-      if (/^(set|add|delete|clear|getOrInsert)/.test(name)) Reflect.defineProperty(value as object, name, { value: refuseChange });
+      if (/^(set|add|delete|clear|getOrInsert)/.test(name))
+        Reflect.defineProperty(value as object, name, { value: refuseChange });
     }
     Object.freeze(value);
   }

@@ -80,7 +80,8 @@ export class StoredMap<K extends Key, V> {
   update(key: K, change: (value: V & object) => void): boolean {
     const value = engine.mapGet(this, key) as (V & object) | undefined;
     if (value === undefined) return false;
-    if (typeof value !== "object") engine.trap(`update() cannot change a ${typeof value} in place; use set()`);
+    if (typeof value !== "object")
+      engine.trap(`update() cannot change a ${typeof value} in place; use set()`);
     const result: unknown = change(value);
     if (result instanceof Promise) engine.trap("update() cannot wait");
     engine.mapSet(this, key, value);
@@ -93,7 +94,10 @@ export class StoredMap<K extends Key, V> {
 
   /** It reads one entry at a time, and sees changes that are made meanwhile. */
   *entries(start?: Start<K>): Generator<[K, Frozen<V>], void> {
-    let entry = start && "after" in start ? engine.mapNext(this, start.after, false) : engine.mapNext(this, start?.from, true);
+    let entry =
+      start && "after" in start
+        ? engine.mapNext(this, start.after, false)
+        : engine.mapNext(this, start?.from, true);
     while (entry) {
       const key = entry[0];
       yield entry as [K, Frozen<V>];
@@ -114,4 +118,6 @@ export class StoredMap<K extends Key, V> {
   }
 }
 
-Object.defineProperty(StoredMap.prototype, "size", { get: () => engine.trap("a StoredMap has no size; keep a count") });
+Object.defineProperty(StoredMap.prototype, "size", {
+  get: () => engine.trap("a StoredMap has no size; keep a count"),
+});

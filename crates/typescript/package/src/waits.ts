@@ -95,7 +95,8 @@ export function moment(): number {
   return engine.moment();
 }
 
-const timer = (isWall: boolean, ms: number): Promise<void> => asPromise((wake) => stopper(engine.awaitTime(isWall, ms, wake)));
+const timer = (isWall: boolean, ms: number): Promise<void> =>
+  asPromise((wake) => stopper(engine.awaitTime(isWall, ms, wake)));
 
 /** Awaiting it always ends the crank. The span lasts its length whatever the wall clock does. */
 export function sleep(ms: number): Promise<void> {
@@ -109,7 +110,9 @@ export function sleepUntil(time: number): Promise<void> {
 
 function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
   if (!isWait(wait)) {
-    engine.trap("a timeout is for calls, sleeps and joins of them; to limit a method of your own, call it through E(this)");
+    engine.trap(
+      "a timeout is for calls, sleeps and joins of them; to limit a method of your own, call it through E(this)",
+    );
   }
   return asPromise((yes, no) => {
     let timer: number | undefined = undefined;
@@ -122,7 +125,11 @@ function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
     };
     const stopWait = begin(wait, end(yes), end(no));
     if (isOver) return stopWait;
-    const id = (timer = engine.awaitTime(isWall, ms, end(() => no(new Elapsed()))));
+    const id = (timer = engine.awaitTime(
+      isWall,
+      ms,
+      end(() => no(new Elapsed())),
+    ));
     const stop = (): void => {
       engine.cancelWait(id);
       stopWait();

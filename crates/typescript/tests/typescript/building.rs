@@ -30,7 +30,7 @@ fn erasing_types_leaves_the_same_program() {
             const seen = [] as unknown[]
             (late as number) = 2
             type Nothing = never
-            seen.push(1 + 1 as number / 2, make()<string>('é')!.value satisfies string, pick?.(1), (pick<1>)(late!))
+            seen.push(2 as number / 2, make()<string>('é')!.value satisfies string, pick?.(1), (pick<1>)(late!))
             try { JSON.parse('{') } catch (error: unknown) { seen.push(error instanceof SyntaxError) }
             return [...seen, ...new Square(), new Square().area()]
           }

@@ -70,6 +70,7 @@ fn each_mistake_that_the_source_shows_is_refused_with_its_line() {
         ("const f = () => fetch('x');", "no `fetch`"),
         ("const f = () => setTimeout(f, 1);", "await sleep(ms)"),
         ("const f = (;", "Unexpected"),
+        ("const half = [1 + 1 as number / 2];", "Expected"),
         ("import { a } from './missing.js';", "no file"),
         ("class A extends Stored { #hidden = 1 }", "use `private`"),
         ("class A extends Stored { at: Date }", "`Date` at vat.ts:2"),

@@ -15,7 +15,10 @@ export default class Escrow extends Stored {
     this.outcomes.set(id, "pending");
 
     const holds = legs.map((leg) => E(leg.bank).reserve(leg.account, leg.amount));
-    const reserved = Promise.all(holds).then(() => true, () => false);
+    const reserved = Promise.all(holds).then(
+      () => true,
+      () => false,
+    );
     const outcome = (await Promise.race([reserved, sleep(timeoutMs)])) ? "committed" : "refunded";
 
     this.outcomes.set(id, outcome);
