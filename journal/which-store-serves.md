@@ -23,17 +23,19 @@ and the engine withholds their batches and acknowledgements in one place. The ki
 
 ## A backup beside its original
 
-None of the losing options was built.
+Only the last two were built.
 
 | Option | Verdict |
 |---|---|
 | One member as the arbiter | The original talks to the others without asking it, so each store is still fenced by someone. |
 | Stored, tentative marks, which the original overrides once it has shown that the backup can never be confirmed | Exact, but a backup that dies half-way, beside a member that is away, shuts a sound original out for as long as that lasts. |
 | Reservations that never end | The same, after any kill of the backup in that moment. |
-| **Reservations that last as long as their connection, and 30 s more** | Chosen. Nothing is stored, and the binding after it is unchanged, so a mistake here cannot let two stores run. |
+| Reservations that last as long as their connection, and 30 s more | Built first. A fault as the marks left, and then a member's restart or a cut of 30 s, still fenced both. |
+| **Stored reservations that never end by themselves, and an arbiter that is bound first** | Chosen. The binding is unchanged, so a mistake here cannot let two stores run. |
 
-This is a two-phase commit, so it must either block or sometimes split. What is left needs a fault in the instant that the marks leave, and then a restart of
-a member or a cut of 30 s. Both stores are then fenced, and nothing is lost. lab/sim/tests/scenarios/twins.rs tries each millisecond of the confirmation with a call, a reset and a cut.
+The first and third options each cure the other's fault. Reservations make the original ask the arbiter, and the arbiter ends the reservations of a backup that has died.
+This is a two-phase commit whose last member decides, so it must sometimes block: while the backup and the arbiter are both away, the original cannot link with the members that were reserved.
+lab/sim/tests/scenarios/twins.rs tries each millisecond of the confirmation with a call, a reset, a cut, a restart and a kill.
 
 Wrong guesses:
 

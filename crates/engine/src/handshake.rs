@@ -44,7 +44,9 @@ impl Engine {
                 self.kernel.set_dialled(peer, true);
                 self.muster.iter_mut().for_each(|muster| muster.note_dial(peer, true));
                 // A muster opens no link to the many members that the kernel has no business with.
-                let only_asks = self.kernel.want(peer) == Want::Nothing && self.kernel.history().is_running();
+                let only_asks = self.kernel.want(peer) == Want::Nothing
+                    && self.kernel.history().is_running()
+                    && !self.appeals_to(peer);
                 let ours = self.greet(conn, peer, link.base_window_bytes(), only_asks);
                 if only_asks { Stage::Asked } else { Stage::Dialled(ours) }
             }
@@ -96,17 +98,22 @@ impl Engine {
         hello.probe |= only_asks;
         self.serial.number += 1;
         let greeting = Greeting { hello, serial: self.serial, window_bytes };
-        if self.kernel.history().unbound().is_some_and(|unbound| unbound.contains(&peer)) {
-            self.unsealed.push((conn, Message::Reserve));
-        }
+        let first = self.ask_for_reservation(peer).or_else(|| self.claim_win(peer));
+        self.unsealed.extend(first.map(|message| (conn, message)));
         self.unsealed.push((conn, Message::Greeting(greeting)));
         hello
     }
 
     pub(crate) fn take_greeting(&mut self, conn: ConnId, theirs: Greeting) -> Result<(), Closing> {
-        let Session { peer, stage, is_from_copy, .. } = self.sessions[&conn];
-        if self.peers[&peer].is_reserved_against(self.now_us, &theirs, is_from_copy) {
-            return Err(Closing::Reserved);
+        let Session { peer, stage, .. } = self.sessions[&conn];
+        if !matches!(stage, Stage::Asked)
+            && let Err(why) = self.check_reservation(conn, &theirs)
+        {
+            // A store that has been rolled back must still find that out.
+            if matches!(stage, Stage::Accepted) {
+                self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes(), true);
+            }
+            return Err(why);
         }
         let ours = match stage {
             Stage::Dialled(ours) => ours,
@@ -131,7 +138,8 @@ impl Engine {
         state.last_error = None;
         self.dialler.connected(peer);
         let session = self.sessions.get_mut(&conn).expect("read above");
-        session.stage = Stage::Live { serial: theirs.serial, since_us: self.now_us };
+        let had_received = if theirs.hello.knows == ours.incarnation { theirs.hello.received } else { 0 };
+        session.stage = Stage::Live { serial: theirs.serial, since_us: self.now_us, had_received };
         for other in replaced.into_iter().flatten() {
             self.close(other, Closing::Replaced);
         }
@@ -179,6 +187,7 @@ impl Engine {
             Closing::Kernel(LinkError::Retired(retirement)) => Message::Retired(retirement),
             _ => Message::Goodbye(why.to_string()),
         };
+        self.unsealed.extend(self.release_reservation(conn).map(|message| (conn, message)));
         self.unsealed.push((conn, last));
         let session = self.sessions.get_mut(&conn).expect("callers hold an open connection");
         session.stage = Stage::Refused;

@@ -7,6 +7,7 @@
 //! After a failed write or sync, drop the engine and recover from disk: what it held never leaves.
 
 mod api;
+mod appeal;
 mod commit;
 mod dial;
 mod handshake;
@@ -17,7 +18,7 @@ mod reservation;
 mod seal;
 mod sessions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 pub use api::*;
 use commit::Committer;
@@ -46,6 +47,10 @@ pub struct Engine {
     dialler: Dialler,
     muster: Option<Muster>,
     reserving: Reserving,
+    /// The one that our reservations have named.
+    arbiter: Option<KernelId>,
+    /// By the member that is reserved.
+    appeals: BTreeMap<KernelId, appeal::Appeal>,
     committer: Committer,
     pool: Pool,
     gate: Gate<Output>,
@@ -75,6 +80,8 @@ impl Engine {
         let mut engine = Self {
             muster: None,
             reserving: Reserving::NotYet,
+            arbiter: None,
+            appeals: BTreeMap::new(),
             kernel,
             id,
             options,

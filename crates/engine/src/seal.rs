@@ -3,6 +3,7 @@
 
 use vatkeep_kernel::{LinkError, Output, Pace};
 use vatkeep_link::{ConnId, Message};
+use vatkeep_wire::KernelId;
 
 use crate::{
     Action, Closing, Engine, Record,
@@ -57,14 +58,17 @@ impl Engine {
     }
 
     /// A store that may yet be fenced sends no batch or acknowledgement, since their marks would fence the right one.
-    pub(crate) fn withholds_marks(&self) -> bool {
-        self.is_mustering() || self.is_reserving()
+    pub(crate) fn withholds_marks(&self, peer: KernelId) -> bool {
+        self.is_mustering() || !self.may_bind(peer)
     }
 
     /// Lets out what was withheld.
     pub(crate) fn give_marks(&mut self) {
         for peer in Vec::from_iter(self.peers.keys().copied()) {
-            if let Some(conn) = self.read_want(peer).filter(|_| self.kernel.history().would_connect(peer)) {
+            if let Some(conn) = self.read_want(peer)
+                && self.kernel.history().would_connect(peer)
+                && !self.withholds_marks(peer)
+            {
                 self.unsealed
                     .extend(self.sessions[&conn].held_ack.take().map(|ack| (conn, Message::Ack(ack))));
                 self.visit(conn);
@@ -81,7 +85,7 @@ impl Engine {
     fn hold(&mut self, output: Output) {
         let live = |peer| self.peers.get(&peer).and_then(|state| state.live);
         match output {
-            Output::Ack(peer, ack) if self.withholds_marks() => {
+            Output::Ack(peer, ack) if self.withholds_marks(peer) => {
                 live(peer).into_iter().for_each(|conn| self.sessions[&conn].held_ack = Some(ack));
             }
             Output::Ack(peer, ack) => {
@@ -121,7 +125,7 @@ impl Engine {
 
     /// Grants credit and reads one batch from the outbox, of about `most_bytes` at most. Returns that batch's size.
     fn serve(&mut self, conn: ConnId, most_bytes: u64) -> u64 {
-        let withholds_marks = self.withholds_marks();
+        let withholds_marks = self.sessions.get(&conn).is_some_and(|it| self.withholds_marks(it.peer));
         let Some(session) = self.sessions.get_mut(&conn) else { return 0 };
         session.is_listed = false;
         if !matches!(session.stage, Stage::Live { .. }) {

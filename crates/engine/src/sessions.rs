@@ -6,7 +6,7 @@ use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Event, Expired, Interest, Link, Serial};
 use vatkeep_wire::{Ack, Hello, KernelId, Retirement};
 
-use crate::{Action, Closing, Engine, reservation::Reservation};
+use crate::{Action, Closing, Engine};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
@@ -19,6 +19,8 @@ pub(crate) enum Stage {
     Live {
         serial: Serial,
         since_us: u64,
+        /// How much of our stream the peer had by then.
+        had_received: u64,
     },
     /// Waiting for our goodbye to pass the gate.
     Refused,
@@ -31,8 +33,8 @@ pub(crate) struct Session {
     pub refusal: Option<Closing>,
     /// The kernel wants a new handshake. That waits until the next seal has offered a batch, whose mark the peer may lack.
     pub is_hanging_up: bool,
-    /// The peer has asked for a reservation.
-    pub is_from_copy: bool,
+    /// That of the reservation which the peer has asked for.
+    pub arbiter: Option<KernelId>,
     /// The peer has granted ours.
     pub is_reserved: bool,
     /// It waits while [marks are withheld](Engine::withholds_marks).
@@ -53,7 +55,7 @@ impl Session {
             stage,
             refusal: None,
             is_hanging_up: false,
-            is_from_copy: false,
+            arbiter: None,
             is_reserved: false,
             held_ack: None,
             is_listed: false,
@@ -73,7 +75,6 @@ pub(crate) struct Peer {
     pub last_error: Option<String>,
     /// The kernel knows of it only from the roster.
     pub is_only_mustered: bool,
-    pub reservation: Option<Reservation>,
 }
 
 impl Default for Peer {
@@ -86,7 +87,6 @@ impl Default for Peer {
             conns: Vec::new(),
             last_error: None,
             is_only_mustered: false,
-            reservation: None,
         }
     }
 }
@@ -102,8 +102,16 @@ impl Engine {
                 Ok(Some(Event::Goodbye(reason))) => return self.take_goodbye(conn, reason),
                 Ok(Some(Event::Retired(retirement))) => return self.take_retirement(conn, retirement),
                 Ok(Some(Event::Greeting(greeting))) => self.take_greeting(conn, greeting),
-                Ok(Some(Event::Reserve)) => {
-                    session.is_from_copy = true;
+                Ok(Some(Event::Reserve { arbiter })) => {
+                    session.arbiter = Some(arbiter);
+                    Ok(())
+                }
+                Ok(Some(Event::Contested(contest))) => {
+                    self.appeal(peer, contest);
+                    Ok(())
+                }
+                Ok(Some(Event::Release { contest })) => {
+                    self.kernel.release_contest(peer, contest);
                     Ok(())
                 }
                 Ok(Some(Event::Reserved)) => {
@@ -111,13 +119,12 @@ impl Engine {
                     Ok(())
                 }
                 Ok(Some(Event::Ack(ack))) => {
-                    self.peers[&peer].note_acknowledgement(ack.mark);
                     session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
-                    self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel)
+                    let taken = self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel);
+                    taken.map(|()| self.weigh_acknowledgement(conn, ack))
                 }
                 Ok(Some(Event::Batch { .. })) if session.is_hanging_up => Ok(()),
                 Ok(Some(Event::Batch { batch, backlog })) => {
-                    self.peers[&peer].reservation = None;
                     self.kernel.hear_backlog(peer, backlog);
                     let taken = self.kernel.receive(peer, batch);
                     session.is_hanging_up = taken == Err(LinkError::Probe);
@@ -150,8 +157,6 @@ impl Engine {
     }
 
     fn take_goodbye(&mut self, conn: ConnId, reason: String) {
-        let state = &mut self.peers[&self.sessions[&conn].peer];
-        state.reservation.take_if(|_| state.live == Some(conn));
         let is_routine = reason == Closing::Replaced.to_string();
         self.close(conn, if is_routine { Closing::Replaced } else { Closing::Goodbye(reason) });
     }
@@ -208,7 +213,6 @@ impl Engine {
             state.last_error = Some(why.to_string());
         }
         if was_live {
-            state.note_link_lost(self.now_us);
             self.kernel.disconnect(peer);
             self.is_ready = true;
         }

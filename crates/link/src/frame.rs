@@ -4,7 +4,7 @@
 //! The decoder accepts the bytes split anywhere, and checks a frame's length before it keeps any of it.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_wire::{Ack, Batch, Hello, Protocol, Retirement, record};
+use vatkeep_wire::{Ack, Batch, Contest, Hello, KernelId, Protocol, Retirement, record};
 
 /// `vatkp\n`, then the version of the framing as two little-endian bytes. It is the same for every [`Protocol`].
 pub const PREFACE: [u8; 8] = *b"vatkp\n\x01\x00";
@@ -69,10 +69,18 @@ pub enum Frame {
     },
     /// The last frame, in place of a greeting or a goodbye.
     Retired(Retirement),
-    /// Just before a copied store's greeting: if a link follows, make none with another store until a batch has come.
-    Reserve,
+    /// Just before a copied store's greeting: if a link follows, make none with another store until one has won at `arbiter`.
+    Reserve {
+        arbiter: KernelId,
+    },
     /// Just after the greeting: a link has followed.
     Reserved,
+    /// No link will follow, since another store of the receiver's kernel has reserved the sender.
+    Contested(Contest),
+    /// The sender has won that contest, or began it and has given no mark.
+    Release {
+        contest: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -82,7 +90,11 @@ impl Frame {
     /// The first version that has this frame.
     pub fn since(&self) -> Protocol {
         match self {
-            Self::Retired(_) | Self::Reserve | Self::Reserved => Protocol::V3,
+            Self::Retired(_)
+            | Self::Reserve { .. }
+            | Self::Reserved
+            | Self::Contested(_)
+            | Self::Release { .. } => Protocol::V3,
             _ => Protocol::V2,
         }
     }

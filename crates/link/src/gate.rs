@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch, Retirement};
+use vatkeep_wire::{Ack, Batch, Contest, KernelId, Retirement};
 
 use crate::{ConnId, Greeting};
 
@@ -27,8 +27,10 @@ pub enum Message {
     Credit { limit: u64 },
     Goodbye(String),
     Retired(Retirement),
-    Reserve,
+    Reserve { arbiter: KernelId },
     Reserved,
+    Contested(Contest),
+    Release { contest: u64 },
 }
 
 /// A look at something that has not passed.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch, Protocol, Retirement, v2};
+use vatkeep_wire::{Ack, Batch, Contest, KernelId, Protocol, Retirement, v2};
 
 use crate::{
     Decoder, Durable, Expired, Frame, Greeting, Interest, Message, PREFACE, Pool, Settings, Violation,
@@ -29,8 +29,10 @@ pub enum Event {
     Ack(Ack),
     Goodbye(String),
     Retired(Retirement),
-    Reserve,
+    Reserve { arbiter: KernelId },
     Reserved,
+    Contested(Contest),
+    Release { contest: u64 },
 }
 
 #[derive(Debug)]
@@ -154,8 +156,10 @@ impl Link {
                 self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Reserve if !self.is_greeted => return Ok(Some(Event::Reserve)),
-            Frame::Greeting(_) | Frame::Reserve => return Err(Violation::OutOfTurn),
+            Frame::Reserve { arbiter } if !self.is_greeted => return Ok(Some(Event::Reserve { arbiter })),
+            Frame::Greeting(_) | Frame::Reserve { .. } => return Err(Violation::OutOfTurn),
+            Frame::Contested(contest) => return Ok(Some(Event::Contested(contest))),
+            Frame::Release { contest } => return Ok(Some(Event::Release { contest })),
             Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
             Frame::Timed { .. } => {}
             Frame::Echo { at_us } => self.round_trip.hear_echo(now_us, at_us),
@@ -220,7 +224,9 @@ impl Link {
                 }
             }
             Message::Credit { limit } => self.write(&Frame::Credit { limit }),
-            Message::Reserve => self.write(&Frame::Reserve),
+            Message::Reserve { arbiter } => self.write(&Frame::Reserve { arbiter }),
+            Message::Contested(contest) => self.write(&Frame::Contested(contest)),
+            Message::Release { contest } => self.write(&Frame::Release { contest }),
             Message::Reserved => self.write(&Frame::Reserved),
             Message::Goodbye(reason) => {
                 self.has_said_goodbye = true;

@@ -13,4 +13,4 @@ pub mod v2;
 pub use entry::{Canvass, Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
 pub use protocol::Protocol;
-pub use session::{Ack, Batch, Hello, Mark, Retirement};
+pub use session::{Ack, Batch, Contest, Hello, Mark, Retirement};

@@ -42,6 +42,13 @@ pub struct Retirement {
     pub by: Incarnation,
 }
 
+/// Two stores of one kernel are rivals. The first to have a mark saved by `arbiter` wins.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Contest {
+    pub id: u64,
+    pub arbiter: crate::KernelId,
+}
+
 /// Consecutive entries of a stream. `first` must be the next number that the connection has not yet carried.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Batch {

@@ -7,7 +7,7 @@
 //! The store first probes, which changes nothing, so that an old copy harms no one. It then *binds* each member: it opens
 //! a link, takes nothing, and waits until the member has saved a mark of this boot. From then on that member fences the
 //! store that this one was copied from. A member that is fenced, or has yet to finish probing, opens no link.
-//! The engine lets out no such mark until it has reserved every member.
+//! The engine lets out no such mark until it has reserved every member, and then binds the [arbiter](History::arbiter) first.
 
 use vatkeep_wire::{Hello, Incarnation, KernelId};
 

@@ -4,6 +4,7 @@
 //! touches a pair or a client: a change of mode reaches them by mail. Its tables stay in memory, so no step of it waits.
 
 mod confirmation;
+mod contests;
 mod hello;
 mod marks;
 mod members;

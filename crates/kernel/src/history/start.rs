@@ -35,6 +35,7 @@ impl History {
         }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
         db.peers.keep_resident(&Default::default());
+        db.contests.keep_resident(&Default::default());
         db.disputes.keep_resident(&Default::default());
         db.identity.keep_resident(&Default::default());
         db.given.keep_resident(&Default::default());

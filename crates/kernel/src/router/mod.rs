@@ -153,6 +153,20 @@ impl Kernel {
         self.with_history(|history| history.greet_every_member());
     }
 
+    /// A copied store of the peer has reserved this kernel, in the handshake of these hellos.
+    pub fn open_contest(
+        &mut self,
+        peer: KernelId,
+        contest: vatkeep_wire::Contest,
+        hellos: [vatkeep_wire::Hello; 2],
+    ) {
+        self.with_history(|history| history.open_contest(peer, contest, hellos[0], hellos[1]));
+    }
+
+    pub fn release_contest(&mut self, peer: KernelId, id: u64) {
+        self.with_history(|history| history.release_contest(peer, id));
+    }
+
     /// With `Some`, only these of the [unbound](crate::History::unbound) members are wanted for now. Returns what was last set.
     pub fn set_holdouts(&mut self, holdouts: Option<Vec<KernelId>>) -> Option<Vec<KernelId>> {
         self.with_history(|history| history.set_holdouts(holdouts))

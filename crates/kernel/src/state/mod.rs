@@ -213,6 +213,8 @@ tables! {
     59 given: KernelId => Given, ordered false;
     /// The last incarnation of each peer to say that it has retired this kernel.
     67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
+    /// The last reservation that a copied store of each peer made here.
+    73 contests: KernelId => ContestRow, ordered false;
 }
 
 tables! {

@@ -15,6 +15,16 @@ pub(crate) struct PeerRow {
     pub retired: bool,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ContestRow {
+    pub contest: vatkeep_wire::Contest,
+    /// The start of the peer that made the reservation.
+    pub boot: u64,
+    pub incarnation: Incarnation,
+    /// That of the peer's mark which was saved here by then.
+    pub saved_branch: Option<u64>,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub(crate) enum Standing {
     /// Only a third party has named this incarnation. It never existed if the live one acknowledges entry `ping`.
