@@ -62,6 +62,15 @@ impl Place {
         }
     }
 
+    pub fn gives_client_url(&self, url: &str) -> bool {
+        [false, true].into_iter().any(|tls| self.client_url(tls) == url)
+    }
+
+    pub fn of_copy(copy: &CopyMember) -> Option<Self> {
+        let Self { host, port } = copy.address.parse().ok()?;
+        Some(Self { host, port: port.checked_sub(2)? })
+    }
+
     pub fn copy(&self, number: u64, tls: bool) -> CopyMember {
         CopyMember {
             number,

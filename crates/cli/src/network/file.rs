@@ -107,17 +107,42 @@ impl NetworkFile {
         Roster::new(self.kernels.iter().map(member).collect())
     }
 
-    /// `config`, with what the file says of one copy of `kernel`. The rest is its operator's, and is kept.
-    pub fn configure(&self, kernel: &Kernel, this: u64, config: &Config) -> Option<Config> {
+    /// `config`, with what the file says of one copy of `kernel`. The rest is its operator's, and is kept. So is an
+    /// address for clients that does not follow from where the kernel has been, by `config` and the roster `before`.
+    pub fn configure(
+        &self,
+        kernel: &Kernel,
+        this: u64,
+        config: &Config,
+        before: Option<&Roster>,
+    ) -> Option<Config> {
         let tls = kernel.client_tls.is_some();
         let copies: Vec<_> = kernel.numbers().into_iter().zip(self.places(kernel)).collect();
         let (_, place) = copies.iter().find(|(number, _)| *number == this)?;
-        let members = copies.iter().map(|(number, place)| place.copy(*number, tls)).collect();
+        let earlier = config.copies.iter().flat_map(|copies| &copies.members);
+        let listed =
+            before.and_then(|roster| roster.member(config.id)).into_iter().flat_map(|it| &it.addresses);
+        let places = Vec::from_iter(
+            (earlier.clone().filter_map(Place::of_copy))
+                .chain(listed.filter_map(|address| address.parse().ok()))
+                .chain(self.places(kernel)),
+        );
+        let is_by_hand = |url: &String| !places.iter().any(|place| place.gives_client_url(url));
+        let member = |(number, place): &(u64, Place)| {
+            let mut member = place.copy(*number, tls);
+            if let Some(kept) = earlier.clone().find(|it| it.number == *number && is_by_hand(&it.client_url))
+            {
+                member.client_url.clone_from(&kept.client_url);
+            }
+            member
+        };
+        let members = copies.iter().map(member).collect();
+        let kept_url = config.client_url.clone().filter(is_by_hand);
         Some(Config {
             name: kernel.name.clone(),
             peer_listen: place.listen_for_peers(),
             client_listen: place.listen_for_clients(tls),
-            client_url: if tls { Some(place.client_url(tls)) } else { config.client_url.clone() },
+            client_url: kept_url.or_else(|| tls.then(|| place.client_url(tls))),
             client_tls: kernel.client_tls.clone(),
             copies: (copies.len() > 1).then_some(Copies::new(
                 this,

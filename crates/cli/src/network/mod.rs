@@ -131,7 +131,9 @@ impl Apply {
             (_, Some(copy), _) | (_, None, Some(copy)) => copy,
             _ => bail!("say with --copy which of {}'s copies {numbers:?} this directory is", kernel.name),
         };
-        let config = file.configure(kernel, copy, &operator.config);
+        let (seen, mut roster) = (History::read_to_replace(&operator.dir, &operator.config), file.roster());
+        let config =
+            file.configure(kernel, copy, &operator.config, seen.as_ref().map(History::in_force).as_ref());
         let config = config.with_context(|| format!("the file gives {} no copy {copy}", kernel.name))?;
         vatkeep_node::Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
         if let (Some(before), Some(after)) = (&operator.config.copies, &config.copies) {
@@ -147,7 +149,6 @@ impl Apply {
             );
         }
 
-        let (seen, mut roster) = (History::read_to_replace(&operator.dir, &operator.config), file.roster());
         let changes = plan_roster(seen.as_ref(), &mut roster, self.adopt, report)?;
         let losses = seen.as_ref().map(|seen| losses(&seen.in_force(), &roster)).unwrap_or_default();
         let consequence = format!("the file drops {}, which will be unable to connect", losses.join(", "));

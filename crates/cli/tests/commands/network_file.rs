@@ -192,3 +192,24 @@ async fn a_vat_with_other_arguments_is_reported_and_does_not_hold_up_the_referen
     assert!(ran.out.contains("by one of its methods") && !ran.out.contains("another name"), "{ran:#?}");
     assert!(alpha.0.join("references/reader.ref").exists());
 }
+
+#[tokio::test]
+async fn an_address_for_clients_follows_its_machine_unless_it_was_set_by_hand() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let kernel = entry(&at, "machines = ['a', 'a', 'a']").await;
+    let apply_on = async |host| {
+        at.put("network.toml", format!("version = 1\nmachines.a = '{host}'\n{kernel}"));
+        at.until("apply network.toml --copy 1", "kernel.toml").await;
+        fs::read_to_string(at.0.join("kernel.toml")).unwrap()
+    };
+    let config = apply_on("127.0.0.1").await;
+    at.put("alpha/kernel.toml", config.replace("http://127.0.0.1:7404", "https://front.test:8443"));
+
+    let config = apply_on("127.0.0.2").await;
+
+    assert!(
+        config.contains("https://front.test:8443") && config.contains("http://127.0.0.2:7407"),
+        "{config}"
+    );
+}
