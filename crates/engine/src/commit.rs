@@ -58,7 +58,7 @@ pub struct Committer {
     timed: Option<(u64, u64)>,
     /// From handing a record over until it is durable.
     round_us: Option<u64>,
-    recent_sync_time: Duration,
+    pub recent_sync_time: Duration,
 }
 
 impl Default for Committer {

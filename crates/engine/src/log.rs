@@ -45,6 +45,10 @@ impl Engine {
         self.committer.note_sync_time(time);
     }
 
+    pub fn recent_sync_time(&self) -> Duration {
+        self.committer.recent_sync_time
+    }
+
     /// Who is waiting for record `number` or a later one.
     pub fn waiting_for(&self, number: u64) -> Waiting {
         let is_urgent = |conn, entry| {

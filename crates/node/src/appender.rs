@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Instant};
 
 use vatkeep_engine::{Handover, Record};
-use vatkeep_store::Append;
+use vatkeep_store::{Append, DueSync};
 
 pub(crate) struct Appender {
     log: Box<dyn Append>,
@@ -12,17 +12,24 @@ pub(crate) struct Appender {
     durable_ticket: u64,
     /// Since when the log has had records, and made none durable.
     pub waiting_since: Option<Instant>,
+    /// Left for the kernel's own thread.
+    pub due_sync: Option<DueSync>,
 }
 
 impl Appender {
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self { log, unsynced: VecDeque::new(), durable_ticket: 0, waiting_since: None }
+        Self { log, unsynced: VecDeque::new(), durable_ticket: 0, waiting_since: None, due_sync: None }
     }
 
-    pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover) {
+    pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover, may_block: bool) {
         let ticket = match handover {
             Handover::Barrier => self.log.barrier(),
             Handover::Stage => self.log.stage(bytes),
+            Handover::Sync if may_block => {
+                let ticket;
+                (ticket, self.due_sync) = self.log.append_here(bytes);
+                ticket
+            }
             Handover::Sync => self.log.append(bytes),
         };
         self.unsynced.push_back((ticket, number));

@@ -9,7 +9,6 @@ use std::{
     future::{poll_fn, ready},
     io::{self, ErrorKind},
     sync::{Arc, Mutex},
-    task::Waker,
     time::Duration,
 };
 
@@ -152,7 +151,7 @@ impl Ends {
         // Without it a dead connection is still replaced, only later.
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
-        let mut pipe = Pipe::new(stream, Waker::noop().clone());
+        let mut pipe = Pipe::new(stream);
         pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
         let outlet = self.shared.outlets.open(to, pipe);
         let doubted = async {

@@ -1,27 +1,18 @@
-//! The kernel thread's loop. It shares the thread with the gateway's connections, so a call crosses no thread on its
-//! way in or out. It sleeps until there is input or a timer is due, and never polls.
+//! The kernel thread's loop. It sleeps until there is input or a timer is due, and never polls.
 
-use std::{
-    future::poll_fn,
-    pin::{Pin, pin},
-    sync::Arc,
-    task::Poll,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use tokio::{
-    task::yield_now,
-    time::{Instant, Sleep, sleep},
-};
 use vatkeep_copies::Copies;
 use vatkeep_gateway::{Port, Role};
 use vatkeep_kernel::admin::AdminError;
-use vatkeep_store::{Disk, Error, Event, Tenure};
+use vatkeep_store::{Disk, DueSync, Error, Event, Tenure};
 use vatkeep_wire::Incarnation;
 
 use crate::{
     boot::{Standby, boot, unless_unreadable},
+    help::{Help, Load},
+    home::Home,
     keeper::Keeper,
     logs::VatLogs,
     mailbox::Input,
@@ -31,9 +22,8 @@ use crate::{
     shared::{Condition, Shared, lock},
 };
 
-/// How long a stopping kernel waits for its last records, and then for its last replies to be written.
+/// How long a stopping kernel waits for its last records.
 const STOP_PATIENCE_US: u64 = 2_000_000;
-const LAST_REPLIES: Duration = Duration::from_millis(10);
 /// How often a leader that cannot run a vat says so to its copy.
 const STEP_ASIDE_GAP_US: u64 = 1_000_000;
 
@@ -52,10 +42,13 @@ pub(crate) struct EventLoop {
     step_aside_at_us: u64,
     /// The other copy that leads.
     leader: Option<u64>,
+    load: Load,
+    /// Last, so that the gateway outlasts the store.
+    home: Home,
 }
 
 impl EventLoop {
-    pub fn new(shared: Arc<Shared>, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
+    pub fn new(shared: Arc<Shared>, home: Home, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
         let keeper = Some(Keeper::start(&shared, disk.clone(), false)?);
         Ok(Self {
             shared,
@@ -70,27 +63,45 @@ impl EventLoop {
             is_handing_over: false,
             step_aside_at_us: 0,
             leader: None,
+            load: Load::default(),
+            home,
         })
     }
 
-    pub async fn run(mut self) -> Result<()> {
-        let mut timer = pin!(sleep(Duration::ZERO));
+    /// Runs until it has stopped, or has a sync for its own thread to make. After that, call it again.
+    pub fn run(&mut self) -> Result<Option<DueSync>> {
+        let shared = self.shared.clone();
+        let _context = shared.home.enter();
+        self.step(Self::take_inputs)?;
         while !self.has_stopped() {
+            self.load.review(shared.started.elapsed().as_micros() as u64);
+            let is_apart = self.home.set_apart(self.load.help == Help::SyncsAndSockets);
+            self.running.iter_mut().for_each(|running| running.set_help(self.load.help, is_apart));
             let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);
             if has_work || !self.inputs.is_empty() {
-                yield_now().await;
+                self.home.look();
             } else {
-                self.wait(timer.as_mut()).await;
+                let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
+                let deadline =
+                    wake_at_us.and_then(|us| shared.started.checked_add(Duration::from_micros(us)));
+                self.home.wait(&shared.mailbox, deadline);
             }
-            for step in [Self::take_inputs, Self::turn] {
-                // Clients first: what goes to peers along with a reply is mostly receipts and drops.
-                if self.guarded(step)? {
-                    let_others_run().await;
-                }
-                self.running.iter_mut().for_each(Running::flush);
+            self.step(Self::take_inputs)?;
+            self.step(Self::turn)?;
+            if let Some(sync) = self.running.as_mut().and_then(|running| running.log.due_sync.take()) {
+                return Ok(Some(sync));
             }
         }
-        sleep(LAST_REPLIES).await;
+        self.home.write_last_replies();
+        Ok(None)
+    }
+
+    fn step(&mut self, step: fn(&mut Self) -> Result<()>) -> Result<()> {
+        // Clients first: what goes to peers along with a reply mostly tidies their tables.
+        if self.guarded(step)? {
+            self.home.run_tasks();
+        }
+        self.running.iter_mut().for_each(Running::flush);
         Ok(())
     }
 
@@ -99,28 +110,6 @@ impl EventLoop {
             self.running.as_ref().is_none_or(|running| running.is_settled() && !self.is_handing_over)
                 || self.shared.now().steady_us >= by_us
         })
-    }
-
-    async fn wait(&self, mut timer: Pin<&mut Sleep>) {
-        let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
-        let deadline = wake_at_us.and_then(|us| self.shared.started.checked_add(Duration::from_micros(us)));
-        // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
-        if let Some(deadline) = deadline.map(Instant::from_std)
-            && (timer.is_elapsed() || deadline < timer.deadline())
-        {
-            timer.as_mut().reset(deadline.max(Instant::now()));
-        }
-        poll_fn(|context| {
-            let has_mail = self.shared.mailbox.poll(context.waker());
-            if has_mail || (deadline.is_some() && timer.as_mut().poll(context).is_ready()) {
-                Poll::Ready(())
-            } else {
-                Poll::Pending
-            }
-        })
-        .await;
-        // Mail that never stops must not keep the gateway and the sockets from being polled.
-        tokio::task::coop::consume_budget().await;
     }
 
     /// Runs a step, then the engine's actions. Returns whether any client has a reply to write.
@@ -312,17 +301,4 @@ impl EventLoop {
         self.shared.alarm(Condition::Space, None);
         lock(&self.shared.figures).store = None;
     }
-}
-
-/// Goes to the back of the runtime's queue. Unlike `yield_now`, this costs no system call.
-async fn let_others_run() {
-    let mut has_waited = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

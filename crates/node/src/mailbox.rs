@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, Mutex, MutexGuard},
-    task::{Wake, Waker},
+    task::Waker,
 };
 
 use tokio::sync::oneshot;
@@ -45,6 +45,8 @@ pub(crate) enum KernelInput {
     },
     /// The socket may be readable or writable.
     Ready(ConnId),
+    /// Another thread has read or written it, and has news.
+    Pumped(ConnId),
     Accepted(Connection),
     /// It is this member's turn to be offered a connection.
     OfferDue(KernelId),
@@ -129,18 +131,5 @@ impl Mailbox {
     pub fn work_in_hand(&self) -> InHand {
         let queue = self.lock();
         [queue.waiting.is_none().then_some(queue.turns), queue.reads.first().copied()]
-    }
-
-    /// A waker that names the connection, so the loop polls only sockets that have news.
-    pub fn waker_for(&self, conn: ConnId) -> Waker {
-        struct SocketWaker(Mailbox, ConnId);
-
-        impl Wake for SocketWaker {
-            fn wake(self: Arc<Self>) {
-                self.0.tell(KernelInput::Ready(self.1));
-            }
-        }
-
-        Arc::new(SocketWaker(self.clone(), conn)).into()
     }
 }

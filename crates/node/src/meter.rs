@@ -18,7 +18,7 @@ pub(crate) struct ThreadMeter {
     unchecked_ns: u64,
 }
 
-fn thread_time() -> Duration {
+pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
 }
 
@@ -44,7 +44,8 @@ impl Meter for ThreadMeter {
         }
         self.unchecked_ns = 0;
         let before = std::mem::replace(&mut self.checked, thread_time());
-        lap_ns.min((self.checked - before).as_nanos() as u64)
+        // The kernel may have moved to another thread.
+        lap_ns.min(self.checked.saturating_sub(before).as_nanos() as u64)
     }
 }
 

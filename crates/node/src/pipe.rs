@@ -42,22 +42,19 @@ pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<(
 }
 
 impl Pipe {
-    pub fn new(stream: Box<Stream>, waker: Waker) -> Self {
+    pub fn new(stream: Box<Stream>) -> Self {
         Self {
             stream,
             queued: Vec::new(),
             written_bytes: 0,
             is_pending: false,
             congestion: Congestion::default(),
-            waker,
+            waker: Waker::noop().clone(),
         }
     }
 
-    /// Has this runtime watch the socket from now on, and tell `waker`.
-    pub fn move_to(&mut self, runtime: &Handle, waker: Waker) -> io::Result<()> {
-        move_stream(&mut self.stream, runtime)?;
-        self.waker = waker;
-        Ok(())
+    pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
+        move_stream(&mut self.stream, runtime)
     }
 
     pub fn push(&mut self, bytes: &[u8]) {

@@ -1,6 +1,6 @@
 //! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), the store's two and the allocator's. Copies add up to six more, and a hub up to three
-//! for its sockets. Compiling and backups borrow another while they run.
+//! thread (handshakes and signals), the store's two and the allocator's. Copies add up to six more, a busy kernel one for its
+//! sockets, and a hub a few more. Compiling and backups borrow another while they run.
 
 use std::{
     sync::{Arc, Mutex},
@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    runtime::{Builder, Handle, LocalOptions},
+    runtime::{Builder, Handle},
     signal::unix::{Signal, SignalKind, signal},
     sync::{mpsc, watch},
 };
@@ -23,6 +23,7 @@ use crate::{
     Dir, backend,
     connect::{accept_forever, listen},
     event_loop::EventLoop,
+    home::Home,
     mailbox::Input,
     relay::Relays,
     roster,
@@ -30,7 +31,6 @@ use crate::{
     tls::Certificate,
 };
 
-const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
 /// A new leader makes a handshake with every peer at once.
 const FAILOVER_THREADS: usize = 4;
 
@@ -68,13 +68,8 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
         .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
         .build()?;
-    let ended = thread::scope(|scope| {
-        let builder = thread::Builder::new().name("kernel".into()).stack_size(KERNEL_STACK_BYTES);
-        let kernel = builder.spawn_scoped(scope, || serve(dir, disk, side.handle().clone(), hangups))?;
-        kernel
-            .join()
-            .unwrap_or_else(|_| Err(anyhow!("the kernel stopped on a bug; nothing unsynced has left it")))
-    });
+    let (its_dir, its_side) = (dir.clone(), side.handle().clone());
+    let ended = crate::relief::run(side.handle().clone(), move || begin(&its_dir, disk, its_side, hangups));
     side.shutdown_background();
     ended
 }
@@ -103,9 +98,9 @@ fn raise_file_limit() {
     }
 }
 
-fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Result<()> {
+fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Result<EventLoop> {
     let config = dir.config()?;
-    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let roster = roster::Live::read(dir, &config)?;
     let (relays, relayed) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
@@ -145,18 +140,16 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     shared.reload()?;
     shared.reload_after_edits();
 
-    let event_loop = EventLoop::new(shared.clone(), gateway.port(), disk)?;
+    let port = gateway.port();
+    let home = Home::new(runtime, gateway.serve(Arc::new(backend::Backend(shared.clone()))));
+    let event_loop = EventLoop::new(shared.clone(), home, port, disk)?;
     tracing::info!(
         "kernel {} has peers on {} and clients on {}",
         config.name,
         config.peer_listen,
         config.client_url()
     );
-
-    // As a task, and not the runtime's main future, the loop is woken from this thread without a system call.
-    let event_loop = runtime.spawn_local(event_loop.run());
-    runtime.spawn_local(gateway.serve(Arc::new(backend::Backend(shared.clone()))));
-    runtime.block_on(event_loop).unwrap_or_else(|bug| std::panic::resume_unwind(bug.into_panic()))
+    Ok(event_loop)
 }
 
 fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {

@@ -19,6 +19,7 @@ use crate::{
     appender::Appender,
     boot::{Booted, Unnoted},
     errands::Errands,
+    help::Help,
     logs::VatLogs,
     mailbox::KernelInput,
     roster,
@@ -35,6 +36,8 @@ const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
 /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
 /// sockets again before it seals, until a look finds nothing or it has looked this many times.
 const LAST_LOOKS: u32 = 4;
+/// Beside a longer sync, waking another thread for it costs little.
+const QUICK_SYNC: Duration = Duration::from_millis(5);
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -55,6 +58,8 @@ pub(crate) struct Running {
     looks: u32,
     /// Cranks have run, or the gate has opened, since the last turn ended.
     is_look_due: bool,
+    help: Help,
+    open_errands: usize,
 }
 
 impl Running {
@@ -81,6 +86,8 @@ impl Running {
             busy_since_us: None,
             looks: 0,
             is_look_due: false,
+            help: Help::None,
+            open_errands: 0,
         }
     }
 
@@ -103,6 +110,7 @@ impl Running {
                 drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
+            KernelInput::Pumped(conn) => self.sockets.take(engine, conn),
             KernelInput::Accepted(offer) if offer.is_offer => self.sockets.consider(engine, offer),
             KernelInput::Accepted(connection) | KernelInput::OfferTaken(connection) => {
                 self.sockets.adopt(engine, connection, Side::Accepted)
@@ -113,6 +121,7 @@ impl Running {
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
                 if tenure != self.tenure => {}
             KernelInput::ErrandDone { id, .. } => {
+                self.open_errands -= 1;
                 engine.errand_done(id);
                 for (tokens, answerer) in take(&mut self.shown) {
                     self.judge_urls(tokens, answerer);
@@ -207,9 +216,24 @@ impl Running {
         if !may_work {
             self.engine.keep_nothing_back();
         }
-        self.engine.append_due(|record, handover| self.log.append(record, handover));
+        let may_block = may_work && self.may_block();
+        self.engine.append_due(|record, handover| self.log.append(record, handover, may_block));
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
+    }
+
+    /// Whether the thread has nothing better to do than to sync.
+    fn may_block(&self) -> bool {
+        self.help == Help::None
+            && !self.engine.is_ready()
+            && self.open_errands == 0
+            && self.log.waiting_since.is_none()
+            && self.engine.recent_sync_time() < QUICK_SYNC
+    }
+
+    pub fn set_help(&mut self, help: Help, is_home_apart: bool) {
+        self.help = help;
+        self.sockets.set_apart(is_home_apart);
     }
 
     fn slice_us(&self, now_us: u64) -> u64 {
@@ -238,6 +262,7 @@ impl Running {
 
     fn start_errands(&mut self) {
         while let Some(errand) = self.engine.kernel().next_errand() {
+            self.open_errands += 1;
             self.errands.start(errand);
         }
     }
@@ -275,7 +300,7 @@ impl Running {
 
     /// Writes what `act` has queued for peers.
     pub fn flush(&mut self) {
-        self.sockets.flush(self.engine.is_ready());
+        self.sockets.flush();
     }
 }
 

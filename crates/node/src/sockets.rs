@@ -1,8 +1,8 @@
 //! The engine's connections and dials, as real sockets.
 //!
-//! The loop polls its first few sockets itself, so a frame goes from the socket to the kernel, and back, with no task or
-//! thread between. While it has cranks waiting it leaves their writes to one of the [`Pumps`]. A hub's further sockets
-//! are wholly theirs, since each has only a few entries in a batch, and its system calls would cost more than those.
+//! The first few are at [home](crate::home), so on a quiet kernel a frame goes from the socket to the kernel, and back, with no
+//! task or thread between. A hub's further sockets belong to other [`Pumps`], since each has only a few entries in a batch,
+//! and its system calls would cost more than those.
 
 mod detours;
 mod line;
@@ -28,7 +28,7 @@ use vatkeep_wire::KernelId;
 use self::{
     detours::{Detour, Summons},
     line::Line,
-    pumps::Pumps,
+    pumps::{HOME, Pumps},
 };
 use crate::{
     PublicKey,
@@ -38,8 +38,7 @@ use crate::{
     shared::Shared,
 };
 
-/// How many sockets the loop watches itself.
-const OWN_SOCKETS: usize = 16;
+const HOME_SOCKETS: usize = 16;
 /// How long a closing connection has to deliver its goodbye.
 const LINGER: Duration = Duration::from_secs(1);
 /// A dial whose TCP connection has been taken puts off the next for this long. Its peer is most likely busy or electing.
@@ -51,8 +50,7 @@ struct Socket {
     line: Arc<Line>,
     /// Where we dialled it.
     dialled: Option<SocketAddr>,
-    /// The thread that watches it, unless the loop does.
-    pump: Option<usize>,
+    pump: usize,
 }
 
 /// A peer's dials in progress. The oldest is left to finish, since the path may only be slow. A newer one makes way
@@ -74,8 +72,6 @@ impl Drop for Attempts {
 pub(crate) struct Sockets {
     shared: Arc<Shared>,
     open: HashMap<ConnId, Socket>,
-    /// Those that the loop watches, and that have had bytes queued since the last `flush`.
-    unflushed: Vec<Arc<Line>>,
     pumps: Pumps,
     received: Vec<u8>,
     attempts: HashMap<KernelId, Attempts>,
@@ -93,10 +89,9 @@ pub(crate) struct Sockets {
 impl Sockets {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
-            pumps: Pumps::new(shared.mailbox.clone()),
+            pumps: Pumps::new(shared.mailbox.clone(), &shared.home),
             shared,
             open: HashMap::default(),
-            unflushed: Vec::new(),
             received: Vec::new(),
             attempts: HashMap::default(),
             offers: HashMap::default(),
@@ -167,9 +162,10 @@ impl Sockets {
             let Connection { member, key, stream, is_offer, address, relay, .. } = connection;
             self.detours.extend(relay.map(|key| ((peer, conn.0), Detour::new(&self.shared, peer, key))));
             let dialled = (side == Side::Dialled && !is_offer).then_some(address);
-            let line = Arc::new(Line::new(conn, stream, self.shared.mailbox.waker_for(conn)));
-            let own = self.open.values().filter(|socket| socket.pump.is_none()).count();
-            let pump = (own >= OWN_SOCKETS).then(|| self.pumps.adopt(&line)).flatten();
+            let line = Arc::new(Line::new(conn, stream));
+            let is_home_full =
+                self.open.values().filter(|socket| socket.pump == HOME).count() >= HOME_SOCKETS;
+            let pump = self.pumps.adopt(&line, is_home_full);
             self.open.insert(conn, Socket { member, key, line, dialled, pump });
             self.queue(engine, conn);
         }
@@ -196,12 +192,16 @@ impl Sockets {
         }
     }
 
-    /// Gives the engine what has arrived, and goes on with a write that was blocked.
+    /// Reads the socket, and goes on with a write that was blocked.
     pub fn poll(&mut self, engine: &mut Engine, conn: ConnId) {
-        let Some(socket) = self.open.get(&conn) else { return };
-        if socket.pump.is_none() {
-            socket.line.pump();
+        if self.open.get(&conn).is_some_and(|socket| socket.line.pump()) {
+            self.take(engine, conn);
         }
+    }
+
+    /// Gives the engine what has been read.
+    pub fn take(&mut self, engine: &mut Engine, conn: ConnId) {
+        let Some(socket) = self.open.get(&conn) else { return };
         self.received.clear();
         let news = socket.line.take(&mut self.received);
         if !self.received.is_empty() {
@@ -221,21 +221,15 @@ impl Sockets {
         let Some(socket) = self.open.get(&conn) else { return };
         let bytes = socket.line.give(engine.outbound(conn));
         engine.wrote(conn, bytes);
-        match socket.pump {
-            Some(number) => self.pumps.add(number, &socket.line),
-            None => self.unflushed.push(socket.line.clone()),
-        }
+        self.pumps.add(socket.pump, &socket.line);
     }
 
-    pub fn flush(&mut self, is_busy: bool) {
-        for line in self.unflushed.drain(..) {
-            if let Some(number) = is_busy.then(|| self.pumps.choose(0)).flatten() {
-                self.pumps.add(number, &line);
-            } else if line.pump() {
-                self.shared.mailbox.tell(KernelInput::Ready(line.conn));
-            }
-        }
+    pub fn flush(&mut self) {
         self.pumps.flush();
+    }
+
+    pub fn set_apart(&self, is_apart: bool) {
+        self.pumps.set_apart(is_apart);
     }
 
     pub fn close(&mut self, conn: ConnId, peer: KernelId, why: &Closing, last_bytes: Vec<u8>) {

@@ -33,7 +33,7 @@ use std::{
 
 pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
-pub use runtime::{Append, Event, Events, Solo, Tenure, spawn};
+pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
 pub use store::{Snapshot, Stats, Store};
 pub use tree::{Miss, Reader};
 

@@ -51,9 +51,16 @@ pub struct Tenure {
     pub log: Box<dyn Append>,
 }
 
+/// It blocks, and reports by an [`Event`].
+pub type DueSync = Box<dyn FnOnce() + Send>;
+
 /// Tickets count from 1 in each tenure. Once the tenure has ended, calls do nothing.
 pub trait Append: Send {
     fn append(&mut self, record: Vec<u8>) -> u64;
+    /// Like `append`, but it may leave the sync to the caller, which saves waking two threads.
+    fn append_here(&mut self, record: Vec<u8>) -> (u64, Option<DueSync>) {
+        (self.append(record), None)
+    }
     /// Like `append`, for when another record or a barrier follows at once and can carry this one with it.
     fn stage(&mut self, record: Vec<u8>) -> u64;
     /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
@@ -272,6 +279,12 @@ struct Syncer {
 }
 
 impl Syncer {
+    fn fail(&self, error: Error) {
+        if self.durable.lock().take().is_some() {
+            self.bell.fail(error);
+        }
+    }
+
     fn sync(&self) -> Result<()> {
         let Some(durable) = &mut *self.durable.lock() else { return Ok(()) };
         let began = Instant::now();
@@ -306,6 +319,13 @@ impl Append for SoloLog {
         self.barrier()
     }
 
+    fn append_here(&mut self, record: Vec<u8>) -> (u64, Option<DueSync>) {
+        let (ticket, syncer) = (self.stage(record), self.syncer.clone());
+        self.has_staged = false;
+        let sync = move || syncer.sync().unwrap_or_else(|error| syncer.fail(error));
+        (ticket, Some(Box::new(|| abort_on_panic(sync))))
+    }
+
     fn barrier(&mut self) -> u64 {
         if std::mem::take(&mut self.has_staged) {
             self.syncer.bell.ring(|_| {});
@@ -314,20 +334,20 @@ impl Append for SoloLog {
     }
 
     fn fail(&mut self, error: Error) {
-        if self.syncer.durable.lock().take().is_some() {
-            self.syncer.bell.fail(error);
-        }
+        self.syncer.fail(error);
     }
 }
 
 /// Starts a thread whose panic ends the process, rather than leave a kernel that answers nothing and never restarts.
 pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    let run = move || {
-        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
-            std::process::abort();
-        }
-    };
+    let run = || abort_on_panic(run);
     thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread")
+}
+
+fn abort_on_panic(run: impl FnOnce()) {
+    if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
+        std::process::abort();
+    }
 }
 
 fn stop(bell: &Bell, thread: &mut Option<JoinHandle<()>>) {

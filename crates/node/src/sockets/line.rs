@@ -50,14 +50,18 @@ pub(super) struct News {
 }
 
 impl Line {
-    /// `waker` hears when it is worth pumping again.
-    pub fn new(conn: ConnId, stream: Box<Stream>, waker: Waker) -> Self {
-        Self { conn, pipe: Pipe::new(stream, waker).into(), buffers: Mutex::default() }
+    pub fn new(conn: ConnId, stream: Box<Stream>) -> Self {
+        Self { conn, pipe: Pipe::new(stream).into(), buffers: Mutex::default() }
     }
 
-    /// Has this runtime watch the socket from now on, and tell `waker`.
-    pub fn move_to(&self, runtime: &Handle, waker: Waker) -> io::Result<()> {
-        lock(&self.pipe).move_to(runtime, waker)
+    /// It hears when the line is worth pumping again.
+    pub fn set_waker(&self, waker: Waker) {
+        lock(&self.pipe).waker = waker;
+    }
+
+    /// Has this runtime watch the socket from now on.
+    pub fn move_to(&self, runtime: &Handle) -> io::Result<()> {
+        lock(&self.pipe).move_to(runtime)
     }
 
     /// Takes as many of these as there is room for, and says how many.

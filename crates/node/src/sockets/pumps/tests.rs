@@ -35,16 +35,17 @@ async fn connect() -> [Connection; 2] {
     [dialled.unwrap(), accepted.unwrap()]
 }
 
-/// Nothing here polls, so a wake-up that is lost leaves it waiting.
+/// Nothing here polls, so a wake-up that is lost leaves it waiting. The line at home keeps changing hands.
 #[tokio::test]
 async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_their_end() {
     let mailbox = Mailbox::default();
-    let mut pumps = Pumps { most: LazyCell::new(|| 2), ..Pumps::new(mailbox.clone()) };
+    let mut pumps =
+        Pumps { most_threads: LazyCell::new(|| 1), ..Pumps::new(mailbox.clone(), &Handle::current()) };
     let mut conns = (0..).map(ConnId);
-    let mut lines = Vec::from_iter(connect().await.map(|connection| {
-        Arc::new(Line::new(conns.next().unwrap(), connection.stream, std::task::Waker::noop().clone()))
-    }));
-    let threads = Vec::from_iter(lines.iter().map(|line| pumps.adopt(line).unwrap()));
+    let mut lines = Vec::from_iter(
+        connect().await.map(|connection| Arc::new(Line::new(conns.next().unwrap(), connection.stream))),
+    );
+    let threads = Vec::from_iter(lines.iter().map(|line| pumps.adopt(line, line.conn.0 > 0)));
     assert_eq!(threads, [0, 1]);
     let flood = Vec::from_iter((0..TOTAL_BYTES).map(|place| (place % 251) as u8));
     let (mut given, mut taken) = ([0; 2], [0; 2]);
@@ -62,9 +63,16 @@ async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_the
         let mut inputs = Vec::new();
         mailbox.take(&mut inputs);
         for input in inputs {
-            let Input::Kernel(KernelInput::Ready(ConnId(end))) = input else { unreachable!() };
+            let Input::Kernel(KernelInput::Ready(ConnId(end)) | KernelInput::Pumped(ConnId(end))) = input
+            else {
+                unreachable!()
+            };
             let (end, mut bytes) = (end as usize, Vec::new());
             let Some(line) = lines.get(end) else { continue };
+            if matches!(input, Input::Kernel(KernelInput::Ready(_))) {
+                line.pump();
+            }
+            pumps.set_apart(taken[0] % 3 == 0);
             let news = line.take(&mut bytes);
             assert!(bytes.len() < 1 << 20 && flood[taken[end]..].starts_with(&bytes));
             taken[end] += bytes.len();
@@ -85,7 +93,7 @@ async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_the
 #[tokio::test]
 async fn a_line_reports_part_of_a_tls_record() {
     let [mut near, far] = connect().await;
-    let line = Line::new(ConnId(0), far.stream, std::task::Waker::noop().clone());
+    let line = Line::new(ConnId(0), far.stream);
     let start_of_4_kib = [23, 3, 3, 16, 0, 1, 2, 3];
     tokio::io::AsyncWriteExt::write_all(near.stream.get_mut().0, &start_of_4_kib).await.unwrap();
 
