@@ -35,7 +35,6 @@ A fixed number of open handshakes was not built. Far or silent peers would hold 
 
 ## What is left
 
-- With all of this in place, a first burst of 400 settlements a second on the same overloaded machine made hundreds of links go silent with no failover. They had not recovered after 35 s.
-  A kernel that is starved of CPU still takes its own lateness for its peers', or they take it for its death.
+- With all of this in place, a first burst on the same overloaded machine [silenced hundreds of links](bugs/late-peer-lost-its-links.md) with no failover.
 - The wait of bystanders when 300 members return was not measured.
 - Nothing was measured at the peak, or with distance between the peers.

@@ -61,7 +61,9 @@ pub enum Action {
     Dial(KernelId),
     /// This connection's `outbound` has bytes. Not repeated until it has been emptied.
     Write(ConnId),
-    /// The handshake is done.
+    /// Its silence is about to close it. Call [`crate::Engine::excuse`] if the peer's machine is known to have all that was written.
+    Doubt(ConnId),
+    /// The handshake is done, or an excused peer has been heard again.
     Connected(ConnId, KernelId),
     /// Write `last_bytes` if that is possible, then close. The engine has forgotten the connection.
     Close {

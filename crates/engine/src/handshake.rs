@@ -25,6 +25,7 @@ impl Engine {
         if !self.roster.contains(&peer) && refusal.is_none() {
             return None;
         }
+        self.close_excused(peer);
         let links = self.options.links.among(self.known_peers().count());
         let state = self.peers.entry(peer).or_default();
         if side == Side::Dialled && (state.live.is_some() || state.dialled.is_some()) {
@@ -135,7 +136,7 @@ impl Engine {
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];
-        state.last_error = None;
+        (state.last_error, state.was_late_to_greet) = (None, false);
         self.dialler.connected(peer);
         let session = self.sessions.get_mut(&conn).expect("read above");
         let had_received = if theirs.hello.knows == ours.incarnation { theirs.hello.received } else { 0 };

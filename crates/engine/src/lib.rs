@@ -10,6 +10,7 @@ mod api;
 mod appeal;
 mod commit;
 mod dial;
+mod excuses;
 mod handshake;
 mod inputs;
 mod log;

@@ -140,7 +140,7 @@ impl Engine {
         let share_bytes = settings.pool_bytes / self.backlogged.max(1);
         let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
         let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes).min(most_bytes);
-        let may_send = room_bytes > 0 && !withholds_marks;
+        let may_send = room_bytes > 0 && !withholds_marks && !link.is_excused();
         let batch = if may_send { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
         let backlog = self.kernel.backlog(peer);
         let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);

@@ -75,6 +75,8 @@ pub(crate) struct Peer {
     pub last_error: Option<String>,
     /// The kernel knows of it only from the roster.
     pub is_only_mustered: bool,
+    /// Since its last link.
+    pub was_late_to_greet: bool,
 }
 
 impl Default for Peer {
@@ -87,6 +89,7 @@ impl Default for Peer {
             conns: Vec::new(),
             last_error: None,
             is_only_mustered: false,
+            was_late_to_greet: false,
         }
     }
 }
@@ -95,6 +98,9 @@ impl Engine {
     /// Bytes from the peer, split anywhere. Those for a connection that has closed are ignored.
     pub fn received(&mut self, conn: ConnId, mut bytes: &[u8]) {
         self.counters.bytes_received += bytes.len() as u64;
+        if !bytes.is_empty() {
+            self.end_excuse(conn);
+        }
         while let Some(session) = self.sessions.get_mut(&conn).filter(|session| session.refusal.is_none()) {
             let peer = session.peer;
             let taken = match session.link.receive(self.now_us, &mut bytes) {
@@ -143,6 +149,7 @@ impl Engine {
 
     /// Bytes have come from the peer that cannot be decrypted until more have.
     pub fn stirred(&mut self, conn: ConnId) {
+        self.end_excuse(conn);
         if let Some(session) = self.sessions.get_mut(&conn).filter(|session| session.refusal.is_none()) {
             session.link.stir(self.now_us);
             self.touch(conn);
@@ -254,7 +261,10 @@ impl Engine {
         self.tick_at_us = None;
         for conn in self.sessions.keys().copied().collect::<Vec<_>>() {
             let session = self.sessions.get_mut(&conn).expect("a tick closes only its own connection");
-            match session.link.tick(self.now_us, self.peers[&session.peer].interest()) {
+            let ticked = session.link.tick(self.now_us, self.peers[&session.peer].interest());
+            self.actions
+                .extend((ticked.is_ok() && session.link.is_about_to_expire()).then_some(Action::Doubt(conn)));
+            match ticked {
                 Ok(()) if session.link.is_granting() => self.visit(conn),
                 Ok(()) => {}
                 Err(expired) => {

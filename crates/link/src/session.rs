@@ -323,6 +323,20 @@ impl Link {
         Ok(())
     }
 
+    /// Whether its silence will close it at the next tick.
+    pub fn is_about_to_expire(&self) -> bool {
+        self.pulse.is_about_to_expire(&self.settings)
+    }
+
+    /// Gives the present silence several times as long.
+    pub fn excuse(&mut self) {
+        self.pulse.is_excused = true;
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.pulse.is_excused
+    }
+
     /// Zero while the link needs every tick.
     pub fn tick_by_us(&self, interest: Interest) -> u64 {
         let is_active = self.is_owed_answer()

@@ -70,6 +70,12 @@ impl Pipe {
         self.is_pending
     }
 
+    /// Whether the other machine has acknowledged every packet.
+    pub fn is_delivering(&self) -> bool {
+        let info = congestion::tcp_info(self.stream.get_ref().0.get_ref().as_fd());
+        info.is_ok_and(|info| info.tcpi_unacked == 0 && info.tcpi_probes == 0)
+    }
+
     /// Those since the last call.
     pub fn take_packets(&mut self) -> Packets {
         std::mem::take(&mut self.congestion.packets)

@@ -278,6 +278,7 @@ impl Running {
                     has_replied = true;
                 }
                 Action::Write(conn) => self.sockets.queue(&mut self.engine, conn),
+                Action::Doubt(conn) => self.sockets.doubt(&mut self.engine, conn),
                 Action::Dial(peer) => self.sockets.dial(peer),
                 Action::Connected(_, peer) => self.sockets.connected(peer),
                 Action::Close { conn, peer, why, last_bytes } => {

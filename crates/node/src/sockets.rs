@@ -171,7 +171,14 @@ impl Sockets {
         }
     }
 
+    pub fn doubt(&self, engine: &mut Engine, conn: ConnId) {
+        if self.open.get(&conn).is_some_and(|socket| socket.line.is_delivering()) {
+            engine.excuse(conn);
+        }
+    }
+
     pub fn connected(&mut self, peer: KernelId) {
+        self.summons.note_reached(peer);
         self.attempts.remove(&peer);
         self.offers.remove(&peer);
         self.refused_at.remove(&peer);

@@ -50,12 +50,31 @@ fn a_peer_that_lost_its_connection_replaces_the_one_that_we_still_hold() {
 
 #[test]
 fn a_silent_cut_is_found_and_a_new_link_carries_the_call() {
-    let mut world = World::connected();
-    world.lose_wires();
-    let call = world.call(0);
-    world.run(1100);
-    assert!(world.is_fulfilled(0, call));
-    assert_eq!(world.members[0].engine.counters().silent_links, 1);
+    for is_behind_relay in [false, true] {
+        let mut world = World::connected();
+        world.is_delivering = is_behind_relay;
+        world.lose_wires();
+        let call = world.call(0);
+        world.run(1100);
+        assert!(world.is_fulfilled(0, call));
+        assert_eq!(world.members[0].engine.counters().silent_links, 1);
+    }
+}
+
+#[test]
+fn a_peer_that_is_only_late_keeps_its_link_though_no_dial_gets_through() {
+    for (late_ms, is_kept) in [(4000, true), (6000, false)] {
+        let mut world = World::connected();
+        (world.is_reachable, world.is_delivering) = (false, true);
+        let first = world.call(0);
+        world.stall_wires(late_ms);
+        let calls = [first, world.call(0)];
+        world.run(10);
+        world.members[0].dials_ms.clear();
+        world.run(1000);
+        assert_eq!(calls.map(|call| world.is_fulfilled(0, call)), [is_kept; 2]);
+        assert_eq!(world.members[0].dials_ms.is_empty(), is_kept);
+    }
 }
 
 #[test]

@@ -80,6 +80,8 @@ pub struct World {
     wires: Vec<[ConnId; 2]>,
     /// Whether a dial connects by itself. If not, it hangs.
     pub is_reachable: bool,
+    /// Whether a silent peer's machine takes what is written.
+    pub is_delivering: bool,
     pub now_ms: u64,
     requests: u64,
 }
@@ -117,7 +119,14 @@ impl World {
                 own_url: Token::default(),
             }
         });
-        let mut world = Self { members, wires: Vec::new(), is_reachable: false, now_ms: 0, requests: 0 };
+        let mut world = Self {
+            members,
+            wires: Vec::new(),
+            is_reachable: false,
+            is_delivering: false,
+            now_ms: 0,
+            requests: 0,
+        };
         for home in [0, 1] {
             let deploy = Command::Deploy { vat: "echo".into(), module: vec![0], args: no_arguments() };
             let Answer::Url(url) = world.command(home, deploy) else { panic!("no URL") };
@@ -209,6 +218,13 @@ impl World {
         self.wires.clear();
     }
 
+    /// No wire carries anything for this long.
+    pub fn stall_wires(&mut self, ms: u64) {
+        let wires = std::mem::take(&mut self.wires);
+        self.run(ms);
+        self.wires.extend(wires);
+    }
+
     pub fn turn(&mut self, index: usize) {
         let member = &mut self.members[index];
         member.engine.set_time(now(self.now_ms));
@@ -226,6 +242,7 @@ impl World {
             let member = &mut self.members[index];
             match action {
                 Action::Reply(id, reply) => drop(member.replies.insert(id, reply)),
+                Action::Doubt(conn) if self.is_delivering => member.engine.excuse(conn),
                 Action::GaveUp(_) => member.give_ups += 1,
                 Action::Dial(_) => {
                     member.dials_ms.push(self.now_ms);

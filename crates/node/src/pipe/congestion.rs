@@ -60,7 +60,7 @@ impl Congestion {
     }
 }
 
-fn tcp_info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
+pub(super) fn tcp_info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct is all integers, and the system writes at most `length` bytes of it.
     unsafe {

@@ -64,6 +64,11 @@ impl Line {
         lock(&self.pipe).move_to(runtime)
     }
 
+    /// See [`Pipe::is_delivering`]. The loop does not wait for a thread that is pumping, which may itself be what is late.
+    pub fn is_delivering(&self) -> bool {
+        self.pipe.try_lock().ok().is_none_or(|pipe| pipe.is_delivering())
+    }
+
     /// Takes as many of these as there is room for, and says how many.
     pub fn give(&self, bytes: &[u8]) -> usize {
         let mut buffers = lock(&self.buffers);

@@ -431,6 +431,12 @@ impl World {
                     leader.engine.wrote(conn, leader.engine.outbound(conn).len());
                 }
             },
+            // The paused machine may be another, and then this is a cut behind a relay.
+            Action::Doubt(conn) => {
+                if self.machines.iter().any(|machine| machine.is_paused) {
+                    self.leader(machine).engine.excuse(conn);
+                }
+            }
             Action::Connected(_, peer) => {
                 self.say(format_args!("k{kernel} connects to k{}", kernel_of(peer)))
             }
