@@ -8,7 +8,10 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output},
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use serde_json::Value;
@@ -71,15 +74,22 @@ fn assert_sound(report: &Value) {
     assert!(report["operations"].as_u64() > Some(300));
 }
 
-/// Drills take turns, so that two cores are enough.
-static TURN: Mutex<()> = Mutex::new(());
+/// Drills take turns, so that two cores are enough. A large machine has a second lane.
+static LANES: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
+static TURN: &Mutex<()> = &LANES[0];
+
+fn any_lane() -> &'static Mutex<()> {
+    static NEXT: AtomicUsize = AtomicUsize::new(1);
+    let is_large = std::thread::available_parallelism().unwrap().get() >= 32;
+    if is_large { &LANES[NEXT.fetch_add(1, Ordering::Relaxed) % LANES.len()] } else { TURN }
+}
 
 fn drill_in(dir: &Path, workload: &str) -> Value {
     drill_with(dir, workload, &[])
 }
 
 fn drill_with(dir: &Path, workload: &str, options: &[&str]) -> Value {
-    let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
+    let _turn = any_lane().lock().unwrap_or_else(|failed| failed.into_inner());
     let file = dir.join("workload.toml");
     fs::write(&file, workload).unwrap();
     report(&lab().arg("drill").arg(file).arg("--json").arg("--keep").arg(dir).args(options).output().unwrap())
