@@ -70,6 +70,7 @@ pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};
 pub use promise::{Promise, Resolver};
 pub use reference::{Any, Expiring, OneWay, Ref, Target};
+pub use returns::Eventual;
 pub use serde;
 /// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
 pub use serde_bytes::ByteBuf as Bytes;

@@ -7,6 +7,14 @@ use std::marker::PhantomData;
 
 use crate::{Error, Promise, Result};
 
+/// The result of a method that sometimes has its value, and sometimes only a promise of it. Its caller gets a `T` either way.
+#[derive(serde::Serialize)]
+#[serde(untagged, bound = "T: serde::Serialize")]
+pub enum Eventual<T> {
+    Now(T),
+    Later(Promise<T>),
+}
+
 pub struct Kind<T>(PhantomData<T>);
 
 /// The answers for every other type.
@@ -26,6 +34,14 @@ impl<T> Kind<Promise<T>> {
 }
 
 impl<T, E> Kind<Result<Promise<T>, E>> {
+    pub const FOLLOWS: bool = true;
+}
+
+impl<T> Kind<Eventual<T>> {
+    pub const FOLLOWS: bool = true;
+}
+
+impl<T, E> Kind<Result<Eventual<T>, E>> {
     pub const FOLLOWS: bool = true;
 }
 
@@ -65,4 +81,5 @@ macro_rules! returns {
 returns! {
     false: T;
     true: Promise<T>;
+    true: Eventual<T>;
 }
