@@ -5,7 +5,7 @@
 //! what it asks. The buyer's ledger sees to it that an account pays a deal once, whichever arbiter opens it.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id};
+use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id, earlier_deal_name};
 
 vat!(Arbiter, Buyer, Seller);
 export!(run);
@@ -200,9 +200,8 @@ impl Arbiter {
     /// it lacks no other deal that a version before 0.6 opened.
     pub fn exclude(&mut self, settlements: Vec<String>, more: Option<bool>) -> Result<()> {
         for settlement in settlements {
-            let deal = settlement.rsplit_once('-').filter(|(_, suffix)| is_earlier_suffix(suffix));
-            let (id, _) =
-                deal.ok_or_else(|| format!("`{settlement}` is not the ID of a deal's settlement"))?;
+            let id = earlier_deal_name(&settlement)
+                .ok_or_else(|| format!("`{settlement}` is not the ID of a deal's settlement"))?;
             self.excluded.insert(id, &settlement);
         }
         self.note_earlier_deals(more == Some(true));
@@ -255,10 +254,6 @@ impl Arbiter {
         self.deals.insert(id, &open);
         Ok(open.outcome)
     }
-}
-
-fn is_earlier_suffix(digits: &str) -> bool {
-    digits.len() == 16 && u64::from_str_radix(digits, 16).is_ok()
 }
 
 /// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way.

@@ -1,4 +1,4 @@
-//! Why a settlement was refunded or refused, in a form that a program can act on. The names are stored, and never change.
+//! Why a settlement was refunded or refused, in a form that a program can act on. The names and their order are stored, and never change.
 
 use vatkeep_sdk::prelude::*;
 
@@ -15,7 +15,7 @@ pub enum Cause {
     NotAllowed,
     /// The paying account's ledger knows that another try was refunded.
     RefundedBefore,
-    /// A ledger failed in another way, or is of version 0.5 and gave no code.
+    /// A ledger failed in another way, as by a trap.
     Declined,
     /// A ledger had no room for the reserve.
     Busy,
@@ -23,12 +23,14 @@ pub enum Cause {
     ConditionFailed,
     HoldLost,
     ByOperator,
-    /// A ledger takes nothing until an operator has connected, reopened or upgraded it.
+    /// A ledger takes nothing until it has recovered, or been connected or upgraded.
     LedgerUnavailable,
     /// Another try of the ID has yet to end, or a ledger cannot say how it did.
     UnderWay,
     /// A ledger has the ID as another settlement's, or as one that can no longer be compared.
     IdUsed,
+    /// The ID is dated before one that has been forgotten.
+    TooOld,
 }
 
 /// The data of an error after which nothing is held, and the escrow does not know the ID.
@@ -41,8 +43,46 @@ pub struct Refusal {
 }
 
 impl Cause {
+    /// Whether a settlement that was refused for this should be sent again later.
+    pub(crate) fn is_passing(self) -> bool {
+        !matches!(self, Self::NotAllowed | Self::IdUsed | Self::TooOld)
+    }
+
     pub(crate) fn refusal(self, message: impl Into<String>) -> Error {
-        let repeat = !matches!(self, Self::NotAllowed | Self::IdUsed);
-        Error::new(message.into()).with_data(&Refusal { code: self, repeat })
+        Error::new(message.into()).with_data(&Refusal { code: self, repeat: self.is_passing() })
+    }
+}
+
+/// Why a try cannot commit.
+#[record]
+#[derive(Clone, PartialEq, Debug)]
+pub struct Reason {
+    pub code: Cause,
+    pub text: String,
+}
+
+impl Reason {
+    /// A ledger chooses the text, and a page of them must fit in a message.
+    #[cold]
+    pub fn new(code: Cause, text: impl Into<String>) -> Self {
+        const MOST_BYTES: usize = 256;
+        let mut text: String = text.into();
+        text.truncate(text.floor_char_boundary(MOST_BYTES));
+        Self { code, text }
+    }
+
+    #[cold]
+    pub(crate) fn at(self, leg: u32) -> Self {
+        Self::new(self.code, format!("leg {leg}: {}", self.text))
+    }
+
+    pub(crate) fn timed_out() -> Self {
+        Self::new(Cause::TimedOut, "timed out")
+    }
+}
+
+impl From<Reason> for Error {
+    fn from(Reason { code, text }: Reason) -> Self {
+        code.refusal(text)
     }
 }

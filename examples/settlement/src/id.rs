@@ -23,11 +23,28 @@ pub fn deal_id(name: &str, secret: u64) -> String {
     format!("{name}{DEAL}{:0SECRET_DIGITS$x}", secret >> (64 - 4 * SECRET_DIGITS))
 }
 
+/// The deal's name, if this ID ends as arbiters' did before version 0.6: in a hyphen and 16 hex digits.
+pub fn earlier_deal_name(id: &str) -> Option<&str> {
+    let (name, digits) = id.rsplit_once('-')?;
+    (digits.len() == 16 && u64::from_str_radix(digits, 16).is_ok()).then_some(name)
+}
+
 #[derive(Clone, PartialEq)]
-pub(crate) enum Id {
+pub enum Id {
     Uuid([u8; 16]),
     Text(String),
 }
+
+/// Its form where it is [packed](crate::packing).
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Id")]
+pub(crate) enum Packed {
+    Uuid(#[serde(with = "serde_bytes")] [u8; 16]),
+    Text(String),
+}
+
+/// No version 7 UUID was made before 2020, so one that says so has random digits.
+const EARLIEST_DATE: Time = Time(1_577_836_800_000);
 
 /// It begins as the ID does, so IDs that come in order stay together on disk. The last number tells three kinds apart:
 ///
@@ -100,7 +117,32 @@ impl Id {
         uuid.map_or_else(|| Self::Text(text.to_owned()), Self::Uuid)
     }
 
-    pub fn key(&self, salt: u64) -> IdKey {
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Uuid(bytes) => bytes,
+            Self::Text(text) => text.as_bytes(),
+        }
+    }
+
+    /// The time in a version 7 UUID, or in one that the ID begins with.
+    pub(crate) fn date(&self) -> Option<Time> {
+        let bytes = match self {
+            Self::Uuid(bytes) => *bytes,
+            Self::Text(text) => {
+                parse_uuid(&text.as_bytes().first_chunk::<36>()?.map(|it| it.to_ascii_lowercase()))?
+            }
+        };
+        let date = Time((u128::from_be_bytes(bytes) >> 80) as u64);
+        (bytes[6] >> 4 == 7 && bytes[8] >> 6 == 2 && date >= EARLIEST_DATE).then_some(date)
+    }
+
+    /// An ID of the same deal, if this has the form that arbiters gave them before version 0.6.
+    pub(crate) fn as_earlier_deal(&self) -> Option<Self> {
+        let Self::Text(text) = self else { return None };
+        earlier_deal_name(text).map(|name| Self::Text(deal_id(name, 0)))
+    }
+
+    pub(crate) fn key(&self, salt: u64) -> IdKey {
         match self {
             Self::Uuid(bytes) => whole_key(*bytes, 0),
             Self::Text(text) => text_key(text.as_bytes(), salt),
@@ -108,7 +150,7 @@ impl Id {
     }
 
     /// The same, but for all the IDs of one [deal](deal_id).
-    pub fn payers_key(&self, salt: u64) -> IdKey {
+    pub(crate) fn payers_key(&self, salt: u64) -> IdKey {
         if let Self::Text(text) = self
             && let Some((open, _)) = text.as_bytes().split_last_chunk::<SECRET_DIGITS>()
             && open.ends_with(DEAL.as_bytes())

@@ -6,7 +6,10 @@ pub mod escrow;
 mod feed;
 mod id;
 pub mod ledger;
+mod packing;
+mod retention;
 mod scope;
+pub mod wire;
 
 pub use cause::{Cause, Refusal};
 pub use escrow::{
@@ -14,13 +17,14 @@ pub use escrow::{
     Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
 pub use feed::{Cursor, Parted, Pruned};
-pub use id::deal_id;
+pub use id::{deal_id, earlier_deal_name};
 pub use ledger::{
     Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
     Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,
 };
 pub use scope::Accounts;
 use vatkeep_sdk::prelude::*;
+pub use wire::Side;
 
 /// How a hold ends.
 #[record]

@@ -1,10 +1,19 @@
-//! The ledgers that an escrow has connected. It sends a reserve to no other, so each has been greeted before its first
-//! leg, and has had the chance to notice that it takes a lost one's place.
+//! The ledgers that an escrow has connected. It sends a reserve to no other.
+//!
+//! A mandate's reference is needed only to connect. From then on the two know each other by address.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Escrow, Label, Record, Teller};
-use crate::{Drift, Mandate, MandateCalls, check_name};
+use super::{
+    Escrow, Teller,
+    courier::{Courier, Task},
+    links::{Flow, Link},
+};
+use crate::{
+    Drift, Mandate, MandateCalls, check_name,
+    ledger::{Door, DoorCalls, Welcome},
+    wire,
+};
 
 const MOST_AT_ONCE: usize = 1000;
 
@@ -19,6 +28,14 @@ pub(super) struct Connected {
     /// Only version 0.5 read it, and it is kept for its place.
     #[serde(default)]
     counts_legs: bool,
+}
+
+/// The tries of one history. Its numbers are far from any that a lost one used.
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Epoch {
+    pub history: u64,
+    pub after: u64,
 }
 
 #[record]
@@ -36,109 +53,178 @@ pub struct Unconnected {
     pub error: String,
 }
 
-/// A ledger's currency, once it has accepted the escrow.
-type Greeting = Promise<Option<String>>;
+/// A ledger's address, and its answer there.
+type Met = Result<(String, Welcome), String>;
 
-/// Greets them all at once, and keeps those that accept. With `patience`, one that is silent does not hold up the rest.
+async fn wait<T: vatkeep_sdk::Data>(answers: &[Promise<T>], patience: Option<Duration>) {
+    match patience {
+        Some(patience) => _ = timeout(patience, join_all(answers)).await,
+        None => _ = join_all(answers).await,
+    }
+}
+
+fn heard<T: vatkeep_sdk::Data>(answer: Promise<T>) -> Result<T, String> {
+    answer.settled().ok_or("the ledger has not answered")?.map_err(|error| match error.code() {
+        Some(Code::NoSuchMethod | Code::BadArguments) => {
+            format!("that is no mandate, or its ledger is older than 0.6 and must be upgraded first: {error}")
+        }
+        _ => format!("the ledger did not accept this escrow: {error}"),
+    })
+}
+
+/// Asks each mandate for its ledger's address, and shows it there. With `patience`, a silent one does not hold up the rest.
+async fn join_ledgers(
+    this: Ref<Escrow>,
+    ledgers: &[(String, Ref<Mandate>)],
+    patience: Option<Duration>,
+) -> Vec<Met> {
+    let addresses: Vec<_> = this.read(|_| ledgers.iter().map(|(_, mandate)| mandate.address()).collect());
+    wait(&addresses, patience).await;
+    let joins: Vec<Result<(String, Promise<Welcome>), String>> = this.read(|escrow| {
+        let join = |((name, mandate), address): (&(String, _), &Promise<String>)| {
+            let address = heard(*address)?;
+            if address.len() > vatkeep_sdk::abi::MAX_GRANT_BYTES {
+                return Err("that is no mandate".to_owned());
+            }
+            let welcome = granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name);
+            Ok((address, welcome))
+        };
+        ledgers.iter().zip(&addresses).map(join).collect()
+    });
+    wait(&Vec::from_iter(joins.iter().flatten().map(|(_, welcome)| *welcome)), patience).await;
+    this.read(|_| {
+        joins.iter().cloned().map(|join| join.and_then(|(address, it)| Ok((address, heard(it)?)))).collect()
+    })
+}
+
+/// Keeps those that accept, and returns the rest.
 pub(super) async fn connect(
     this: Ref<Escrow>,
     ledgers: &[(String, Ref<Mandate>)],
     patience: Option<Duration>,
 ) -> Result<Vec<Unconnected>> {
     ensure!(ledgers.len() <= MOST_AT_ONCE, "connect at most {MOST_AT_ONCE} ledgers in one call");
-    let history = incarnation();
-    let greetings = this.read(|escrow| -> Result<Vec<Greeting>> {
-        ledgers.iter().map(|(name, mandate)| escrow.greet(name, *mandate)).collect()
+    this.read(|_| -> Result<()> {
+        ledgers.iter().try_for_each(|(name, mandate)| {
+            ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the mandate of `{name}`");
+            check_name(name, "a ledger's")
+        })
     })?;
-    match patience {
-        Some(patience) => _ = timeout(patience, join_all(&greetings)).await,
-        None => _ = join_all(&greetings).await,
-    }
+    let history = incarnation();
+    let met = join_ledgers(this, ledgers, patience).await;
     ensure!(incarnation() == history, "the escrow was restored meanwhile; `connect` again");
-    let (mut failures, names, reminders) = this.update(|escrow| {
-        let (mut failures, mut names, mut reminders) = (Vec::new(), Vec::new(), Vec::new());
-        for ((name, mandate), greeting) in ledgers.iter().zip(&greetings) {
-            match greeting.settled() {
-                Some(Ok(currency)) => {
-                    escrow.add_ledger(this, name, *mandate, currency);
-                    reminders
-                        .extend(escrow.begin_reminding(this, name).inspect(|_| names.push(name.clone())));
-                }
-                answer => {
-                    let error = explain(answer.and_then(Result::err));
-                    failures.push(Unconnected { ledger: name.clone(), error });
-                }
+    Ok(this.update(|escrow| {
+        let mut failures = Vec::new();
+        for ((name, mandate), met) in ledgers.iter().zip(&met) {
+            if let Err(error) = met.clone().and_then(|met| escrow.add_ledger(this, name, *mandate, met)) {
+                failures.push(Unconnected { ledger: name.clone(), error });
             }
         }
-        (failures, names, reminders)
-    });
-    for (ledger, answer) in names.into_iter().zip(join_all(&reminders).await) {
-        if let Err(error) = answer {
-            let error =
-                format!("the ledger has not been given all its refunds ({error}); `connect` it again");
-            failures.push(Unconnected { ledger, error });
-        }
-    }
-    Ok(failures)
+        failures
+    }))
 }
 
-fn explain(refusal: Option<Error>) -> String {
-    let Some(error) = refusal else { return "the ledger has not answered".to_owned() };
-    match error.code() {
-        Some(Code::NoSuchMethod | Code::BadArguments) => {
-            format!("that is no mandate, or its ledger is older than 0.5: {error}")
+/// Joins a ledger that a version before 0.6 connected, for the settlements that wait for that.
+pub(super) async fn meet(this: Ref<Escrow>, ledger: &str) {
+    let met = match this.read(|escrow| escrow.ledgers.get(ledger).map(|it| it.mandate)) {
+        Some(mandate) => join_ledgers(this, &[(ledger.to_owned(), mandate)], None).await.remove(0),
+        None => Err("it has been disconnected".to_owned()),
+    };
+    this.update(|escrow| match (escrow.link(ledger), &met) {
+        (link @ Link { flow: Flow::Meeting, .. }, Ok((address, _))) => {
+            escrow
+                .keep_link(ledger, &Link { address: address.clone(), is_remote: is_remote(address), ..link });
+            escrow.resume(this, ledger);
         }
-        _ => format!("the ledger did not accept this escrow: {error}"),
-    }
+        (link @ Link { flow: Flow::Meeting, .. }, Err(error)) => {
+            warn!("the ledger `{ledger}` takes no settlement: {error}");
+            escrow.keep_link(ledger, &Link { flow: Flow::Unmet, ..link });
+            Courier::spawn(this, Task::Drain(ledger.to_owned()));
+        }
+        _ => {}
+    });
+}
+
+fn is_remote(address: &str) -> bool {
+    address.split('/').next() != vatkeep_sdk::address().split('/').next()
 }
 
 impl Escrow {
-    fn greet(&self, ledger: &str, mandate: Ref<Mandate>) -> Result<Greeting> {
-        check_name(ledger, "a ledger's")?;
-        ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the mandate of `{ledger}`");
-        let has_met = self.ledgers.contains(ledger)
-            || self.former.contains(ledger)
-            || self.is_heir() && self.is_unreconciled();
-        let is_ready = !self.may_have_forgotten();
-        Ok(mandate.greet(&self.name, Some(is_ready), Some(has_met), None, None, Some(ledger.to_owned())))
+    pub(super) fn begin_epoch(&mut self) {
+        if self.epoch.history != incarnation() {
+            if vatkeep_sdk::kernel_may_have_lost_state() {
+                self.counts.admitted = ((self.counts.admitted >> 48) + 1) << 48 | random() >> 17;
+            }
+            self.epoch = Epoch { history: incarnation(), after: self.counts.admitted };
+        }
     }
 
-    fn add_ledger(&mut self, this: Ref<Self>, name: &str, mandate: Ref<Mandate>, currency: Option<String>) {
-        let (known, mandate) = (self.ledgers.get(name), mandate.object().unwrap_or(mandate));
-        self.note_connection(
-            known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
-        );
-        let is_as_left = self.disconnected.remove(name) == Some(mandate.fingerprint());
-        if known
-            .as_ref()
-            .map_or_else(|| self.former.contains(name) && !is_as_left, |it| it.mandate != mandate)
+    /// The link for a new try.
+    pub(super) fn connected_link(&mut self, this: Ref<Self>, ledger: &str) -> Result<Link> {
+        if let Some(link) =
+            self.find_link(ledger).filter(|link| link.is_connected && link.flow != Flow::Unmet)
         {
-            self.former.insert(name, &self.counts.admitted);
+            return Ok(link);
         }
+        let Connected { currency, incarnation: met_in, .. } = self.connected(ledger)?;
+        let link = Link {
+            address: String::new(),
+            is_remote: false,
+            currency,
+            is_connected: true,
+            flow: Flow::Meeting,
+            met_in,
+        };
+        self.keep_link(ledger, &link);
+        Courier::spawn(this, Task::Meet(ledger.to_owned()));
+        Ok(link)
+    }
+
+    fn add_ledger(
+        &mut self,
+        this: Ref<Self>,
+        name: &str,
+        mandate: Ref<Mandate>,
+        (address, Welcome { currency, predates_keys }): (String, Welcome),
+    ) -> Result<(), String> {
+        let earlier = self.find_link(name);
+        if let Some(other) = earlier.as_ref().filter(|it| !it.address.is_empty() && it.address != address) {
+            return Err(format!("the name `{name}` belongs to the ledger at {}", other.address));
+        }
+        self.begin_epoch();
+        self.has_old_ledger |= predates_keys;
+        let (known, mandate) = (self.ledgers.get(name), mandate.object().unwrap_or(mandate));
         if let Some(known) = &known {
             self.unindex(name, known.mandate);
         }
-        self.index(this, name, mandate);
+        self.index(name, mandate);
         self.names.insert(&mandate.fingerprint(), &name.to_owned());
-        let teller = known.map_or(self.witness.cast(), |known| known.teller);
-        self.ledgers.insert(
+        let (teller, met_in) = (known.map_or(self.witness.cast(), |known| known.teller), incarnation());
+        let connected =
+            Connected { mandate, currency: currency.clone(), teller, incarnation: met_in, counts_legs: true };
+        self.ledgers.insert(name, &connected);
+        let is_remote = is_remote(&address);
+        self.keep_link(
             name,
-            &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs: true },
+            &Link { address, is_remote, currency, is_connected: true, flow: Flow::Open, met_in },
         );
+        if earlier.is_some() {
+            self.resume(this, name);
+        }
+        Ok(())
     }
 
     pub(super) fn remove_ledger(&mut self, name: &str) {
-        let Some(Connected { mandate, .. }) = self.ledgers.remove(name) else { return };
-        self.unindex(name, mandate);
-        self.disconnected.insert(name, &mandate.fingerprint());
-        if !self.former.contains(name) {
-            self.former.insert(name, &0);
+        if let Some(Connected { mandate, .. }) = self.ledgers.remove(name) {
+            self.unindex(name, mandate);
+        }
+        if let Some(link) = self.find_link(name) {
+            self.keep_link(name, &Link { is_connected: false, ..link });
         }
     }
 
-    fn index(&mut self, this: Ref<Self>, name: &str, mandate: Ref<Mandate>) {
+    fn index(&mut self, name: &str, mandate: Ref<Mandate>) {
         let Some(mandate) = mandate.object() else { return };
-        mandate.watch(this);
         let mut names = self.connected_as.get(&mandate).unwrap_or_default();
         names.push(name.to_owned());
         names.sort_unstable();
@@ -155,10 +241,10 @@ impl Escrow {
     }
 
     /// Code before version 0.6 kept no index.
-    pub(super) fn index_once(&mut self, this: Ref<Self>) {
+    pub(super) fn index_once(&mut self) {
         if self.connected_as.iter().next().is_none() {
             let ledgers: Vec<_> = self.ledgers.iter().collect();
-            ledgers.iter().for_each(|(name, connected)| self.index(this, name, connected.mandate));
+            ledgers.iter().for_each(|(name, connected)| self.index(name, connected.mandate));
         }
     }
 
@@ -170,32 +256,6 @@ impl Escrow {
             self.ledgers.insert(name, &connected);
         }
         Ok(connected.teller)
-    }
-
-    /// Refuses legs at these ledgers until they are connected again.
-    pub(super) fn end_connections(&mut self, names: &[String]) {
-        names.iter().for_each(|name| _ = self.ledgers.update(name, |it| it.incarnation = 0));
-    }
-
-    /// For a mandate that has shown that it outlasted a restore. Returns whether that is news.
-    pub(super) fn keep_connection(&mut self, name: &str, mandate: Ref<Mandate>) -> bool {
-        let renew = |it: &mut Connected| {
-            it.mandate == mandate && std::mem::replace(&mut it.incarnation, incarnation()) != it.incarnation
-        };
-        let is_renewed = self.ledgers.update(name, renew) == Some(true);
-        if is_renewed {
-            self.note_connection(true);
-        }
-        is_renewed
-    }
-
-    /// Whether a leg was sent to a ledger that another may have replaced since. That one is silent, and not broken.
-    pub(super) fn has_former_ledger(&self, number: u64, record: &Record) -> bool {
-        record.postings().iter().any(|leg| self.is_former(number, &leg.ledger))
-    }
-
-    pub(super) fn is_former(&self, number: u64, ledger: &Label) -> bool {
-        matches!(ledger, Label::Connected(name) if self.former.get(name).is_some_and(|last| number <= last))
     }
 
     pub(super) fn connection_drift(&self, name: &str, mandate: Option<Ref<Mandate>>) -> Option<Drift> {

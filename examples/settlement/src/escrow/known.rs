@@ -6,7 +6,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow, Outcome, PATIENCE, Posting, Settlement, Status,
     book::Found,
-    recall::Inquiry,
+    earlier::Inquiry,
     when::{Unread, fingerprint},
 };
 
@@ -52,8 +52,8 @@ impl Known {
 impl Escrow {
     pub(super) fn recognise(&self, this: Ref<Self>, settlement: &Settlement, found: Found) -> Result<Known> {
         let id = &settlement.id;
-        let (number, record) = match found {
-            Found::Kept(number, record) => (number, record),
+        let record = match found {
+            Found::Kept(kept) => kept,
             Found::Pruned(status) => {
                 let outcome = if status.outcome == Outcome::Committed { "committed" } else { "refunded" };
                 let message =
@@ -64,13 +64,13 @@ impl Escrow {
         let same_legs = self.are_same(this, &record, &settlement.legs);
         let inquiry = if same_legs { None } else { self.ask_where_it_was_paid(this, &record, settlement) };
         // Version 0.3 kept no note of the `when`.
-        let same_when = record.at.is_none() || record.when == settlement.when.map(fingerprint);
+        let same_when = record.submitted.is_none() || record.when == settlement.when.map(fingerprint);
         let has_unknown_when = !same_when && record.when.is_some() && settlement.when.is_some();
-        let status = self.show(number, record);
+        let status = record.status;
         if !same_legs && inquiry.is_none() {
             return Err(other_legs(&status));
         }
-        if !same_when && (!has_unknown_when || self.has_open_when(number)) {
+        if !same_when && (!has_unknown_when || self.has_open_when(record.number)) {
             return Err(another_when(&status));
         }
         Ok(Known { status, has_unknown_when, inquiry })

@@ -1,58 +1,53 @@
 //! The escrow vat.
 //!
-//! A settlement is decided once, in the crank that sends that decision to every ledger. From then on the escrow
-//! never changes its mind and never throws: it repeats the decision until each ledger confirms it, and lists a leg
-//! whose ledger cannot as in doubt. An escrow that is restored from a backup decides nothing that was undecided
-//! there, since it may have decided otherwise in the history that was lost, unless the ledgers show that it did not.
+//! Each settlement that it takes is a [try](attempt), which is one row. Messages to ledgers are [posted](post) for many tries
+//! at once, and a [flight] waits for their answers. A try ends once. From then on the escrow never changes its mind, and
+//! repeats the end until each ledger has confirmed it.
 
+mod attempt;
 mod book;
-mod closer;
+mod calls;
 mod connections;
+mod courier;
+mod earlier;
+mod flight;
+mod forget;
+mod gather;
 mod known;
+mod links;
 mod names;
+mod open;
 mod outcomes;
-mod progress;
-mod reason;
-mod recall;
-mod refund;
-mod reminders;
-mod repeat;
-mod restores;
-mod room;
-mod rulings;
-mod run;
-mod takeover;
+mod post;
+mod round;
+mod seal;
+mod settle;
 mod tellers;
 mod terms;
-mod upkeep;
 mod when;
 
-use book::{EARLIER, EarlierRecord, Record, Verdict};
-pub use closer::Closer;
-use connections::Connected;
+use connections::{Connected, Epoch};
 pub use connections::{Connection, Unconnected};
+pub use courier::Courier;
+use courier::Task;
+pub use earlier::{Closer, Lookout};
+use earlier::{EarlierRecord, LegId, Record, Restores, Run, Waiting};
+use flight::Flight;
+use gather::Gathering;
+use open::Newest;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
-use reason::Reason;
-use refund::Endings;
-use reminders::RefundKey;
-use restores::{Restores, Review};
-use run::{Attempt, Run};
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
-use vatkeep_sdk::prelude::*;
-pub use when::Lookout;
-use when::Waiting;
+use vatkeep_sdk::{Eventual, prelude::*};
 
 use crate::{
-    Accounts, Cause, Cursor, Decision, Drift, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned,
-    check_note, feed::Feed, id::IdKey, is_default,
+    Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, check_note, feed::Feed,
+    id::IdKey, is_default, retention::Retention,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Courier);
 
-/// A page of settlements ends once their legs take this much, so that reading it fits in a crank.
-const PAGE_BYTES: usize = 2 << 20;
 /// How often to look again at records that calls of version 0.3 still use.
 const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
 
@@ -64,34 +59,50 @@ pub struct Escrow {
     witness: Ref<Witness>,
     /// Each ID's number.
     numbers: Map<IdKey, u64>,
-    records: Map<u64, Record>,
-    progress: Map<u64, u64>,
+    #[map(name = "tries")]
+    tries: Map<u64, Bytes>,
+    /// The tries that have yet to finish, 64 to a row, but for the `newest`.
+    #[map(name = "open")]
+    open: Map<u64, u64>,
+    /// For each try whose client's call is not its flight.
+    #[map(name = "replies")]
+    replies: Map<u64, Resolver<Status>>,
+    /// The `when` of each try that has yet to act on it.
+    #[map(name = "conditions")]
+    conditions: Map<u64, Promise>,
+    /// Runs of tries that wait for the end of the commit group: the first, and how many.
+    #[map(name = "queue")]
+    queue: Map<u64, u32>,
+    #[map(name = "links")]
+    links: Map<String, Bytes>,
+    /// The tries that wait for each link.
+    #[map(name = "owed")]
+    owed: Map<(String, u64), ()>,
+    #[map(name = "secrets")]
+    secrets: Map<u8, Bytes>,
     outcomes: Map<u64, Announcement>,
+    /// The settlements whose outcome's row has been pruned, by when they were decided.
+    #[map(name = "exported")]
+    exported: Map<(Time, u64), ()>,
     /// Whether a pruned settlement was committed, and whether applied, unless it was both.
     unusual: Map<u64, (bool, bool)>,
-    #[map(name = "refunds")]
-    refunds: Map<RefundKey, String>,
-    /// Version 0.3's records, by ID.
-    settlements: Map<String, EarlierRecord>,
-    doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
-    resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
-    /// For each name that was disconnected or given another mandate, the last settlement before its next one.
-    #[map(name = "former")]
-    former: Map<String, u64>,
-    /// The number of the mandate that each name had when it was last disconnected.
-    #[map(name = "disconnected")]
-    disconnected: Map<String, u64>,
     /// The ledger that each known number stands for.
     names: Map<u64, String>,
     /// The names under which each mandate is connected, in order.
     #[map(name = "connected_as")]
     connected_as: Map<Ref<Mandate>, Vec<String>>,
+    /// This and the other maps below have only what began before version 0.6.
+    records: Map<u64, Record>,
+    progress: Map<u64, u64>,
+    /// Version 0.3's records, by ID.
+    settlements: Map<String, EarlierRecord>,
+    doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
+    resolutions: Map<LegId, LegResolution>,
     /// The call that waits for room at each ledger that has refused one, by its number.
     rooms: Map<u64, Promise<()>>,
-    /// The settlements that wait for their `when`, by number.
     waiting: Map<u64, Waiting>,
-    /// What ledgers know it by, through every restore.
+    /// What ledgers' statements call it.
     #[serde(default)]
     name: String,
     #[serde(default)]
@@ -100,8 +111,19 @@ pub struct Escrow {
     feed: Feed,
     #[serde(default, skip_serializing_if = "is_default")]
     has_earlier: bool,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     restores: Restores,
+    #[serde(default, rename = "epoch")]
+    epoch: Epoch,
+    #[serde(default, rename = "newest")]
+    newest: Newest,
+    #[serde(default, rename = "gathering")]
+    gathering: Gathering,
+    #[serde(default, rename = "retention", skip_serializing_if = "is_default")]
+    retention: Retention,
+    /// A version before 0.6 has run it, or a ledger that it has connected.
+    #[serde(default, rename = "has_old_ledger", skip_serializing_if = "is_default")]
+    has_old_ledger: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -114,9 +136,6 @@ struct Counts {
     admitted: u64,
 }
 
-/// A settlement's ID, and a leg's place in it.
-type LegId = (String, u32);
-
 fn new_name() -> String {
     format!("{:016x}", random())
 }
@@ -124,109 +143,105 @@ fn new_name() -> String {
 #[methods]
 impl Escrow {
     pub fn create() -> Ref<Self> {
-        Self::born_in(incarnation())
-    }
-
-    fn born_in(born: u64) -> Ref<Self> {
-        let escrow = Self {
+        let this = Ref::new(Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
+            tries: Map::new(),
+            open: Map::new(),
+            replies: Map::new(),
+            conditions: Map::new(),
+            queue: Map::new(),
+            links: Map::new(),
+            owed: Map::new(),
+            secrets: Map::new(),
+            outcomes: Map::new(),
+            exported: Map::new(),
+            unusual: Map::new(),
+            ledgers: Map::new(),
+            names: Map::new(),
+            connected_as: Map::new(),
             records: Map::new(),
             progress: Map::new(),
-            outcomes: Map::new(),
-            unusual: Map::new(),
-            refunds: Map::new(),
             settlements: Map::new(),
             doubts: Map::new(),
             resolutions: Map::new(),
-            ledgers: Map::new(),
-            former: Map::new(),
-            disconnected: Map::new(),
-            names: Map::new(),
-            connected_as: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
-            counts: Counts { salt: random() | 1, born, admitted: 0 },
             name: new_name(),
+            counts: Counts { salt: random() | 1, born: incarnation(), admitted: 0 },
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
-        };
-        escrow.set_restore_alarm();
-        Ref::new(escrow)
+            epoch: Epoch::default(),
+            newest: Newest::default(),
+            gathering: Gathering::default(),
+            retention: Retention::default(),
+            has_old_ledger: false,
+        });
+        this.update(Self::draw_secret);
+        this
     }
 
-    /// Answers once every ledger has applied the outcome or been listed as in doubt, or at the decision if the
-    /// settlement asks for that. A known ID is answered at once.
-    pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        run::settle(this, settlement, true).await
+    /// Answers once every ledger has applied the outcome or been lost, or at the decision if the settlement asks for that.
+    /// A known ID is answered at once.
+    pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
+        settle::settle(this, settlement, true).await
     }
 
-    async fn await_condition(this: Ref<Self>, run: Run, when: Promise, timeout_ms: u64) -> Result<Status> {
-        run.await_condition(this, when, timeout_ms).await
+    /// A lone settlement's call, while it waits for its ledgers.
+    async fn settling(this: Ref<Self>, number: u64, flight: Flight) -> Result<Eventual<Status>> {
+        flight.wait().await;
+        this.update(|escrow| escrow.land_alone(this, number, &flight)).take(this, None).await
     }
 
-    async fn decide(this: Ref<Self>, run: Run, checked: Option<u64>) -> Result<Status> {
-        run.decide(this, checked).await
+    /// Waits for ledgers on behalf of any number of tries.
+    async fn carry(this: Ref<Self>, flight: Flight) {
+        flight.wait().await;
+        if let Some(flight) = this.update(|escrow| escrow.land(this, &flight)) {
+            tail!(Self::carry(this, flight));
+        }
     }
 
-    async fn give_up(this: Ref<Self>, run: Run, reason: Reason, endings: Endings) -> Result<Status> {
-        run.give_up(this, reason, endings).await
+    #[on_group_end]
+    async fn send_gathered(this: Ref<Self>) {
+        Task::Flush.run(this).await
     }
 
-    async fn repeat(this: Ref<Self>, run: Run, owner: Option<String>) -> Result<Status> {
-        run.repeat(this, owner).await
+    async fn run_errand(this: Ref<Self>, task: Task) {
+        task.run(this).await
     }
 
-    /// Throws in a crank of its own, so that what came before stands.
-    async fn refuse(_this: Ref<Self>, error: Error) -> Result<Status> {
-        sleep(Duration::ZERO).await;
-        Err(error)
+    async fn await_when(
+        this: Ref<Self>,
+        number: u64,
+        answer: Promise<Status>,
+        when: Promise,
+    ) -> Result<Eventual<Status>> {
+        when::watch(this, number, answer, when).await;
+        Ok(Eventual::Later(answer))
     }
 
-    async fn insist(this: Ref<Self>, run: Run, decision: Decision, attempts: Vec<Attempt>) -> Result<Status> {
-        run.insist(this, decision, attempts).await
+    /// This and the next finish a settlement from before version 0.6.
+    async fn await_condition(
+        this: Ref<Self>,
+        run: Run,
+        when: Option<Promise>,
+        timeout_ms: u64,
+    ) -> Result<Status> {
+        run.finish(this, when, timeout_ms).await
+    }
+
+    async fn insist(this: Ref<Self>, run: Run, decision: Decision, legs: Vec<u32>) -> Result<Status> {
+        run.insist(this, decision, legs).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
-        self.find(&id).map(|found| self.status_of(found))
+        self.find(&id).map(book::Found::status)
     }
 
     /// What ledgers' statements call this escrow.
     pub fn name(&self) -> String {
         self.name.clone()
-    }
-
-    /// The operator's word that, since a restore, every ledger has been connected, and each settlement's legs add up in
-    /// their statements. It passes that on to each connected ledger, which may then `reopen`. One that answers counts
-    /// as connected again. If backpressure keeps it from one, the call fails, though the rest stands.
-    pub async fn reconciled(this: Ref<Self>) -> Result<()> {
-        let history = incarnation();
-        let (greeted, greetings): (Vec<_>, Vec<_>) = this.update(|escrow| {
-            escrow.note_reconciled();
-            let greet = |(name, Connected { mandate, .. }): (String, _)| {
-                let greeting =
-                    mandate.greet(&escrow.name, Some(true), Some(true), None, None, Some(name.clone()));
-                ((name, mandate), greeting)
-            };
-            escrow.ledgers.iter().map(greet).unzip()
-        });
-        _ = timeout(2 * PATIENCE, join_all(&greetings)).await;
-        if incarnation() != history {
-            return Ok(());
-        }
-        let (mut has_connected, mut untold) = (false, Vec::new());
-        for ((name, mandate), greeting) in greeted.into_iter().zip(greetings) {
-            match greeting.settled() {
-                Some(Ok(_)) => has_connected |= this.update(|escrow| escrow.keep_connection(&name, mandate)),
-                Some(Err(error)) if error.is_backpressure() => untold.push(name),
-                _ => {}
-            }
-        }
-        if !has_connected && untold.is_empty() {
-            return Ok(());
-        }
-        tail!(Self::finish_reconciling(this, has_connected.then_some(Review::Doubts(None)), untold))
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
@@ -238,13 +253,12 @@ impl Escrow {
     }
 
     /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
-    /// name again, as after a restore, makes all its tellers lead to the new mandate.
+    /// name again makes all its tellers lead to the new mandate.
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         if let Some(failure) = connections::connect(this, &[(ledger.clone(), mandate)], None).await?.pop() {
             bail!("{}", failure.error);
         }
-        let teller = this.update(|escrow| escrow.full_teller(this, &ledger))?;
-        tail!(Self::finish_connecting(this, teller, Review::Doubts(None)))
+        this.update(|escrow| escrow.full_teller(this, &ledger))
     }
 
     /// As `connect`, for up to 1,000 names and mandates, and with no tellers. Returns those that refused, or did not
@@ -253,39 +267,7 @@ impl Escrow {
         this: Ref<Self>,
         ledgers: Vec<(String, Ref<Mandate>)>,
     ) -> Result<Vec<Unconnected>> {
-        let failures = connections::connect(this, &ledgers, Some(3 * PATIENCE)).await?;
-        tail!(Self::finish_connecting_all(this, failures, Review::Doubts(None)))
-    }
-
-    async fn finish_connecting_all(
-        this: Ref<Self>,
-        failures: Vec<Unconnected>,
-        review: Review,
-    ) -> Result<Vec<Unconnected>> {
-        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return Ok(failures) };
-        sleep(Duration::ZERO).await;
-        tail!(Self::finish_connecting_all(this, failures, review))
-    }
-
-    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, review: Review) -> Result<Ref<Teller>> {
-        let Some(review) = this.update(|escrow| escrow.review_slice(&review)) else { return Ok(teller) };
-        sleep(Duration::ZERO).await;
-        tail!(Self::finish_connecting(this, teller, review))
-    }
-
-    async fn finish_reconciling(this: Ref<Self>, review: Option<Review>, untold: Vec<String>) -> Result<()> {
-        let review = review.and_then(|review| this.update(|escrow| escrow.review_slice(&review)));
-        if review.is_none() && untold.is_empty() {
-            return Ok(());
-        }
-        // An error too comes in a crank of its own, so that what came before stands.
-        sleep(Duration::ZERO).await;
-        ensure!(
-            review.is_some(),
-            "the escrow is reconciled, but had no room to tell `{}`; call `reconciled` again",
-            untold.join("`, `")
-        );
-        tail!(Self::finish_reconciling(this, review, untold))
+        connections::connect(this, &ledgers, Some(3 * PATIENCE)).await
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
@@ -350,28 +332,12 @@ impl Escrow {
 
     /// In the order in which they came, after any of version 0.3 that have not been taken over yet.
     pub fn settlements(&self, after: Option<Cursor>, limit: Option<usize>) -> Page<Status, Cursor> {
-        let (earlier, numbered) = match after {
-            Some(Cursor::Number(number)) => (None, number),
-            Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
-            None => (Some(self.settlements.iter()), EARLIER),
-        };
-        let earlier = earlier.into_iter().flatten().map(|(id, record)| {
-            let is_listed_later = self.numbers.contains(&self.key(&id));
-            (Cursor::Text(id.clone()), (!is_listed_later).then(|| (EARLIER, record.under(&id))))
-        });
-        let mut progress = self.progress();
-        let numbered = self
-            .records
-            .iter_after(Some(&numbered))
-            .map(|(at, record)| (Cursor::Number(at), Some((at, record.with_progress(progress(at))))));
-        let mut bytes = 0;
-        let has_room = |row: &Option<(u64, Record)>| {
-            bytes += row.as_ref().map_or(0, |(_, record)| record.size_bytes());
-            bytes < PAGE_BYTES
-        };
-        Page::within(earlier.chain(numbered), limit, has_room, |_, row| {
-            row.map(|(number, record)| self.show(number, record))
-        })
+        self.list_settlements(after, limit)
+    }
+
+    /// Those that are undecided, or whose end some ledger has yet to confirm.
+    pub fn unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
+        self.list_unfinished(after, limit)
     }
 
     /// Each outcome once, with its legs, in the order in which they were decided.
@@ -384,9 +350,14 @@ impl Escrow {
         self.list_outcomes(after.as_ref(), limit, &filter.unwrap_or_default())
     }
 
-    /// Deletes the oldest settlements, up to the one that the `next` of a page of outcomes names. Their IDs stay used.
+    /// Deletes the oldest outcomes, up to the one that the `next` of a page names, and the settlements that are old enough.
     pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
         self.prune_outcomes(&through)
+    }
+
+    /// Sets how long after its outcome `prune` keeps a settlement, and its ID if that is dated.
+    pub fn keep_for(&mut self, ms: u64) {
+        self.retention.keep_ms = Some(ms);
     }
 
     /// The escrow calls this itself, after an upgrade from version 0.3. Calling it again does no harm.
@@ -399,6 +370,7 @@ impl Escrow {
         tail!(Self::upkeep(this, after))
     }
 
+    /// The legs from before version 0.6 that their ledgers never confirmed.
     pub fn in_doubt(&self, after: Option<LegId>, limit: Option<usize>) -> Page<Doubt, LegId> {
         Page::of(self.doubts.iter_after(after.as_ref()), limit, |_, (doubt, _)| Some(doubt))
     }
@@ -412,37 +384,25 @@ impl Escrow {
         note: String,
     ) -> Result<LegResolution> {
         check_note(&note)?;
-        rulings::resolve(this, (id, leg), decision, note).await
+        earlier::resolve(this, (id, leg), decision, note).await
     }
 
-    /// Sends a ruling again for as long as backpressure refuses it.
     async fn deliver_ruling(
         this: Ref<Self>,
         key: LegId,
         hold: Promise<Ref<Hold>>,
         attempt: Promise<()>,
     ) -> Result<LegResolution> {
-        let end = attempt.await;
-        if !room::is_backpressure(&end) {
-            return Ok(this.update(|escrow| escrow.confirm_ruling(&key, end.is_ok())));
-        }
-        sleep(Duration::from_millis(room::LONGEST_PAUSE_MS)).await;
-        let attempt = this.read(|escrow| escrow.send_ruling(&key, hold));
-        tail!(Self::deliver_ruling(this, key, hold, attempt))
+        earlier::deliver(this, key, hold, attempt).await
     }
 
     pub fn resolutions(&self, after: Option<LegId>, limit: Option<usize>) -> Page<LegResolution, LegId> {
         Page::of(self.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
     }
 
-    /// A mandate that was revoked is never connected again, though its ledger may yet be restored.
+    /// Version 0.5 watched its mandates.
     #[on_broken]
-    fn mandate_lost(&mut self, mandate: Ref, error: Error) {
-        if matches!(error.code(), Some(Code::PeerRestarted { state_lost: true } | Code::PeerRetired)) {
-            self.end_connections(&self.connected_as.get(&mandate.cast()).unwrap_or_default());
-        }
-        self.suspect_open_holds();
-    }
+    fn mandate_lost(&mut self, _mandate: Ref, _error: Error) {}
 }
 
 impl Vat for Escrow {
@@ -454,14 +414,14 @@ impl Vat for Escrow {
         "Desk.v1.tellers_only",
         "Escrow.maps.introductions",
         "Escrow.maps.conditional",
+        "Escrow.maps.former",
+        "Escrow.maps.disconnected",
         "Escrow.v1.spare_name",
     ];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
-    /// Wherever one may have been lost, so may its ledgers, and their statements may lack legs that only it could list.
     fn start(args: Args) -> Result<Ref<Self>> {
-        args.finish()?;
-        Ok(if vatkeep_sdk::kernel_may_have_lost_state() { Self::born_in(0) } else { Self::create() })
+        args.finish().map(|()| Self::create())
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
@@ -477,41 +437,8 @@ impl Vat for Escrow {
         }
     }
 
-    /// An undecided settlement is refunded, or dropped if its ID may have been paid. No call is left to hear the ledgers
-    /// confirm, so each leg is sent the decision and also listed as in doubt.
-    fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
-        if call.method == "await_room" {
-            return Err(room::has_room());
-        }
-        ensure!(
-            matches!(
-                call.method,
-                "await_condition" | "decide" | "give_up" | "inquire" | "repeat" | "insist" | "close"
-            ),
-            "an operator cancelled `{}`",
-            call.method
-        );
-        let mut run: Run = call.args.take("run")?;
-        run.suspect_resending();
-        let why = "an operator cancelled the settlement";
-        this.update(|escrow| _ = escrow.waiting.remove(&run.number));
-        Ok(Reply::new(&this.update(|escrow| {
-            let verdict = if escrow.may_refund(&run) {
-                Verdict::Refund(Reason::new(Cause::ByOperator, why))
-            } else {
-                Verdict::Drop
-            };
-            let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
-            let (mut doubts, submitted) = (Vec::new(), escrow.kept(run.number, &run.id).at);
-            for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
-                if escrow.resolutions.get(&(run.id.clone(), place)).is_none_or(|it| Some(it.at) < submitted) {
-                    leg.end(decision, &run.note);
-                    doubts.push((place, why.to_owned()));
-                }
-            }
-            escrow.doubt(&run, Some(decision), &doubts);
-            escrow.close(&run)
-        })))
+    fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
+        Self::cancelled(this, call)
     }
 }
 
@@ -524,35 +451,21 @@ pub struct Desk {
 #[methods]
 impl Desk {
     /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
-    pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        run::settle(this.read(|desk| desk.escrow), settlement, false).await
+    pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
+        settle::settle(this.read(|desk| desk.escrow), settlement, false).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
         self.escrow.read(|escrow| escrow.status(id.clone()))
     }
 
-    /// Whether a version before 0.6 has run any connected ledger. It fails if one is silent.
-    pub async fn predates_keys(this: Ref<Self>) -> Result<bool> {
-        let (names, answers): (Vec<_>, Vec<_>) = this.read(|desk| desk.escrow).read(|escrow| {
-            escrow.ledgers.iter().map(|(name, ledger)| (name, ledger.mandate.predates_keys())).unzip()
-        });
-        _ = timeout(PATIENCE, join_all(&answers)).await;
-        let says_so =
-            |answer: Result<bool>| answer.unwrap_or_else(|error| error.code() == Some(Code::NoSuchMethod));
-        if answers.iter().filter_map(|answer| answer.settled()).any(says_so) {
-            return Ok(true);
-        }
-        match names.iter().zip(answers).find(|(_, answer)| answer.settled() != Some(Ok(false))) {
-            Some((name, _)) => {
-                bail!("the ledger `{name}` has not said how old it is; try again, or `disconnect` it")
-            }
-            None => Ok(false),
-        }
+    /// Whether a version before 0.6 has run the escrow, or any ledger that it has connected.
+    pub fn predates_keys(&self) -> bool {
+        self.escrow.read(|escrow| escrow.has_old_ledger)
     }
 }
 
-/// It can do nothing, so it is safe to give to ledgers. They watch it to learn that this escrow has been lost.
+/// It can do nothing. Versions before 0.6 gave it to ledgers, which watch it to learn that this escrow has been lost.
 #[object]
 pub struct Witness {}
 

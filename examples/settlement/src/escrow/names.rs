@@ -6,8 +6,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Leg, Posting, Record, Settlement, Teller, recall::Inquiry};
-use crate::Decision;
+use super::{Escrow, Label, Leg, Outcome, Posting, Settlement, Teller, book::Kept, earlier::Inquiry};
 
 /// The name of a ledger that is gone for good. None can be connected under it.
 pub(super) const GONE: &str = "";
@@ -26,21 +25,21 @@ impl Escrow {
         }
     }
 
-    pub(super) fn named_postings(&self, record: &Record) -> Vec<Posting> {
+    pub(super) fn named_postings(&self, legs: Vec<Posting>) -> Vec<Posting> {
         let name = |leg: Posting| Posting { ledger: self.named(leg.ledger), ..leg };
-        record.postings().into_iter().map(name).collect()
+        legs.into_iter().map(name).collect()
     }
 
     /// For the repeat of a settlement that was paid at ledgers with no name, as all of version 0.3 were.
     pub(super) fn ask_where_it_was_paid(
         &self,
         this: Ref<Self>,
-        record: &Record,
+        record: &Kept,
         Settlement { id, legs, .. }: &Settlement,
     ) -> Option<(Inquiry, Vec<Posting>)> {
-        let kept = self.named_postings(record);
+        let kept = self.named_postings(record.legs.clone());
         let has_number = kept.iter().any(|leg| matches!(leg.ledger, Label::Direct(_)));
-        if !has_number || record.decision() != Some(Decision::Commit) || kept.len() != legs.len() {
+        if !has_number || record.status.outcome != Outcome::Committed || kept.len() != legs.len() {
             return None;
         }
         let (mut given, mut ledgers) = (Vec::new(), Vec::new());
@@ -58,8 +57,8 @@ impl Escrow {
     }
 
     /// In any order.
-    pub(super) fn are_same(&self, this: Ref<Self>, record: &Record, given: &[Leg]) -> bool {
-        let kept = record.postings();
+    pub(super) fn are_same(&self, this: Ref<Self>, record: &Kept, given: &[Leg]) -> bool {
+        let kept = record.legs.clone();
         if kept.len() != given.len() {
             return false;
         }

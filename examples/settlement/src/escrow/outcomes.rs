@@ -2,9 +2,9 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Outcome, Status, book::Found};
+use super::{Escrow, Label, Outcome, Status, book::Kept};
 use crate::{
-    Cause, Cursor, Page, Pruned, SLICE_ROWS,
+    Cause, Cursor, Page, SLICE_ROWS,
     feed::{self, Row, Stamp},
 };
 
@@ -40,7 +40,7 @@ pub struct Decided {
     /// The name of another escrow that had committed it already.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled_by: Option<String>,
-    /// The legs that that one settled. Ledgers know them by its name, so among `legs` they would be put back twice.
+    /// The legs that that one settled. Among `legs` they would be counted twice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub settled_legs: Vec<Posting>,
     pub legs: Vec<Posting>,
@@ -50,6 +50,8 @@ pub struct Decided {
     /// Under a filter by a ledger's name, the legs whose ledger has only a number. They may be that ledger's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unplaced: Vec<Posting>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
 }
 
 /// A leg, as the escrow keeps it.
@@ -92,17 +94,16 @@ impl Escrow {
             start,
             limit.or(Some(SLICE_ROWS)),
             |number, (settlement, Stamp { 0: at, .. }), rows| {
-                let record = self.numbered(settlement).expect("a record is pruned with its outcome");
-                let mut legs = record.postings();
+                let Kept { status, submitted, mut legs, settled_by, reference, .. } =
+                    self.look_up(settlement).expect("a settlement outlasts its outcome's row");
                 let leg_count = legs.len() as u32;
                 room = room.saturating_sub(legs.len());
-                let settled_by = record.settled_by.clone();
                 let by_name = matches!(filter.ledger, Some(Label::Connected(_)));
                 let unplaced: Vec<_> =
                     legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
                 if filter.ledger.is_none() || !legs.is_empty() || !unplaced.is_empty() {
-                    let (submitted, Status { id, outcome, code, reason, .. }) = (record.at, record.status());
+                    let Status { id, outcome, code, reason, .. } = status;
                     let settled_legs =
                         if settled_by.is_some() { std::mem::take(&mut legs) } else { Vec::new() };
                     rows.push(Decided {
@@ -118,28 +119,12 @@ impl Escrow {
                         legs,
                         leg_count,
                         unplaced,
+                        reference,
                     });
                 }
                 room > 0
             },
         ))
-    }
-
-    pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
-        let (mut feed, mut outcomes) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.outcomes));
-        let pruned = feed.prune(&mut outcomes, through, |_, (number, _)| {
-            let record = self.numbered(number).expect("a record is pruned with its outcome");
-            let finished = record.is_finished();
-            let Status { id, outcome, applied, .. } = record.status();
-            ensure!(finished, "`{id}` cannot be pruned while it waits for a ledger, or has a leg in doubt");
-            if (outcome, applied) != Found::USUAL {
-                self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
-            }
-            self.records.remove(&number);
-            Ok(())
-        });
-        (self.feed, self.outcomes) = (feed, outcomes);
-        pruned
     }
 }
 

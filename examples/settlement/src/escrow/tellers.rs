@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Connected, Escrow, Leg, Reason};
-use crate::{Accounts, Cause, Mandate, Refusal};
+use super::{Escrow, Leg};
+use crate::{Accounts, Cause, Mandate};
 
 const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
 const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
@@ -41,13 +41,6 @@ impl Teller {
     }
 }
 
-/// Where a leg goes.
-pub(super) struct Route {
-    pub name: String,
-    pub ledger: Ref<Mandate>,
-    pub currency: Option<String>,
-}
-
 impl Escrow {
     pub(super) fn new_teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
         debit.check()?;
@@ -55,54 +48,18 @@ impl Escrow {
         Ok(Teller::create(this, ledger, Some(debit)))
     }
 
-    /// Finds each leg's ledger, and checks that the legs balance in each currency. The escrow's operator may name a
-    /// ledger by the reference that was connected, in place of a teller.
-    pub(super) fn route(&self, this: Ref<Self>, legs: &[Leg], is_operator: bool) -> Result<Vec<Route>> {
-        let mut routes = Vec::with_capacity(legs.len());
-        for (place, leg) in legs.iter().enumerate() {
-            let name = if leg.ledger.is_own() {
-                leg.ledger.read(|teller| teller.admit(this, leg))
-            } else if is_operator {
-                self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
-            } else {
-                Err(NO_TELLER.into())
-            };
-            let route = name.and_then(|name| self.route_to(name, leg));
-            routes.push(route.map_err(|error| match error.data::<Refusal>() {
-                Some(_) => Reason::of_leg(place, &error).into_refusal(),
-                None => format!("leg {place}: {error}").into(),
-            })?);
+    /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.
+    pub(super) fn ledger_of(&self, this: Ref<Self>, leg: &Leg, is_operator: bool) -> Result<String> {
+        if leg.ledger.is_own() {
+            leg.ledger.read(|teller| teller.admit(this, leg))
+        } else if is_operator {
+            self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
+        } else {
+            Err(NO_TELLER.into())
         }
-        let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
-        for (leg, Route { currency, .. }) in legs.iter().zip(&routes) {
-            match sums.iter_mut().find(|(other, _)| *other == currency) {
-                Some((_, sum)) => *sum += i128::from(leg.amount),
-                None => sums.push((currency, leg.amount.into())),
-            }
-        }
-        ensure!(
-            sums.iter().all(|(_, sum)| *sum == 0),
-            "the legs' amounts must add up to zero in each currency"
-        );
-        Ok(routes)
     }
 
     pub(super) fn name_of_mandate(&self, mandate: Ref<Mandate>) -> Option<String> {
         self.connected_as.get(&mandate.object()?)?.into_iter().next()
-    }
-
-    fn route_to(&self, name: String, leg: &Leg) -> Result<Route> {
-        let Connected { mandate, currency, incarnation: then, .. } = self.connected(&name)?;
-        // The mandate has broken. A refund for that could belie a payment in the history that was lost.
-        if then != incarnation() {
-            let message = format!(
-                "the escrow or the ledger was restored or lost, and `{name}` has not been connected again"
-            );
-            return Err(Cause::LedgerUnavailable.refusal(message));
-        }
-        if let Some(stated) = &leg.currency {
-            ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
-        }
-        Ok(Route { name, ledger: mandate, currency })
     }
 }

@@ -3,9 +3,14 @@
 use vatkeep_sdk::prelude::*;
 
 use super::Teller;
-use crate::{Cause, Decision, check_name, id::check_id};
+use crate::{
+    Cause, Decision, check_name,
+    id::check_id,
+    wire::{MAX_LEGS, MAX_REFERENCE_BYTES},
+};
 
-const MAX_LEGS: usize = 1000;
+/// They must fit in one row, and one message, with the rest of their settlement.
+const MAX_MEMO_BYTES: usize = 1_800_000;
 const MAX_NOTE_BYTES: usize = 4096;
 
 #[record]
@@ -25,6 +30,9 @@ pub struct Settlement {
     pub note: Option<Bytes>,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub wait_until: WaitUntil,
+    /// Shown in each of its lines.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
 }
 
 /// When `settle` answers.
@@ -75,7 +83,15 @@ impl Leg {
 
 impl Settlement {
     pub fn new(id: impl Into<String>, legs: Vec<Leg>) -> Self {
-        Self { id: id.into(), legs, timeout_ms: None, when: None, note: None, wait_until: WaitUntil::Applied }
+        Self {
+            id: id.into(),
+            legs,
+            timeout_ms: None,
+            when: None,
+            note: None,
+            wait_until: WaitUntil::Applied,
+            reference: None,
+        }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -88,8 +104,21 @@ impl Settlement {
         }
         let note_bytes = self.note.as_ref().map_or(0, |note| note.len());
         ensure!(note_bytes <= MAX_NOTE_BYTES, "a note is at most {MAX_NOTE_BYTES} bytes");
-        Ok(())
+        let memo_bytes: usize = self.legs.iter().flat_map(|leg| &leg.memo).map(|memo| memo.len()).sum();
+        ensure!(
+            memo_bytes <= MAX_MEMO_BYTES,
+            "a settlement's memos are at most {MAX_MEMO_BYTES} bytes in all"
+        );
+        check_reference(self.reference.as_deref())
     }
+}
+
+pub(super) fn check_reference(reference: Option<&str>) -> Result<()> {
+    ensure!(
+        reference.map_or(0, str::len) <= MAX_REFERENCE_BYTES,
+        "a reference is at most {MAX_REFERENCE_BYTES} bytes"
+    );
+    Ok(())
 }
 
 /// It never changes once it is not `Pending`.
@@ -118,7 +147,7 @@ pub struct Status {
     pub code: Option<Cause>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// The legs that wait for an operator.
+    /// The legs whose ledger has been lost, and has yet to confirm their end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub in_doubt: Vec<u32>,
     /// Only its outcome is left.

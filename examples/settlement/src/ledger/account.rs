@@ -3,8 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::once::decline;
-use crate::{Cause, Decision, is_default};
+use crate::{Cause, Decision, cause::Reason, is_default};
 
 #[record(compact)]
 pub(super) struct Account {
@@ -37,13 +36,13 @@ impl Account {
         Balance { account, balance: self.balance, held: self.held, incoming: self.incoming }
     }
 
-    pub fn reserve(&mut self, number: u64, amount: i64) -> Result<()> {
-        let overflow = || decline(Cause::Overflow, format!("the amount would overflow account {number}"));
+    pub fn reserve(&mut self, number: u64, amount: i64) -> Result<(), Reason> {
+        let overflow = || Reason::new(Cause::Overflow, format!("the amount would overflow account {number}"));
         if amount < 0 {
             let held = self.held.checked_sub(amount).ok_or_else(overflow)?;
             let lowest = self.balance.checked_sub(held).ok_or_else(overflow)?;
             if lowest < 0 && !self.unlimited {
-                return Err(decline(
+                return Err(Reason::new(
                     Cause::InsufficientFunds,
                     format!("insufficient funds in account {number}"),
                 ));

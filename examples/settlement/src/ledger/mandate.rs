@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hold, Ledger, Recalled, Request, once::decline};
-use crate::{Accounts, Cause, Decision, Drift, Page, check_name, is_default};
+use super::{Hold, Ledger, Recalled, Request};
+use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
@@ -49,11 +49,14 @@ pub(super) struct Grant {
     /// It is revoked only because a network file dropped it, so a later file may give it again.
     #[serde(default, skip_serializing_if = "is_default")]
     may_return: bool,
+    /// How often it has been revoked. A connection that showed an earlier reference stays out after a renewal.
+    #[serde(default, skip_serializing_if = "is_default")]
+    generation: u32,
 }
 
 /// Every leg changes these twice, so they are apart from the terms. A mandate has none until they first change.
 #[record(packed)]
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Sums {
     net: i128,
     held: i128,
@@ -62,11 +65,44 @@ pub(super) struct Sums {
 
 impl Grant {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, revoked: false, mandate: None, may_return: false }
+        Self { terms, revoked: false, mandate: None, may_return: false, generation: 0 }
+    }
+}
+
+impl Terms {
+    /// No other mandate may use up that account's IDs.
+    pub(super) fn check_debit(&self, name: &str, account: u64) -> Result<(), Reason> {
+        if self.debit.contains(account) {
+            return Ok(());
+        }
+        Err(Reason::new(Cause::NotAllowed, format!("the mandate `{name}` may not debit account {account}")))
     }
 }
 
 impl Sums {
+    /// Adds a hold of the mandate `name`.
+    pub fn reserve(&mut self, name: &str, terms: &Terms, account: u64, amount: i64) -> Result<(), Reason> {
+        let Terms { credit, limit, .. } = terms;
+        let furthest = if amount < 0 {
+            self.held -= i128::from(amount);
+            self.held - self.net
+        } else {
+            if credit.as_ref().is_some_and(|credit| !credit.contains(account)) {
+                let text = format!("the mandate `{name}` may not credit account {account}");
+                return Err(Reason::new(Cause::NotAllowed, text));
+            }
+            self.incoming += i128::from(amount);
+            self.net + self.incoming
+        };
+        if furthest > i128::from(*limit) {
+            return Err(Reason::new(
+                Cause::OverLimit,
+                format!("the mandate `{name}` would pass its limit of {limit}"),
+            ));
+        }
+        Ok(())
+    }
+
     pub fn end(&mut self, amount: i64, decision: Decision) {
         let amount = i128::from(amount);
         *(if amount < 0 { &mut self.held } else { &mut self.incoming }) -= amount.abs();
@@ -81,7 +117,7 @@ impl Ledger {
         self.mandates.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
     }
 
-    fn sums(&self, name: &str) -> Sums {
+    pub(super) fn sums(&self, name: &str) -> Sums {
         self.positions.get(name).unwrap_or_default()
     }
 
@@ -105,41 +141,18 @@ impl Ledger {
         })
     }
 
-    /// The terms of a mandate that is in force, and may debit the `payer`. No other may use up that account's IDs.
-    pub(super) fn terms_for(&self, name: &str, payer: Option<u64>) -> Result<Terms> {
-        let Grant { terms, revoked, .. } = self.grant(name)?;
-        if revoked {
-            return Err(Cause::NotAllowed.refusal(format!("the mandate `{name}` has been revoked")));
-        }
-        if let Some(account) = payer.filter(|&account| !terms.debit.contains(account)) {
-            return Err(
-                Cause::NotAllowed.refusal(format!("the mandate `{name}` may not debit account {account}"))
-            );
-        }
-        Ok(terms)
+    pub(super) fn terms_in_force(&self, name: &str, generation: Option<u32>) -> Result<Terms, Reason> {
+        let is_in_force =
+            |grant: &Grant| !grant.revoked && generation.is_none_or(|it| it == grant.generation);
+        let terms = self.mandates.get(name).filter(is_in_force).map(|grant| grant.terms);
+        terms.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
     }
 
-    /// The mandate's sums with one more hold.
-    pub(super) fn sums_with(&self, name: &str, terms: Terms, account: u64, amount: i64) -> Result<Sums> {
-        let (Terms { credit, limit, .. }, mut sums) = (terms, self.sums(name));
-        let within_limit = if amount < 0 {
-            sums.held -= i128::from(amount);
-            sums.held - sums.net <= i128::from(limit)
-        } else {
-            if credit.is_some_and(|credit| !credit.contains(account)) {
-                let message = format!("the mandate `{name}` may not credit account {account}");
-                return Err(decline(Cause::NotAllowed, message));
-            }
-            sums.incoming += i128::from(amount);
-            sums.net + sums.incoming <= i128::from(limit)
-        };
-        if !within_limit {
-            return Err(decline(
-                Cause::OverLimit,
-                format!("the mandate `{name}` would pass its limit of {limit}"),
-            ));
-        }
-        Ok(sums)
+    /// The name and generation of a mandate that an escrow shows.
+    pub(super) fn recognise(&self, this: Ref<Self>, mandate: Ref<Mandate>) -> Result<(String, u32)> {
+        let name = mandate.is_own().then(|| mandate.read(|it| it.name.clone().filter(|_| it.ledger == this)));
+        let name = name.flatten().ok_or("that is no mandate of this ledger")?;
+        self.grant(&name).map(|grant| (name, grant.generation))
     }
 
     pub(super) fn give_mandate(
@@ -174,6 +187,7 @@ impl Ledger {
         (grant.revoked, grant.may_return) = (true, may_return);
         if let Some(mandate) = grant.mandate.take() {
             mandate.revoke();
+            grant.generation += 1;
         }
         self.mandates.insert(name, &grant);
         Ok(self.show_mandate(name, grant))
@@ -209,6 +223,11 @@ pub struct Mandate {
 
 #[methods]
 impl Mandate {
+    /// As [`Ledger::address`].
+    pub fn address(&self) -> Result<String> {
+        self.check_current().map(|()| vatkeep_sdk::address())
+    }
+
     /// As [`Ledger::reserve`], within the mandate's terms.
     #[expect(clippy::too_many_arguments, reason = "as for `Ledger::reserve`")]
     pub fn reserve(
@@ -236,22 +255,6 @@ impl Mandate {
         self.ledger.update(|ledger| ledger.counts.receipts += 1);
     }
 
-    /// As [`Ledger::refund`], for an account that the mandate may debit.
-    pub fn refund(&self, id: String, account: u64) -> Result<()> {
-        self.ledger.update(|ledger| {
-            ledger.terms_for(self.name.as_deref().unwrap_or(OLD_TELLERS), Some(account))?;
-            ledger.refund(id.clone(), account)
-        })
-    }
-
-    /// As [`Ledger::remind`], for the accounts that the mandate may debit.
-    pub fn remind(&self, refunds: Vec<(String, u64)>) -> Result<bool> {
-        self.ledger.update(|ledger| {
-            let terms = ledger.terms_for(self.name.as_deref().unwrap_or(OLD_TELLERS), None)?;
-            Ok(ledger.take_refunds(refunds.iter().filter(|(_, account)| terms.debit.contains(*account))))
-        })
-    }
-
     /// As [`Ledger::greet`].
     pub fn greet(
         &self,
@@ -266,11 +269,6 @@ impl Mandate {
         self.ledger.update(|ledger| {
             ledger.greet(escrow.clone(), is_ready, has_met, is_vouched_for, witness, knows_as.clone())
         })
-    }
-
-    /// As [`Ledger::predates_keys`].
-    pub fn predates_keys(&self) -> bool {
-        self.ledger.read(Ledger::predates_keys)
     }
 
     /// As [`Ledger::recall`].

@@ -1,33 +1,34 @@
 //! The ledger vat.
 //!
-//! Every check is made when a hold is reserved, so ending one cannot fail. A hold ends once, and only on the word
-//! of its holder or of the ledger's operator: never by a timeout, and never because its escrow has vanished.
+//! A hold ends once, and only on its escrow's word: never by a timeout, and never because that escrow has vanished.
 //! Every change to a balance is one entry in the statement.
 
 mod account;
 mod closure;
-mod hold;
+mod door;
+mod earlier;
+mod forget;
+mod holds;
 mod keys;
 mod mandate;
-mod once;
 mod overdue;
 mod statement;
-mod upkeep;
+mod tries;
 
 use account::Account;
 pub use account::Balance;
-pub(crate) use closure::{found_no_room, is_closed};
-use hold::{Caller, Request, Reserved};
-pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
-use keys::{Claim, Key, KeyName};
+use door::{Connection, ConnectionNo};
+pub use door::{Door, DoorCalls, Welcome};
+use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Request, Reserved};
+pub use earlier::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
+pub use holds::OpenHold;
+use keys::KeyName;
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
-pub use once::{Earlier, Recalled, Trace};
-use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
 use overdue::Group;
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
-use upkeep::LedgerV1;
+use tries::TryName;
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -35,14 +36,15 @@ use crate::{
     feed::Feed,
     id::{Id, check_id},
     is_default,
+    retention::Retention,
 };
 
-vat!(Ledger, Mandate, Hold, LedgerReader);
+vat!(Ledger, Mandate, Hold, LedgerReader, Door);
 
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
-/// The row of `deployed` that every version from 0.6 on writes.
-const KEEPS_KEYS: u8 = 1;
+/// What rows have in place of an escrow's name. Names are numbered from 1 as they come, and never forgotten.
+type EscrowNo = u32;
 
 /// The root, for the ledger's operator. Escrows need only a [`Mandate`], and back offices a [`LedgerReader`].
 #[object(version = 2, from = LedgerV1, compact)]
@@ -50,6 +52,7 @@ const KEEPS_KEYS: u8 = 1;
 pub struct Ledger {
     accounts: Map<u64, Account>,
     statement: Map<u64, Change>,
+    /// Those of escrows before version 0.6.
     holds: Map<u64, Reserved>,
     resolutions: Map<u64, HoldResolution>,
     /// How many holds are open in each group but the newest.
@@ -58,11 +61,20 @@ pub struct Ledger {
     positions: Map<String, Sums>,
     /// The IDs that each account has paid, has on hold, or has had refunded.
     #[map(name = "keys")]
-    keys: Map<KeyName, Key>,
-    /// If it ran before it kept keys, one row: how many entries it had pruned by then.
-    #[map(name = "pruned_unkeyed")]
-    pruned_unkeyed: Map<u8, u64>,
-    marks: Map<MarkKey, once::Marks>,
+    keys: Map<KeyName, Bytes>,
+    /// By an escrow's address, and its name for this ledger.
+    #[map(name = "connections")]
+    connections: Map<(String, String), Connection>,
+    #[map(name = "connection_names")]
+    connection_names: Map<ConnectionNo, (String, String)>,
+    #[map(name = "held")]
+    held: Map<TryName, Bytes>,
+    #[map(name = "ended")]
+    ended: Map<TryName, Bytes>,
+    /// The latest try of each connection whose end has been deleted.
+    #[map(name = "forgotten")]
+    forgotten: Map<ConnectionNo, u64>,
+    marks: Map<MarkKey, Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
     unnamed_terms: Map<u64, (u64, i64)>,
@@ -73,22 +85,9 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
-    /// What each escrow has connected it as, or nothing if the escrow did not say.
+    /// What each escrow of version 0.5 has connected it as.
     #[map(name = "aliases")]
     aliases: Map<(EscrowNo, String), ()>,
-    /// The history in which each of those last greeted it.
-    #[map(name = "greeted_in")]
-    greeted_in: Map<(EscrowNo, String), u64>,
-    /// The histories in which it lost an escrow while it was closed, as it does when a restore ends its incarnation.
-    #[map(name = "cut_off_in")]
-    cut_off_in: Map<u64, ()>,
-    /// The escrows that bar `reopen`, each with the history in which it does.
-    unready: Map<EscrowNo, u64>,
-    /// The histories in which its operator has called `reopen`.
-    reopened_in: Map<u64, ()>,
-    /// When it began to keep what earlier versions did not.
-    #[map(name = "deployed")]
-    deployed: Map<u8, Time>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -105,6 +104,19 @@ pub struct Ledger {
     /// The holds after this one may need a mark or an alarm.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unreviewed: Option<u64>,
+    /// Version 0.6 or later has run it.
+    #[serde(default)]
+    keeps_keys: bool,
+    #[serde(default)]
+    connected: ConnectionNo,
+    /// If an earlier version has run it: how many entries that had pruned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unkeyed: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    retention: Retention,
+    /// The connections up to this one have nothing more to forget in the present pass.
+    #[serde(default, skip_serializing_if = "is_default")]
+    swept: ConnectionNo,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -137,17 +149,23 @@ pub struct Summary {
 impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
-    /// Only a follower or the upkeep can be open, and they end before any escrow has connected again and sent `legs`.
-    /// Neither reads a mandate.
-    const DESPITE_OPEN_CALLS: &[&str] =
-        &["Ledger.maps.holds", "Ledger.maps.statement", "Ledger.maps.mandates"];
-    const DROPPED: &[&str] = &["Ledger.maps.greeters", "Ledger.maps.strangers", "Ledger.maps.renamed"];
+    /// Every call of an earlier version is taken over.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Ledger"];
+    const DROPPED: &[&str] = &[
+        "Ledger.maps.greeters",
+        "Ledger.maps.strangers",
+        "Ledger.maps.renamed",
+        "Ledger.maps.unready",
+        "Ledger.maps.reopened_in",
+        "Ledger.maps.deployed",
+    ];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
+    /// It starts closed wherever it may be taking the place of one that was lost.
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let currency: Option<String> = args.take("currency")?;
         currency.as_deref().map_or(Ok(()), |currency| check_name(currency, "a currency's"))?;
-        args.finish().map(|()| Self::create(currency))
+        args.finish().map(|()| Self::open_in(currency, Self::first_open_in()))
     }
 
     fn upgrade(this: Ref<Self>, mut args: Args) -> Result<()> {
@@ -167,14 +185,23 @@ impl Vat for Ledger {
 
 #[methods]
 impl Ledger {
-    /// It starts closed wherever it may be taking the place of one that was lost.
+    /// For a vat that has a ledger inside it, which takes no other's place.
     pub fn create(currency: Option<String>) -> Ref<Self> {
-        let counts = Counts { salt: random() | 1, open_in: Self::first_open_in(), ..Counts::default() };
-        let ledger = Self { counts, currency, ..Self::default() };
+        Self::open_in(currency, incarnation())
+    }
+
+    fn open_in(currency: Option<String>, open_in: u64) -> Ref<Self> {
+        let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
+        let ledger = Self { counts, currency, keeps_keys: true, ..Self::default() };
         ledger.set_closure_alarm();
         let this = Ref::new(ledger);
-        this.update(|ledger| ledger.deployed.insert(&KEEPS_KEYS, &now()));
+        Door::grant(this);
         this
+    }
+
+    /// Where an escrow that is given this reference finds the ledger, through every restore.
+    pub fn address(&self) -> String {
+        vatkeep_sdk::address()
     }
 
     /// Returns how many of the accounts were new.
@@ -225,13 +252,15 @@ impl Ledger {
         let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
         let pruned = feed.prune(&mut statement, &through, |number, change| {
             self.keep_terms(number, &change);
-            if let (Some(id), ..0) = (&change.id, change.amount) {
-                self.keep_key(change.escrow, id, change.account);
-            }
             Ok(())
         });
         (self.feed, self.statement) = (feed, statement);
-        pruned
+        pruned.map(|pruned| Pruned { done: self.forget_slice() && pruned.done, ..pruned })
+    }
+
+    /// Sets how long after a try's end `prune` keeps its terms, and its ID if that is dated.
+    pub fn keep_for(&mut self, ms: u64) {
+        self.retention.keep_ms = Some(ms);
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
@@ -276,13 +305,12 @@ impl Ledger {
         self.list_mandates(after.as_ref(), limit)
     }
 
-    /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
-    /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
-    /// if it was connected to one that it `knows_as` this before, or may have forgotten that.
+    /// For an escrow of version 0.5. Notes its name, and returns the ledger's currency. It `has_met` the ledger if it was
+    /// connected to one that it `knows_as` this before, or may have forgotten that.
     pub fn greet(
         &mut self,
         escrow: String,
-        is_ready: Option<bool>,
+        _is_ready: Option<bool>,
         has_met: Option<bool>,
         _is_vouched_for: Option<bool>,
         _witness: Option<Ref>,
@@ -290,28 +318,26 @@ impl Ledger {
     ) -> Result<Option<String>> {
         let alias = knows_as.ok_or("the escrow is older than version 0.5; upgrade it")?;
         check_name(&alias, "a ledger's")?;
-        if has_met == Some(true) && !self.was_connected(&escrow, &alias) {
-            self.close_if_new();
-        }
-        let number = self.meet_escrow(&escrow)?;
-        let connection = (number, alias);
+        let connection = (self.meet_escrow(&escrow)?, alias);
+        ensure!(
+            has_met != Some(true) || self.predates_keys() || self.aliases.contains(&connection),
+            "this ledger may be taking a lost one's place; upgrade the escrow"
+        );
         self.aliases.insert(&connection, &());
-        self.greeted_in.insert(&connection, &incarnation());
-        self.note_readiness(number, is_ready == Some(true));
         Ok(self.currency.clone())
     }
 
     /// Whether a version before 0.6 has run it.
-    pub fn predates_keys(&self) -> bool {
-        self.pruned_unkeyed.contains(&0)
+    fn predates_keys(&self) -> bool {
+        self.unkeyed.is_some()
     }
 
     /// Version 0.5 put some reserves off by sending itself this. One that an upgrade finds would take no key.
     pub async fn reserve_after_roll_call(_this: Ref<Self>, _reserve: Option<Any>) -> Result<()> {
-        Err(closure::for_now("the ledger was upgraded meanwhile".to_owned()))
+        Err(earlier::for_now("the ledger was upgraded meanwhile".to_owned()))
     }
 
-    /// The legs that it holds or has applied under an escrow's ID. `terms` are the accounts and amounts that the
+    /// The legs that it holds or has applied under the ID of an escrow before version 0.6. `terms` are the accounts and amounts that the
     /// caller expects, and no others are shown.
     pub fn recall(
         &self,
@@ -323,12 +349,10 @@ impl Ledger {
         check_id(&id)?;
         let id = Id::of(&id);
         let legs = self.traces(&escrow, &id, &terms)?;
-        let payer = terms.iter().find(|(_, amount)| *amount < 0);
-        let owner = payer.and_then(|&(account, _)| self.escrow_name(self.owner(&id, account)?));
-        Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open(), owner })
+        Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open() })
     }
 
-    /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
+    /// For an escrow of version 0.5. Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
     /// the caller's: when its reference breaks, the caller's holds are listed as in doubt. `escrow` is the caller's
     /// lasting name. The timeout only sets an alarm. `legs` is how many the settlement has, by which a
     /// statement shows after a restore that others are missing.
@@ -357,46 +381,34 @@ impl Ledger {
         )
     }
 
-    /// Uses up an ID of an account's, for a settlement whose reserve made no hold here. It is refused if the account has
-    /// paid the ID or has it on hold. It may be repeated.
-    pub fn refund(&mut self, id: String, account: u64) -> Result<()> {
-        check_id(&id)?;
-        self.refund_key(&Id::of(&id), account)
-    }
-
-    /// Uses up these IDs of these accounts again, if it is closed, and returns whether it is.
-    pub fn remind(&mut self, refunds: Vec<(String, u64)>) -> bool {
-        self.take_refunds(refunds.iter())
-    }
-
-    /// The escrow has seen every leg of the settlement committed.
+    /// An escrow of version 0.5 has seen every leg of the settlement committed.
     pub fn receipt(&mut self, _id: String, _leg: u32, _note: Option<Bytes>) {
         self.counts.receipts += 1;
     }
 
-    pub fn holds(&self, after: Option<u64>, limit: Option<usize>) -> Page<OpenHold, u64> {
+    pub fn holds(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<OpenHold, Cursor>> {
+        self.list_holds(after, limit)
+    }
+
+    /// The holds that a lost escrow made before version 0.6. Each stays frozen until it is resolved.
+    pub fn in_doubt(&self, after: Option<u64>, limit: Option<usize>) -> Page<OpenHold, u64> {
         Page::of(self.holds.iter_after(after.as_ref()), limit, |&number, hold| {
-            Some(self.show_hold(number, hold))
+            Some(self.show_hold(number, hold)).filter(|hold| hold.escrow_lost)
         })
     }
 
-    /// The holds whose escrow has been lost. Each stays frozen until it is resolved.
-    pub fn in_doubt(&self, after: Option<u64>, limit: Option<usize>) -> Page<OpenHold, u64> {
-        let mut page = self.holds(after, limit);
-        page.rows.retain(|hold| hold.escrow_lost);
-        page
-    }
-
-    /// Ends a hold by hand. Find out first what became of the settlement's other legs.
+    /// Ends a hold from before version 0.6 by hand. Find out first what became of the settlement's other legs.
     pub fn resolve(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
         check_note(&note)?;
         let Some(open) = self.holds.get(&hold) else {
-            return self.resolved(hold, decision)?.ok_or_else(|| format!("hold {hold} is not open").into());
+            return self.resolved(hold, decision)?.ok_or_else(|| {
+                format!("hold {hold} is not open, or is one that only its escrow can end").into()
+            });
         };
         if decision == Decision::Commit {
             self.check_not_repeated(open.name(), (open.account, open.amount))?;
         }
-        self.end_hold(hold, decision.into());
+        self.end_hold(hold, decision);
         let Reserved { id, leg, account, amount, .. } = open;
         let resolution =
             HoldResolution { hold, id: id.into(), leg, account, amount, decision, note, at: now() };
@@ -406,56 +418,6 @@ impl Ledger {
 
     pub fn resolutions(&self, after: Option<u64>, limit: Option<usize>) -> Page<HoldResolution, u64> {
         Page::of(self.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
-    }
-
-    /// Applies a committed leg that this ledger lost with a disk, unless it has it, and returns its statement number.
-    /// A leg that is new is added to the position of `mandate`. `legs` is as in `reserve`.
-    #[expect(clippy::too_many_arguments, reason = "operators type them in this order")]
-    pub fn adjust(
-        &mut self,
-        id: String,
-        leg: u32,
-        account: u64,
-        amount: i64,
-        note: String,
-        escrow: Option<String>,
-        mandate: Option<String>,
-        legs: Option<u32>,
-    ) -> Result<u64> {
-        check_id(&id)?;
-        check_note(&note)?;
-        let id = Id::of(&id);
-        if let Some(entry) = self.applied(escrow.as_deref(), &id, leg, (account, amount))? {
-            return Ok(entry);
-        }
-        if let Some(mandate) = mandate {
-            self.shift_net(&mandate, amount)?;
-        }
-        let escrow = escrow.map_or(Ok(UNNAMED), |name| self.meet_escrow(&name))?;
-        let mut funds = self.account(account)?;
-        funds.reserve(account, amount)?;
-        let balance = funds.end(amount, Decision::Commit);
-        self.accounts.insert(&account, &funds);
-        self.mark(LegName { escrow, id: &id, leg }, None, Some(self.feed.last().cast_signed() + 1));
-        if amount < 0 {
-            self.note_paid(escrow, &id, account);
-        }
-        let (id, leg, note) = (Some(id), Some(leg), Some(note));
-        Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, legs, ..Change::default() }))
-    }
-
-    /// Takes reserves again after a restore. Call it once every lost leg has been put back, since money that
-    /// one of them spent could until then be spent again.
-    pub fn reopen(&mut self) -> Result<()> {
-        self.check_escrows_are_ready().map(|()| self.force_reopen())
-    }
-
-    /// As `reopen`, without the word of its escrows. It forgets the connections that have not been made again.
-    pub fn force_reopen(&mut self) {
-        self.forget_lapsed_connections();
-        self.counts.open_in = incarnation();
-        self.reopened_in.insert(&incarnation(), &());
-        self.set_closure_alarm();
     }
 
     /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.
@@ -472,9 +434,6 @@ impl Ledger {
         if let Some(Caller { number, .. }) = self.escrows.remove(&witness) {
             self.lost_escrows.insert(&number, &now());
             self.wary = true;
-            if !self.is_open() {
-                self.cut_off_in.insert(&incarnation(), &());
-            }
             warn!("an escrow was lost ({error}); `in_doubt` lists any holds that it left");
             if self.unreviewed.replace(0).is_none()
                 && let Err(refusal) = self.begin_upkeep(this)

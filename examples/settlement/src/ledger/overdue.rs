@@ -10,7 +10,7 @@ use super::{Ledger, Reserved};
 const OVERDUE: Alarm = Alarm::new(
     "overdue_hold",
     "Money is on hold past its time, or its escrow was lost. The ledger's `holds` lists it. Bring back the escrow \
-     or its link; `resolve` a hold only once you know what became of the other legs.",
+     or its link.",
 );
 
 /// How long after its timeout a decision may take to arrive.
@@ -56,7 +56,11 @@ impl Ledger {
         if self.wary && self.lost_escrows.contains(&hold.witness) {
             OVERDUE.clear(format_args!("{number}, of a lost escrow"));
         }
-        let Some(first) = hold.group else { return };
+        self.leave_group(hold.group);
+    }
+
+    pub(super) fn leave_group(&mut self, group: Option<u64>) {
+        let Some(first) = group else { return };
         let leave = |open: &mut u64| {
             *open -= 1;
             *open == 0

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Balance, EscrowNo, Ledger, Summary};
+use super::{Balance, ConnectionNo, EscrowNo, Ledger, Summary};
 use crate::{
-    Cursor, Page, SLICE_ROWS,
+    Cursor, Page, SLICE_ROWS, Side,
     feed::{self, Row, Stamp},
     id::Id,
     is_default,
 };
 
-/// A leg's is usually under 50 bytes, few enough for the kernel to keep without an allocation.
 #[record(compact)]
 #[derive(Default)]
 pub(super) struct Change {
@@ -30,6 +29,13 @@ pub(super) struct Change {
     pub note: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub legs: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub connection: ConnectionNo,
+    /// The payee of a debit, or the payer of a credit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other: Option<Side>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
 }
 
 impl Row for Change {
@@ -49,12 +55,45 @@ impl Ledger {
         limit: Option<usize>,
     ) -> Result<Page<Entry, Cursor>> {
         let (start, mut names) = (self.feed.start(&self.statement, after)?, BTreeMap::new());
+        let mut own_names = BTreeMap::new();
         Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
-            let Change { account, amount, balance, id, leg, legs, note, escrow, at: Stamp { 0: at, .. } } =
-                change;
-            let (at, id) = (Some(at).filter(|at| at.0 > 0), id.map(String::from));
+            let Change {
+                account,
+                amount,
+                balance,
+                id,
+                leg,
+                legs,
+                note,
+                escrow,
+                at,
+                connection,
+                other,
+                reference,
+            } = change;
+            let (at, id) = (Some(at.0).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
-            rows.push(Entry { number, at, account, amount, balance, id, leg, legs, escrow, note });
+            let own = (connection > 0).then(|| {
+                let ledger =
+                    own_names.entry(connection).or_insert_with(|| self.connection_name(connection).1);
+                Side { ledger: ledger.clone(), account }
+            });
+            let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
+            rows.push(Entry {
+                number,
+                at,
+                account,
+                amount,
+                balance,
+                id,
+                leg,
+                legs,
+                escrow,
+                note,
+                payer,
+                payee,
+                reference,
+            });
             true
         }))
     }
@@ -81,9 +120,16 @@ pub struct Entry {
     /// The name of the escrow whose ID that is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub escrow: Option<String>,
-    /// The operator's reason for an adjustment.
+    /// The operator's reason for an adjustment, before version 0.6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
+    /// One of these two is the line's own account. The other is left out if the settlement has several in this currency.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payer: Option<Side>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payee: Option<Side>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
 }
 
 /// The part of a ledger that a back office needs. It can only read.

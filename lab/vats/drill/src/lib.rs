@@ -14,13 +14,14 @@ use vatkeep_holds::{LegHold, Party};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
     Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness,
-    escrow::{Closer, Lookout},
+    escrow::{Closer, Courier, Lookout},
+    ledger::Door,
 };
 
 #[rustfmt::skip]
 vat!(
     Program, Origin, Station, Account, Step, Token, Party, LegHold,
-    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader
+    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader, Courier, Door
 );
 export!(run);
 
@@ -100,7 +101,6 @@ impl Vat for Program {
             }
             "ledger" => {
                 let ledger = Ledger::create(None);
-                ledger.update(Ledger::reopen)?;
                 (Station::create(ledger).cast(), ledger.cast())
             }
             _ => bail!("the role is `escrow` or `ledger`"),

@@ -2,7 +2,7 @@
 //!
 //! An error that says `identity:` means that one object was seen as two.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{Eventual, prelude::*};
 use vatkeep_settlement::{Escrow, Settlement, Status};
 
 use crate::{
@@ -58,7 +58,7 @@ fn take_payload(settlement: &mut Settlement, leg: usize) -> Option<Bytes> {
 }
 
 #[tails]
-async fn settle(this: Ref<Origin>, settlement: Settlement) -> Result<Status> {
+async fn settle(this: Ref<Origin>, settlement: Settlement) -> Result<Eventual<Status>> {
     Escrow::settle(this.read(|origin| origin.escrow), settlement).await
 }
 
@@ -81,7 +81,7 @@ impl Origin {
         mut settlement: Settlement,
         first: Ref<Station>,
         depth: u32,
-    ) -> Result<Status> {
+    ) -> Result<Eventual<Status>> {
         if depth > 0 {
             let mut step = admitted(first.step(depth - 1, take_payload(&mut settlement, 0)))?;
             for _ in 1..depth {
@@ -100,13 +100,17 @@ impl Origin {
         mut settlement: Settlement,
         first: Ref<Station>,
         release: Time,
-    ) -> Result<Status> {
+    ) -> Result<Eventual<Status>> {
         let gate = first.promise(0, release, true, take_payload(&mut settlement, 0));
         settlement.when = Some(admitted(gate)?.cast());
         settle(this, settlement).await
     }
 
-    pub async fn throw(this: Ref<Self>, mut settlement: Settlement, second: Ref<Station>) -> Result<Status> {
+    pub async fn throw(
+        this: Ref<Self>,
+        mut settlement: Settlement,
+        second: Ref<Station>,
+    ) -> Result<Eventual<Status>> {
         let payload = take_payload(&mut settlement, 1);
         admitted(second.expect_throw(&settlement.id, this, payload))?;
         settlement.legs[1].ledger = second.cast();
@@ -118,7 +122,7 @@ impl Origin {
         mut settlement: Settlement,
         first: Ref<Station>,
         second: Ref<Station>,
-    ) -> Result<Status> {
+    ) -> Result<Eventual<Status>> {
         let number = settlement.legs[0].account;
         let account = first.account(number, take_payload(&mut settlement, 0)).await?;
         let payload = take_payload(&mut settlement, 1);

@@ -137,21 +137,7 @@ impl Station {
     ) -> Result<()> {
         self.ledger.update(|ledger| {
             let (id, name) = (id.clone(), escrow.clone());
-            ledger.reserve(
-                self.ledger,
-                id,
-                leg,
-                account,
-                amount,
-                witness,
-                None,
-                name,
-                None,
-                timeout_ms,
-                legs,
-            )?;
-            let (note, name) = ("to be rolled back".into(), escrow.clone());
-            ledger.adjust("thrown".into(), leg, account, amount, note, name, None, None)
+            ledger.reserve(self.ledger, id, leg, account, amount, witness, None, name, None, timeout_ms, legs)
         })?;
         // Backpressure may have shed the call that named it.
         if let Some(origin) = self.throws.get(&id) {

@@ -3,12 +3,12 @@
 //! That is two bits, kept beside its neighbours', so that its record is written once. They only add to what the record
 //! says, and every other turn is written there.
 
-use super::Escrow;
+use crate::Escrow;
 
 const SETTLEMENTS_PER_ROW: u64 = 32;
 
 #[derive(Clone, Copy)]
-pub(super) enum Progress {
+pub(in crate::escrow) enum Progress {
     Committed = 1,
     Closed = 2,
 }
@@ -18,14 +18,9 @@ fn place(number: u64, progress: Progress) -> (u64, u64) {
 }
 
 impl Escrow {
-    pub(super) fn advance(&mut self, number: u64, progress: Progress) {
-        let (row, bit) = place(number, progress);
-        self.progress.insert(&row, &(self.progress.get(&row).unwrap_or(0) | bit));
-    }
-
     /// Tells whether a settlement has been committed, and whether closed. It reads a row once for each run of
     /// neighbours, since a long listing runs on another thread, and waits for the kernel's at each look-up.
-    pub(super) fn progress(&self) -> impl FnMut(u64) -> [bool; 2] {
+    pub(in crate::escrow) fn progress(&self) -> impl FnMut(u64) -> [bool; 2] {
         let mut last = None;
         move |number| {
             let row = number / SETTLEMENTS_PER_ROW;

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Posting};
-use crate::{Mandate, MandateCalls, Recalled, Trace, ledger::Earlier};
+use crate::{Escrow, Label, Mandate, MandateCalls, Posting, Recalled, Trace, ledger::Earlier};
 
 #[record]
-pub(super) struct Inquiry {
+pub(in crate::escrow) struct Inquiry {
     /// One for each ledger that was asked.
     pub answers: Vec<Promise<Recalled>>,
     /// The place among those of each leg's ledger, if that could be asked.
@@ -19,20 +18,14 @@ pub(super) struct Inquiry {
 }
 
 #[derive(Default)]
-pub(super) struct Findings {
+pub(in crate::escrow) struct Findings {
     /// For each leg, the place under which its ledger has it.
     pub places: Vec<Option<u32>>,
-    /// How many of those are applied, and how many on hold.
+    /// How many of those are applied.
     pub applied: usize,
-    pub held: usize,
     /// Some were matched only by their ledger, since their entries are pruned.
     pub pruned: bool,
-    /// Some could be another escrow's.
-    pub unnamed: bool,
-    /// Some state how many there are.
-    pub is_counted: bool,
-    /// A ledger has a leg of the ID that is none of these.
-    pub has_others: bool,
+    /// A ledger has applied a leg of the ID that is none of these.
     pub has_paid_others: bool,
     /// Some leg's ledger has answered, and does not have it.
     pub lacks_some: bool,
@@ -58,7 +51,7 @@ impl Findings {
 }
 
 impl Escrow {
-    pub(super) fn ask_ledgers(
+    pub(in crate::escrow) fn ask_ledgers(
         &self,
         id: &str,
         legs: &[Posting],
@@ -103,15 +96,6 @@ impl Inquiry {
     /// Those of the legs' own ledgers, which come first.
     pub fn own_answers(&self) -> &[Promise<Recalled>] {
         &self.answers[..self.sources.iter().flatten().max().map_or(0, |last| last + 1)]
-    }
-
-    /// The escrows that have the paying accounts' keys.
-    pub fn owners(&self) -> impl Iterator<Item = String> {
-        self.answers.iter().filter_map(|answer| answer.settled()?.ok()?.owner)
-    }
-
-    pub fn first_leg_at(&self, source: usize) -> usize {
-        self.sources.iter().position(|it| *it == Some(source)).expect("it is among the legs' own")
     }
 
     pub fn findings(&self, legs: &[Posting]) -> Findings {
@@ -166,7 +150,6 @@ impl Inquiry {
             found.note(trace);
         }
         for other in unmatched.into_values().flatten() {
-            found.has_others = true;
             found.has_paid_others |= !matches!(other.earlier, Earlier::Held(_));
         }
         found
@@ -202,11 +185,8 @@ impl Findings {
 
     fn note(&mut self, trace: Option<Trace>) {
         self.places.push(trace.map(|trace| trace.leg));
-        self.unnamed |= trace.is_some_and(|trace| !trace.named);
-        self.is_counted |= trace.is_some_and(|trace| trace.legs.is_some());
         match trace.map(|trace| trace.earlier) {
-            None => {}
-            Some(Earlier::Held(_)) => self.held += 1,
+            None | Some(Earlier::Held(_)) => {}
             Some(earlier) => {
                 self.applied += 1;
                 self.pruned |= matches!(earlier, Earlier::Pruned(_));

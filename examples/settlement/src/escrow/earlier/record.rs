@@ -1,34 +1,30 @@
-//! The escrow's records.
-//!
-//! Settlements are numbered as they come, and their records are kept in that order. Only the way from an ID to its
-//! number is under a random key. It is kept for ever once the settlement has an outcome.
+//! Their records, which their own calls go on reading and writing.
 
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
-use super::{
-    Doubt, Escrow, Label, Outcome, Posting, Reason, Run, Settlement, Status, progress::Progress,
-    tellers::Route, when::fingerprint,
-};
+use super::Run;
 use crate::{
-    Cause, Decision, HoldCalls,
+    Cause, Decision, Doubt, Escrow, HoldCalls, Label, Outcome, Posting, Status,
+    cause::Reason,
+    escrow::book::Kept,
     id::{Id, IdKey},
 };
 
 const MAX_REASON_BYTES: usize = 256;
 
-pub(super) const IN_DOUBT: Alarm = Alarm::new(
+pub(in crate::escrow) const IN_DOUBT: Alarm = Alarm::new(
     "leg_in_doubt",
-    "A ledger never confirmed a leg of a settlement. The escrow's `in_doubt` lists it. Put it right at its ledger, \
-     and then `resolve` it at the escrow.",
+    "A ledger never confirmed a leg of a settlement from before 0.6. The escrow's `in_doubt` lists it. Check its \
+     ledger's statement, and then `resolve` it at the escrow.",
 );
 
 /// The number of a settlement whose record is still where version 0.3 put it.
-pub(super) const EARLIER: u64 = 0;
+pub(in crate::escrow) const EARLIER: u64 = 0;
 
 /// It is not rewritten on the usual way, so read it [`Record::with_progress`].
 #[record(compact)]
 #[derive(Clone)]
-pub(super) struct Record {
+pub(in crate::escrow) struct Record {
     id: Id,
     /// When it was submitted, unless that was to version 0.3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -52,9 +48,6 @@ pub(super) struct Record {
     /// The fingerprint of its condition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when: Option<u64>,
-    /// The escrow that had committed it already.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub settled_by: Option<String>,
     /// This try moves nothing, and says nothing of its ID. It is forgotten once no leg is in doubt.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub is_dropped: bool,
@@ -64,7 +57,7 @@ pub(super) struct Record {
 
 /// A record in the form that calls of version 0.3 read and write.
 #[record]
-pub(super) struct EarlierRecord {
+pub(in crate::escrow) struct EarlierRecord {
     legs: Bytes,
     outcome: Outcome,
     closed: bool,
@@ -92,7 +85,6 @@ impl EarlierRecord {
             in_doubt,
             unconfirmed,
             when: None,
-            settled_by: None,
             is_dropped: false,
             code: None,
         }
@@ -133,21 +125,12 @@ impl Record {
             .collect()
     }
 
-    /// Only code before version 0.6 settled with a ledger that it had not connected.
-    pub fn has_unconnected_ledger(&self) -> bool {
-        self.postings().iter().any(|leg| matches!(leg.ledger, Label::Direct(_)))
-    }
-
     /// Puts each leg at the place that it had when it was paid, by which its ledger knows it.
     pub fn reorder(&mut self, places: &[u32]) {
         let mut legs: Vec<_> = places.iter().zip(self.postings()).collect();
         legs.sort_unstable_by_key(|(place, _)| **place);
         let legs: Vec<_> = legs.iter().map(|(_, leg)| (&leg.ledger, leg.account, leg.amount)).collect();
         self.legs = cbor::encode(&legs).body.into();
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.legs.len()
     }
 
     pub fn decision(&self) -> Option<Decision> {
@@ -180,19 +163,8 @@ fn shorten(text: &str) -> String {
     text[..text.floor_char_boundary(MAX_REASON_BYTES)].to_owned()
 }
 
-/// What is left of an ID that has been used.
-pub(super) enum Found {
-    Kept(u64, Record),
-    Pruned(Status),
-}
-
-impl Found {
-    /// The outcome of a pruned settlement, and whether it was applied, unless the escrow has noted otherwise.
-    pub const USUAL: (Outcome, bool) = (Outcome::Committed, true);
-}
-
 /// What the ledgers' answers allow.
-pub(super) enum Verdict {
+pub(in crate::escrow) enum Verdict {
     Commit,
     Refund(Reason),
     /// It cannot commit, but its ID may have been paid.
@@ -202,52 +174,37 @@ pub(super) enum Verdict {
 const KEPT: &str = "a settlement is kept until it has finished";
 
 impl Escrow {
-    fn earlier(&self, id: &str) -> Option<Record> {
+    pub(in crate::escrow) fn earlier(&self, id: &str) -> Option<Record> {
         let record = self.has_earlier.then(|| self.settlements.get(id))??;
         Some(record.under(id))
     }
 
-    pub(super) fn numbered(&self, number: u64) -> Option<Record> {
+    pub(in crate::escrow) fn numbered(&self, number: u64) -> Option<Record> {
         self.records.get(&number).map(|record| record.with_progress(self.progress()(number)))
     }
 
-    pub(super) fn key(&self, id: &str) -> IdKey {
+    pub(in crate::escrow) fn key(&self, id: &str) -> IdKey {
         Id::of(id).key(self.counts.salt)
     }
 
-    pub(super) fn find(&self, id: &str) -> Option<Found> {
-        self.find_by(id, &self.key(id))
+    pub(super) fn find_record(&self, id: &str) -> Option<(u64, Record)> {
+        self.earlier(id).map(|record| (EARLIER, record)).or_else(|| {
+            let number = self.numbers.get(&self.key(id))?;
+            Some((number, self.numbered(number)?))
+        })
     }
 
-    pub(super) fn find_by(&self, id: &str, key: &IdKey) -> Option<Found> {
-        if let Some(record) = self.earlier(id) {
-            return Some(Found::Kept(EARLIER, record));
-        }
-        let number = self.numbers.get(key)?;
-        if let Some(record) = self.numbered(number) {
-            return Some(Found::Kept(number, record));
-        }
-        let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
-            (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
-        });
-        Some(Found::Pruned(Status::pruned(id.to_owned(), outcome, applied)))
+    pub(in crate::escrow) fn show_record(&self, number: u64, record: Record) -> Kept {
+        let (submitted, legs, when, is_finished) =
+            (record.at, record.postings(), record.when, record.is_finished());
+        let mut status = record.status();
+        // A call that has yet to be taken over has left no note of its history.
+        let history = || self.waiting.get(&number).map_or(self.counts.born, |it| it.history);
+        status.funded = status.funded && history() == incarnation();
+        Kept { number, status, submitted, legs, when, settled_by: None, reference: None, is_finished }
     }
 
-    pub(super) fn show(&self, number: u64, record: Record) -> Status {
-        let is_waiting = record.funded && record.outcome == Outcome::Pending;
-        let is_trusted = is_waiting && self.trusts_holds(number) && !self.has_former_ledger(number, &record);
-        let status = record.status();
-        Status { funded: status.funded && is_trusted, ..status }
-    }
-
-    pub(super) fn status_of(&self, found: Found) -> Status {
-        match found {
-            Found::Kept(number, record) => self.show(number, record),
-            Found::Pruned(status) => status,
-        }
-    }
-
-    pub(super) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
+    pub(in crate::escrow) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
         if number == EARLIER {
             return self.settlements.insert(&record.id.to_string(), &EarlierRecord::of(record));
         }
@@ -257,12 +214,12 @@ impl Escrow {
         }
     }
 
-    pub(super) fn kept(&self, number: u64, id: &str) -> Record {
+    pub(in crate::escrow) fn kept(&self, number: u64, id: &str) -> Record {
         if number == EARLIER { self.earlier(id) } else { self.numbered(number) }.expect(KEPT)
     }
 
     /// Every change to a record comes through here, so that its outcome is listed once.
-    pub(super) fn change<R>(
+    pub(in crate::escrow) fn change<R>(
         &mut self,
         number: u64,
         id: &str,
@@ -272,72 +229,30 @@ impl Escrow {
         let was = record.outcome;
         let result = change(&mut record);
         self.save(number, &record, record.outcome != was);
-        if (was, record.outcome) == (Outcome::Pending, Outcome::Refunded) {
-            self.keep_refund(number, id, &record);
-        }
         (result, record)
     }
 
-    pub(super) fn change_by_id(&mut self, id: &str, change: impl FnOnce(&mut Record)) {
-        if let Some(Found::Kept(number, _)) = self.find(id) {
+    pub(in crate::escrow) fn change_by_id(&mut self, id: &str, change: impl FnOnce(&mut Record)) {
+        if let Some((number, _)) = self.find_record(id) {
             self.change(number, id, change);
         }
     }
 
-    /// Returns the new settlement's number. `key` is its ID's, and must be unused.
-    pub(super) fn admit(&mut self, settlement: &Settlement, key: &IdKey, routes: &[Route]) -> u64 {
-        let legs = routes.iter().zip(&settlement.legs);
-        let legs: Vec<_> = legs.map(|(route, leg)| (&route.name, leg.account, leg.amount)).collect();
-        let record = Record {
-            legs: cbor::encode(&legs).body.into(),
-            outcome: Outcome::Pending,
-            closed: false,
-            funded: false,
-            reason: None,
-            in_doubt: Vec::new(),
-            unconfirmed: Vec::new(),
-            id: Id::of(&settlement.id),
-            at: Some(now()),
-            when: settlement.when.map(fingerprint),
-            settled_by: None,
-            is_dropped: false,
-            code: None,
-        };
-        let number = self.number_anew(key);
-        self.records.insert(&number, &record);
-        number
-    }
-
-    pub(super) fn number_anew(&mut self, key: &IdKey) -> u64 {
+    pub(in crate::escrow) fn number_anew(&mut self, key: &IdKey) -> u64 {
         self.counts.admitted += 1;
         self.numbers.insert(key, &self.counts.admitted);
         self.counts.admitted
     }
 
-    /// Whether this escrow may have settled something that it no longer knows.
-    pub(super) fn may_have_forgotten(&self) -> bool {
-        self.counts.born != incarnation()
-    }
-
     /// Frees the ID of a try that was dropped.
-    pub(super) fn forget(&mut self, number: u64, id: &str) {
+    pub(in crate::escrow) fn forget(&mut self, number: u64, id: &str) {
         self.numbers.remove(&self.key(id));
         self.records.remove(&number);
     }
 
-    pub(super) fn mark_funded(&mut self, run: &Run) {
-        self.change(run.number, &run.id, |record| record.funded = true);
-    }
-
-    /// For the call that is the only one which could have decided it.
-    pub(super) fn commit(&mut self, number: u64) {
-        self.advance(number, Progress::Committed);
-        self.feed.append(&mut self.outcomes, |at| (number, at));
-    }
-
     /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
     /// every leg as in doubt instead.
-    pub(super) fn record(&mut self, run: &Run, verdict: &Verdict) -> Option<Decision> {
+    pub(in crate::escrow) fn record(&mut self, run: &Run, verdict: &Verdict) -> Option<Decision> {
         let is_restored = run.incarnation != incarnation();
         let ((), record) = self.change(run.number, &run.id, |record| match verdict {
             _ if is_restored => {}
@@ -355,7 +270,7 @@ impl Escrow {
     }
 
     /// Lists these legs, each with its error.
-    pub(super) fn doubt(&mut self, run: &Run, decision: Option<Decision>, legs: &[(u32, String)]) {
+    pub(in crate::escrow) fn doubt(&mut self, run: &Run, decision: Option<Decision>, legs: &[(u32, String)]) {
         let ((), record) = self.change(run.number, &run.id, |record| {
             record.in_doubt.extend(legs.iter().map(|(leg, _)| leg));
             record.in_doubt.sort_unstable();
@@ -372,13 +287,13 @@ impl Escrow {
     }
 
     /// Ends the escrow's own work on a settlement.
-    pub(super) fn close(&mut self, run: &Run) -> Status {
+    pub(in crate::escrow) fn close(&mut self, run: &Run) -> Status {
         let ((), record) = self.change(run.number, &run.id, |record| record.closed = true);
         self.forget_if_dropped(run.number, &run.id, &record);
         record.status()
     }
 
-    pub(super) fn forget_if_dropped(&mut self, number: u64, id: &str, record: &Record) {
+    pub(in crate::escrow) fn forget_if_dropped(&mut self, number: u64, id: &str, record: &Record) {
         if record.is_dropped && record.is_finished() {
             self.forget(number, id);
         }

@@ -4,16 +4,19 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Doubt, Escrow, Label, LegId, LegResolution, PATIENCE, Reason, Record,
-    book::{Found, IN_DOUBT},
+    LegId, Record,
     closer::{Closer, CloserCalls},
+    is_backpressure,
     recall::{Findings, Inquiry},
-    room::is_backpressure,
+    record::IN_DOUBT,
 };
-use crate::{Cause, Decision, Hold, HoldCalls};
+use crate::{
+    Cause, Decision, Doubt, Escrow, Hold, HoldCalls, Label, LegResolution, PATIENCE, cause::Reason,
+    escrow::links::LONGEST_PAUSE_MS,
+};
 
 #[tails]
-pub(super) async fn resolve(
+pub(in crate::escrow) async fn resolve(
     this: Ref<Escrow>,
     key: LegId,
     decision: Decision,
@@ -36,6 +39,23 @@ pub(super) async fn resolve(
         }
     }
     Ok(this.update(|escrow| escrow.confirm_ruling(&key, end == Some(Ok(())))))
+}
+
+/// Sends a ruling again for as long as backpressure refuses it.
+#[tails]
+pub(in crate::escrow) async fn deliver(
+    this: Ref<Escrow>,
+    key: LegId,
+    hold: Promise<Ref<Hold>>,
+    attempt: Promise<()>,
+) -> Result<LegResolution> {
+    let end = attempt.await;
+    if !is_backpressure(&end) {
+        return Ok(this.update(|escrow| escrow.confirm_ruling(&key, end.is_ok())));
+    }
+    sleep(Duration::from_millis(LONGEST_PAUSE_MS)).await;
+    let attempt = this.read(|escrow| escrow.send_ruling(&key, hold));
+    tail!(Escrow::deliver_ruling(this, key, hold, attempt))
 }
 
 impl Findings {
@@ -71,15 +91,12 @@ impl Findings {
 
 impl Escrow {
     fn record_in_doubt(&self, key: &LegId) -> Option<(u64, Record)> {
-        match self.doubts.contains(key).then(|| self.find(&key.0))?? {
-            Found::Kept(number, record) => Some((number, record)),
-            Found::Pruned(_) => None,
-        }
+        self.doubts.contains(key).then(|| self.find_record(&key.0))?
     }
 
     fn inquire_before_ruling(&self, key: &LegId) -> Option<Inquiry> {
         let (_, record) = self.record_in_doubt(key).filter(|(_, record)| record.decision().is_none())?;
-        let legs = self.named_postings(&record);
+        let legs = self.named_postings(record.postings());
         let ledgers = legs.iter().map(|leg| match &leg.ledger {
             Label::Connected(name) => self.ledgers.get(name).map(|connected| connected.mandate),
             Label::Direct(_) => None,
@@ -108,18 +125,17 @@ impl Escrow {
         if let Some(outcome) = record.decision() {
             ensure!(outcome == decision, "`{id}` has been {}, so this leg must be too", outcome.past_tense());
         } else {
-            let found =
-                inquiry.expect("an outcome is never taken back").findings(&self.named_postings(&record));
+            let found = inquiry
+                .expect("an outcome is never taken back")
+                .findings(&self.named_postings(record.postings()));
             found.allow(&id, decision)?;
             ensure!(
-                decision == Decision::Commit || !(found.may_have_lost && self.is_unreconciled()),
-                "a restored ledger may have lost the only applied leg of `{id}`; release it once the statements have been \
-                 checked, and `reconciled` called"
+                decision == Decision::Commit || !found.may_have_lost,
+                "a restored ledger may have lost the only applied leg of `{id}`; release it once that ledger is open"
             );
             places = found.all_places().filter(|_| decision == Decision::Commit && !found.pruned);
             // Unless this try had the keys, another may have paid the ID.
-            is_dropped =
-                decision == Decision::Release && (found.lacks_a_key || found.may_have_lost && !record.funded);
+            is_dropped = decision == Decision::Release && found.lacks_a_key && !record.funded;
         }
         IN_DOUBT.clear(format_args!("{id} leg {leg}"));
         let ((), record) = self.change(number, &id, |record| {
@@ -140,12 +156,12 @@ impl Escrow {
         Ok(Some(hold))
     }
 
-    pub(super) fn send_ruling(&self, key: &LegId, hold: Promise<Ref<Hold>>) -> Promise<()> {
+    pub(in crate::escrow) fn send_ruling(&self, key: &LegId, hold: Promise<Ref<Hold>>) -> Promise<()> {
         let decision = self.resolutions.get(key).expect("resolutions are kept").decision;
         if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }
     }
 
-    pub(super) fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
+    pub(in crate::escrow) fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
         let mut resolution = self.resolutions.get(key).expect("resolutions are kept");
         if applied {
             resolution.applied = true;

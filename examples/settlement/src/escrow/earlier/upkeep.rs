@@ -5,32 +5,30 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, EscrowCalls, Record, book::IN_DOUBT, new_name};
-use crate::SLICE_ROWS;
+use super::{Record, record::IN_DOUBT};
+use crate::{Escrow, EscrowCalls, SLICE_ROWS, escrow::new_name};
 
 impl Escrow {
     /// What [`Vat::upgrade`] does, for a vat that has an escrow inside it.
     pub fn upgraded(this: Ref<Self>) -> Result<()> {
         this.update(|escrow| {
-            // A follower on the old code must read before the new code writes.
-            escrow.feed.wake();
-            escrow.index_once(this);
+            if !escrow.secrets.contains(&0) {
+                escrow.has_old_ledger = true;
+                escrow.index_once();
+                escrow.begin_epoch();
+                Alarm::new("unreconciled", "").clear("escrow");
+            }
+            escrow.draw_secret();
             if escrow.counts.salt != 0 {
                 // Version 0.5 left one that was deployed after a loss with no name.
                 if escrow.name.is_empty() {
                     (escrow.name, escrow.counts.born) = (new_name(), 0);
                     Alarm::new("unnamed_escrow", "").clear("escrow");
                 }
-                escrow.set_restore_alarm();
                 return Ok(());
             }
             escrow.name = escrow.upgraded_name();
             (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
-            if vatkeep_sdk::kernel_may_have_lost_state() {
-                escrow.set_restore_alarm()
-            } else {
-                escrow.note_reconciled()
-            }
             this.notify().upkeep(None)
         })
     }
@@ -41,7 +39,7 @@ impl Escrow {
     }
 
     /// Returns where to go on from, or `None` at the end of a pass.
-    pub(super) fn adopt_slice(&mut self, after: Option<&String>) -> Option<String> {
+    pub(in crate::escrow) fn adopt_slice(&mut self, after: Option<&String>) -> Option<String> {
         let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 2).collect();
         let last = records.last().map(|(id, _)| id.clone());
         for (id, record) in records.drain(..) {

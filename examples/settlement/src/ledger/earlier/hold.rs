@@ -1,18 +1,20 @@
-//! What a ledger hands to escrows. A [`Hold`] is only the right to end a hold: the money is in the ledger's own
+//! What a ledger hands to an escrow of 0.5. A [`Hold`] is only the right to end a hold: the money is in the ledger's own
 //! records, so dropping the reference frees nothing.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, Claim, EscrowNo, Ledger, LegName, Terms, UNNAMED, closure, once::decline};
+use super::{Earlier, UNNAMED, once::LegName};
 use crate::{
-    Cause, Decision,
+    Decision,
     id::{Id, check_id},
     is_default,
+    ledger::{Change, EscrowNo, Ledger, OpenHold, closure::IS_CLOSED, keys::Key},
+    wire::Objection,
 };
 
 /// The arguments of a reserve, and the mandate through which it came.
 #[derive(Clone, Copy)]
-pub(super) struct Request<'a> {
+pub(in crate::ledger) struct Request<'a> {
     pub id: &'a str,
     pub leg: u32,
     pub account: u64,
@@ -25,31 +27,9 @@ pub(super) struct Request<'a> {
     pub mandate: Option<&'a str>,
 }
 
-/// How a hold ends.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum End {
-    Commit,
-    /// It is released, and its key is used up.
-    Refund,
-    /// It is released, and so is its key.
-    Withdrawal,
-}
-
-impl From<Decision> for End {
-    fn from(decision: Decision) -> Self {
-        if decision == Decision::Commit { Self::Commit } else { Self::Refund }
-    }
-}
-
-impl End {
-    fn decision(self) -> Decision {
-        if self == Self::Commit { Decision::Commit } else { Decision::Release }
-    }
-}
-
 /// What the ledger knows of a witness.
 #[record(version = 2, from = u64, compact)]
-pub(super) struct Caller {
+pub(in crate::ledger) struct Caller {
     pub number: u64,
     /// The name that came with it last, and that name's number.
     name: Option<String>,
@@ -64,7 +44,7 @@ impl From<u64> for Caller {
 
 /// An undecided hold, as the ledger keeps it.
 #[record(compact)]
-pub(super) struct Reserved {
+pub(in crate::ledger) struct Reserved {
     pub id: Id,
     pub leg: u32,
     pub account: u64,
@@ -93,23 +73,6 @@ impl Reserved {
     pub fn name(&self) -> LegName<'_> {
         LegName { escrow: self.escrow, id: &self.id, leg: self.leg }
     }
-}
-
-#[record]
-#[derive(Clone, PartialEq, Eq, Debug)]
-pub struct OpenHold {
-    pub hold: u64,
-    pub id: String,
-    pub leg: u32,
-    pub account: u64,
-    pub amount: i64,
-    pub since: Time,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub escrow: Option<String>,
-    pub escrow_lost: bool,
-    /// How many legs its settlement has, if its escrow said.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub legs: Option<u32>,
 }
 
 /// The record of an operator's ending a hold.
@@ -148,17 +111,12 @@ pub struct Hold {
 impl Hold {
     /// Moves the money. It may be repeated.
     pub fn commit(&self, _note: Option<Bytes>) -> Result<()> {
-        self.end(End::Commit)
+        self.end(Decision::Commit)
     }
 
-    /// Frees the money, and uses up the paying account's ID. It may be repeated.
+    /// Frees the money and the ID, since such an escrow also releases a try that may be repeated. It may be repeated.
     pub fn release(&mut self, _note: Option<Bytes>) -> Result<()> {
-        self.end(End::Refund).map(|()| self.ended = Some(Decision::Release))
-    }
-
-    /// Frees the money and the ID, so that the settlement can be tried again. It may be repeated.
-    pub fn withdraw(&mut self) -> Result<()> {
-        self.end(End::Withdrawal).map(|()| self.ended = Some(Decision::Release))
+        self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
     }
 
     /// Says how many legs its settlement has, if the reserve did not.
@@ -184,13 +142,12 @@ impl Hold {
         })
     }
 
-    fn end(&self, end: End) -> Result<()> {
-        let decision = end.decision();
+    fn end(&self, decision: Decision) -> Result<()> {
         let ended = match self.ended {
             Some(earlier) => earlier,
             None => self.ledger.update(|ledger| -> Result<_> {
-                let is_done =
-                    ledger.end_hold(self.number, end) || ledger.resolved(self.number, decision)?.is_some();
+                let is_done = ledger.end_hold(self.number, decision)
+                    || ledger.resolved(self.number, decision)?.is_some();
                 Ok(if is_done { decision } else { Decision::Commit })
             })?,
         };
@@ -199,14 +156,19 @@ impl Hold {
     }
 }
 
+/// A refusal after which an escrow of 0.5 leaves the ID unused.
+pub(in crate::ledger) fn for_now(refusal: String) -> Error {
+    Error::new(refusal).with_data(&"closed")
+}
+
 /// Escrows before version 0.5 sent no count of legs, and that one sent none to a ledger that a leg named directly.
 fn too_old() -> Error {
     let advice = "a reserve must give its escrow's name, and `legs` unless that has connected the ledger; upgrade the escrow";
-    closure::for_now(advice.to_owned())
+    for_now(advice.to_owned())
 }
 
 impl Ledger {
-    pub(super) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
+    pub(in crate::ledger) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
         let Request { id, leg, account, amount, witness, escrow: name, currency, timeout_ms, legs, mandate } =
             request;
         check_id(id)?;
@@ -233,20 +195,31 @@ impl Ledger {
         let id = Id::of(id);
         let leg_name = LegName { escrow, id: &id, leg };
         let has_sole_mark = !self.check_new(leg_name, (account, amount), known)?;
-        let payer = (amount < 0).then_some(account);
-        let terms = mandate.map(|mandate| self.terms_for(mandate, payer)).transpose()?;
-        let claim = payer.map(|account| self.claim(leg_name, account)).transpose()?;
-        if let Err(refusal) = self.set_aside(account, amount, mandate.zip(terms)) {
-            let Some(Claim::Free) = claim else { return Err(refusal) };
-            self.note_refunded(&id, account);
-            // An error would take that back.
-            return Ok(Promise::<Ref<Hold>>::rejected(refusal).pipeline());
+        let never = |text: String| Error::new(text).with_data(&Earlier::Never);
+        let terms =
+            mandate.map(|name| self.terms_in_force(name, None)).transpose().map_err(|it| never(it.text))?;
+        let scope = mandate.zip(terms.as_ref());
+        let needs_key = amount < 0 && !self.has_key(leg_name, account);
+        if needs_key {
+            scope
+                .map_or(Ok(()), |(name, terms)| terms.check_debit(name, account))
+                .map_err(|it| never(it.text))?;
+            self.check_key(&id, account, Some(escrow), timeout_ms.is_none()).map_err(|objection| {
+                match objection {
+                    Objection::Declined(reason) => never(reason.text),
+                    _ => Error::new(format!("account {account} has paid `{id}`, or may have"))
+                        .with_data(&Earlier::Other),
+                }
+            })?;
         }
+        let mut sums = mandate.map(|name| self.sums(name)).unwrap_or_default();
+        self.set_aside(account, amount, scope, &mut sums).map_err(|it| never(it.text))?;
+        mandate.inspect(|name| self.positions.insert(*name, &sums));
         self.counts.reserved += 1;
         let number = self.counts.reserved;
         self.mark_new(leg_name, number, has_sole_mark);
-        if let Some(claim) = claim {
-            self.take_key(claim, leg_name, account, number);
+        if needs_key {
+            self.take_key(&id, account, Key::Hold(escrow, number), timeout_ms.is_none());
         }
         let witness = match met {
             Some((witness, _)) => witness,
@@ -277,23 +250,21 @@ impl Ledger {
             let (name, witness) = (LegName { escrow, id: &Id::of(id), leg }, self.escrows.get(&witness));
             self.check_new(name, (account, amount), witness.map(|caller| caller.number))?;
         }
-        Err(closure::refusal())
+        Err(for_now(IS_CLOSED.to_owned()))
     }
 
-    /// Changes nothing if it fails.
-    fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<(&str, Terms)>) -> Result<()> {
-        let position = match mandate {
-            Some((name, terms)) => Some((name, self.sums_with(name, terms, account, amount)?)),
-            None => None,
-        };
-        let mut funds =
-            self.account(account).map_err(|error| decline(Cause::NoAccount, error.to_string()))?;
-        funds.reserve(account, amount)?;
-        if let Some((name, sums)) = position {
-            self.positions.insert(name, &sums);
-        }
-        self.accounts.insert(&account, &funds);
-        Ok(())
+    /// Whether another leg of the same settlement has taken the account's key.
+    fn has_key(&self, LegName { escrow, id, .. }: LegName<'_>, account: u64) -> bool {
+        let Some(Key::Hold(_, first)) = self.key_of(id, account) else { return false };
+        self.holds.get(&first).is_some_and(|first| first.escrow == escrow && first.id == *id)
+    }
+
+    /// Whether the escrow has connected it with version 0.5.
+    fn is_connected_to(&self, escrow: EscrowNo) -> bool {
+        self.aliases
+            .iter_after(Some(&(escrow, String::new())))
+            .next()
+            .is_some_and(|((its, _), ())| its == escrow)
     }
 
     /// A witness is numbered after its first hold.
@@ -313,7 +284,7 @@ impl Ledger {
         number
     }
 
-    pub(super) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
+    pub(in crate::ledger) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
         let Reserved { id, leg, account, amount, since, witness, escrow, legs, is_orphan, .. } = open;
         let (escrow, escrow_lost) =
             (self.escrow_name(escrow), is_orphan || self.lost_escrows.contains(&witness));
@@ -321,7 +292,11 @@ impl Ledger {
     }
 
     /// How the operator ended a hold, which must be in this way.
-    pub(super) fn resolved(&self, number: u64, decision: Decision) -> Result<Option<HoldResolution>> {
+    pub(in crate::ledger) fn resolved(
+        &self,
+        number: u64,
+        decision: Decision,
+    ) -> Result<Option<HoldResolution>> {
         match self.resolutions.get(&number) {
             Some(earlier) if earlier.decision != decision => {
                 bail!("the operator has {} hold {number}", earlier.decision.past_tense())
@@ -331,19 +306,17 @@ impl Ledger {
     }
 
     /// Returns whether it was open.
-    pub(super) fn end_hold(&mut self, number: u64, end: End) -> bool {
+    pub(in crate::ledger) fn end_hold(&mut self, number: u64, decision: Decision) -> bool {
         let Some(hold) = self.holds.remove(&number) else { return false };
         let Reserved { account, amount, leg, legs, .. } = hold;
-        let decision = end.decision();
-        let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
-        let balance = balance.expect("accounts are never closed");
+        let balance = self.end_funds(account, amount, decision);
         if let Some(mandate) = &hold.mandate {
             self.positions.update(mandate, |sums| sums.end(amount, decision));
         }
         let entry = (decision == Decision::Commit).then_some(self.feed.last() + 1);
         self.end_mark(number, &hold, entry);
-        if entry.is_none() && amount < 0 {
-            self.leave_key(number, &hold, end == End::Refund);
+        if entry.is_none() && self.key_of(&hold.id, account) == Some(Key::Hold(hold.escrow, number)) {
+            self.free_key(&hold.id, account);
         }
         self.clear_alarm(number, &hold);
         if entry.is_some() {

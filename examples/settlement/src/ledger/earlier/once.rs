@@ -1,4 +1,4 @@
-//! A leg is applied once, whether by a hold, `resolve` or `adjust`, and whatever has been pruned or restored.
+//! A leg of an escrow before version 0.6 is applied once, whatever has been pruned or restored.
 //!
 //! A leg is known by its escrow's name, its settlement's ID and its place. Its mark is made when it is reserved, so
 //! a reserve costs one look-up by a random key, and goes only if it is released. A settlement's marks are kept together,
@@ -12,26 +12,32 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, Ledger, Reserved, closure};
+use super::{Reserved, for_now};
 use crate::{
-    Cause, check_name,
+    Cause,
+    cause::Reason,
     id::{Id, IdKey},
+    ledger::{
+        Change, EscrowNo, Ledger,
+        keys::Key,
+        tries::{other_legs, pruned, still_held},
+    },
+    wire::Objection,
 };
 
-const STILL_READING: &str = "the ledger is still reading its statement and holds; try again shortly";
+pub(in crate::ledger) const STILL_READING: &str =
+    "the ledger is still reading its statement and holds; try again shortly";
 
-/// What rows have in place of an escrow's name. Names are numbered from 1 as they come, and never forgotten.
-pub(super) type EscrowNo = u32;
-pub(super) const UNNAMED: EscrowNo = 0;
+pub(in crate::ledger) const UNNAMED: EscrowNo = 0;
 
 /// An ID, its escrow, and the leg's place if it is unnamed.
-pub(super) type MarkKey = (IdKey, EscrowNo, u32);
+pub(in crate::ledger) type MarkKey = (IdKey, EscrowNo, u32);
 
 /// A statement entry's number, or an open hold's negated.
-pub(super) type Mark = i64;
+pub(in crate::ledger) type Mark = i64;
 
 /// The places and marks of one settlement's legs at this ledger.
-pub(super) type Marks = Vec<(u32, Mark)>;
+pub(in crate::ledger) type Marks = Vec<(u32, Mark)>;
 
 /// The data of the error that declines a leg: what the ledger has of its settlement. There is none if it cannot tell.
 #[record]
@@ -46,20 +52,8 @@ pub enum Earlier {
     Held(u64),
     /// It has that settlement with another place, account or amount, or another try has the paying account's key.
     Other,
-    /// As the next, from a ledger of version 0.5.
+    /// It has not applied it, and declines it.
     Never,
-    /// It has not applied it, and declines it for this reason. If the leg pays, its key is used up.
-    Declined(Cause),
-}
-
-impl Earlier {
-    pub(crate) fn is_decline(self) -> bool {
-        matches!(self, Self::Never | Self::Declined(_))
-    }
-}
-
-pub(super) fn decline(cause: Cause, message: String) -> Error {
-    Error::new(message).with_data(&Earlier::Declined(cause))
 }
 
 /// What a ledger has of one settlement.
@@ -71,9 +65,6 @@ pub struct Recalled {
     pub legs: Vec<Trace>,
     /// It was restored, and may lack legs that it had.
     pub is_closed: bool,
-    /// The escrow that has the key of the first paying account that was asked about.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub owner: Option<String>,
 }
 
 #[record]
@@ -93,7 +84,7 @@ pub struct Trace {
 
 /// A leg, as far as it decides whether two are the same.
 #[derive(Clone, Copy)]
-pub(super) struct LegName<'a> {
+pub(in crate::ledger) struct LegName<'a> {
     pub escrow: EscrowNo,
     pub id: &'a Id,
     pub leg: u32,
@@ -164,11 +155,7 @@ impl Ledger {
     }
 
     /// Every leg of an ID, with its escrow.
-    pub(super) fn all_traces(
-        &self,
-        id: &Id,
-        except: Option<EscrowNo>,
-    ) -> impl Iterator<Item = (EscrowNo, Trace)> {
+    fn all_traces(&self, id: &Id, except: Option<EscrowNo>) -> impl Iterator<Item = (EscrowNo, Trace)> {
         let from = self.key(LegName { escrow: UNNAMED + 1, id, leg: 0 });
         let named = self.marks.iter_from(&from).take_while(move |(key, _)| key.0 == from.0);
         let rows = named.map(|(key, marks)| (key.1, marks)).chain([(UNNAMED, self.unnamed_marks(id))]);
@@ -177,14 +164,68 @@ impl Ledger {
         })
     }
 
-    /// An unnamed leg is told from other escrows' by its account and amount, so those outlast its entry.
-    pub(super) fn keep_terms(&mut self, number: u64, change: &Change) {
-        if change.id.is_some() && change.escrow == UNNAMED {
+    /// Keeps what a mark needs of an entry that is pruned. An unnamed leg is told from other escrows' by its account and
+    /// amount. A mark has no account, so a debit that has no key gets one.
+    pub(in crate::ledger) fn keep_terms(&mut self, number: u64, change: &Change) {
+        let (Some(id), 0) = (&change.id, change.connection) else { return };
+        if change.escrow == UNNAMED {
             self.unnamed_terms.insert(&number, &(change.account, change.amount));
+        }
+        if change.amount < 0 && self.key_of(id, change.account).is_none() {
+            self.take_key(id, change.account, Key::Hold(change.escrow, 0), false);
         }
     }
 
-    pub(super) fn traces(&self, escrow: &str, id: &Id, asked: &[(u64, i64)]) -> Result<Vec<Trace>> {
+    /// Objects if a mark shows that the account has paid the ID, or may have. Versions before 0.6 kept no keys.
+    pub(in crate::ledger) fn check_marks(
+        &self,
+        id: &Id,
+        account: u64,
+        except: Option<EscrowNo>,
+    ) -> Result<(), Objection> {
+        let refused = |cause, text: String| Err(Objection::Refused(Reason::new(cause, text)));
+        self.all_traces(id, except).try_for_each(|(escrow, trace)| match (trace.terms, trace.earlier) {
+            (Some((its, ..0)), Earlier::Held(_)) if its == account => {
+                refused(Cause::UnderWay, format!("account {account} has `{id}` on hold"))
+            }
+            (Some((its, ..0)), _) if its == account => Err(self.paid_earlier(escrow)),
+            (None, Earlier::Pruned(entry)) if Some(entry) <= self.unkeyed => refused(
+                Cause::IdUsed,
+                format!("account {account} may have paid `{id}`, whose entry an earlier version pruned"),
+            ),
+            _ => Ok(()),
+        })
+    }
+
+    /// The accounts and amounts that the escrow has applied under an ID, if each is among those `asked` and states that count.
+    pub(in crate::ledger) fn paid_by_marks(
+        &self,
+        escrow: &str,
+        id: &Id,
+        leg_count: u32,
+        asked: &[(u64, i64)],
+    ) -> Result<Vec<(u64, i64)>, Reason> {
+        let traces =
+            self.traces(escrow, id, asked).map_err(|_| Reason::new(Cause::UnderWay, STILL_READING))?;
+        let terms = |trace: Trace| match (trace.earlier, trace.legs) {
+            (Earlier::Held(_), _) => Err(still_held()),
+            (Earlier::Pruned(_), _) => Err(pruned()),
+            (_, None) => {
+                Err(Reason::new(Cause::IdUsed, "which was committed with these legs and perhaps more"))
+            }
+            (_, Some(count)) => {
+                trace.terms.filter(|_| count == leg_count && trace.named).ok_or_else(other_legs)
+            }
+        };
+        traces.into_iter().map(terms).collect()
+    }
+
+    pub(in crate::ledger) fn traces(
+        &self,
+        escrow: &str,
+        id: &Id,
+        asked: &[(u64, i64)],
+    ) -> Result<Vec<Trace>> {
         self.check_marked()?;
         let asked: BTreeSet<_> = asked.iter().collect();
         let trace = |(leg, mark)| {
@@ -204,7 +245,7 @@ impl Ledger {
     }
 
     /// Sets, replaces or removes a leg's mark.
-    pub(super) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
+    pub(in crate::ledger) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
         let key = self.key(name);
         if name.escrow != UNNAMED {
             let mut marks = self.marks.get(&key).unwrap_or_default();
@@ -228,22 +269,6 @@ impl Ledger {
         }
     }
 
-    pub(super) fn meet_escrow(&mut self, name: &str) -> Result<EscrowNo> {
-        if let Some(number) = self.escrow_numbers.get(name) {
-            return Ok(number);
-        }
-        check_name(name, "an escrow's")?;
-        self.counts.named_escrows += 1;
-        let number = self.counts.named_escrows;
-        self.escrow_numbers.insert(name, &number);
-        self.escrow_names.insert(&number, &name.to_owned());
-        Ok(number)
-    }
-
-    pub(super) fn escrow_name(&self, escrow: EscrowNo) -> Option<String> {
-        (escrow != UNNAMED).then(|| self.escrow_names.get(&escrow).expect("a name is never forgotten"))
-    }
-
     /// A settlement reserves all its legs through one witness before any is applied, so a mark at another place is
     /// a sibling's only if it is a hold of the same `witness`.
     fn is_sibling(&self, (place, mark): (u32, Mark), leg: u32, witness: Option<u64>) -> bool {
@@ -261,7 +286,7 @@ impl Ledger {
     }
 
     /// Refuses a leg that is already on hold or has been applied. Returns whether its row has other marks.
-    pub(super) fn check_new(
+    pub(in crate::ledger) fn check_new(
         &self,
         name: LegName<'_>,
         terms: (u64, i64),
@@ -279,7 +304,7 @@ impl Ledger {
     }
 
     /// Marks a new leg as this hold's.
-    pub(super) fn mark_new(&mut self, name: LegName<'_>, hold: u64, is_sole: bool) {
+    pub(in crate::ledger) fn mark_new(&mut self, name: LegName<'_>, hold: u64, is_sole: bool) {
         let mark = -hold.cast_signed();
         if is_sole {
             self.marks.insert(&self.key(name), &vec![(name.leg, mark)]);
@@ -289,7 +314,7 @@ impl Ledger {
     }
 
     /// Makes a hold's mark that of its entry, or removes it.
-    pub(super) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
+    pub(in crate::ledger) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
         match (hold.has_sole_mark.then(|| self.key(hold.name())), entry.map(u64::cast_signed)) {
             (Some(key), Some(entry)) => self.marks.insert(&key, &vec![(hold.leg, entry)]),
             (Some(key), None) => _ = self.marks.remove(&key),
@@ -297,58 +322,8 @@ impl Ledger {
         }
     }
 
-    /// The statement entry that has already applied a leg which an operator wants applied, if there is one.
-    pub(super) fn applied(
-        &self,
-        escrow: Option<&str>,
-        id: &Id,
-        leg: u32,
-        terms: (u64, i64),
-    ) -> Result<Option<u64>> {
-        self.check_marked()?;
-        let name = LegName { escrow: UNNAMED, id, leg };
-        let mut found = self.unnamed(name, terms);
-        let of = |escrow: EscrowNo| {
-            let marks = self.marks.get(&self.key(LegName { escrow, ..name }))?;
-            let (_, mark) = marks.into_iter().find(|(place, _)| *place == leg)?;
-            Some(self.compare(mark, terms))
-        };
-        let mut known = self.escrow_numbers.iter();
-        if let Some(escrow) = escrow {
-            let number = self.escrow_numbers.get(escrow);
-            found.retain(|other| other.same_terms);
-            let own = number.and_then(of);
-            let is_pruned = |other: &Match| matches!(other.earlier, Earlier::Pruned(_));
-            ensure!(
-                own.is_some() || found.is_empty() || !found.iter().all(is_pruned),
-                "a pruned entry that names no escrow has leg {leg} of `{id}`; if the exported statement shows that it is \
-                 another leg, adjust this one under an ID of your own"
-            );
-            found.extend(own);
-            if found.is_empty()
-                && number.is_none()
-                && let Some((other, _)) = known.find(|(_, other)| of(*other).is_some_and(|it| it.same_terms))
-            {
-                bail!(
-                    "no escrow `{escrow}` has used this ledger, and `{other}` has this very leg; check the name"
-                );
-            }
-        } else if let Some((_, only)) = known.next() {
-            ensure!(known.next().is_none(), "several escrows use this ledger; give the `name` of this leg's");
-            found.extend(of(only));
-        }
-        found.sort_by_key(|other| !other.same_terms);
-        match found.into_iter().next() {
-            None => Ok(None),
-            Some(Match { earlier: Earlier::Applied(entry) | Earlier::Pruned(entry), same_terms: true }) => {
-                Ok(Some(entry))
-            }
-            Some(other) => Err(other.into_error(name)),
-        }
-    }
-
     /// Refuses to commit a hold by hand if a repeat of its leg has been applied. Only an unnamed hold can have one.
-    pub(super) fn check_not_repeated(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
+    pub(in crate::ledger) fn check_not_repeated(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
         if name.escrow != UNNAMED {
             return Ok(());
         }
@@ -360,13 +335,13 @@ impl Ledger {
             .map_or(Ok(()), |other| Err(other.into_error(name)))
     }
 
-    pub(super) fn check_marked(&self) -> Result<()> {
+    pub(in crate::ledger) fn check_marked(&self) -> Result<()> {
         ensure!(self.unmarked == 0 && self.unreviewed.is_none(), "{STILL_READING}");
         Ok(())
     }
 
     /// A repeat of what version 0.3 applied can be told only once that has its marks.
-    pub(super) fn check_statement_is_read(&self) -> Result<()> {
-        if self.unmarked == 0 { Ok(()) } else { Err(closure::for_now(STILL_READING.to_owned())) }
+    pub(in crate::ledger) fn check_statement_is_read(&self) -> Result<()> {
+        if self.unmarked == 0 { Ok(()) } else { Err(for_now(STILL_READING.to_owned())) }
     }
 }

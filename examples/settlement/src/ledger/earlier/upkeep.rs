@@ -2,15 +2,18 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Counts, Ledger, LedgerCalls, Terms,
-    mandate::{Grant, OLD_TELLERS},
-    once::{LegName, UNNAMED},
+use super::once::{LegName, UNNAMED};
+use crate::{
+    Accounts, Cursor, SLICE_ROWS, check_name,
+    feed::Feed,
+    ledger::{
+        Counts, Door, Ledger, LedgerCalls, LedgerReader, Terms,
+        mandate::{Grant, OLD_TELLERS},
+    },
 };
-use crate::{Accounts, SLICE_ROWS, check_name, feed::Feed};
 
 #[record]
-pub(super) struct LedgerV1 {
+pub(in crate::ledger) struct LedgerV1 {
     opened: u64,
     total: i128,
     entries: u64,
@@ -35,8 +38,6 @@ impl Ledger {
                 let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
                 ensure!(own == currency, "this ledger's currency is {own}");
             }
-            // A follower on the old code must read before the new code writes.
-            ledger.feed.wake();
             if ledger.counts.salt == 0 {
                 ledger.adopt();
             }
@@ -44,17 +45,31 @@ impl Ledger {
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
             }
-            ledger.await_every_escrow();
-            ledger.begin_keys();
+            if !std::mem::replace(&mut ledger.keeps_keys, true) {
+                ledger.unkeyed = Some(ledger.feed.pruned());
+                Door::grant(this);
+            }
             ledger.set_closure_alarm();
             ledger.begin_upkeep(this)
         })
     }
 
-    /// [`Vat::TAKE_OVER`].
-    pub(super) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
-        const PUT_OFF: &str = "reserve_after_roll_call";
-        Ok((call.method == PUT_OFF).then(|| Restart::new(PUT_OFF, ())))
+    /// [`Vat::TAKE_OVER`], also for a vat that has a ledger inside it. Earlier code cannot read the root, so it keeps no call.
+    pub fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
+        let (is_ledger, is_reader) =
+            (call.target.cast::<Self>().is_own(), call.target.cast::<LedgerReader>().is_own());
+        Ok(match call.method {
+            "follow" if is_reader => {
+                let args: (Option<Cursor>, Option<usize>) =
+                    (call.args.take("after")?, call.args.take("limit")?);
+                Some(Restart::new("follow", args))
+            }
+            "upkeep" if is_ledger => Some(Restart::new("upkeep", ())),
+            "greet" | "misses_no_escrow" | "reserve_after_roll_call" if is_ledger => {
+                Some(Restart::new("reserve_after_roll_call", ()))
+            }
+            _ => None,
+        })
     }
 
     fn adopt(&mut self) {
@@ -67,12 +82,12 @@ impl Ledger {
     }
 
     /// Does a first slice, which is all that a small ledger needs.
-    pub(super) fn begin_upkeep(&mut self, this: Ref<Self>) -> Result<()> {
+    pub(in crate::ledger) fn begin_upkeep(&mut self, this: Ref<Self>) -> Result<()> {
         if self.upkeep_slice() { Ok(()) } else { this.notify().upkeep() }
     }
 
     /// Returns whether nothing is left to do.
-    pub(super) fn upkeep_slice(&mut self) -> bool {
+    pub(in crate::ledger) fn upkeep_slice(&mut self) -> bool {
         if let Some(after) = self.unreviewed {
             self.review_holds(after);
         }

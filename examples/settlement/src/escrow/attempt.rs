@@ -1,0 +1,355 @@
+//! A try, as its escrow keeps it: one row, and the rules by which its ledgers' answers change that. Nothing here uses the kernel.
+//!
+//! A try *ends* once. It commits if every ledger holds its share in time. It is refunded if one declines or the time is up,
+//! and dropped if one cannot say whether the ID was paid. That frees every hold at once.
+//!
+//! Its *outcome* is only what ledgers have confirmed, since any ID may have been paid through another escrow, and this one
+//! may yet lose its disk. A commit needs a ledger at another kernel, and a refund needs every payer's. A try that comes to
+//! no outcome is forgotten, and its client gets an error.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{Label, Outcome, Posting, Status};
+use crate::{
+    Cause, Refusal,
+    cause::Reason,
+    id::Id,
+    wire::{End, Move, Objection, Owner},
+};
+
+/// All that is needed to rebuild a try, but for its number and ID.
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub(super) struct Terms {
+    pub submitted: Time,
+    pub parts: Vec<Part>,
+    pub reference: Option<String>,
+    pub timeout_ms: u64,
+    pub has_when: bool,
+    /// Its client is answered at the decision.
+    pub is_early: bool,
+}
+
+/// The legs at one ledger.
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub ledger: String,
+    pub moves: Vec<Move>,
+    /// Parts in one currency have the same number.
+    pub currency: usize,
+    pub keeps_terms: bool,
+}
+
+impl Part {
+    pub fn pays(&self) -> bool {
+        self.moves.iter().any(|it| it.amount < 0)
+    }
+}
+
+/// What a part's ledger has of it.
+#[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// It has yet to vote.
+    #[default]
+    Asked,
+    Held,
+    /// It never ran the reserve.
+    Absent,
+    /// It has been lost or is failing, and may have anything.
+    Unknown,
+    /// It has yet to say whether the try that paid the ID had these legs.
+    Recalled,
+    Done,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub stage: Stage,
+    /// A message awaits the ledger's answer.
+    pub is_sent: bool,
+    /// Until the reserve has left.
+    pub memo: Bytes,
+}
+
+/// Why a try that did not commit cannot be called refunded.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Bar {
+    Refused(Reason),
+    /// Another has paid the ID. Once this one's holds are freed, the ledgers are asked whether that had the same legs.
+    Paid {
+        owner: Owner,
+        is_asked: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Try {
+    #[serde(with = "crate::id::Packed")]
+    pub id: Id,
+    pub terms: Terms,
+    /// One for each part.
+    pub progress: Vec<Progress>,
+    /// Until it has finished.
+    pub note: Bytes,
+    /// The fingerprint of its condition.
+    pub when: Option<u64>,
+    /// The last moment at which it may commit. It has none while it waits for its condition.
+    pub due: Option<Moment>,
+    pub end: Option<End>,
+    pub reason: Option<Box<Reason>>,
+    pub bar: Option<Box<Bar>>,
+    pub outcome: Outcome,
+    /// Its client waits on a promise in `replies`.
+    pub has_reply: bool,
+}
+
+/// What a part's ledger must be sent next.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Owed {
+    Reserve,
+    End(End),
+    Recall,
+}
+
+fn is_lost(error: &Error) -> bool {
+    let is_gone = matches!(
+        error.code(),
+        Some(Code::PeerRestarted { .. } | Code::PeerRetired | Code::NoSuchObject | Code::VatTerminated)
+    );
+    is_gone || error.data::<Refusal>().is_some()
+}
+
+impl Try {
+    pub fn new(id: Id, terms: Terms) -> Self {
+        let (note, when, due, end, reason, bar, outcome, has_reply) = Default::default();
+        let progress = terms.parts.iter().map(|_| Progress::default()).collect();
+        Self { id, terms, progress, note, when, due, end, reason, bar, outcome, has_reply }
+    }
+
+    pub fn owes(&self, part: usize) -> Option<Owed> {
+        match (&self.progress[part], self.end) {
+            (Progress { is_sent: true, .. } | Progress { stage: Stage::Done, .. }, _) => None,
+            (Progress { stage: Stage::Recalled, .. }, _) => Some(Owed::Recall),
+            (Progress { stage: Stage::Asked, .. }, None) => Some(Owed::Reserve),
+            (_, end) => end.map(Owed::End),
+        }
+    }
+
+    pub fn owes_anything(&self) -> bool {
+        (0..self.progress.len()).any(|part| self.owes(part).is_some())
+    }
+
+    fn all(&self, stage: Stage) -> bool {
+        self.progress.iter().all(|it| it.stage == stage)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.all(Stage::Done)
+    }
+
+    /// Ends it without a commit. The first end stands.
+    pub fn abort(&mut self, end: End, reason: Reason) {
+        if self.end.is_none() {
+            (self.end, self.reason) = (Some(end), Some(reason.into()));
+        }
+    }
+
+    /// Does what follows from the answers so far. The clock is read in the crank that decides, since those may have waited
+    /// in the vat's queue, through an outage too. With no moment it decides nothing.
+    pub fn advance(&mut self, now: Option<Moment>) {
+        if let (None, Some(due), Some(now)) = (self.end, self.due, now) {
+            if now > due {
+                self.abort(End::Refunded, Reason::timed_out());
+            } else if self.all(Stage::Held) {
+                self.end = Some(End::Committed);
+            }
+        }
+        if matches!(self.end, None | Some(End::Committed)) {
+            return;
+        }
+        let needs_payers = self.end == Some(End::Refunded) && self.bar.is_none();
+        for (progress, part) in self.progress.iter_mut().zip(&self.terms.parts) {
+            if matches!(progress.stage, Stage::Asked | Stage::Absent) && !progress.is_sent {
+                let stage = if needs_payers && part.pays() { Stage::Absent } else { Stage::Done };
+                *progress = Progress { stage, ..Progress::default() };
+            }
+        }
+        if self.is_finished()
+            && let Some(Bar::Paid { is_asked: is_asked @ false, .. }) = self.bar.as_deref_mut()
+        {
+            *is_asked = true;
+            self.progress.iter_mut().for_each(|it| it.stage = Stage::Recalled);
+        }
+    }
+
+    /// Takes a ledger's answer to what its part was sent.
+    pub fn hear(&mut self, part: usize, objection: Option<Objection>) {
+        let progress = &mut self.progress[part];
+        let stage = progress.stage;
+        progress.is_sent = false;
+        progress.stage = match (stage, &objection) {
+            (Stage::Asked, None) => Stage::Held,
+            _ => Stage::Done,
+        };
+        if let Some(objection) = objection {
+            self.hear_objection(part, stage, objection);
+        }
+    }
+
+    #[cold]
+    fn hear_objection(&mut self, part: usize, stage: Stage, objection: Objection) {
+        let trimmed = |reason: Reason| Reason::new(reason.code, reason.text);
+        match (stage, objection) {
+            (Stage::Recalled, Objection::Refused(reason)) => self.doubt_repeat(reason),
+            (Stage::Recalled, _) => {
+                self.doubt_repeat(Reason::new(Cause::UnderWay, "and has not said how it ended"))
+            }
+            (Stage::Asked, Objection::Declined(reason)) => self.abort(End::Refunded, trimmed(reason)),
+            _ if self.end == Some(End::Committed) => self.progress[part].stage = Stage::Unknown,
+            (_, Objection::Refused(reason)) => self.refuse(part, trimmed(reason)),
+            (_, Objection::Paid(owner)) => {
+                self.abort(End::Dropped, Reason::new(Cause::IdUsed, "it has been paid"));
+                self.bar = Some(Bar::Paid { owner, is_asked: false }.into());
+            }
+            (_, Objection::Declined(_) | Objection::Lost) => self.progress[part].stage = Stage::Unknown,
+        }
+    }
+
+    /// A payee's refusal takes nothing from a refund.
+    fn refuse(&mut self, part: usize, reason: Reason) {
+        self.abort(End::Dropped, reason.clone());
+        if self.end == Some(End::Dropped) || self.terms.parts[part].pays() {
+            self.bar.get_or_insert_with(|| Bar::Refused(reason).into());
+        }
+    }
+
+    /// One ledger's word that the legs differ counts for more than another's that it cannot tell yet.
+    fn doubt_repeat(&mut self, Reason { code, text }: Reason) {
+        if !matches!(self.bar.as_deref(), Some(Bar::Refused(Reason { code: Cause::IdUsed, .. }))) {
+            let text = format!("a ledger has met an earlier try of this ID, {text}");
+            self.bar = Some(Bar::Refused(Reason::new(code, text)).into());
+        }
+    }
+
+    /// Takes the failure of the whole message that a part was in. A reserve is never sent again.
+    #[cold]
+    pub fn fail(&mut self, part: usize, error: &Error) {
+        let (is_busy, is_lost) = (error.is_backpressure(), is_lost(error));
+        let may_have_run = error.effect().is_some_and(|effect| effect != Effect::DidNotRun)
+            || error.code().is_none() && !is_lost;
+        let code = match (is_busy, is_lost) {
+            (true, _) => Cause::Busy,
+            (_, true) => Cause::LedgerUnavailable,
+            _ => Cause::Declined,
+        };
+        let reason = Reason::new(code, error.to_string()).at(self.terms.parts[part].moves[0].leg);
+        let pays = self.terms.parts[part].pays();
+        self.progress[part].is_sent = false;
+        self.progress[part].stage = match self.progress[part].stage {
+            Stage::Asked => {
+                // Neither is a reason to use up an ID, and a refund would need room at the payer's ledger.
+                if is_lost || is_busy && pays {
+                    self.refuse(part, reason);
+                } else {
+                    self.abort(End::Refunded, reason);
+                }
+                if may_have_run { Stage::Unknown } else { Stage::Absent }
+            }
+            stage if is_busy => stage,
+            Stage::Recalled => {
+                self.doubt_repeat(Reason::new(
+                    Cause::UnderWay,
+                    format!("and one has not said how it ended ({})", reason.text),
+                ));
+                Stage::Done
+            }
+            Stage::Absent if !may_have_run => {
+                self.refuse(part, reason);
+                Stage::Done
+            }
+            _ => Stage::Unknown,
+        };
+    }
+
+    /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it.
+    pub fn proven_outcome(&self, is_confirmed: bool) -> Outcome {
+        let mut parts = self.terms.parts.iter().zip(&self.progress);
+        match (self.end, self.bar.as_deref()) {
+            (Some(End::Committed), _) if is_confirmed || self.terms.is_early || self.is_finished() => {
+                Outcome::Committed
+            }
+            (Some(End::Refunded), None)
+                if parts.all(|(part, it)| it.stage == Stage::Done || !part.pays()) =>
+            {
+                Outcome::Refunded
+            }
+            (_, Some(Bar::Paid { .. })) if self.is_finished() && !self.terms.has_when => Outcome::Committed,
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// What its client is told, once no more is to be waited for.
+    pub fn answer(&self) -> Option<Result<Status>> {
+        let has_outcome = self.outcome != Outcome::Pending;
+        let is_over = self.progress.iter().all(|it| matches!(it.stage, Stage::Done | Stage::Unknown));
+        if !(is_over && self.end.is_some() || has_outcome && self.terms.is_early) {
+            return None;
+        }
+        let may_yet_have_one = self.end != Some(End::Dropped) && self.bar.is_none();
+        Some(if has_outcome || may_yet_have_one { Ok(self.status()) } else { Err(self.refusal()) })
+    }
+
+    #[cold]
+    fn refusal(&self) -> Error {
+        let unexplained = Reason::new(Cause::UnderWay, "it was dropped");
+        let first = self.reason.as_deref().unwrap_or(&unexplained);
+        let (code, text) = match self.bar.as_deref() {
+            Some(Bar::Paid { .. }) => {
+                let text = format!("`{}` was committed without this `when`; this try moved nothing", self.id);
+                return Error::new(text).with_data(&Status::committed(self.id.to_string(), true));
+            }
+            Some(Bar::Refused(last)) if last != first && first.code != Cause::IdUsed => {
+                (last.code, format!("{}, and it cannot be called refunded ({})", first.text, last.text))
+            }
+            Some(Bar::Refused(last)) => (last.code, last.text.clone()),
+            None => (first.code, first.text.clone()),
+        };
+        let advice = if code.is_passing() { ", and may be repeated" } else { "" };
+        code.refusal(format!("{text}; this try moved nothing{advice}"))
+    }
+
+    pub fn status(&self) -> Status {
+        let (outcome, mut in_doubt) = (self.outcome, Vec::new());
+        for (part, _) in
+            self.terms.parts.iter().zip(&self.progress).filter(|(_, it)| it.stage == Stage::Unknown)
+        {
+            in_doubt.extend(part.moves.iter().map(|it| it.leg));
+        }
+        in_doubt.sort_unstable();
+        let reason = self.reason.as_ref().filter(|_| outcome == Outcome::Refunded);
+        let (code, reason) = reason.map(|it| (it.code, it.text.clone())).unzip();
+        let applied = outcome != Outcome::Pending && self.is_finished();
+        let funded = self.end.is_none() && self.due.is_none() && self.all(Stage::Held);
+        Status { id: self.id.clone().into(), outcome, applied, funded, code, reason, in_doubt, pruned: false }
+    }
+
+    pub fn postings(&self) -> Vec<Posting> {
+        let mut legs = Vec::new();
+        for part in &self.terms.parts {
+            let ledger = || Label::Connected(part.ledger.clone());
+            legs.extend(part.moves.iter().map(|&Move { leg, account, amount }| Posting {
+                leg,
+                ledger: ledger(),
+                account,
+                amount,
+            }));
+        }
+        legs.sort_unstable_by_key(|it| it.leg);
+        legs
+    }
+
+    /// The try that had paid its ID.
+    pub fn owner(&self) -> Option<&Owner> {
+        if let Bar::Paid { owner, .. } = self.bar.as_deref()? { Some(owner) } else { None }
+    }
+}

@@ -1,0 +1,128 @@
+//! Finding a settlement, whichever version took it.
+//!
+//! Tries are numbered as they come, and kept in that order. Only the way from an ID to its number is under a random key.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
+use crate::{Cursor, Page, id::Id, packing::unpack};
+
+/// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
+const PAGE_LEGS: usize = 25_000;
+
+/// What clients and back offices are shown of a settlement.
+pub(super) struct Kept {
+    pub number: u64,
+    pub status: Status,
+    /// Unless that was to version 0.3.
+    pub submitted: Option<Time>,
+    pub legs: Vec<Posting>,
+    /// The fingerprint of its condition.
+    pub when: Option<u64>,
+    pub settled_by: Option<String>,
+    pub reference: Option<String>,
+    pub is_finished: bool,
+}
+
+/// What is left of an ID that has been used.
+pub(super) enum Found {
+    Kept(Kept),
+    Pruned(Status),
+}
+
+impl Found {
+    /// The outcome of a pruned settlement, and whether it was applied, unless the escrow has noted otherwise.
+    pub const USUAL: (Outcome, bool) = (Outcome::Committed, true);
+
+    pub fn status(self) -> Status {
+        let (Self::Kept(Kept { status, .. }) | Self::Pruned(status)) = self;
+        status
+    }
+}
+
+impl Escrow {
+    fn show_try(&self, number: u64, attempt: Try) -> Kept {
+        let mut status = attempt.status();
+        let is_sound = |ledger: &str| self.is_ready(&self.link(ledger));
+        status.funded = status.funded
+            && self.may_decide(number)
+            && attempt.terms.parts.iter().all(|it| is_sound(&it.ledger));
+        Kept {
+            number,
+            status,
+            submitted: Some(attempt.terms.submitted),
+            legs: attempt.postings(),
+            when: attempt.when,
+            settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
+            is_finished: attempt.is_finished(),
+            reference: attempt.terms.reference,
+        }
+    }
+
+    pub(super) fn look_up(&self, number: u64) -> Option<Kept> {
+        let attempt = self.attempt(number).map(|attempt| self.show_try(number, attempt));
+        attempt.or_else(|| self.numbered(number).map(|record| self.show_record(number, record)))
+    }
+
+    pub(super) fn find(&self, id: &str) -> Option<Found> {
+        self.find_by(id, &Id::of(id))
+    }
+
+    pub(super) fn find_by(&self, text: &str, id: &Id) -> Option<Found> {
+        if let Some(record) = self.earlier(text) {
+            return Some(Found::Kept(self.show_record(EARLIER, record)));
+        }
+        let number = self.numbers.get(&id.key(self.counts.salt))?;
+        if let Some(kept) = self.look_up(number) {
+            return Some(Found::Kept(kept));
+        }
+        let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
+            (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
+        });
+        Some(Found::Pruned(Status::pruned(text.to_owned(), outcome, applied)))
+    }
+
+    pub(super) fn list_settlements(
+        &self,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+    ) -> Page<Status, Cursor> {
+        let (earlier, numbered) = match after {
+            Some(Cursor::Number(number)) => (None, number),
+            Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
+            None => (Some(self.settlements.iter()), EARLIER),
+        };
+        let earlier = earlier.into_iter().flatten().map(|(id, record)| {
+            let is_listed_later = self.numbers.contains(&self.key(&id));
+            (
+                Cursor::Text(id.clone()),
+                (!is_listed_later).then(|| self.show_record(EARLIER, record.under(&id))),
+            )
+        });
+        let mut progress = self.progress();
+        let mut records = self.records.iter_after(Some(&numbered)).peekable();
+        let mut tries = self.tries.iter_after(Some(&numbered)).peekable();
+        let numbered = std::iter::from_fn(|| {
+            let record = records.next_if(|(number, _)| tries.peek().is_none_or(|(next, _)| number < next));
+            let record = record
+                .map(|(number, record)| self.show_record(number, record.with_progress(progress(number))));
+            record.or_else(|| tries.next().map(|(number, row)| self.show_try(number, unpack(&row))))
+        });
+        let numbered = numbered.map(|kept| (Cursor::Number(kept.number), Some(kept)));
+        page_of(earlier.chain(numbered), limit)
+    }
+
+    pub(super) fn list_unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
+        let open = self.open_tries(after.map_or(0, |after| after.saturating_add(1)));
+        page_of(open.map(|number| (number, self.look_up(number))), limit)
+    }
+}
+
+fn page_of<C>(rows: impl Iterator<Item = (C, Option<Kept>)>, limit: Option<usize>) -> Page<Status, C> {
+    let mut legs = 0;
+    let has_room = |row: &Option<Kept>| {
+        legs += row.as_ref().map_or(0, |kept| kept.legs.len());
+        legs < PAGE_LEGS
+    };
+    Page::within(rows, limit, has_room, |_, row| row.map(|kept| kept.status))
+}

@@ -1,0 +1,67 @@
+//! What becomes of the escrow's suspended calls when its operator cancels one, or upgrades the vat.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow, EscrowReader, Filter, Status,
+    courier::{Courier, Task},
+    flight::{Flight, cancelled},
+};
+use crate::{Cursor, wire::End};
+
+impl Escrow {
+    /// [`Vat::cancel`], also for a vat that has an escrow inside it. The call's undecided tries are refunded. Its messages
+    /// still need their answers read, so another call takes its place.
+    pub fn cancelled(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
+        let answer: Option<Promise<Status>> = match call.method {
+            "settling" | "carry" => {
+                let client = (call.method == "settling").then(|| call.args.take("number")).transpose()?;
+                let flight: Flight = call.args.take("flight")?;
+                this.update(|escrow| escrow.cancel_flight(this, client, &flight))
+            }
+            "await_when" => {
+                let number: u64 = call.args.take("number")?;
+                this.update(|escrow| {
+                    escrow.conditions.remove(&number);
+                    if escrow.may_decide(number) {
+                        escrow.revise(this, number, |attempt| attempt.abort(End::Refunded, cancelled()));
+                    }
+                });
+                call.args.take("answer")?
+            }
+            "run_errand" => {
+                Courier::spawn(this, call.args.take("task")?);
+                None
+            }
+            _ => return Self::cancel_earlier(this, call),
+        };
+        Ok(answer.map_or_else(|| Reply::new(&()), |answer| Reply::new(&answer)))
+    }
+
+    /// [`Vat::TAKE_OVER`], also for a vat that has an escrow inside it.
+    pub fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
+        let (this, args) = (call.target.cast::<Self>(), &mut call.args);
+        if call.method == "follow" && this.cast::<EscrowReader>().is_own() {
+            let args: (Option<Cursor>, Option<usize>, Option<Filter>) =
+                (args.take("after")?, args.take("limit")?, args.take("filter")?);
+            return Ok(Some(Restart::new("follow", args)));
+        }
+        Ok(Some(match call.method {
+            _ if !this.is_own() => return Ok(None),
+            "connect" => {
+                Restart::new("connect", (args.take::<String>("ledger")?, args.take::<Ref>("mandate")?))
+            }
+            "settling" => {
+                Restart::new("settling", (args.take::<u64>("number")?, args.take::<Flight>("flight")?))
+            }
+            "carry" => Restart::new("carry", (args.take::<Flight>("flight")?,)),
+            "run_errand" => Restart::new("run_errand", (args.take::<Task>("task")?,)),
+            "await_when" => {
+                let args: (u64, Promise, Promise) =
+                    (args.take("number")?, args.take("answer")?, args.take("when")?);
+                Restart::new("await_when", args)
+            }
+            _ => return Self::take_over_earlier(this, call),
+        }))
+    }
+}

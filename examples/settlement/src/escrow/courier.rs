@@ -1,0 +1,59 @@
+//! Beginning a call of the escrow's own. A message to itself could be refused or shed, but a wake-up cannot.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, flight::Flight, links::LONGEST_PAUSE_MS};
+
+#[record]
+#[derive(Clone)]
+pub(super) enum Task {
+    Carry(Flight),
+    /// Sends more of what has been gathered.
+    Flush,
+    /// After this pause, finds out whether the ledger takes messages again.
+    Probe(String, u64),
+    Drain(String),
+    Meet(String),
+}
+
+/// Only the kernel ever holds it.
+#[object(name = "Courier", compact)]
+pub struct Courier {
+    escrow: Ref<Escrow>,
+    task: Task,
+}
+
+#[methods]
+impl Courier {
+    pub(super) fn spawn(escrow: Ref<Escrow>, task: Task) {
+        Ref::new(Self { escrow, task }).wake_at_group_end();
+    }
+
+    #[on_group_end]
+    async fn begin(this: Ref<Self>) {
+        let (escrow, task) = this.read(|courier| (courier.escrow, courier.task.clone()));
+        tail!(Escrow::run_errand(escrow, task))
+    }
+}
+
+#[tails]
+impl Task {
+    pub async fn run(self, this: Ref<Escrow>) {
+        let flight = match self {
+            Self::Carry(flight) => Some(flight),
+            Self::Flush => this.update(|escrow| escrow.flush(this)),
+            Self::Drain(ledger) => this.update(|escrow| escrow.drain(this, &ledger)),
+            Self::Meet(ledger) => return super::connections::meet(this, &ledger).await,
+            Self::Probe(ledger, pause_ms) => {
+                sleep(Duration::from_millis(pause_ms)).await;
+                if this.read(|escrow| Escrow::probe(&escrow.link(&ledger), &ledger, None)).await.is_err() {
+                    tail!(Escrow::run_errand(this, Self::Probe(ledger, LONGEST_PAUSE_MS.min(2 * pause_ms))));
+                }
+                return this.update(|escrow| escrow.resume(this, &ledger));
+            }
+        };
+        if let Some(flight) = flight {
+            tail!(Escrow::carry(this, flight));
+        }
+    }
+}

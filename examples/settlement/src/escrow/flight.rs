@@ -1,0 +1,278 @@
+//! Waiting for ledgers' answers.
+//!
+//! A vat can wait only in a call. A *flight* is such a call: it has some messages that await answers, and the timeouts of
+//! their tries, and no other state. A lone settlement's own call is its flight, so that it costs no crank of any other.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow, Status,
+    attempt::Stage,
+    courier::{Courier, Task},
+    links::Flow,
+    round::{Round, find},
+    settle::Next,
+};
+use crate::{
+    Cause,
+    cause::Reason,
+    packing::{pack, unpack},
+    wire::{self, End, Objections},
+};
+
+/// How long answers that have come may wait for the rest of their flight's, or a timeout goes unchecked.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Each wake writes the whole flight again, so one that wakes for each answer is split at this many.
+const MOST_WAKES: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Message {
+    pub ledger: String,
+    pub is_remote: bool,
+    /// The try and the part of each item.
+    pub parts: Vec<(u64, usize)>,
+}
+
+pub(super) type Sent = (Message, Promise<Option<Bytes>>);
+
+/// A try, and when it is due.
+type Timeout = (u64, Moment);
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    history: u64,
+    messages: Vec<Message>,
+    timeouts: Vec<Timeout>,
+}
+
+#[record(compact)]
+#[derive(Clone)]
+pub(super) struct Flight {
+    answers: Vec<Promise<Option<Bytes>>>,
+    manifest: Bytes,
+    /// Its tries each need every answer, so it wakes once for them all, or at an objection.
+    is_joint: bool,
+    until: Option<Moment>,
+}
+
+impl Flight {
+    fn new(sent: Vec<Sent>, timeouts: Vec<Timeout>, is_joint: bool, is_patient: bool) -> Self {
+        let due = timeouts.iter().map(|(_, due)| Moment(due.0.saturating_add(1))).min();
+        let until = due.into_iter().chain((!is_patient).then(|| Moment::now() + PATIENCE)).min();
+        let (messages, answers) = sent.into_iter().unzip();
+        Self {
+            answers,
+            manifest: pack(&Manifest { history: incarnation(), messages, timeouts }),
+            is_joint,
+            until,
+        }
+    }
+
+    pub async fn wait(&self) {
+        match (self.until, self.is_joint) {
+            (Some(until), _) if self.answers.is_empty() => sleep_until(until).await,
+            (Some(until), true) => _ = timeout_at(until, try_join_all(&self.answers)).await,
+            (Some(until), false) => _ = timeout_at(until, first(&self.answers)).await,
+            (None, _) if self.answers.is_empty() => {}
+            (None, true) => _ = try_join_all(&self.answers).await,
+            (None, false) => _ = first(&self.answers).await,
+        }
+    }
+}
+
+/// What a crank leaves to be waited for.
+#[derive(Default)]
+pub(super) struct Aloft {
+    /// Sent by earlier cranks.
+    earlier: Vec<Sent>,
+    sent: Vec<Sent>,
+    timeouts: Vec<Timeout>,
+}
+
+impl Aloft {
+    /// For a round whose tries have no flight yet.
+    pub fn of(round: &Round, sent: Vec<Sent>) -> Self {
+        let undecided = round.iter().filter(|it| it.attempt.end.is_none());
+        Self {
+            earlier: Vec::new(),
+            sent,
+            timeouts: undecided.filter_map(|it| Some((it.number, it.attempt.due?))).collect(),
+        }
+    }
+
+    fn is_joint(&self) -> bool {
+        let tries = |sent: &Sent| Vec::from_iter(sent.0.parts.iter().map(|(number, _)| *number));
+        let have_same_tries = |pair: &[Sent]| match (&pair[0].0.parts[..], &pair[1].0.parts[..]) {
+            ([one], [other]) => one.0 == other.0,
+            (one, other) => one.len() == other.len() && tries(&pair[0]) == tries(&pair[1]),
+        };
+        self.earlier.is_empty() && self.sent.windows(2).all(have_same_tries)
+    }
+
+    fn needs_splitting(&self) -> bool {
+        self.earlier.len() + self.sent.len() > MOST_WAKES && !self.is_joint()
+    }
+
+    pub fn into_flight(mut self, this: Ref<Escrow>, round: &Round) -> Option<Flight> {
+        let (is_joint, is_split) = (self.is_joint(), self.needs_splitting());
+        self.sent.append(&mut self.earlier);
+        while is_split && self.sent.len() > MOST_WAKES {
+            let some = self.sent.split_off(self.sent.len() - MOST_WAKES);
+            Courier::spawn(this, Task::Carry(Flight::new(some, Vec::new(), false, true)));
+        }
+        // Until its timeout, nothing needs the votes of a plain try but all together.
+        let has_only_votes = || round.iter().all(|it| it.attempt.end.is_none() && !it.attempt.terms.has_when);
+        let is_patient = match self.sent.len() {
+            0 if self.timeouts.is_empty() => return None,
+            0 => false,
+            count => count == 1 || !is_joint || has_only_votes(),
+        };
+        Some(Flight::new(self.sent, self.timeouts, is_joint, is_patient))
+    }
+}
+
+impl Escrow {
+    /// Reads the answers that have come, and acts on them and on the timeouts. The tries in `also` are taken up too.
+    fn read_answers(&mut self, this: Ref<Self>, flight: &Flight, mut also: Vec<u64>) -> (Round, Aloft) {
+        let Manifest { history, messages, mut timeouts } = unpack(&flight.manifest);
+        if history != incarnation() {
+            return (self.take_up(also), Aloft::default());
+        }
+        let (mut earlier, mut answered) = (Vec::new(), Vec::with_capacity(messages.len()));
+        for (message, &answer) in messages.into_iter().zip(&flight.answers) {
+            match answer.settled() {
+                Some(answer) => {
+                    also.extend(message.parts.iter().map(|(number, _)| number));
+                    answered.push((message, wire::read_answer(answer)));
+                }
+                None => earlier.push((message, answer)),
+            }
+        }
+        let (now, is_last) = (Moment::now(), earlier.is_empty());
+        let is_checked = |due: Moment| is_last || now > due;
+        also.extend(timeouts.iter().filter(|(_, due)| is_checked(*due)).map(|(number, _)| number));
+        let mut round = self.take_up(also);
+        if timeouts.iter().any(|(_, due)| now > *due) {
+            self.advance(&mut round);
+        }
+        answered.into_iter().for_each(|(message, answer)| self.hear(this, &mut round, &message, answer));
+        self.advance(&mut round);
+        timeouts.retain(|&(number, due)| match find(&mut round, number) {
+            Some(it) => it.attempt.end.is_none() && now <= due,
+            None => !is_checked(due),
+        });
+        (round, Aloft { earlier, sent: Vec::new(), timeouts })
+    }
+
+    fn hear(&mut self, this: Ref<Self>, round: &mut Round, message: &Message, answer: Result<Objections>) {
+        let mut answer = answer.map(|objections| objections.into_iter().peekable());
+        let (mut is_lost, mut is_refused) = (false, false);
+        for (place, &(number, part)) in (0..).zip(&message.parts) {
+            let said = answer.as_mut().map(|objections| objections.next_if(|(its, _)| *its == place));
+            let Some(it) = find(round, number).filter(|it| it.attempt.progress[part].is_sent) else {
+                continue;
+            };
+            match said {
+                Ok(objection) => it.attempt.hear(part, objection.map(|(_, objection)| objection)),
+                Err(error) => {
+                    is_refused |= error.is_backpressure() && it.attempt.progress[part].stage != Stage::Asked;
+                    it.attempt.fail(part, error);
+                }
+            }
+            let stage = it.attempt.progress[part].stage;
+            it.is_confirmed |= stage == Stage::Done && message.is_remote;
+            is_lost |= stage == Stage::Unknown;
+        }
+        if is_refused {
+            self.stall(this, &message.ledger, Flow::Stalled);
+        } else if is_lost {
+            self.resync(this, &message.ledger);
+        }
+    }
+
+    /// Carries a flight on. While it has more answers to come, its ends wait for the end of the commit group, to share messages.
+    pub(super) fn land(&mut self, this: Ref<Self>, flight: &Flight) -> Option<Flight> {
+        let (mut round, mut aloft) = self.read_answers(this, flight, Vec::new());
+        self.note_votes(&round);
+        if flight.is_joint {
+            aloft.sent = self.post(this, &mut round, None).0;
+        } else {
+            self.gather(this, &round);
+        }
+        self.put_down(&mut round);
+        aloft.into_flight(this, &round)
+    }
+
+    /// The same for the call of a lone settlement's client.
+    pub(super) fn land_alone(&mut self, this: Ref<Self>, number: u64, flight: &Flight) -> Next {
+        let (mut round, mut aloft) = self.read_answers(this, flight, vec![number]);
+        self.note_votes(&round);
+        aloft.sent = self.post(this, &mut round, None).0;
+        self.go_on_alone(this, number, round, aloft, true)
+    }
+
+    /// The client's call stays the flight only if it `may_wait`, and for as long as no other call has any of the try's messages.
+    pub(super) fn go_on_alone(
+        &mut self,
+        this: Ref<Self>,
+        number: u64,
+        mut round: Round,
+        aloft: Aloft,
+        may_wait: bool,
+    ) -> Next {
+        self.announce(&mut round);
+        let Some(attempt) = round.first_mut().map(|it| &mut it.attempt) else {
+            let dropped = || {
+                Err(Cause::UnderWay.refusal("this try was dropped; it moved nothing, and may be repeated"))
+            };
+            return Next::answer(self.attempt(number).and_then(|it| it.answer()).unwrap_or_else(dropped));
+        };
+        let count = aloft.earlier.len() + aloft.sent.len();
+        let next = match attempt.answer() {
+            Some(answer) => Some(Next::answer(answer)),
+            None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,
+            None => Some(Next::Later(self.promise_answer(number, attempt))),
+        };
+        self.put_down(&mut round);
+        match (next, aloft.into_flight(this, &round)) {
+            (Some(next), flight) => {
+                flight.into_iter().for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
+                next
+            }
+            (None, flight) => Next::Fly(number, flight.expect("it has a message")),
+        }
+    }
+
+    /// Refunds the undecided tries of a flight that an operator has cancelled, and has another call carry it. Returns the
+    /// promise of the answer to the try of its `client`.
+    pub(super) fn cancel_flight(
+        &mut self,
+        this: Ref<Self>,
+        client: Option<u64>,
+        flight: &Flight,
+    ) -> Option<Promise<Status>> {
+        let Manifest { messages, timeouts, .. } = unpack(&flight.manifest);
+        let sent = messages.iter().flat_map(|it| &it.parts).map(|(number, _)| *number);
+        let all = sent.chain(timeouts.iter().map(|(number, _)| *number)).chain(client).collect();
+        let (mut round, aloft) = self.read_answers(this, flight, all);
+        for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
+            it.attempt.abort(End::Refunded, cancelled());
+        }
+        self.advance(&mut round);
+        self.gather(this, &round);
+        if let Some(number) = client {
+            return Some(self.go_on_alone(this, number, round, aloft, false).into_promise());
+        }
+        self.put_down(&mut round);
+        aloft
+            .into_flight(this, &round)
+            .into_iter()
+            .for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
+        None
+    }
+}
+
+pub(super) fn cancelled() -> Reason {
+    Reason::new(Cause::ByOperator, "an operator cancelled the settlement")
+}

@@ -1,0 +1,55 @@
+//! Pruning. An outcome's row goes once it has been exported. Its settlement goes once that has finished too, and is
+//! [old enough](crate::retention). Of an ID with no date, the outcome is kept for ever.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow, Outcome, Status,
+    book::{Found, Kept},
+};
+use crate::{Cursor, Pruned, SLICE_ROWS, id::Id};
+
+/// How much later a settlement that has yet to finish is looked at again.
+const RESPITE: Duration = Duration::from_secs(1);
+
+impl Escrow {
+    pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
+        let pruned = self.feed.prune(&mut self.outcomes, through, |_, (number, decided)| {
+            self.exported.insert(&(decided.0, number), &());
+            Ok(())
+        })?;
+        Ok(Pruned { done: self.forget_slice() && pruned.done, ..pruned })
+    }
+
+    /// Returns whether no more is due.
+    fn forget_slice(&mut self) -> bool {
+        let (horizon, mut room) = (self.retention.horizon(), 4 * SLICE_ROWS);
+        let due = self.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
+        for key @ (_, number) in Vec::from_iter(due.take(2 * SLICE_ROWS + 1)) {
+            if room == 0 {
+                return false;
+            }
+            self.exported.remove(&key);
+            let kept = self.look_up(number).expect("a settlement is kept until now");
+            room = room.saturating_sub(kept.legs.len().max(2));
+            if kept.is_finished {
+                self.delete(kept);
+            } else {
+                self.exported.insert(&(horizon + RESPITE, number), &());
+            }
+        }
+        true
+    }
+
+    fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, .. }, .. }: Kept) {
+        if self.tries.remove(&number).is_none() {
+            self.records.remove(&number);
+        }
+        let id = Id::of(&id);
+        if self.retention.forget(&id) {
+            self.numbers.remove(&id.key(self.counts.salt));
+        } else if (outcome, applied) != Found::USUAL {
+            self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
+        }
+    }
+}

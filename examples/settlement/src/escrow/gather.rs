@@ -1,0 +1,157 @@
+//! Tries that wait for the end of their commit group, so that they can share messages.
+//!
+//! That takes one more crank, and comes too late to refuse a client for a full link. So a new settlement is gathered only
+//! if it is likely to have company: each of its ledgers has just taken a reserve, and some have yet to be voted on.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow,
+    attempt::Try,
+    courier::{Courier, Task},
+    flight::{Aloft, Flight},
+    round::{InHand, Round},
+};
+
+/// How long a link that has taken a reserve is believed to have room.
+const TRUST: Duration = Duration::from_millis(10);
+/// What one crank sends at most, unless it is one try. It takes a ledger about a millisecond.
+const MOST_LEGS: usize = 200;
+const MOST_BYTES: usize = 128 << 10;
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Gathering {
+    /// A bit for each ledger that has taken a reserve lately. Names may share one.
+    warm: u64,
+    warm_until: Moment,
+    /// The same for those that have a reserve in the queue, which no later one may overtake.
+    queued: u64,
+    /// The newest run of numbers in the queue. The others are in a map.
+    first: u64,
+    count: u32,
+    has_more: bool,
+}
+
+fn ledger_bits(attempt: &Try) -> u64 {
+    let hash =
+        |name: &str| name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
+    attempt.terms.parts.iter().fold(0, |bits, part| bits | 1 << (hash(&part.ledger) % 61))
+}
+
+/// Fills a round up to what one crank may send.
+#[derive(Default)]
+pub(super) struct Load {
+    pub round: Round,
+    legs: usize,
+    bytes: usize,
+}
+
+impl Load {
+    /// Returns false if it does not fit. A try that has finished still counts a little.
+    pub fn add(&mut self, next: Option<InHand>) -> bool {
+        let (legs, bytes) = next.as_ref().map_or((1, 0), |InHand { attempt, .. }| {
+            let legs = attempt.terms.parts.iter().map(|part| part.moves.len()).sum();
+            (legs, attempt.progress.iter().map(|it| it.memo.len() + attempt.note.len()).sum())
+        });
+        (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
+        let fits = self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES;
+        self.round.extend(next.filter(|_| fits));
+        fits
+    }
+}
+
+impl Escrow {
+    /// Whether a new try is to wait for others. If not, its reserves must be sent now.
+    pub(super) fn has_company(&mut self, attempt: &Try) -> bool {
+        let (bits, now, gathering) = (ledger_bits(attempt), Moment::now(), &mut self.gathering);
+        if now > gathering.warm_until {
+            (gathering.warm, gathering.warm_until) = (0, now + TRUST);
+        }
+        let has_company = bits & !gathering.warm == 0 || bits & gathering.queued != 0;
+        gathering.warm |= if has_company { 0 } else { bits };
+        has_company
+    }
+
+    /// A client that waits for each answer has no company.
+    pub(super) fn note_votes(&mut self, round: &Round) {
+        if round.last().is_some_and(|it| it.number == self.counts.admitted) && round.len() == 1 {
+            self.gathering.warm = 0;
+        }
+    }
+
+    /// Queues the tries that owe a message.
+    pub(super) fn gather(&mut self, this: Ref<Self>, round: &Round) {
+        for InHand { number, attempt, .. } in round.iter().filter(|it| it.attempt.owes_anything()) {
+            if attempt.end.is_none() {
+                self.gathering.queued |= ledger_bits(attempt);
+            }
+            self.enqueue(this, *number);
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, this: Ref<Self>, number: u64) {
+        let Gathering { first, count, .. } = self.gathering;
+        if count == 0 {
+            this.wake_at_group_end();
+        } else if number == first + u64::from(count) {
+            self.gathering.count += 1;
+            return;
+        } else {
+            self.keep_run(first, count);
+        }
+        (self.gathering.first, self.gathering.count) = (number, 1);
+    }
+
+    fn keep_run(&mut self, first: u64, count: u32) {
+        self.queue.insert(&first, &self.queue.get(&first).unwrap_or(0).max(count));
+        self.gathering.has_more = true;
+    }
+
+    /// The oldest run.
+    fn take_run(&mut self) -> Option<(u64, u32)> {
+        let kept = self.gathering.has_more.then(|| self.queue.iter().next()).flatten();
+        self.gathering.has_more = kept.is_some();
+        kept.inspect(|(first, _)| _ = self.queue.remove(first))
+            .or_else(|| Some((self.gathering.first, std::mem::take(&mut self.gathering.count))))
+            .filter(|(_, count)| *count > 0)
+    }
+
+    /// Sends what has been gathered, or the oldest of it.
+    pub(super) fn flush(&mut self, this: Ref<Self>) -> Option<Flight> {
+        let (mut load, mut is_empty) = (Load::default(), true);
+        while is_empty && let Some((first, count)) = self.take_run() {
+            if let Some(taken) = (0..count).find(|nth| !load.add(self.in_hand(first + u64::from(*nth)))) {
+                self.keep_run(first + u64::from(taken), count - taken);
+                Courier::spawn(this, Task::Flush);
+                is_empty = false;
+            }
+        }
+        let mut round = load.round;
+        if !round.is_sorted_by(|one, other| one.number < other.number) {
+            round.sort_unstable_by_key(|it| it.number);
+            round.dedup_by_key(|it| it.number);
+        }
+        if is_empty {
+            self.gathering.queued = 0;
+        }
+        if round.len() == 1 {
+            self.gathering.warm = 0;
+        }
+        self.launch(this, round, None)
+    }
+
+    /// Sends what these tries owe, in a new flight.
+    pub(super) fn launch(
+        &mut self,
+        this: Ref<Self>,
+        mut round: Round,
+        draining: Option<&str>,
+    ) -> Option<Flight> {
+        round.retain(|it| it.attempt.end.is_some() || self.may_decide(it.number));
+        self.advance(&mut round);
+        let (sent, _) = self.post(this, &mut round, draining);
+        self.put_down(&mut round);
+        Aloft::of(&round, sent).into_flight(this, &round)
+    }
+}

@@ -1,0 +1,151 @@
+//! The way to each ledger, and what waits while that has no room.
+//!
+//! Nothing tells a vat when a full outbox or queue has room again. So one call for each such ledger keeps trying, and all
+//! that is owed there waits in order, however much it is.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{
+    Escrow,
+    courier::{Courier, Task},
+    flight::Flight,
+    gather::Load,
+};
+use crate::{
+    Cause,
+    ledger::{Door, DoorCalls},
+    packing::{pack, unpack},
+    wire,
+};
+
+pub(super) const FIRST_PAUSE_MS: u64 = 10;
+pub(super) const LONGEST_PAUSE_MS: u64 = 500;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Flow {
+    Open,
+    /// Backpressure has refused a message.
+    Stalled,
+    /// The ledger has been lost, or fails. No new try is taken.
+    Failing,
+    /// What has waited is being sent.
+    Draining,
+    /// A version before 0.6 connected it, and it is being asked for its address.
+    Meeting,
+    /// That has failed, and the next settlement asks again.
+    Unmet,
+}
+
+/// It outlasts a `disconnect`, for the tries that have begun.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Link {
+    pub address: String,
+    pub is_remote: bool,
+    pub currency: Option<String>,
+    pub is_connected: bool,
+    pub flow: Flow,
+    /// The history in which it was connected.
+    pub met_in: u64,
+}
+
+impl Link {
+    pub fn door(&self) -> Ref<Door> {
+        granted(&self.address, wire::GRANT)
+    }
+}
+
+pub(super) fn unavailable(ledger: &str) -> Error {
+    Cause::LedgerUnavailable.refusal(format!(
+        "the ledger `{ledger}` or this escrow has yet to recover, or to be connected or upgraded"
+    ))
+}
+
+impl Escrow {
+    pub(super) fn find_link(&self, ledger: &str) -> Option<Link> {
+        self.links.get(ledger).map(|row| unpack(&row))
+    }
+
+    pub(super) fn link(&self, ledger: &str) -> Link {
+        self.find_link(ledger).expect("a link is never removed")
+    }
+
+    pub(super) fn keep_link(&mut self, ledger: &str, link: &Link) {
+        self.links.insert(ledger, &pack(link));
+    }
+
+    /// Whether anything may be sent there, now or once there is room.
+    pub(super) fn is_ready(&self, link: &Link) -> bool {
+        !matches!(link.flow, Flow::Failing | Flow::Unmet) && link.met_in == incarnation()
+    }
+
+    /// A try that was undecided in a backup may have ended in the history that was lost.
+    pub(super) fn may_decide(&self, number: u64) -> bool {
+        number > self.epoch.after && self.epoch.history == incarnation()
+    }
+
+    /// For a ledger that may lack what it was sent.
+    pub(super) fn resync(&mut self, this: Ref<Self>, ledger: &str) {
+        self.stall(this, ledger, Flow::Failing);
+    }
+
+    pub(super) fn stall(&mut self, this: Ref<Self>, ledger: &str, flow: Flow) {
+        let link = self.link(ledger);
+        match link.flow {
+            Flow::Open | Flow::Draining => {
+                let pause_ms = if flow == Flow::Failing { LONGEST_PAUSE_MS } else { FIRST_PAUSE_MS };
+                Courier::spawn(this, Task::Probe(ledger.to_owned(), pause_ms));
+            }
+            Flow::Stalled => {}
+            Flow::Failing | Flow::Meeting | Flow::Unmet => return,
+        }
+        self.keep_link(ledger, &Link { flow, ..link });
+    }
+
+    pub(super) fn owe(&mut self, ledger: &str, number: u64) {
+        self.owed.insert(&(ledger.to_owned(), number), &());
+    }
+
+    /// An empty batch, which shows whether the link has room and the ledger serves.
+    pub(super) fn probe(link: &Link, ledger: &str, span_ms: Option<u64>) -> Promise<Option<Bytes>> {
+        match span_ms {
+            Some(ms) => link.door().with_expiry(Duration::from_millis(ms)).exchange(ledger, Bytes::new()),
+            None => link.door().exchange(ledger, Bytes::new()),
+        }
+    }
+
+    /// Begins to send what is owed.
+    pub(super) fn resume(&mut self, this: Ref<Self>, ledger: &str) {
+        let flow = if self.owed_to(ledger).next().is_some() { Flow::Draining } else { Flow::Open };
+        self.keep_link(ledger, &Link { flow, ..self.link(ledger) });
+        if flow == Flow::Draining {
+            Courier::spawn(this, Task::Drain(ledger.to_owned()));
+        }
+    }
+
+    fn owed_to(&self, ledger: &str) -> impl Iterator<Item = u64> {
+        let owed = self.owed.iter_from(&(ledger.to_owned(), 0));
+        owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
+    }
+
+    /// Sends the oldest of what is owed, and has another call go on. A link that could not be met refuses it instead.
+    pub(super) fn drain(&mut self, this: Ref<Self>, ledger: &str) -> Option<Flight> {
+        let link = self.link(ledger);
+        if !matches!(link.flow, Flow::Draining if self.is_ready(&link)) && link.flow != Flow::Unmet {
+            return None;
+        }
+        let mut load = Load::default();
+        let taken: Vec<_> =
+            self.owed_to(ledger).take_while(|number| load.add(self.in_hand(*number))).collect();
+        let flight = self.launch(this, load.round, Some(ledger));
+        if self.link(ledger).flow == link.flow {
+            taken.iter().for_each(|number| _ = self.owed.remove(&(ledger.to_owned(), *number)));
+            match link.flow {
+                Flow::Draining => self.resume(this, ledger),
+                _ if taken.is_empty() => {}
+                _ => Courier::spawn(this, Task::Drain(ledger.to_owned())),
+            }
+        }
+        flight
+    }
+}

@@ -1,0 +1,55 @@
+//! The tries that have yet to finish, a bit for each. The newest word is in the root, so most never cost a row.
+
+use vatkeep_sdk::prelude::*;
+
+use super::Escrow;
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Newest {
+    word: u64,
+    bits: u64,
+}
+
+const BITS: u64 = u64::BITS as u64;
+
+impl Escrow {
+    pub(super) fn note_open(&mut self, number: u64) {
+        let word = number / BITS;
+        if word > self.newest.word {
+            if self.newest.bits != 0 {
+                self.open.insert(&self.newest.word, &self.newest.bits);
+            }
+            self.newest = Newest { word, bits: 0 };
+        }
+        self.change_word(word, |bits| bits | 1 << (number % BITS));
+    }
+
+    /// `numbers` are in order.
+    pub(super) fn note_finished(&mut self, numbers: &[u64]) {
+        for neighbours in numbers.chunk_by(|one, other| one / BITS == other / BITS) {
+            let finished = neighbours.iter().fold(0, |bits, number| bits | 1 << (number % BITS));
+            self.change_word(neighbours[0] / BITS, |bits| bits & !finished);
+        }
+    }
+
+    fn change_word(&mut self, word: u64, change: impl Fn(u64) -> u64) {
+        if word == self.newest.word {
+            self.newest.bits = change(self.newest.bits);
+            return;
+        }
+        match change(self.open.get(&word).unwrap_or(0)) {
+            0 => _ = self.open.remove(&word),
+            bits => self.open.insert(&word, &bits),
+        }
+    }
+
+    /// In order, from this number on.
+    pub(super) fn open_tries(&self, from: u64) -> impl Iterator<Item = u64> {
+        let words = self.open.iter_from(&(from / BITS)).chain([(self.newest.word, self.newest.bits)]);
+        let numbers = |(word, bits): (u64, u64)| {
+            (0..BITS).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| word * BITS + bit)
+        };
+        words.flat_map(numbers).filter(move |number| *number >= from)
+    }
+}

@@ -1,0 +1,212 @@
+//! Sending what tries owe their ledgers, in one message to each.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow,
+    attempt::{Owed, Stage, Try},
+    flight::{Message, Sent},
+    links::{Flow, Link, unavailable},
+    round::{InHand, Round},
+    seal::Secret,
+};
+use crate::{
+    Side,
+    ledger::DoorCalls,
+    packing::append,
+    wire::{End, Item, Share},
+};
+
+/// Whether just one account pays, or receives, in a currency.
+#[derive(Clone, Copy, PartialEq)]
+enum Sole {
+    None,
+    /// Its part, and the account.
+    One(usize, u64),
+    Several,
+}
+
+/// What all the shares of a try need.
+pub(super) struct Outline {
+    sealed: Bytes,
+    leg_count: u32,
+    /// For each currency, the payer and the payee.
+    sides: Vec<[Sole; 2]>,
+}
+
+impl Try {
+    fn leg_count(&self) -> u32 {
+        self.terms.parts.iter().map(|part| part.moves.len() as u32).sum()
+    }
+
+    pub fn outline(&self, number: u64, secret: &Secret) -> Outline {
+        let mut sides = Vec::new();
+        for (place, part) in self.terms.parts.iter().enumerate() {
+            sides.resize(sides.len().max(part.currency + 1), [Sole::None; 2]);
+            for it in &part.moves {
+                let (side, own) =
+                    (&mut sides[part.currency][usize::from(it.amount >= 0)], Sole::One(place, it.account));
+                *side = if *side == Sole::None || *side == own { own } else { Sole::Several };
+            }
+        }
+        Outline { sealed: secret.seal(number, &self.id, &self.terms), leg_count: self.leg_count(), sides }
+    }
+
+    pub fn share(&self, part: usize, outline: &Outline) -> Share {
+        let part = &self.terms.parts[part];
+        let side = |receives: bool| match outline.sides[part.currency][usize::from(receives)] {
+            Sole::One(other, account) if part.moves.iter().any(|it| (it.amount < 0) == receives) => {
+                Some(Side { ledger: self.terms.parts[other].ledger.clone(), account })
+            }
+            _ => None,
+        };
+        Share {
+            id: self.id.clone(),
+            moves: part.moves.clone(),
+            leg_count: outline.leg_count,
+            payer: side(false),
+            payee: side(true),
+            reference: self.terms.reference.clone(),
+            sealed: if part.keeps_terms { outline.sealed.clone() } else { Bytes::new() },
+        }
+    }
+}
+
+/// A message that is being put together.
+struct Batch {
+    link: Link,
+    /// Whether it is to leave now.
+    is_due: bool,
+    bytes: Vec<u8>,
+    /// Each item's place in the round, and its part.
+    parts: Vec<(usize, usize)>,
+    /// It is wanted until then, if all its items are reserves that time out.
+    expires: Option<Moment>,
+}
+
+impl Escrow {
+    /// Sends what the round's tries owe. What cannot leave waits for its link, of which only the one that is `draining` may
+    /// overtake what waits already. Also returns the last refusal by backpressure.
+    pub(super) fn post(
+        &mut self,
+        this: Ref<Self>,
+        round: &mut Round,
+        draining: Option<&str>,
+    ) -> (Vec<Sent>, Option<Error>) {
+        let (mut sent, mut refusal, mut has_failed) = (Vec::new(), None, false);
+        for (ledger, Batch { link, is_due, bytes, parts, expires }) in self.batches(round, draining) {
+            if !self.is_ready(&link) {
+                has_failed = true;
+                parts
+                    .iter()
+                    .for_each(|&(place, part)| round[place].attempt.fail(part, &unavailable(&ledger)));
+            } else if is_due {
+                let (door, bytes) = (link.door(), Bytes::from(bytes));
+                // A crank's moment is rounded up, and an expiry is not, so this one ends only after the timeout.
+                let span = expires.map(|due| {
+                    Duration::from_millis(due.0.saturating_sub(Moment::now().0).saturating_add(2))
+                });
+                let answer = match span {
+                    Some(span) => door.with_expiry(span).exchange(&ledger, bytes),
+                    None => door.exchange(&ledger, bytes),
+                };
+                let Some(Err(error)) = answer.settled() else {
+                    let parts = parts
+                        .into_iter()
+                        .map(|(place, part)| (note_sent(&mut round[place], part), part))
+                        .collect();
+                    sent.push((Message { ledger, is_remote: link.is_remote, parts }, answer));
+                    continue;
+                };
+                self.stall(this, &ledger, Flow::Stalled);
+                refusal = Some(error);
+            }
+            parts.iter().for_each(|&(place, _)| self.owe(&ledger, round[place].number));
+        }
+        if has_failed {
+            self.advance(round);
+            self.gather_for_sound_links(this, round);
+        }
+        (sent, refusal)
+    }
+
+    /// A link that is not ready may have ended some tries, whose other ledgers must hear of that.
+    fn gather_for_sound_links(&mut self, this: Ref<Self>, round: &Round) {
+        for InHand { number, attempt, .. } in round {
+            let is_new =
+                |part: usize| !self.owed.contains(&(attempt.terms.parts[part].ledger.clone(), *number));
+            if (0..attempt.progress.len()).any(|part| attempt.owes(part).is_some() && is_new(part)) {
+                self.enqueue(this, *number);
+            }
+        }
+    }
+
+    fn batches(&self, round: &Round, draining: Option<&str>) -> Vec<(String, Batch)> {
+        let (mut batches, mut places, mut secret) = (Vec::<(String, Batch)>::new(), BTreeMap::new(), None);
+        for (place, InHand { number, attempt, .. }) in round.iter().enumerate() {
+            let (number, mut outline, mut recalls) = (*number, None, None);
+            for (part, progress) in attempt.progress.iter().enumerate() {
+                let Some(owed) = attempt.owes(part) else { continue };
+                let ledger = attempt.terms.parts[part].ledger.as_str();
+                let nth = *places.entry(ledger).or_insert_with(|| {
+                    let link = self.link(ledger);
+                    let is_due =
+                        link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
+                    let (bytes, expires) = (Vec::with_capacity(512), Some(Moment(0)));
+                    batches
+                        .push((ledger.to_owned(), Batch { link, is_due, bytes, parts: Vec::new(), expires }));
+                    batches.len() - 1
+                });
+                let batch = &mut batches[nth].1;
+                batch.parts.push((place, part));
+                if !batch.is_due {
+                    continue;
+                }
+                let secret = &*secret.get_or_insert_with(|| self.secret());
+                let mut share =
+                    || attempt.share(part, outline.get_or_insert_with(|| attempt.outline(number, secret)));
+                let item = match owed {
+                    Owed::Reserve => {
+                        let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
+                        Item::Reserve { number, share: share(), timeout_ms, memo: &progress.memo }
+                    }
+                    Owed::End(end) => {
+                        let may_lack_keys = progress.stage != Stage::Held && attempt.terms.parts[part].pays();
+                        let share = (end == End::Refunded && may_lack_keys).then(share);
+                        Item::End { number, end, tag: secret.tag(number, end), share, note: &attempt.note }
+                    }
+                    Owed::Recall => {
+                        let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))
+                            [&batch.link.address]
+                            .clone();
+                        let owner = attempt.owner().cloned().unwrap_or_default();
+                        Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count(), terms }
+                    }
+                };
+                append(&mut batch.bytes, &item);
+                let due = attempt.due.filter(|_| owed == Owed::Reserve);
+                batch.expires = batch.expires.zip(due).map(|(latest, due)| latest.max(due));
+            }
+        }
+        batches
+    }
+
+    /// The accounts and amounts at each address, since one ledger may have several names.
+    fn terms_by_ledger(&self, attempt: &Try) -> BTreeMap<String, Vec<(u64, i64)>> {
+        let mut terms = BTreeMap::<_, Vec<_>>::new();
+        for part in &attempt.terms.parts {
+            let own = part.moves.iter().map(|it| (it.account, it.amount));
+            terms.entry(self.link(&part.ledger).address).or_default().extend(own);
+        }
+        terms
+    }
+}
+
+/// Returns the try's number.
+fn note_sent(InHand { number, attempt, .. }: &mut InHand, part: usize) -> u64 {
+    attempt.progress[part].is_sent = true;
+    attempt.progress[part].memo.clear();
+    *number
+}

@@ -1,0 +1,119 @@
+//! One crank's work on some tries: each is read once, changed, and written once, and its client answered if that is due.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Outcome, Status, attempt::Try};
+use crate::packing::{pack, unpack};
+
+pub(super) struct InHand {
+    pub number: u64,
+    pub attempt: Try,
+    /// A ledger at another kernel has just confirmed its end.
+    pub is_confirmed: bool,
+}
+
+/// In order of number.
+pub(super) type Round = Vec<InHand>;
+
+pub(super) fn find(round: &mut Round, number: u64) -> Option<&mut InHand> {
+    round.binary_search_by_key(&number, |it| it.number).ok().map(|place| &mut round[place])
+}
+
+impl Escrow {
+    pub(super) fn attempt(&self, number: u64) -> Option<Try> {
+        self.tries.get(&number).map(|row| unpack(&row))
+    }
+
+    /// Leaves out those that have finished.
+    pub(super) fn take_up(&self, mut numbers: Vec<u64>) -> Round {
+        numbers.sort_unstable();
+        numbers.dedup();
+        let mut round = Round::with_capacity(numbers.len());
+        round.extend(numbers.into_iter().filter_map(|number| self.in_hand(number)));
+        round
+    }
+
+    pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
+        let attempt = self.attempt(number).filter(|it| !it.is_finished())?;
+        Some(InHand { number, attempt, is_confirmed: false })
+    }
+
+    /// For a try that has no row yet. Its round writes that.
+    pub(super) fn enter(&mut self, number: u64, attempt: Try) -> InHand {
+        self.numbers.insert(&attempt.id.key(self.counts.salt), &number);
+        self.note_open(number);
+        InHand { number, attempt, is_confirmed: false }
+    }
+
+    pub(super) fn advance(&self, round: &mut Round) {
+        let now = Moment::now();
+        for it in round {
+            it.attempt.advance((it.attempt.end.is_none() && self.may_decide(it.number)).then_some(now));
+        }
+    }
+
+    /// Changes a try from outside its messages, and has it carried on. It does nothing to one that has finished.
+    pub(super) fn revise<R>(
+        &mut self,
+        this: Ref<Self>,
+        number: u64,
+        change: impl FnOnce(&mut Try) -> R,
+    ) -> Option<R> {
+        let mut round = vec![self.in_hand(number)?];
+        let result = change(&mut round[0].attempt);
+        self.advance(&mut round);
+        self.gather(this, &round);
+        self.put_down(&mut round);
+        Some(result)
+    }
+
+    /// Lists the outcomes that are new.
+    pub(super) fn announce(&mut self, round: &mut Round) {
+        for InHand { number, attempt, is_confirmed } in round {
+            if attempt.outcome == Outcome::Pending && attempt.end.is_some() {
+                attempt.outcome = attempt.proven_outcome(*is_confirmed);
+                if attempt.outcome != Outcome::Pending {
+                    self.feed.append(&mut self.outcomes, |at| (*number, at));
+                }
+            }
+        }
+    }
+
+    pub(super) fn put_down(&mut self, round: &mut Round) {
+        self.announce(round);
+        let mut finished = Vec::new();
+        for InHand { number, attempt, .. } in round {
+            let has_outcome = attempt.outcome != Outcome::Pending;
+            if let Some(answer) = (attempt.has_reply || !has_outcome).then(|| attempt.answer()).flatten() {
+                let key = || attempt.id.key(self.counts.salt);
+                if answer.is_err() && self.numbers.get(&key()) == Some(*number) {
+                    self.numbers.remove(&key());
+                }
+                if let Some(reply) =
+                    std::mem::take(&mut attempt.has_reply).then(|| self.replies.remove(number)).flatten()
+                {
+                    answer.map_or_else(|error| reply.reject(error), |status| reply.fulfil(status));
+                }
+            }
+            let is_finished = attempt.is_finished();
+            if is_finished {
+                finished.push(*number);
+                attempt.note.clear();
+            }
+            if is_finished && !has_outcome {
+                self.tries.remove(number);
+            } else {
+                self.tries.insert(number, &pack(attempt));
+            }
+        }
+        self.note_finished(&finished);
+    }
+
+    /// The promise of a try's answer. It has no deadline, which would count as a way out of any cycle through a `when`.
+    pub(super) fn promise_answer(&mut self, number: u64, attempt: &mut Try) -> Promise<Status> {
+        let (answer, reply) = Promise::open_until(Time::NEVER);
+        self.replies.insert(&number, &reply);
+        attempt.has_reply = true;
+        answer
+    }
+}

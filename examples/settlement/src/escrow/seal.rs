@@ -1,0 +1,109 @@
+//! Ledgers keep a try's whole terms and its end, so that a lost escrow can be rebuilt from them. The terms are sealed, so no
+//! bank reads another's customers, and the end is tagged, so a ledger can only withhold it.
+
+use chacha20poly1305::{
+    ChaCha20Poly1305, KeyInit,
+    aead::{AeadInOut, Nonce},
+};
+use siphasher::sip::SipHasher24;
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, attempt::Terms};
+use crate::{id::Id, packing::pack, wire::End};
+
+/// A key for seals, and then one for tags.
+pub(super) struct Secret([u8; 48]);
+
+/// A disk that is rolled back unnoticed uses numbers again, so the nonce also has part of the time, which follows the seal.
+type Salt = [u8; 4];
+
+fn nonce(number: u64, salt: Salt) -> Nonce<ChaCha20Poly1305> {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&number.to_le_bytes());
+    nonce[8..].copy_from_slice(&salt);
+    nonce.into()
+}
+
+impl Secret {
+    fn cipher(&self) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new_from_slice(&self.0[..32]).expect("a key has 32 bytes")
+    }
+
+    pub fn seal(&self, number: u64, id: &Id, terms: &Terms) -> Bytes {
+        let (mut sealed, salt) = (pack(terms).into_vec(), (terms.submitted.0 as u32).to_le_bytes());
+        self.cipher()
+            .encrypt_in_place(&nonce(number, salt), id.as_bytes(), &mut sealed)
+            .expect("terms are short");
+        sealed.extend(salt);
+        sealed.into()
+    }
+
+    /// `None` unless this secret sealed it, for this try.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn unseal(&self, number: u64, id: &Id, sealed: &[u8]) -> Option<Terms> {
+        let (sealed, salt) = sealed.split_last_chunk()?;
+        let mut terms = sealed.to_vec();
+        self.cipher().decrypt_in_place(&nonce(number, *salt), id.as_bytes(), &mut terms).ok()?;
+        postcard::from_bytes(&terms).ok()
+    }
+
+    pub fn tag(&self, number: u64, end: End) -> [u8; 8] {
+        let mut message = [end as u8; 9];
+        message[..8].copy_from_slice(&number.to_le_bytes());
+        SipHasher24::new_with_key(self.0.last_chunk().expect("it has 48 bytes")).hash(&message).to_le_bytes()
+    }
+}
+
+impl Escrow {
+    pub(super) fn secret(&self) -> Secret {
+        Secret(
+            self.secrets
+                .get(&0)
+                .and_then(|secret| secret.as_slice().try_into().ok())
+                .expect("an escrow has a secret"),
+        )
+    }
+
+    pub(super) fn draw_secret(&mut self) {
+        if !self.secrets.contains(&0) {
+            self.secrets.insert(&0, &[(); 6].map(|()| random().to_le_bytes()).concat().into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::attempt::Part, *};
+    use crate::wire::Move;
+
+    #[test]
+    fn terms_open_only_as_they_were_sealed() {
+        let moves = vec![Move { leg: 0, account: 1, amount: -5 }];
+        let parts = vec![Part { ledger: "a secret bank".into(), moves, currency: 0, keeps_terms: true }];
+        let terms = Terms {
+            submitted: Time(9),
+            parts,
+            reference: None,
+            timeout_ms: 1,
+            has_when: false,
+            is_early: true,
+        };
+        let (secret, other, id) = (Secret([1; 48]), Secret([2; 48]), Id::of("x"));
+        let sealed = secret.seal(7, &id, &terms);
+        assert!(!sealed.windows(6).any(|text| text == b"secret"));
+        assert_eq!(secret.unseal(7, &id, &sealed), Some(terms));
+        assert_eq!(secret.unseal(8, &id, &sealed), None);
+        assert_eq!(secret.unseal(7, &Id::of("y"), &sealed), None);
+        assert_eq!(other.unseal(7, &id, &sealed), None);
+        for place in 0..sealed.len() {
+            let mut changed = sealed.clone();
+            changed[place] ^= 1;
+            assert_eq!(secret.unseal(7, &id, &changed), None);
+        }
+        let tag = secret.tag(7, End::Committed);
+        assert!(
+            ![secret.tag(8, End::Committed), secret.tag(7, End::Dropped), other.tag(7, End::Committed)]
+                .contains(&tag)
+        );
+    }
+}

@@ -1,0 +1,13 @@
+//! What versions before 0.6 stored, and the protocol of their escrows, in which a hold is an object and each leg has a mark.
+//! Ledgers are upgraded before escrows, so a ledger serves escrows of 0.5 too.
+
+mod hold;
+mod once;
+mod upkeep;
+
+pub(super) use hold::{Caller, Request, Reserved, for_now};
+pub use hold::{Hold, HoldCalls, HoldResolution, Standing};
+use once::UNNAMED;
+pub use once::{Earlier, Recalled, Trace};
+pub(super) use once::{Mark, MarkKey, Marks, STILL_READING};
+pub(super) use upkeep::LedgerV1;

@@ -1,0 +1,35 @@
+//! Deleting the tries that ended [long enough](crate::retention) ago, with the keys of their dated IDs.
+
+use super::{Ledger, keys::Key, tries::Ended};
+use crate::{SLICE_ROWS, packing::unpack};
+
+impl Ledger {
+    /// Goes on through the connections. Returns whether it has come to the end of them.
+    pub(super) fn forget_slice(&mut self) -> bool {
+        let (horizon, mut room) = (self.retention.horizon(), 2 * SLICE_ROWS);
+        while room > 0 {
+            let Some((name, row)) = self.ended.iter_from(&(self.swept + 1, 0)).next() else {
+                self.swept = 0;
+                return true;
+            };
+            let Ended { share, at, .. } = unpack(&row);
+            room = room.saturating_sub(share.moves.len());
+            if at > horizon {
+                self.swept = name.0;
+                continue;
+            }
+            if self.retention.forget(&share.id) {
+                for it in share.debits() {
+                    if [Some(Key::Try(name)), Some(Key::Refunded)]
+                        .contains(&self.key_of(&share.id, it.account))
+                    {
+                        self.free_key(&share.id, it.account);
+                    }
+                }
+            }
+            self.ended.remove(&name);
+            self.forgotten.insert(&name.0, &self.forgotten.get(&name.0).unwrap_or(0).max(name.1));
+        }
+        false
+    }
+}

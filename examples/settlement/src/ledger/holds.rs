@@ -1,0 +1,64 @@
+//! The listing of undecided holds, one for each leg.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Ledger, TryName, tries::Held};
+use crate::{Cursor, Page, packing::unpack, wire::Move};
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct OpenHold {
+    pub hold: u64,
+    pub id: String,
+    pub leg: u32,
+    pub account: u64,
+    pub amount: i64,
+    pub since: Time,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow: Option<String>,
+    pub escrow_lost: bool,
+    /// How many legs its settlement has, if its escrow said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legs: Option<u32>,
+}
+
+/// A try, and the last of its holds that a page had.
+fn parse(cursor: &str) -> Option<(TryName, u64)> {
+    let mut parts = cursor.split('-');
+    Some(((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?), parts.next()?.parse().ok()?))
+}
+
+impl Ledger {
+    /// Those of escrows before version 0.6 come first.
+    pub(super) fn list_holds(
+        &self,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+    ) -> Result<Page<OpenHold, Cursor>> {
+        let (earlier, after) = match after.unwrap_or(Cursor::Number(0)) {
+            Cursor::Number(number) => (number, ((0, 0), 0)),
+            Cursor::Text(text) => (u64::MAX, parse(&text).ok_or("this cursor is not the `next` of a page")?),
+        };
+        let earlier = self.holds.iter_after(Some(&earlier));
+        let earlier = earlier.map(|(number, hold)| (Cursor::Number(number), self.show_hold(number, hold)));
+        let later = self.held.iter_from(&after.0).flat_map(|(name, row)| {
+            let holds = self.show_try(name, unpack(&row)).filter(move |it| (name, it.hold) > after);
+            holds.map(move |it| (Cursor::Text(format!("{}-{}-{}", name.0, name.1, it.hold)), it))
+        });
+        Ok(Page::of(earlier.chain(later), limit, |_, hold| Some(hold)))
+    }
+
+    fn show_try(
+        &self,
+        name: TryName,
+        Held { share, since, first, .. }: Held,
+    ) -> impl Iterator<Item = OpenHold> {
+        let connection = self.connections.get(&self.connection_name(name.0));
+        let escrow = connection.and_then(|it| self.escrow_name(it.escrow));
+        let (id, legs) = (String::from(share.id), Some(share.leg_count));
+        (first..).zip(share.moves).map(move |(hold, Move { leg, account, amount })| {
+            let (id, escrow) = (id.clone(), escrow.clone());
+            OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost: false, legs }
+        })
+    }
+}

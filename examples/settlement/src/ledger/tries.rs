@@ -1,0 +1,350 @@
+//! A ledger's side of a try: it holds its share, and later ends it on the escrow's word.
+//!
+//! Every check is made at the reserve, so an end cannot fail. An end is final, and its row is kept, since its escrow may
+//! have to be rebuilt from it.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Change, Connection, ConnectionNo, Ledger, Terms, closure::IS_CLOSED, earlier::STILL_READING, keys::Key,
+    mandate::Sums,
+};
+use crate::{
+    Cause, Decision, MAX_NAME_BYTES,
+    cause::Reason,
+    id::{Id, check_id},
+    packing::{pack, unpack},
+    wire::{self, End, Item, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Objection, Objections, Owner, Share},
+};
+
+const MAX_SEALED_BYTES: usize = 256 << 10;
+
+pub(super) type TryName = (ConnectionNo, u64);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Held {
+    pub share: Share,
+    pub since: Time,
+    /// The number of its first leg among the ledger's holds.
+    pub first: u64,
+    /// The first of the holds with which it shares an alarm.
+    pub group: Option<u64>,
+    pub mandate: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ended {
+    pub share: Share,
+    pub end: End,
+    /// Shows its escrow that the end is its own. A try that the ledger declined has none.
+    pub tag: Option<[u8; 8]>,
+    pub at: Time,
+}
+
+/// What all the items of a batch share, so that each is read and written once.
+pub(super) struct Session {
+    pub connection: Connection,
+    /// Of its mandate, once a reserve has needed them, or why it has none.
+    terms: Option<Result<Terms, Reason>>,
+    pub sums: Sums,
+}
+
+impl Session {
+    pub fn mandate(&self) -> Option<&str> {
+        self.connection.mandate.as_ref().map(|(name, _)| name.as_str())
+    }
+
+    /// `None` for the ledger's root, which may do anything.
+    fn scope(&self) -> Result<Option<(&str, &Terms)>, Reason> {
+        let terms = self.terms.as_ref().map(|terms| terms.as_ref().map_err(Reason::clone)).transpose()?;
+        Ok(self.mandate().zip(terms))
+    }
+}
+
+/// No honest escrow sends more, and a page of lines must fit in a message.
+fn check_size(share: &Share) -> Result<()> {
+    if let Id::Text(text) = &share.id {
+        check_id(text)?;
+    }
+    let fits = (1..=MAX_LEGS).contains(&share.moves.len())
+        && share.sealed.len() <= MAX_SEALED_BYTES
+        && share.reference.as_ref().is_none_or(|text| text.len() <= MAX_REFERENCE_BYTES)
+        && share.payer.iter().chain(&share.payee).all(|side| side.ledger.len() <= MAX_NAME_BYTES);
+    ensure!(fits, "a try of the batch is past a limit");
+    Ok(())
+}
+
+impl Ledger {
+    pub(super) fn begin_session(&self, connection: Connection) -> Session {
+        let sums = connection.mandate.as_ref().map(|(name, _)| self.sums(name)).unwrap_or_default();
+        Session { connection, terms: None, sums }
+    }
+
+    pub(super) fn end_session(&mut self, session: &Session) {
+        if let Some(name) = session.mandate() {
+            self.positions.insert(name, &session.sums);
+        }
+    }
+
+    pub(super) fn do_batch(&mut self, connection: Connection, batch: &[u8]) -> Result<Objections> {
+        let (mut session, mut objections) = (self.begin_session(connection), Objections::new());
+        for (place, item) in (0..).zip(wire::items(batch)) {
+            let done = match item? {
+                Item::Reserve { number, share, timeout_ms, .. } => {
+                    check_size(&share)?;
+                    self.reserve_try(&mut session, number, share, timeout_ms)
+                }
+                Item::End { number, end, tag, share, .. } => {
+                    share.as_ref().map_or(Ok(()), check_size)?;
+                    self.end_try(&mut session, number, end, tag, share)
+                }
+                Item::Recall { owner, id, leg_count, terms } => {
+                    self.recall_try(&owner, &id, leg_count, terms).map_err(Objection::Refused)
+                }
+            };
+            if let Err(objection) = done {
+                objections.push((place, objection));
+            }
+        }
+        self.end_session(&session);
+        Ok(objections)
+    }
+
+    /// Whether the try may have its keys. It is declined only if none of them has paid.
+    fn check_keys(&self, session: &mut Session, share: &Share, is_deal: bool) -> Result<(), Objection> {
+        let refused = |leg: u32, reason: Reason| Objection::Refused(reason.at(leg));
+        if !self.is_open() || self.unmarked > 0 {
+            let why = if self.is_open() { STILL_READING } else { IS_CLOSED };
+            return Err(refused(share.moves[0].leg, Reason::new(Cause::LedgerUnavailable, why)));
+        }
+        if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
+            session.terms = Some(self.terms_in_force(name, Some(*generation)));
+        }
+        let mut verdict = Ok(());
+        for &Move { leg, account, .. } in share.debits() {
+            if let Some((name, terms)) = session.scope().map_err(|reason| refused(leg, reason))? {
+                terms.check_debit(name, account).map_err(|reason| refused(leg, reason))?;
+            }
+            match self.check_key(&share.id, account, None, is_deal) {
+                Ok(()) => {}
+                Err(Objection::Declined(reason)) => verdict = Err(Objection::Declined(reason.at(leg))),
+                Err(Objection::Refused(reason)) => return Err(refused(leg, reason)),
+                other => return other,
+            }
+        }
+        verdict
+    }
+
+    fn reserve_try(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+        share: Share,
+        timeout_ms: Option<u64>,
+    ) -> Result<(), Objection> {
+        let name = (session.connection.number, number);
+        if self.held.contains(&name) {
+            return Err(Objection::Refused(Reason::new(
+                Cause::UnderWay,
+                "the ledger already holds this try",
+            )));
+        }
+        let checked = self.check_keys(session, &share, timeout_ms.is_none());
+        let verdict =
+            checked.and_then(|()| self.set_all_aside(session, &share.moves).map_err(Objection::Declined));
+        match &verdict {
+            Ok(()) => self.keep_hold(session, number, share, timeout_ms),
+            // A revoked mandate stores nothing, and has come this far only if it debits nothing.
+            Err(Objection::Declined(_)) if session.scope().is_ok() => self.keep_refund(name, share, None),
+            Err(_) => {}
+        }
+        verdict
+    }
+
+    /// Changes nothing if it fails.
+    fn set_all_aside(&mut self, session: &mut Session, moves: &[Move]) -> Result<(), Reason> {
+        let (scope, mut sums) = (session.scope().map_err(|reason| reason.at(moves[0].leg))?, session.sums);
+        for (done, it) in moves.iter().enumerate() {
+            if let Err(reason) = self.set_aside(it.account, it.amount, scope, &mut sums) {
+                moves[..done]
+                    .iter()
+                    .for_each(|it| _ = self.end_funds(it.account, it.amount, Decision::Release));
+                return Err(reason.at(it.leg));
+            }
+        }
+        session.sums = sums;
+        Ok(())
+    }
+
+    /// If it fails, only `sums` may have changed.
+    pub(super) fn set_aside(
+        &mut self,
+        account: u64,
+        amount: i64,
+        scope: Option<(&str, &Terms)>,
+        sums: &mut Sums,
+    ) -> Result<(), Reason> {
+        if let Some((name, terms)) = scope {
+            sums.reserve(name, terms, account, amount)?;
+        }
+        let reserved = self.accounts.update(&account, |funds| funds.reserve(account, amount));
+        reserved
+            .unwrap_or_else(|| Err(Reason::new(Cause::NoAccount, format!("there is no account {account}"))))
+    }
+
+    /// Returns the balance.
+    pub(super) fn end_funds(&mut self, account: u64, amount: i64, decision: Decision) -> i64 {
+        self.accounts
+            .update(&account, |funds| funds.end(amount, decision))
+            .expect("accounts are never closed")
+    }
+
+    /// For a share whose money has been set aside.
+    pub(super) fn keep_hold(
+        &mut self,
+        session: &Session,
+        number: u64,
+        share: Share,
+        timeout_ms: Option<u64>,
+    ) {
+        let name = (session.connection.number, number);
+        share
+            .debits()
+            .for_each(|it| self.take_key(&share.id, it.account, Key::Try(name), timeout_ms.is_none()));
+        let first = self.counts.reserved + 1;
+        self.counts.reserved += share.moves.len() as u64;
+        let group = timeout_ms.map(|ms| self.expect_end(first, ms));
+        let mandate = session.mandate().map(str::to_owned);
+        self.held.insert(&name, &pack(&Held { share, since: now(), first, group, mandate }));
+    }
+
+    /// For a share that holds no money, and whose keys no other try has.
+    pub(super) fn keep_refund(&mut self, name: TryName, share: Share, tag: Option<[u8; 8]>) {
+        share.debits().for_each(|it| self.take_key(&share.id, it.account, Key::Refunded, false));
+        self.ended.insert(&name, &pack(&Ended { share, end: End::Refunded, tag, at: now() }));
+    }
+
+    pub(super) fn end_try(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+        end: End,
+        tag: [u8; 8],
+        share: Option<Share>,
+    ) -> Result<(), Objection> {
+        let name = (session.connection.number, number);
+        if let Some(row) = self.held.remove(&name) {
+            let held: Held = unpack(&row);
+            self.end_held(session, &held, end);
+            self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: Some(tag), at: now() }));
+            return Ok(());
+        }
+        let earlier = self.ended.get(&name).map(|row| unpack::<Ended>(&row).end);
+        match (earlier, end, share) {
+            (None, End::Refunded, Some(share)) => match self.check_keys(session, &share, false) {
+                Ok(()) | Err(Objection::Declined(_)) => {
+                    if session.scope().is_ok() {
+                        self.keep_refund(name, share, Some(tag));
+                    }
+                    Ok(())
+                }
+                refusal => refusal,
+            },
+            (Some(End::Committed), End::Committed, _) => Ok(()),
+            (None, End::Committed, _) if self.forgotten.get(&name.0) >= Some(number) => Ok(()),
+            (Some(End::Committed), ..) | (_, End::Committed, _) | (Some(End::Dropped), End::Refunded, _) => {
+                Err(Objection::Lost)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn end_held(&mut self, session: &mut Session, Held { share, group, mandate, .. }: &Held, end: End) {
+        let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
+        for &Move { leg, account, amount } in &share.moves {
+            let balance = self.end_funds(account, amount, decision);
+            match mandate.as_deref() {
+                None => {}
+                own if own == session.mandate() => session.sums.end(amount, decision),
+                Some(former) => _ = self.positions.update(former, |sums| sums.end(amount, decision)),
+            }
+            match (end, amount) {
+                (End::Committed, _) => {
+                    self.enter(Change {
+                        account,
+                        amount,
+                        balance,
+                        id: Some(share.id.clone()),
+                        leg: Some(leg),
+                        escrow: session.connection.escrow,
+                        legs: Some(share.leg_count),
+                        connection: session.connection.number,
+                        other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
+                        reference: share.reference.clone(),
+                        ..Change::default()
+                    });
+                }
+                (End::Refunded, ..0) => self.take_key(&share.id, account, Key::Refunded, false),
+                (End::Dropped, ..0) => self.free_key(&share.id, account),
+                _ => {}
+            }
+        }
+        self.counts.ended += share.moves.len() as u64;
+        self.leave_group(*group);
+    }
+
+    /// Fails unless the owner has applied just these `terms` here, as part of so many legs. It shows nothing else.
+    fn recall_try(
+        &self,
+        owner: &Owner,
+        id: &Id,
+        leg_count: u32,
+        mut terms: Vec<(u64, i64)>,
+    ) -> Result<(), Reason> {
+        let mut paid = match &owner.attempt {
+            Some((address, number)) => self.paid_by_try(address, *number, id, leg_count)?,
+            None => self.paid_by_marks(&owner.escrow, id, leg_count, &terms)?,
+        };
+        paid.sort_unstable();
+        terms.sort_unstable();
+        if paid == terms { Ok(()) } else { Err(other_legs()) }
+    }
+
+    fn paid_by_try(
+        &self,
+        address: &str,
+        number: u64,
+        id: &Id,
+        leg_count: u32,
+    ) -> Result<Vec<(u64, i64)>, Reason> {
+        let (mut paid, all) = (Vec::new(), self.connections.iter_from(&(address.to_owned(), String::new())));
+        for (_, connection) in all.take_while(|((its, _), _)| its == address) {
+            let name = (connection.number, number);
+            match self.ended.get(&name).map(|row| unpack::<Ended>(&row)) {
+                Some(Ended { share, end: End::Committed, .. })
+                    if share.id == *id && share.leg_count == leg_count =>
+                {
+                    paid.extend(share.moves.iter().map(|it| (it.account, it.amount)));
+                }
+                Some(_) => return Err(other_legs()),
+                None if self.held.contains(&name) => return Err(still_held()),
+                None if self.forgotten.get(&name.0) >= Some(number) => return Err(pruned()),
+                None => {}
+            }
+        }
+        Ok(paid)
+    }
+}
+
+pub(super) fn other_legs() -> Reason {
+    Reason::new(Cause::IdUsed, "whose legs, as the ledgers have them, are not these")
+}
+
+pub(super) fn still_held() -> Reason {
+    Reason::new(Cause::UnderWay, "which is still on hold until its escrow ends it")
+}
+
+pub(super) fn pruned() -> Reason {
+    Reason::new(Cause::IdUsed, "which was committed, and is pruned")
+}

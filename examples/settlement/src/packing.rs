@@ -1,0 +1,46 @@
+//! The encoding of a try's rows and messages. It has no names or tags, so a field or a variant may only be added at the end
+//! of its type, and a stored type needs a new map for that.
+
+use postcard::ser_flavors::Flavor;
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::Bytes;
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most numbers take one byte, and a copy of unknown length is a call out of the sandbox.
+        match bytes {
+            [only] => self.0.push(*only),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("every list has its length");
+}
+
+pub fn pack(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::with_capacity(256);
+    append(&mut bytes, value);
+    bytes.into()
+}
+
+/// For what this vat has packed itself.
+pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
+    postcard::from_bytes(bytes).expect("this vat packed it")
+}

@@ -1,0 +1,155 @@
+//! What an escrow and a ledger say to each other.
+//!
+//! A *try* is one escrow's attempt at a settlement, and is named by that escrow's address and its number there. The escrow
+//! sends a ledger a *batch*, which is any number of packed [`Item`]s end to end. The ledger does them in order, and answers
+//! with only its [`Objections`].
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::{Eventual, prelude::*};
+
+pub use crate::{
+    cause::Reason,
+    id::Id,
+    packing::{append, pack},
+};
+
+/// The name under which a ledger grants its [`Door`](crate::ledger::Door).
+pub const GRANT: &str = "ledger";
+pub const MAX_LEGS: usize = 1000;
+pub const MAX_REFERENCE_BYTES: usize = 140;
+
+/// A try ends once, and in the same way at every ledger.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum End {
+    Committed,
+    /// Its holds are freed, and its keys used up.
+    Refunded,
+    /// Its holds and its keys are freed.
+    Dropped,
+}
+
+/// One end of a payment.
+#[record(compact)]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Side {
+    /// As the escrow names it.
+    pub ledger: String,
+    pub account: u64,
+}
+
+/// A leg at a ledger that is understood.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub leg: u32,
+    pub account: u64,
+    pub amount: i64,
+}
+
+/// What one ledger is told of a try.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Share {
+    #[serde(with = "crate::id::Packed")]
+    pub id: Id,
+    pub moves: Vec<Move>,
+    pub leg_count: u32,
+    /// The only account that pays in this ledger's currency, if one here receives.
+    pub payer: Option<Side>,
+    /// The only one that receives, if one here pays.
+    pub payee: Option<Side>,
+    pub reference: Option<String>,
+    /// The whole terms, which only the escrow can read. Of many ledgers, only two get them.
+    pub sealed: Bytes,
+}
+
+impl Share {
+    pub fn debits(&self) -> impl Iterator<Item = &Move> {
+        self.moves.iter().filter(|it| it.amount < 0)
+    }
+}
+
+/// The try through which an account has paid an ID.
+#[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
+pub struct Owner {
+    /// The escrow's name in statements. It is empty if that is unknown.
+    pub escrow: String,
+    /// Its address and the try's number, unless it paid before version 0.6.
+    pub attempt: Option<(String, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// Holds all of the share's legs, or none. The timeout only sets an alarm.
+    Reserve {
+        number: u64,
+        share: Share,
+        timeout_ms: Option<u64>,
+        #[serde(with = "serde_bytes")]
+        memo: &'a [u8],
+    },
+    /// It may be repeated. A refund has the `share` if the payer's ledger may not.
+    End {
+        number: u64,
+        end: End,
+        tag: [u8; 8],
+        share: Option<Share>,
+        #[serde(with = "serde_bytes")]
+        note: &'a [u8],
+    },
+    /// Asks whether that try has applied just these accounts and amounts here.
+    Recall {
+        owner: Owner,
+        #[serde(with = "crate::id::Packed")]
+        id: Id,
+        leg_count: u32,
+        terms: Vec<(u64, i64)>,
+    },
+}
+
+/// The items of a batch. It ends at the first error.
+pub fn items(mut batch: &[u8]) -> impl Iterator<Item = Result<Item<'_>>> {
+    std::iter::from_fn(move || {
+        (!batch.is_empty()).then(|| {
+            let item;
+            (item, batch) = postcard::take_from_bytes(std::mem::take(&mut batch))
+                .map_err(|error| format!("the batch cannot be read: {error}"))?;
+            Ok(item)
+        })
+    })
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Objection {
+    /// The try can never commit. Its keys here are used up.
+    Declined(Reason),
+    /// The ledger has done nothing, and does not say that the ID is unpaid.
+    Refused(Reason),
+    /// The same, since an account has paid the ID.
+    Paid(Owner),
+    /// The ledger has no hold to commit, or has ended the try otherwise.
+    Lost,
+}
+
+/// Each with its item's place in the batch, in order.
+pub type Objections = Vec<(u32, Objection)>;
+
+/// Objections come as a rejection where they fit in one, since that wakes an escrow which is waiting for several ledgers.
+pub(crate) fn answer(objections: Option<Bytes>) -> Eventual<Option<Bytes>> {
+    const MOST_IN_AN_ERROR: usize = 4000;
+    match objections {
+        Some(packed) if packed.len() <= MOST_IN_AN_ERROR => {
+            Eventual::Later(Promise::rejected(Error::new("the ledger has objections").with_data(&packed)))
+        }
+        packed => Eventual::Now(packed),
+    }
+}
+
+/// An error is the failure of the whole batch.
+pub(crate) fn read_answer(answer: Result<Option<Bytes>>) -> Result<Objections> {
+    let packed = match answer {
+        Ok(None) => return Ok(Objections::new()),
+        Ok(Some(packed)) => packed,
+        Err(error) => error.data::<Bytes>().ok_or(error)?,
+    };
+    postcard::from_bytes(&packed)
+        .map_err(|error| format!("the ledger's answer cannot be read: {error}").into())
+}
