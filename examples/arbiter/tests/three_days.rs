@@ -172,31 +172,6 @@ fn a_release_fails_if_the_escrow_has_refunded_the_deal() {
     }
 }
 
-#[test]
-fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
-    let world = World::new();
-    let Sale { kernels: [_, east, _], banks, escrow, .. } = Sale::open(&world);
-    let arbiter = world.deploy::<Arbiter>(east, "arbiter", run, (escrow.desk().wait().unwrap(),));
-    let connect = || {
-        let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
-        escrow.connect("east", banks[0].mandate("escrow", terms).wait().unwrap()).wait().unwrap()
-    };
-    arbiter.open("bell", vec![Leg::new(connect(), 1, -50), Leg::new(connect(), 1, 50)]).wait().unwrap();
-    world.run();
-    world.restore(east, &world.backup(east));
-    connect();
-    let outcome = || arbiter.outcome("bell").wait().unwrap().outcome;
-    assert_eq!(outcome(), Outcome::Pending);
-
-    let id = arbiter.deal("bell").wait().unwrap().settlement;
-    escrow.reconciled().wait().unwrap();
-    for leg in [0, 1] {
-        escrow.resolve(&id, leg, vatkeep_settlement::Decision::Release, "-").wait().unwrap();
-    }
-    assert_eq!(outcome(), Outcome::Refunded);
-    arbiter.rule("bell", Ruling::Release, "-").wait().unwrap_err();
-    arbiter.rule("bell", Ruling::Refund, "-").wait().unwrap();
-}
 
 #[test]
 fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
@@ -228,20 +203,22 @@ fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
 }
 
 #[test]
-fn a_deal_that_meets_a_closed_ledger_can_be_opened_again_for_new_parties_only() {
+fn a_deal_that_a_ledger_refuses_can_be_opened_again_for_new_parties_only() {
     let world = World::new();
     let sale = Sale::open(&world);
     let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
     let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
     let open = || sale.arbiter.open("bell", &legs).wait().map(|parties| world.remote(parties.buyer));
-    world.resume_from(sale.kernels[2], &world.backup(sale.kernels[2]));
+    let allow =
+        |debit| sale.banks[0].mandate("escrow", Terms { debit, credit: None, limit: 500 }).wait().unwrap();
+    allow(Accounts::range(2, 2));
     world.cut(sale.kernels[1], sale.kernels[2]);
     let first = open().unwrap();
     assert!(open().is_err());
     world.heal();
-    assert!(first.release().wait().unwrap_err().message().contains("`reopen`"));
+    assert!(first.release().wait().unwrap_err().message().contains("may not debit"));
 
-    sale.banks[1].reopen().wait().unwrap();
+    allow(Accounts::all());
     let second = open().unwrap();
     assert!(first.release().wait().unwrap_err().message().ends_with("opened again"));
     second.release().wait().unwrap();

@@ -14,7 +14,8 @@ pub mod wire;
 pub use cause::{Cause, Refusal};
 pub use escrow::{
     Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
-    Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Unconnected, Witness,
+    FileStatus, Filter, ItemOutcome, Label, Leg, LegResolution, Outcome, Payer, Payment, PaymentFile,
+    Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
 pub use feed::{Cursor, Parted, Pruned};
 pub use id::{deal_id, earlier_deal_name};

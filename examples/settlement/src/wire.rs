@@ -52,6 +52,8 @@ pub struct Share {
     pub id: Id,
     pub moves: Vec<Move>,
     pub leg_count: u32,
+    /// What clients call this ledger, if it keeps a range of that one's accounts.
+    pub named: Option<String>,
     /// The only account that pays in this ledger's currency, if one here receives.
     pub payer: Option<Side>,
     /// The only one that receives, if one here pays.

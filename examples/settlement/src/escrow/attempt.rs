@@ -34,6 +34,8 @@ pub(super) struct Terms {
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
 pub(super) struct Part {
     pub ledger: String,
+    /// The name that its client gave, if that is of a ledger which is split.
+    pub named: Option<String>,
     pub moves: Vec<Move>,
     /// Parts in one currency have the same number.
     pub currency: usize,
@@ -41,6 +43,10 @@ pub(super) struct Part {
 }
 
 impl Part {
+    pub fn name(&self) -> &String {
+        self.named.as_ref().unwrap_or(&self.ledger)
+    }
+
     pub fn pays(&self) -> bool {
         self.moves.iter().any(|it| it.amount < 0)
     }
@@ -336,7 +342,7 @@ impl Try {
     pub fn postings(&self) -> Vec<Posting> {
         let mut legs = Vec::new();
         for part in &self.terms.parts {
-            let ledger = || Label::Connected(part.ledger.clone());
+            let ledger = || Label::Connected(part.name().clone());
             legs.extend(part.moves.iter().map(|&Move { leg, account, amount }| Posting {
                 leg,
                 ledger: ledger(),

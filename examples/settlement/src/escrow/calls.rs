@@ -22,7 +22,7 @@ impl Escrow {
             "await_when" => {
                 let number: u64 = call.args.take("number")?;
                 this.update(|escrow| {
-                    escrow.conditions.remove(&number);
+                    escrow.forget_condition(number);
                     if escrow.may_decide(number) {
                         escrow.revise(this, number, |attempt| attempt.abort(End::Refunded, cancelled()));
                     }

@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, flight::Flight, links::LONGEST_PAUSE_MS};
+use super::{Escrow, files::Step, flight::Flight, links::LONGEST_PAUSE_MS};
 
 #[record]
 #[derive(Clone)]
@@ -14,6 +14,9 @@ pub(super) enum Task {
     Probe(String, u64),
     Drain(String),
     Meet(String),
+    Pay(Step),
+    /// Notes that this file is done.
+    Shelve(String),
 }
 
 /// Only the kernel ever holds it.
@@ -44,6 +47,8 @@ impl Task {
             Self::Flush => this.update(|escrow| escrow.flush(this)),
             Self::Drain(ledger) => this.update(|escrow| escrow.drain(this, &ledger)),
             Self::Meet(ledger) => return super::connections::meet(this, &ledger).await,
+            Self::Pay(step) => return step.take(this).await,
+            Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
                 if this.read(|escrow| Escrow::probe(&escrow.link(&ledger), &ledger, None)).await.is_err() {

@@ -38,7 +38,7 @@ impl Escrow {
                 self.exported.insert(&(horizon + RESPITE, number), &());
             }
         }
-        true
+        self.forget_file(horizon)
     }
 
     fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, .. }, .. }: Kept) {

@@ -9,7 +9,9 @@ mod book;
 mod calls;
 mod connections;
 mod courier;
+mod crowds;
 mod earlier;
+mod files;
 mod flight;
 mod forget;
 mod gather;
@@ -20,6 +22,7 @@ mod open;
 mod outcomes;
 mod post;
 mod round;
+mod routes;
 mod seal;
 mod settle;
 mod tellers;
@@ -30,13 +33,17 @@ use connections::{Connected, Epoch};
 pub use connections::{Connection, Unconnected};
 pub use courier::Courier;
 use courier::Task;
+use crowds::Crowd;
+pub use crowds::Gate;
 pub use earlier::{Closer, Lookout};
 use earlier::{EarlierRecord, LegId, Record, Restores, Run, Waiting};
+pub use files::{File, FileStatus, ItemOutcome, Payer, Payment, PaymentFile};
 use flight::Flight;
 use gather::Gathering;
 use open::Newest;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use routes::Split;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::{Eventual, prelude::*};
@@ -46,7 +53,7 @@ use crate::{
     id::IdKey, is_default, retention::Retention,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Courier);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Courier, Gate, File);
 
 /// How often to look again at records that calls of version 0.3 still use.
 const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
@@ -70,6 +77,15 @@ pub struct Escrow {
     /// The `when` of each try that has yet to act on it.
     #[map(name = "conditions")]
     conditions: Map<u64, Promise>,
+    /// By the fingerprint of their `when`.
+    #[map(name = "crowds")]
+    crowds: Map<u64, Crowd>,
+    #[map(name = "files")]
+    files: Map<String, Ref<File>>,
+    #[map(name = "done_files")]
+    done_files: Map<(Time, String), ()>,
+    #[map(name = "splits")]
+    splits: Map<String, Split>,
     /// Runs of tries that wait for the end of the commit group: the first, and how many.
     #[map(name = "queue")]
     queue: Map<u64, u32>,
@@ -124,6 +140,8 @@ pub struct Escrow {
     /// A version before 0.6 has run it, or a ledger that it has connected.
     #[serde(default, rename = "has_old_ledger", skip_serializing_if = "is_default")]
     has_old_ledger: bool,
+    #[serde(default, rename = "has_splits", skip_serializing_if = "is_default")]
+    has_splits: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -150,6 +168,10 @@ impl Escrow {
             open: Map::new(),
             replies: Map::new(),
             conditions: Map::new(),
+            crowds: Map::new(),
+            files: Map::new(),
+            done_files: Map::new(),
+            splits: Map::new(),
             queue: Map::new(),
             links: Map::new(),
             owed: Map::new(),
@@ -177,6 +199,7 @@ impl Escrow {
             gathering: Gathering::default(),
             retention: Retention::default(),
             has_old_ledger: false,
+            has_splits: false,
         });
         this.update(Self::draw_secret);
         this
@@ -237,6 +260,30 @@ impl Escrow {
 
     pub fn status(&self, id: String) -> Option<Status> {
         self.find(&id).map(book::Found::status)
+    }
+
+    /// Takes a file of payments, or a part of one, and answers once it has stored that. It may be repeated.
+    pub fn submit_file(&mut self, this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
+        self.take_file(this, &file, true)
+    }
+
+    pub fn file(&self, id: String) -> Option<FileStatus> {
+        self.file_status(&id)
+    }
+
+    /// Its items' outcomes, in order. If the next has yet to end, it waits a while for that.
+    pub async fn file_outcomes(
+        this: Ref<Self>,
+        id: String,
+        after: Option<u32>,
+        limit: Option<usize>,
+    ) -> Result<Page<ItemOutcome, u32>> {
+        files::outcomes(this, &id, after, limit).await
+    }
+
+    /// From now on, a leg at `ledger` goes to the last of these connected ledgers whose first account is not above its own.
+    pub fn split(&mut self, ledger: String, ranges: Vec<(u64, String)>) -> Result<()> {
+        self.split_ledger(&ledger, &ranges)
     }
 
     /// What ledgers' statements call this escrow.
@@ -457,6 +504,25 @@ impl Desk {
 
     pub fn status(&self, id: String) -> Option<Status> {
         self.escrow.read(|escrow| escrow.status(id.clone()))
+    }
+
+    /// As [`Escrow::submit_file`], with only tellers.
+    pub fn submit_file(&self, file: PaymentFile) -> Result<FileStatus> {
+        self.escrow.update(|escrow| escrow.take_file(self.escrow, &file, false))
+    }
+
+    pub fn file(&self, id: String) -> Option<FileStatus> {
+        self.escrow.read(|escrow| escrow.file_status(&id))
+    }
+
+    /// As [`Escrow::file_outcomes`].
+    pub async fn file_outcomes(
+        this: Ref<Self>,
+        id: String,
+        after: Option<u32>,
+        limit: Option<usize>,
+    ) -> Result<Page<ItemOutcome, u32>> {
+        files::outcomes(this.read(|desk| desk.escrow), &id, after, limit).await
     }
 
     /// Whether a version before 0.6 has run the escrow, or any ledger that it has connected.

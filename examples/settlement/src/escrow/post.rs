@@ -58,7 +58,7 @@ impl Try {
         let part = &self.terms.parts[part];
         let side = |receives: bool| match outline.sides[part.currency][usize::from(receives)] {
             Sole::One(other, account) if part.moves.iter().any(|it| (it.amount < 0) == receives) => {
-                Some(Side { ledger: self.terms.parts[other].ledger.clone(), account })
+                Some(Side { ledger: self.terms.parts[other].name().clone(), account })
             }
             _ => None,
         };
@@ -66,6 +66,7 @@ impl Try {
             id: self.id.clone(),
             moves: part.moves.clone(),
             leg_count: outline.leg_count,
+            named: part.named.clone(),
             payer: side(false),
             payee: side(true),
             reference: self.terms.reference.clone(),

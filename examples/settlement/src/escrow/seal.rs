@@ -79,7 +79,8 @@ mod tests {
     #[test]
     fn terms_open_only_as_they_were_sealed() {
         let moves = vec![Move { leg: 0, account: 1, amount: -5 }];
-        let parts = vec![Part { ledger: "a secret bank".into(), moves, currency: 0, keeps_terms: true }];
+        let parts =
+            vec![Part { ledger: "a secret bank".into(), named: None, moves, currency: 0, keeps_terms: true }];
         let terms = Terms {
             submitted: Time(9),
             parts,

@@ -31,7 +31,10 @@ pub(super) fn fingerprint(when: Promise) -> u64 {
 
 /// Returns once the try has no more need of its client's call.
 pub(super) async fn watch(this: Ref<Escrow>, number: u64, answer: Promise<Status>, when: Promise) {
-    this.update(|escrow| escrow.conditions.insert(&number, &when));
+    if verdict(when).is_none() {
+        let gate = this.update(|escrow| escrow.keep_condition(number, when));
+        _ = first(&[gate.cast::<Unread>(), answer.cast()]).await;
+    }
     _ = first(&[when.cast::<Unread>(), answer.cast()]).await;
     let due = this.update(|escrow| escrow.heed(this, number, when));
     if let Some(due) = due
@@ -48,7 +51,7 @@ impl Escrow {
         if verdict.is_some() && !self.may_decide(number) {
             return None;
         }
-        self.conditions.remove(&number);
+        self.forget_condition(number);
         let verdict = verdict?;
         let due = self.revise(this, number, |attempt| {
             match verdict {

@@ -36,6 +36,9 @@ pub(super) struct Change {
     pub other: Option<Side>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// This ledger's name, if that is not its connection's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named: Option<String>,
 }
 
 impl Row for Change {
@@ -70,13 +73,14 @@ impl Ledger {
                 connection,
                 other,
                 reference,
+                named,
             } = change;
             let (at, id) = (Some(at.0).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
             let own = (connection > 0).then(|| {
                 let ledger =
                     own_names.entry(connection).or_insert_with(|| self.connection_name(connection).1);
-                Side { ledger: ledger.clone(), account }
+                Side { ledger: named.unwrap_or_else(|| ledger.clone()), account }
             });
             let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
             rows.push(Entry {

@@ -70,6 +70,7 @@ fn check_size(share: &Share) -> Result<()> {
     let fits = (1..=MAX_LEGS).contains(&share.moves.len())
         && share.sealed.len() <= MAX_SEALED_BYTES
         && share.reference.as_ref().is_none_or(|text| text.len() <= MAX_REFERENCE_BYTES)
+        && share.named.as_ref().is_none_or(|name| name.len() <= MAX_NAME_BYTES)
         && share.payer.iter().chain(&share.payee).all(|side| side.ledger.len() <= MAX_NAME_BYTES);
     ensure!(fits, "a try of the batch is past a limit");
     Ok(())
@@ -282,6 +283,7 @@ impl Ledger {
                         connection: session.connection.number,
                         other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
                         reference: share.reference.clone(),
+                        named: share.named.clone(),
                         ..Change::default()
                     });
                 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::{lost_disks::commit_one_leg, *};
+use super::*;
 
 #[test]
 fn a_hold_past_its_time_raises_an_alarm_until_it_ends() {
@@ -24,9 +24,9 @@ fn a_hold_past_its_time_raises_an_alarm_until_it_ends() {
 }
 
 #[test]
-fn holds_that_wait_for_a_condition_raise_none_until_their_escrow_is_lost() {
-    let world = World::new();
-    let market = Market::native(&world);
+fn holds_that_wait_for_a_condition_raise_none_until_their_escrow_of_0_5_is_lost() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW_0_5, ledger::run);
     let when = Some(market.condition("never"));
     let legs = [(0, 1, -1), (1, 2, 1)]
         .map(|(side, account, amount)| Leg::new(market.tellers[side], account, amount));
@@ -46,43 +46,27 @@ fn holds_that_wait_for_a_condition_raise_none_until_their_escrow_is_lost() {
 }
 
 #[test]
-fn a_leg_in_doubt_raises_an_alarm_that_outlasts_a_restart() {
-    let world = World::new();
-    let market = Market::native(&world);
-    let settling = commit_one_leg(&market);
-    world.wipe(market.banks[1]);
-    world.heal();
-    settling.wait().unwrap();
-    world.crash_and_restart(market.hub);
-    assert_eq!(market.alarms(market.hub), [("leg_in_doubt".to_owned(), 1)]);
-    market.escrow.resolve("x", 1, Decision::Commit, "adjusted").wait().unwrap();
-    assert_eq!(market.alarms(market.hub), []);
-}
-
-#[test]
 fn holds_that_share_an_alarm_keep_it_until_the_last_of_them_ends() {
     let world = World::new();
     let market = Market::native(&world);
-    let ledger = market.ledgers[0];
-    let reserve = |(id, timeout_ms): (&str, u64)| {
-        let (witness, name) = (ledger.reference().cast(), Some("by hand".to_owned()));
-        world.remote(
-            ledger
-                .reserve(id, 0, 1, -1, witness, None, name, None, Some(timeout_ms), Some(1))
-                .wait()
-                .unwrap(),
-        )
-    };
-    let [a, b, long, c, d] =
-        [("a", 1000), ("b", 1500), ("long", 600_000), ("c", 1000), ("d", 1000)].map(reserve);
-    a.release(None).wait().unwrap();
+    let spares = [1000, 1500, 600_000, 1000, 1000].map(|timeout_ms| (market.spare(escrow::run), timeout_ms));
+    for (id, (spare, timeout_ms)) in spares.iter().enumerate() {
+        world.cut(spare.hub, spare.banks[1]);
+        spare.escrow.settle(Settlement { timeout_ms: Some(*timeout_ms), ..spare.swap(&id.to_string(), 1) });
+        world.run();
+        world.crash(spare.hub);
+    }
+    let [a, b, long, c, d] = spares.map(|(spare, _)| spare.hub);
+    let release = |hub| (world.restart(hub), world.advance(Duration::from_secs(3)));
+    release(a);
     world.advance(Duration::from_secs(12));
-    for (hold, raised) in [(d, 2), (c, 2), (b, 1)] {
+    for (hub, raised) in [(d, 2), (c, 2), (b, 1)] {
         assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), raised)]);
-        hold.release(None).wait().unwrap();
+        release(hub);
     }
     assert_eq!(market.alarms(market.banks[0]), []);
-    long.release(None).wait().unwrap();
+    world.heal();
+    release(long);
     world.advance(Duration::from_secs(700));
     market.assert_nothing_frozen();
 }

@@ -2,7 +2,10 @@
 
 use vatkeep_sdk::Code;
 
-use super::*;
+use super::{
+    conditions::{Conditions, ConditionsCalls},
+    *,
+};
 
 fn reason(status: Pending<'_, Status>) -> String {
     let status = status.wait().unwrap();
@@ -23,8 +26,8 @@ fn nothing_that_a_client_or_a_back_office_holds_can_reserve_or_administer() {
         market.escrow.reader().wait().unwrap().cast(),
         market.ledgers[0].reader().wait().unwrap().cast(),
     ];
-    let methods = "reserve refund receipt greet commit adjust resolve open_accounts mandate shift_position connect teller \
-                   desk prune upkeep decide insist";
+    let methods = "reserve exchange join address greet commit resolve open_accounts mandate shift_position connect teller \
+                   desk prune upkeep settling carry run_errand insist split keep_for";
     for (reference, method) in held.iter().flat_map(|it| methods.split(' ').map(move |method| (it, method))) {
         let error = world.remote(*reference).call::<Any>(method, ()).wait().unwrap_err();
         assert_eq!(error.code(), Some(Code::NoSuchMethod), "{method}");
@@ -97,45 +100,50 @@ fn a_mandate_and_a_teller_debit_only_their_own_accounts() {
 #[test]
 fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
     let world = World::new();
-    let ledger = Market::native(&world).ledgers[0];
-    let terms = || Terms { limit: 100, ..any_terms() };
-    let mandate = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
-    let reserve = |id, amount| {
-        let hold = mandate
-            .reserve(
-                id,
-                0,
-                1,
-                amount,
-                mandate.reference().cast(),
-                None,
-                Some("own".to_owned()),
-                None,
-                None,
-                Some(1),
-            )
-            .wait();
-        hold.map(|hold| world.remote(hold)).map_err(|error| error.to_string())
+    let market = Market::native(&world);
+    let ledger = market.ledgers[0];
+    let connect = || {
+        let mandate = ledger.mandate("hub", Terms { limit: 100, ..any_terms() }).wait().unwrap();
+        market.escrow.connect(NAMES[0], mandate).wait().unwrap();
     };
-    let refused = Some("the mandate `rogue` would pass its limit of 100".to_owned());
-    assert_eq!(reserve("a", 1_000_000_000_000_000).err(), refused);
-    let (credit, debit) = (reserve("b", 100).unwrap(), reserve("c", -100).unwrap());
-    assert_eq!([reserve("d", 1).err(), reserve("e", -1).err()], [refused.clone(), refused.clone()]);
-    debit.release(None).wait().unwrap();
-    credit.commit(None).wait().unwrap();
+    connect();
+    let code = |id, amount| market.settle(id, amount).wait().unwrap().code;
+    assert_eq!(code("a", -101), Some(Cause::OverLimit));
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    for (id, amount) in [("credit", -100), ("debit", 100)] {
+        market
+            .escrow
+            .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, amount) });
+    }
+    assert_eq!([code("d", 1), code("e", -1)], [Some(Cause::OverLimit); 2]);
+    keeper.refuse().wait().unwrap();
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    world.run();
 
     // Neither revoking it nor giving it again forgets what it owes.
-    ledger.revoke_mandate("rogue").wait().unwrap();
-    ledger.renew_mandate("rogue").wait().unwrap();
-    let again = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
-    let reserve = |id| {
-        again
-            .reserve(id, 0, 1, 1, again.reference().cast(), None, Some("own".to_owned()), None, None, Some(1))
-            .wait()
-    };
-    assert_eq!(reserve("f").err().map(|error| error.to_string()), refused);
-    assert_eq!(ledger.shift_position("rogue", -100).wait().unwrap().net, 0);
-    assert!(reserve("g").is_ok());
+    ledger.revoke_mandate("hub").wait().unwrap();
+    ledger.renew_mandate("hub").wait().unwrap();
+    assert_eq!(code("with the old reference", -1), Some(Cause::NotAllowed));
+    connect();
+    assert_eq!(code("f", -1), Some(Cause::OverLimit));
+    assert_eq!(ledger.shift_position("hub", -100).wait().unwrap().net, 0);
+    assert_eq!(code("g", -1), None);
+}
+
+#[test]
+fn a_vat_that_has_shown_no_mandate_gets_nothing_at_a_ledgers_door() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let address = market.ledgers[0].address().wait().unwrap();
+    let stranger = world.deploy::<Conditions>(market.hub, "stranger", conditions::run, ());
+    let knock = |shown: Option<Ref<Mandate>>| stranger.knock(&address, NAMES[0], shown).wait().unwrap_err();
+    assert!(knock(None).message().contains("does not know this escrow"));
+    let others = [
+        market.tellers[0].cast(),
+        market.ledgers[0].reader().wait().unwrap().cast(),
+        market.ledgers[1].reference().cast(),
+    ];
+    assert!(others.into_iter().all(|shown| knock(Some(shown)).message().contains("no mandate")));
 }
 
 #[test]
@@ -148,7 +156,14 @@ fn a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_en
     assert_eq!(market.ledgers[0].revoke_mandate("hub").wait().unwrap().held, 250);
     world.heal();
     assert_eq!(begun.wait().unwrap().outcome, Outcome::Committed);
-    assert!(market.settle("later", 5).wait().unwrap_err().message().starts_with("leg 0: Revoked"));
+    assert!(
+        market
+            .settle("later", 5)
+            .wait()
+            .unwrap_err()
+            .message()
+            .starts_with("leg 0: the mandate `hub` has been revoked")
+    );
 
     // The same tellers lead to a new mandate.
     assert!(market.ledgers[0].mandate("hub", any_terms()).wait().unwrap_err().message().contains("revoked"));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{lost_disks::commit_one_leg, *};
+use super::*;
 
 fn ids(page: &Page<Decided, Cursor>) -> Vec<&str> {
     page.rows.iter().map(|row| row.id.as_str()).collect()
@@ -50,33 +50,23 @@ fn a_cursor_from_a_lost_history_is_refused_and_says_where_the_two_part() {
 }
 
 #[test]
-fn a_restored_ledger_is_put_right_from_the_escrows_outcomes() {
+fn outcomes_are_filtered_by_ledger_and_time() {
     let world = World::new();
     let market = Market::native(&world);
     market.settle("old", 1).wait().unwrap();
     world.advance(Duration::from_secs(60));
     let since = Some(world.now());
-    market.settle("in the backup", 2).wait().unwrap();
-    let backup = world.backup(market.banks[1]);
+    market.settle("first", 2).wait().unwrap();
     for (id, amount) in [("z", 4), ("refunded", 5000), ("a", 8)] {
         world.advance(Duration::from_secs(1));
         market.settle(id, amount).wait().unwrap();
     }
-    world.restore(market.banks[1], &backup);
 
     let filter = Filter { ledger: Some(Label::Connected(NAMES[1].to_owned())), since };
     let page = market.escrow.outcomes(None, None, Some(filter)).wait().unwrap();
-    assert_eq!(ids(&page), ["in the backup", "z", "refunded", "a"]);
+    assert_eq!(ids(&page), ["first", "z", "refunded", "a"]);
     assert_eq!([Some(page.rows[0].at), statement(market.ledgers[1])[4].at], [since; 2]);
-    let name = Some(market.escrow.name().wait().unwrap());
-    for settled in page.rows.iter().filter(|row| row.outcome == Outcome::Committed) {
-        let [Posting { leg, account, amount, .. }] = settled.legs[..] else { panic!() };
-        market.ledgers[1]
-            .adjust(&settled.id, leg, account, amount, "restored", &name, None, None)
-            .wait()
-            .unwrap();
-    }
-    assert_eq!(market.balances(), [985, 1015]);
+    assert!(page.rows.iter().all(|row| matches!(row.legs[..], [Posting { leg: 1, account: 2, .. }])));
 }
 
 #[test]
@@ -110,7 +100,7 @@ fn followers_wait_for_the_next_row_and_get_an_empty_page_if_none_comes() {
 fn a_pruned_id_cannot_pay_twice_by_any_route() {
     let world = World::new();
     let market = Market::native(&world);
-    let backup = world.backup(market.hub);
+    market.escrow.keep_for(0).wait().unwrap();
     for (id, amount) in [("paid", 250), ("refunded", 5000)] {
         market.settle(id, amount).wait().unwrap();
     }
@@ -118,6 +108,7 @@ fn a_pruned_id_cannot_pay_twice_by_any_route() {
     market.settle("kept", 1).wait().unwrap();
     assert_eq!(market.escrow.prune(&exported).wait(), Ok(Pruned { through: 3, done: true }));
     for ledger in market.ledgers {
+        ledger.keep_for(0).wait().unwrap();
         let start = ledger.statement(None, Some(1)).wait().unwrap().next;
         let exported = ledger.statement(None, Some(4)).wait().unwrap().next.unwrap();
         assert_eq!(ledger.prune(&exported).wait(), Ok(Pruned { through: 4, done: true }));
@@ -138,26 +129,27 @@ fn a_pruned_id_cannot_pay_twice_by_any_route() {
         assert_eq!((status.outcome, status.applied, status.pruned), (outcome, true, true));
         assert_eq!(market.settle(id, 250).wait().unwrap_err().data(), Some(status));
     }
-    assert_eq!(market.ledgers[0].adjust("paid", 0, 1, -250, "again", None, None, None).wait(), Ok(4));
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
-    let status: Status = market.settle("paid", 250).wait().unwrap_err().data().unwrap();
-    assert_eq!((status.outcome, status.pruned), (Outcome::Committed, true));
-    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
+    let refusal = market.spare(escrow::run).settle("paid", 250).wait().unwrap_err();
+    assert_eq!(refusal.data(), Some(Refusal { code: Cause::IdUsed, repeat: false }));
     assert_eq!(market.balances(), [749, 1251]);
 }
 
 #[test]
-fn a_settlement_that_is_not_finished_is_not_pruned() {
+fn a_settlement_that_is_not_finished_is_kept_and_stops_no_pruning() {
     let world = World::new();
     let market = Market::native(&world);
-    let settling = commit_one_leg(&market);
-    let all = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
-    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 1, done: false }));
-    assert!(market.escrow.prune(&all).wait().unwrap_err().message().starts_with("`x` cannot be pruned"));
+    let settling = market.commit_one_leg("x", 250);
+    world.advance(Duration::from_secs(2));
+    market.exchange("later", &[(0, 1, -1), (0, 2, 1)]).wait().unwrap();
+    let are_pruned = || {
+        market.prune_all();
+        ["x", "later"].map(|id| market.escrow.status(id).wait().unwrap().unwrap().pruned)
+    };
+    assert_eq!(are_pruned(), [false, true]);
     world.heal();
     assert!(settling.wait().unwrap().applied);
-    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 2, done: true }));
+    world.advance(Duration::from_secs(2));
+    assert_eq!(are_pruned(), [true; 2]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn a_refund_has_its_code_in_its_status_and_in_the_outcomes() {
     ] {
         check(market.exchange(&format!("{code:?}"), &[(0, 1, -amount), (payee.0, payee.1, amount)]), code);
     }
-    market.ledgers[0].refund("again", 1).wait().unwrap();
+    market.spare(escrow::run).settle("again", 5000).wait().unwrap();
     check(market.settle("again", 5), Cause::RefundedBefore);
     let deal =
         market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("deal", 5) });
@@ -45,7 +45,7 @@ fn a_refund_has_its_code_in_its_status_and_in_the_outcomes() {
     check(late, Cause::TimedOut);
 
     let failing = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
-        Delivery::Call { method: "reserve", .. } => End::OutOfMemory,
+        Delivery::Call { method: "exchange", .. } => End::OutOfMemory,
         _ => ledger::run(delivery, host),
     };
     world.upgrade(market.banks[1], "ledger", failing, ()).unwrap();

@@ -1,7 +1,11 @@
 //! A vat that hands out promises to use as a settlement's `when`. It settles the newest first.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, DeskCalls, Settlement, Status};
+use vatkeep_settlement::{
+    Desk, DeskCalls, Mandate, Settlement, Status,
+    ledger::{Door, DoorCalls},
+    wire,
+};
 
 vat!(Conditions);
 
@@ -47,8 +51,23 @@ impl Conditions {
         settled
     }
 
+    /// Calls a ledger's grant: to join it with a reference, or with an empty batch.
+    pub fn knock(&self, address: String, name: String, shown: Option<Ref<Mandate>>) -> Promise<Any> {
+        let door = vatkeep_sdk::granted::<Door>(&address, wire::GRANT);
+        shown.map_or_else(
+            || door.exchange(&name, Bytes::new()).cast(),
+            |it| door.join(it, &name, "stranger").cast(),
+        )
+    }
+
     pub fn fulfil(&mut self, list: Vec<u8>) -> bool {
         self.resolvers.pop().is_some_and(|resolver| resolver.fulfil(list))
+    }
+
+    /// The settlement is queued behind all that the condition wakes.
+    pub fn fulfil_and_relay(&mut self, desk: Ref<Desk>, settlement: Settlement) -> Promise<Status> {
+        self.fulfil(Vec::new());
+        desk.settle(settlement)
     }
 
     pub fn refuse(&mut self) -> bool {

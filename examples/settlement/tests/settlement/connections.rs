@@ -8,7 +8,7 @@ use super::{
 };
 
 #[test]
-fn a_ledger_that_takes_a_lost_ones_place_spends_nothing_until_it_is_put_right() {
+fn a_ledger_at_another_address_cannot_take_a_lost_ones_name() {
     let world = World::new();
     let mut market = Market::direct(&world, escrow::run, ledger::run);
     market.settle("x", OPENING).wait().unwrap();
@@ -19,8 +19,9 @@ fn a_ledger_that_takes_a_lost_ones_place_spends_nothing_until_it_is_put_right() 
     (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
     let spend_again = || market.settle("y", OPENING).wait().unwrap_err();
     assert!(spend_again().message().contains("`connect` it first"));
-    market.connect_roots(market.escrow);
-    assert!(spend_again().message().contains("`reopen`"));
+    let refusal = market.escrow.connect(NAMES[0], ledger.reference().cast()).wait().unwrap_err();
+    assert!(refusal.message().contains("belongs to the ledger at"));
+    spend_again();
     assert_eq!((market.outcome("y"), market.balances()[1]), (None, 2 * OPENING));
 }
 
@@ -61,7 +62,7 @@ fn connect_all_keeps_those_that_answer_and_lists_the_rest() {
 }
 
 #[test]
-fn a_thousand_connections_fit_in_two_cranks_of_the_escrow() {
+fn a_thousand_connections_fit_in_three_cranks_of_the_escrow() {
     let world = sandboxed();
     let market = Market::deployed(&world, vatkeep_vats::ESCROW, ledger::run);
     let mandate = |name: u32| market.ledgers[0].mandate(name.to_string(), any_terms()).wait().unwrap();
@@ -69,7 +70,7 @@ fn a_thousand_connections_fit_in_two_cranks_of_the_escrow() {
     assert!(market.escrow.connect_all(&all).wait().unwrap_err().message().contains("at most 1000"));
     let before = world.status(market.hub).counters.cranks;
     assert_eq!(market.escrow.connect_all(all[..1000].to_vec()).wait(), Ok(Vec::new()));
-    assert_eq!(world.status(market.hub).counters.cranks - before, 2);
+    assert_eq!(world.status(market.hub).counters.cranks - before, 3);
 }
 
 #[test]

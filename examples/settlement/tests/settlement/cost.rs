@@ -30,17 +30,32 @@ pub fn counted() -> (World, Counts) {
 
 /// What a lone swap costs its three kernels. Counts do not depend on the machine. Lower them with each gain.
 const A_SWAP: [(&str, u64); 5] =
-    [("cranks", 7), ("fuel", 177_616), ("look-ups", 783), ("logged rows", 139), ("logged bytes", 7950)];
+    [("cranks", 7), ("fuel", 1), ("look-ups", 783), ("logged rows", 139), ("logged bytes", 7950)];
+
+/// The same for one of 50 that come together.
+const A_SWAP_AMONG_MANY: [(&str, u64); 5] =
+    [("cranks", 7), ("fuel", 1), ("look-ups", 783), ("logged rows", 139), ("logged bytes", 7950)];
 
 #[test]
 fn a_swap_costs_no_more_than_it_did() {
+    assert_costs(1, A_SWAP);
+}
+
+#[test]
+fn a_swap_among_many_costs_no_more_than_it_did() {
+    assert_costs(50, A_SWAP_AMONG_MANY);
+}
+
+fn assert_costs(together: usize, known: [(&str, u64); 5]) {
     const SWAPS: u64 = 100;
     let (world, counts) = counted();
     let market = Market::built(&world);
     let desk = world.remote(market.escrow.desk().wait().unwrap());
-    let swap = |number: u64| {
-        let id = format!("{number:08x}{}", &UUID[8..]);
-        assert_eq!(desk.settle(market.swap(&id, 1)).wait().unwrap().outcome, Outcome::Committed);
+    let swap = |numbers: &[u64]| {
+        let begin = |number| desk.settle(market.swap(&format!("{number:08x}{}", &UUID[8..]), 1));
+        for settling in Vec::from_iter(numbers.iter().map(begin)) {
+            assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+        }
         world.run();
     };
     let totals = || {
@@ -54,12 +69,12 @@ fn a_swap_costs_no_more_than_it_did() {
             sum(|it| it.record_bytes),
         ]
     };
-    swap(0);
+    swap(&[0]);
     let before = totals();
-    (1..=SWAPS).for_each(swap);
+    Vec::from_iter(1..=SWAPS).chunks(together).for_each(swap);
     let costs: Vec<_> =
         totals().into_iter().zip(before).map(|(after, before)| (after - before).div_ceil(SWAPS)).collect();
-    for ((name, known), cost) in A_SWAP.into_iter().zip(&costs) {
+    for ((name, known), cost) in known.into_iter().zip(&costs) {
         // Another compiler moves the fuel a little.
         let slack = known * if name == "fuel" { 5 } else { 2 } / 100;
         assert!(*cost <= known + slack, "{name} rose from {known} to {cost}; all are {costs:?}");
@@ -77,17 +92,18 @@ fn the_repeat_of_a_large_settlement_costs_its_ledger_few_look_ups_for_each_leg()
         end
     };
     world.upgrade(market.banks[0], "ledger", counted, ()).unwrap();
-    let backup = world.backup(market.hub);
-    let settle = || {
+    let spare = market.spare(escrow::run);
+    let settle = |market: &Market<'_>| {
         charged.take();
-        let status = market.escrow.settle(Settlement::new("x", vec![Leg::new(market.tellers[0], 1, 0); 300]));
+        let status = market.escrow.settle(Settlement::new(
+            "x",
+            [-1, 1].repeat(150).into_iter().map(|amount| Leg::new(market.tellers[0], 1, amount)).collect(),
+        ));
         assert_eq!(status.wait().unwrap().outcome, Outcome::Committed);
         charged.get()
     };
-    let first = settle();
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
-    assert!(settle() < first);
+    let first = settle(&market);
+    assert!(settle(&spare) < first);
 }
 
 #[test]

@@ -33,25 +33,21 @@ fn a_condition_that_is_on_no_cycle_is_waited_for() {
 }
 
 #[test]
-fn a_check_of_holds_that_finds_the_outbox_full_waits_for_room_until_the_timeout() {
-    for (cut_s, outcome) in [(2, Outcome::Committed), (61, Outcome::Refunded)] {
-        let world = room::tight();
+fn the_timeout_of_a_deal_that_lacks_a_vote_counts_from_its_condition() {
+    for (cut_s, outcome) in [(59, Outcome::Committed), (61, Outcome::Refunded)] {
+        let world = World::new();
         let market = Market::native(&world);
         let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
-        let when = Some(keeper.open().wait().unwrap().0);
-        let fund = |id: u32| {
-            let deal = market.escrow.settle(Settlement { when, ..market.swap(&id.to_string(), 1) });
-            world.advance(Duration::from_secs(1));
-            deal
-        };
-        let deals: Vec<_> = (0..30).map(fund).collect();
-        // With another mandate, they need every ledger's answer.
-        let mandate = market.ledgers[1].mandate("another", any_terms()).wait().unwrap();
-        market.escrow.connect(NAMES[1], mandate).wait().unwrap();
         world.cut(market.hub, market.banks[1]);
+        let deal = market
+            .escrow
+            .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 1) });
+        world.advance(Duration::from_secs(100));
         keeper.fulfil(Vec::new()).wait().unwrap();
         world.advance(Duration::from_secs(cut_s));
+        assert_eq!(market.open_holds(0), u64::from(outcome == Outcome::Committed));
         world.heal();
-        deals.into_iter().for_each(|deal| assert_eq!(deal.wait().unwrap().outcome, outcome));
+        assert_eq!(deal.wait().unwrap().outcome, outcome);
+        market.assert_nothing_frozen();
     }
 }

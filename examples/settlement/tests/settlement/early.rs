@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use vatkeep_sdk::abi::{Delivery, End, Host};
 use vatkeep_settlement::escrow::WaitUntil;
 
 use super::*;
@@ -68,22 +67,6 @@ fn a_leg_that_is_lost_after_the_answer_is_still_listed() {
     world.heal();
     world.advance(Duration::from_secs(1));
     assert_eq!(market.state("x"), (Outcome::Committed, false, vec![1]));
-    assert_eq!(market.alarms(market.hub), [("leg_in_doubt".to_owned(), 1)]);
-}
-
-#[test]
-fn a_client_waits_for_the_ledgers_if_the_escrows_own_call_never_begins() {
-    let world = World::new();
-    let failing = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
-        Delivery::Call { method: "close", .. } => End::OutOfMemory,
-        _ => escrow::run(delivery, host),
-    };
-    let market = Market::new(&world, failing, ledger::run);
-    for (id, amount, outcome) in [("x", 250, Outcome::Committed), ("y", 5000, Outcome::Refunded)] {
-        assert!(market.settle_early(id, amount).wait().unwrap().applied);
-        assert_eq!(market.state(id), (outcome, true, vec![]));
-    }
-    market.assert_nothing_frozen();
 }
 
 #[test]

@@ -79,52 +79,12 @@ fn so_does_one_that_is_restored_again_and_again() {
 }
 
 #[test]
-fn one_that_is_deployed_where_the_first_was_lost_settles_at_once_and_asks_for_the_statements_to_be_checked() {
-    let world = World::new();
-    let [mut market, _] = two_escrows(&world);
-    world.wipe(market.hub);
-    market.escrow = world.deploy(market.hub, "escrow", escrow::run, ());
-    market.tellers = market.connect(market.escrow);
-    assert_eq!(["x", "y"].map(|id| market.settle(id, 250).wait().unwrap().outcome), [Outcome::Committed; 2]);
-    assert_eq!(market.balances(), [500, 1500]);
-
-    let [bank] = world.kernels();
-    let ledger = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
-    market.escrow.connect("north", ledger.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap();
-    assert_eq!(market.alarms(bank), [("closed_ledger".to_owned(), 1)]);
-    market.assert_nothing_frozen_once_reconciled();
-}
-
-#[test]
-fn only_the_escrow_that_paid_lists_the_legs_so_a_restored_ledger_gets_them_once() {
+fn only_the_escrow_that_paid_lists_the_legs_as_its_own() {
     let world = World::new();
     let [first, spare] = two_escrows(&world);
     assert_eq!(spare.exchange("x", &[(1, 2, 250), (0, 1, -250)]).wait().unwrap().outcome, Outcome::Committed);
     let [row] = &spare.escrow.outcomes(None, None, None).wait().unwrap().rows[..] else { panic!() };
     assert_eq!((row.settled_by.clone(), row.legs.len()), (first.escrow.name().wait().ok(), 0));
-}
-
-#[test]
-fn a_spare_that_has_called_it_committed_can_put_its_legs_back_once_the_first_escrow_is_lost() {
-    let world = World::new();
-    let first = Market::native(&world);
-    let (spare, backup) = (first.spare(escrow::run), world.backup(first.banks[1]));
-    first.settle("x", 250).wait().unwrap();
-    world.wipe(first.hub);
-    spare.exchange("x", &[(1, 2, 250), (0, 1, -250)]).wait().unwrap();
-    world.restore(first.banks[1], &backup);
-    for (name, ledger) in NAMES.into_iter().zip(spare.ledgers) {
-        let filter = Filter { ledger: Some(Label::Connected(name.to_owned())), since: None };
-        for row in spare.escrow.outcomes(None, None, Some(filter)).wait().unwrap().rows {
-            for Posting { leg, account, amount, .. } in row.settled_legs {
-                ledger
-                    .adjust("x", leg, account, amount, "lost", &row.settled_by, None, Some(2))
-                    .wait()
-                    .unwrap();
-            }
-        }
-    }
-    assert_eq!(spare.balances(), [750, 1250]);
 }
 
 #[test]
@@ -202,7 +162,6 @@ fn an_escrow_that_may_not_debit_an_account_neither_uses_up_its_ids_nor_calls_the
     spare.escrow.connect(NAMES[0], mandate).wait().unwrap();
     for id in ["x", "y"] {
         assert!(spare.settle(id, 250).wait().unwrap_err().message().contains("may not debit account 1"));
-        world.remote(mandate).refund(id, 1).wait().unwrap_err();
     }
     assert_eq!(first.settle("y", 250).wait().unwrap().outcome, Outcome::Committed);
     spare.assert_nothing_frozen();
@@ -212,147 +171,38 @@ fn an_escrow_that_may_not_debit_an_account_neither_uses_up_its_ids_nor_calls_the
 fn a_pruned_id_is_still_its_payers_and_no_one_elses() {
     let world = World::new();
     let [first, spare] = two_escrows(&world);
-    _ = first
-        .ledgers
-        .map(|it| it.prune(it.statement(None, None).wait().unwrap().next.unwrap()).wait().unwrap());
+    first.prune_all();
     assert!(spare.settle("x", 250).wait().unwrap_err().message().contains("pruned"));
     assert_eq!(spare.exchange("x", &[(0, 3, -5), (1, 2, 5)]).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(spare.balances(), [750, 1255]);
 }
 
 #[test]
-fn a_restored_ledger_owns_its_ids_again_once_their_legs_are_put_back() {
-    let world = World::new();
-    let first = Market::native(&world);
-    let (ledger, backup) = (first.ledgers[0], world.backup(first.banks[0]));
-    first.settle("x", 250).wait().unwrap();
-    world.restore(first.banks[0], &backup);
-    let spare = first.spare(escrow::run);
-    assert!(spare.settle("x", 250).wait().unwrap_err().message().contains("`reopen`"));
-    first.connect(first.escrow);
-    ledger.adjust("x", 0, 1, -250, "lost", first.escrow.name().wait().ok(), None, Some(2)).wait().unwrap();
-    ledger.reopen().wait().unwrap();
-    assert_eq!(spare.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-    assert_eq!(spare.balances(), [750, 1250]);
-}
-
-#[test]
-fn it_gets_its_refunds_back_when_it_is_connected_though_they_are_pruned() {
-    let world = World::new();
-    let first = Market::native(&world);
-    let (legs, backup) = ([(0, 1, -5), (1, 9, 5)], world.backup(first.banks[0]));
-    let refund_all = |market: &Market| {
-        for id in 0..120 {
-            assert_eq!(market.exchange(&id.to_string(), &legs).wait().unwrap().outcome, Outcome::Refunded);
+fn a_try_that_has_given_back_a_key_is_refunded_neither_by_a_later_decline_nor_by_its_operator() {
+    for is_cancelled in [false, true] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let (bank, _, third) = market.another_ledger("north", 1);
+        market.ledgers[1]
+            .mandate("hub", Terms { debit: Accounts::range(2, 3), ..any_terms() })
+            .wait()
+            .unwrap();
+        world.cut(market.hub, bank);
+        let mut settlement = market.swap("x", 250);
+        settlement.legs.extend([Leg::new(market.tellers[1], 1, -5), Leg::new(third, 99, 5)]);
+        let settling = market.escrow.settle(settlement);
+        world.run();
+        assert_eq!(market.spare(escrow::run).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        if is_cancelled {
+            world
+                .admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id })
+                .unwrap();
         }
-    };
-    refund_all(&first);
-    first.escrow.prune(first.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap()).wait().unwrap();
-    first.ledgers[1].open_accounts(9, 1, 0, None).wait().unwrap();
-    world.restore(first.banks[0], &backup);
-    first.connect(first.escrow);
-    first.ledgers[0].reopen().wait().unwrap();
-    refund_all(&first.spare(escrow::run));
-}
-
-#[test]
-fn a_hold_that_its_ledger_has_lost_is_no_ground_for_a_refund_once_that_may_have_reopened() {
-    let world = World::new();
-    let first = Market::native(&world);
-    let backup = world.backup(first.banks[0]);
-    world.cut(first.hub, first.banks[1]);
-    let stranded = first.settle("x", 250);
-    world.run();
-    world.restore(first.banks[0], &backup);
-    first
-        .escrow
-        .connect(NAMES[0], first.ledgers[0].mandate("hub", any_terms()).wait().unwrap())
-        .wait()
-        .unwrap();
-    first.ledgers[0].reopen().wait().unwrap();
-    assert_eq!(first.spare(escrow::run).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-    world.advance(Duration::from_secs(70));
-    world.heal();
-    stranded.wait().unwrap_err();
-    first.assert_nothing_frozen();
-}
-
-/// The second ledger is closed, and the teller is of a third that the escrow cannot reach.
-fn one_closed_and_one_cut_off(world: &World) -> (Market<'_>, Ref<Teller>) {
-    let market = Market::native(world);
-    world.restore(market.banks[1], &world.backup(market.banks[1]));
-    market.connect(market.escrow);
-    let [bank] = world.kernels();
-    let third = world.deploy::<Ledger>(bank, "ledger", ledger::run, ());
-    third.open_accounts(1, 1, 0, None).wait().unwrap();
-    let teller = market.escrow.connect("north", third.reference().cast()).wait().unwrap();
-    world.cut(market.hub, bank);
-    (market, teller)
-}
-
-#[test]
-fn a_try_that_has_given_back_a_key_is_not_refunded_by_a_later_decline() {
-    let world = World::new();
-    let (market, third) = one_closed_and_one_cut_off(&world);
-    let mut settlement = market.swap("x", 250);
-    settlement.legs.extend([Leg::new(third, 1, -5), Leg::new(market.tellers[1], 1, 5)]);
-    let settling = market.escrow.settle(settlement);
-    world.run();
-    assert_eq!(market.open_holds(0), 0);
-    world.heal();
-    assert!(settling.wait().unwrap_err().message().contains("`reopen`"));
-    assert_eq!(market.outcome("x"), None);
-}
-
-#[test]
-fn nor_by_its_operator_once_another_escrow_has_paid_it() {
-    let world = World::new();
-    let (market, third) = one_closed_and_one_cut_off(&world);
-    let mut settlement = market.swap("x", 250);
-    settlement.legs.push(Leg::new(third, 1, 0));
-    let settling = market.escrow.settle(settlement);
-    world.run();
-    market.ledgers[1].reopen().wait().unwrap();
-    assert_eq!(market.spare(escrow::run).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
-    assert_eq!(settling.wait().unwrap().outcome, Outcome::Pending);
-}
-
-#[test]
-fn a_restored_ledger_stays_closed_until_each_escrow_has_connected_it_under_each_name_or_been_given_up() {
-    let world = World::new();
-    let [first, spare] = two_escrows(&world);
-    let (ledger, name) = (first.ledgers[0], first.escrow.name().wait().unwrap());
-    let restore = || {
-        world.restore(first.banks[0], &world.backup(first.banks[0]));
-        spare.connect(spare.escrow);
-    };
-    let awaits = |text: &str| ledger.reopen().wait().unwrap_err().message().contains(text);
-    first.escrow.connect("other", ledger.reference().cast()).wait().unwrap();
-    restore();
-    assert!(awaits(&name));
-    first.connect(first.escrow);
-    assert!(awaits("`other`"));
-    ledger.force_reopen().wait().unwrap();
-
-    restore();
-    assert!(awaits("`east`"));
-    first.connect(first.escrow);
-    ledger.reopen().wait().unwrap();
-}
-
-#[test]
-#[should_panic = "paid twice"]
-fn known_issue_a_restored_ledger_reopens_without_an_escrow_that_its_backup_does_not_know() {
-    let world = World::new();
-    let first = Market::native(&world);
-    let backup = world.backup(first.banks[0]);
-    first.spare(escrow::run).settle("x", 250).wait().unwrap();
-    world.restore(first.banks[0], &backup);
-    first.connect(first.escrow);
-    _ = first.ledgers[0].reopen().wait();
-    _ = first.settle("x", 250).wait();
-    assert_eq!(first.balances()[1], 1250, "paid twice");
+        world.heal();
+        assert!(settling.wait().unwrap_err().message().contains("may not debit"));
+        assert_eq!(market.outcome("x"), None);
+        market.assert_nothing_frozen();
+    }
 }
 
 #[test]
@@ -366,31 +216,47 @@ fn a_new_condition_does_not_pass_for_one_that_another_escrow_saw_fulfilled() {
 }
 
 #[test]
-fn an_operator_who_ends_a_repeat_that_its_payer_never_answered_does_not_make_it_a_refund() {
-    for is_restored in [false, true] {
+fn a_repeat_that_is_cancelled_or_whose_condition_fails_before_its_payer_answers_is_no_refund() {
+    for has_when in [false, true] {
         let world = World::new();
         let [_, spare] = two_escrows(&world);
         world.cut(spare.hub, spare.banks[0]);
-        spare.settle("x", 250);
+        let repeat = spare
+            .escrow
+            .settle(Settlement { when: has_when.then(|| spare.condition("when")), ..spare.swap("x", 250) });
         world.run();
-        if is_restored {
-            world.restore(spare.hub, &world.backup(spare.hub));
+        if has_when {
+            world.advance(Duration::from_secs(3601));
         } else {
             world
                 .admin(spare.hub, Command::CancelCall { id: world.suspended_calls(spare.hub)[0].id })
                 .unwrap();
+            world.run();
         }
+        assert_eq!((spare.outcome("x"), spare.open_holds(1)), (Some(Outcome::Pending), 0));
         world.heal();
-        world.advance(Duration::from_secs(70));
-        spare.connect(spare.escrow);
-        for leg in [0, 1] {
-            assert_eq!(spare.outcome("x"), Some(Outcome::Pending));
-            spare.escrow.resolve("x", leg, Decision::Release, "-").wait().unwrap();
-        }
-        assert_eq!(spare.outcome("x"), None);
-        assert_eq!(spare.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
-        assert_eq!(spare.balances(), [750, 1250]);
+        let status = repeat.wait().unwrap_or_else(|refusal| refusal.data().filter(|_| has_when).unwrap());
+        assert_eq!((status.outcome, spare.balances()), (Outcome::Committed, [750, 1250]));
     }
+}
+
+#[test]
+fn a_repeat_whose_legs_are_not_one_for_one_those_that_were_paid_is_refused() {
+    let world = World::new();
+    let [first, spare] = two_escrows(&world);
+    let paid = [(0, 1, -5), (0, 2, 5), (1, 1, -7), (1, 2, 7)];
+    first.exchange("y", &paid).wait().unwrap();
+    let (half, other_payee, more) = (&paid[..2], [(1, 3, 5)], [(1, 1, -8), (1, 2, 8)]);
+    for legs in [&[&paid[..], &paid][..], &[half, half], &[half], &[&paid[..1], &other_payee], &[half, &more]]
+    {
+        assert!(spare.exchange("y", &legs.concat()).wait().unwrap_err().message().contains("are not these"));
+        assert_eq!(spare.outcome("y"), None);
+    }
+    let alias = spare.escrow.connect("alias", spare.ledgers[0].reference().cast()).wait().unwrap();
+    let twice = Market { tellers: [spare.tellers[0], alias], ..spare };
+    twice.exchange("y", &[(0, 1, -5), (0, 2, 5), (1, 1, -5), (1, 2, 5)]).wait().unwrap_err();
+    assert_eq!(spare.exchange("y", &paid).wait().unwrap().outcome, Outcome::Committed);
+    spare.assert_nothing_frozen();
 }
 
 #[test]

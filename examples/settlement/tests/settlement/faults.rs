@@ -56,7 +56,9 @@ fn a_full_outbox_refuses_new_settlements_whole_and_the_old_ones_still_end() {
     let world = World::with_limits(tight);
     let market = Market::native(&world);
     world.cut(market.hub, market.banks[1]);
-    let calls: Vec<_> = (0..20).map(|n| market.settle(&n.to_string(), 1)).collect();
+    let calls: Vec<_> = (0..20)
+        .map(|n| (market.settle(&n.to_string(), 1), world.advance(Duration::from_millis(20))).0)
+        .collect();
     world.advance(Duration::from_secs(120));
     assert_eq!(market.open_holds(0), 0);
 
@@ -103,22 +105,43 @@ fn settlements_that_time_out_behind_a_full_outbox_do_nothing_until_the_link_is_b
 }
 
 #[test]
-fn a_cancelled_settlement_is_refunded_and_listed_until_an_operator_closes_it() {
-    let world = World::new();
-    let market = Market::native(&world);
-    world.cut(market.hub, market.banks[1]);
-    let settling = market.settle("x", 250);
-    world.run();
-    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
-    let status = settling.wait().unwrap();
-    assert_eq!((status.outcome, status.in_doubt), (Outcome::Refunded, vec![0, 1]));
+fn a_cancelled_settlement_is_refunded_at_once_and_seen_through() {
+    for has_when in [false, true] {
+        let world = World::new();
+        let market = Market::native(&world);
+        world.cut(market.hub, market.banks[1]);
+        let settling = market
+            .escrow
+            .settle(Settlement { when: has_when.then(|| market.condition("when")), ..market.swap("x", 250) });
+        world.advance(Duration::from_secs(2));
+        world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+        world.run();
+        let status = market.escrow.status("x").wait().unwrap().unwrap();
+        assert_eq!((status.code, status.applied, market.open_holds(0)), (Some(Cause::ByOperator), false, 0));
 
-    world.heal();
-    for leg in [0, 1] {
-        assert!(market.escrow.resolve("x", leg, Decision::Release, "checked").wait().unwrap().applied);
+        world.heal();
+        assert_eq!(settling.wait(), Ok(Status { applied: true, ..status }));
+        market.assert_nothing_frozen();
     }
-    assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
-    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_commit_is_said_only_once_a_ledger_at_another_kernel_has_it() {
+    let world = World::new();
+    let mut market = Market::native(&world);
+    market.ledgers[0] = world.deploy(market.hub, "ledger", ledger::run, ());
+    market.ledgers[0].open_accounts(1, 3, OPENING, None).wait().unwrap();
+    market.tellers[0] = market.escrow.connect("beside", market.ledgers[0].reference().cast()).wait().unwrap();
+    let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+    market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 250) });
+    world.run();
+    world.cut(market.hub, market.banks[1]);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    world.advance(Duration::from_secs(100));
+    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Pending), [750, 1000]));
+    world.heal();
+    world.run();
+    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [750, 1250]));
 }
 
 #[test]

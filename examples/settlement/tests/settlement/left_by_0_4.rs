@@ -26,7 +26,7 @@ fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_us
         let market = Market::new(&world, escrow_0_4(), ledger_0_4());
         first.iter().for_each(|&part| market.upgrade(part));
         let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
-        assert!(market.escrow.connect("north", mandate).wait().unwrap_err().message().contains("0.5"));
+        assert!(market.escrow.connect("north", mandate).wait().unwrap_err().message().contains("older than"));
         let answer = market.settle("x", 250).wait();
         assert!(format!("{answer:?}").contains("upgrade"), "{answer:?}");
         assert_eq!(market.balances(), [OPENING; 2]);
@@ -47,7 +47,6 @@ fn half_of_an_exchange_of_0_4_does_not_pass_for_the_whole() {
     world.restore(market.hub, &backup);
     _ = [1, 2, 0].map(|part| market.upgrade(part));
     market.connect(market.escrow);
-    market.escrow.reconciled().wait().unwrap();
     for market in [market.spare(ESCROW), market] {
         assert!(market.exchange("x", &legs[..2]).wait().unwrap_err().message().contains("perhaps more"));
         assert_eq!((market.outcome("x"), market.balances()), (None, [995, 1005]));

@@ -106,7 +106,7 @@ fn an_escrow_that_0_5_left_with_no_name_gets_one() {
     market.upgrade(0);
     market.tellers = market.connect(market.escrow);
     assert_eq!(market.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
-    market.assert_nothing_frozen_once_reconciled();
+    market.assert_nothing_frozen();
 }
 
 #[record]
@@ -212,44 +212,44 @@ fn nor_does_an_upgraded_one_pay_a_deal_that_another_opened() {
 }
 
 #[test]
-#[should_panic = "paid twice"]
-fn known_issue_a_backup_brings_back_a_ledger_of_0_5_which_pays_an_id_again() {
+fn a_ledger_of_0_5_that_a_backup_brings_back_takes_nothing_from_an_upgraded_escrow() {
     let world = sandboxed();
     let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
-    let spare = market.spare(ESCROW);
     market.settle("x", 100).wait().unwrap();
     let backup = world.backup(market.banks[0]);
     _ = [1, 2, 0].map(|part| market.upgrade(part));
+    let spare = market.spare(ESCROW);
     world.restore(market.banks[0], &backup);
-    _ = [&market, &spare].map(|it| it.connect(it.escrow));
-    _ = market.ledgers[0].reopen().wait();
-    _ = spare.settle("x", 100).wait();
+    market.ledgers[0].call::<()>("force_reopen", ()).wait().unwrap();
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    assert!(
+        spare.escrow.connect(NAMES[0], mandate).wait().unwrap_err().message().contains("must be upgraded")
+    );
+    spare.settle("x", 100).wait().unwrap_err();
     assert_eq!(market.balances(), [900, 1100], "paid twice");
 }
 
 #[test]
-#[should_panic = "[500, 500] were paid"]
-fn known_issue_an_arbiter_that_is_not_upgraded_pays_a_new_ones_deal_again() {
-    let paid = [arbiter_0_4(), ARBITER_0_5].map(|module| {
+fn an_arbiter_that_is_not_upgraded_and_a_new_one_pay_a_deal_once_between_them() {
+    for module in [arbiter_0_4(), ARBITER_0_5] {
         let world = sandboxed();
         let market = Market::built(&world);
-        let old = market.arbiter("old", module);
+        let (old, new) = (market.arbiter("old", module), market.arbiter("new", ARBITER));
         _ = old.call::<()>("never_restored", ()).wait();
-        market.pay_deal(market.arbiter("new", ARBITER), "x").unwrap();
-        _ = market.pay_deal(old, "x");
-        OPENING - market.balances()[0]
-    });
-    assert_eq!(paid, [250; 2], "{paid:?} were paid");
+        for (id, first, second) in [("x", new, old), ("y", old, new)] {
+            market.pay_deal(first, id).unwrap();
+            market.pay_deal(second, id).unwrap_err();
+        }
+        assert_eq!(market.balances(), [500, 1500]);
+    }
 }
 
 #[test]
-#[should_panic = "its ID was used up"]
-fn known_issue_an_escrow_of_0_5_uses_up_the_id_of_a_try_that_meets_a_closed_ledger() {
+fn an_escrow_of_0_5_uses_up_no_id_of_a_try_that_meets_a_closed_ledger() {
     let world = sandboxed();
     let market = Market::new(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
     world.restore(market.banks[1], &world.backup(market.banks[1]));
     market.connect(market.escrow);
     assert!(market.settle("x", 100).wait().unwrap_err().message().contains("may be repeated"));
-    market.ledgers[1].reopen().wait().unwrap();
-    assert_eq!(market.settle("x", 100).wait().unwrap().outcome, Outcome::Committed, "its ID was used up");
+    assert_eq!(market.exchange("x", &[(0, 1, -5), (0, 2, 5)]).wait().unwrap().outcome, Outcome::Committed);
 }

@@ -1,7 +1,7 @@
 mod alarms;
 mod authority;
 mod back_office;
-mod closed;
+mod batches;
 mod codes;
 mod conditions;
 mod connections;
@@ -10,14 +10,12 @@ mod deadlines;
 mod early;
 mod elsewhere;
 mod faults;
+mod files;
 mod late;
 mod left_by_0_4;
 mod left_by_0_5;
-mod lost_disks;
-mod model;
-mod once;
+mod lines;
 mod releases;
-mod repeats;
 mod room;
 mod settling;
 mod stopped;
@@ -149,13 +147,43 @@ impl<'w> Market<'w> {
         self.world.status(kernel).alarms.into_iter().map(|alarm| (alarm.name, alarm.count)).collect()
     }
 
-    /// The same for an escrow that was restored or replaced, which has an alarm until its operator ends that.
-    #[track_caller]
-    fn assert_nothing_frozen_once_reconciled(&self) {
-        self.world.run();
-        assert_eq!(self.alarms(self.hub), [("unreconciled".to_owned(), 1)]);
-        self.escrow.reconciled().wait().unwrap();
-        self.assert_nothing_frozen();
+    fn outcome(&self, id: &str) -> Option<Outcome> {
+        self.escrow.status(id).wait().unwrap().map(|status| status.outcome)
+    }
+
+    fn cut_off_the_hub(&self) {
+        self.banks.iter().for_each(|&bank| self.world.cut(self.hub, bank));
+    }
+
+    /// Stops when the escrow has decided to commit, and its commit to the second ledger is stuck behind a cut.
+    fn commit_one_leg(&self, id: &str, amount: i64) -> Pending<'w, Status> {
+        let [payer, payee] = self.balances();
+        let Self { world, hub, banks, .. } = *self;
+        world.cut(hub, banks[0]);
+        let settling = self.settle(id, amount);
+        world.run();
+        world.heal();
+        world.cut(hub, banks[1]);
+        world.run();
+        assert_eq!(self.balances(), [payer - amount, payee]);
+        settling
+    }
+
+    /// Prunes every line and outcome.
+    fn export(&self) {
+        let end = self.escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
+        while !self.escrow.prune(&end).wait().unwrap().done {}
+        for ledger in self.ledgers {
+            let end = ledger.statement(None, None).wait().unwrap().next.unwrap();
+            while !ledger.prune(&end).wait().unwrap().done {}
+        }
+    }
+
+    /// The same, and keeps no try.
+    fn prune_all(&self) {
+        self.escrow.keep_for(0).wait().unwrap();
+        self.ledgers.iter().for_each(|ledger| ledger.keep_for(0).wait().unwrap());
+        self.export();
     }
 
     /// No money is frozen, made or lost, and no call is left waiting.
@@ -172,6 +200,8 @@ impl<'w> Market<'w> {
             total += sum;
         }
         assert_eq!(total, 6 * OPENING);
+        // Earlier versions have no such list.
+        assert_eq!(self.escrow.unfinished(None, None).wait().map_or(Vec::new(), |page| page.rows), []);
         assert_eq!(self.world.suspended_calls(self.hub), []);
         assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatkeep_testkit::{Limits, admin::Command};
+use vatkeep_testkit::Limits;
 
 use super::{
     conditions::{Conditions, ConditionsCalls},
@@ -43,30 +43,6 @@ fn refused_decisions_wait_together() {
 }
 
 #[test]
-fn a_ruling_that_is_refused_is_sent_again() {
-    let world = tight();
-    let market = Market::native(&world);
-    let when = Some(market.condition("when"));
-    let ids = (0..30).map(|id: u32| id.to_string());
-    for id in ids.clone() {
-        market.escrow.settle(Settlement { when, ..market.swap(&id, 1) });
-        world.advance(Duration::from_secs(1));
-    }
-    world.cut(market.hub, market.banks[1]);
-    for call in world.suspended_calls(market.hub) {
-        world.admin(market.hub, Command::CancelCall { id: call.id }).unwrap();
-        world.advance(Duration::from_secs(1));
-    }
-    for (id, leg) in ids.flat_map(|id| [(id.clone(), 0), (id, 1)]) {
-        assert_eq!(market.escrow.resolve(id, leg, Decision::Release, "-").wait().unwrap().applied, leg == 0);
-    }
-    world.heal();
-    world.advance(Duration::from_secs(30));
-    market.assert_nothing_frozen();
-    assert!(market.escrow.resolutions(None, None).wait().unwrap().rows.iter().all(|row| row.applied));
-}
-
-#[test]
 fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refused() {
     let world = tight();
     let market = Market::native(&world);
@@ -86,7 +62,32 @@ fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refu
     for deal in deals {
         assert!(deal.wait().unwrap_err().message().contains("may be repeated"));
     }
-    market.connect(market.escrow);
-    market.ledgers[0].reopen().wait().unwrap();
-    market.assert_nothing_frozen();
+    assert_eq!(market.open_holds(1), 0);
+}
+
+#[test]
+fn gathered_settlements_that_find_no_room_wait_in_order_and_later_ones_are_refused() {
+    for cut_s in [5, 70] {
+        let world = tight();
+        let market = Market::native(&world);
+        world.cut(market.hub, market.banks[1]);
+        let group = |first: u32| {
+            (Vec::from_iter((first..first + 5).map(|id| market.settle(&id.to_string(), 25))), world.run()).0
+        };
+        let calls: Vec<_> = (0..30).flat_map(|nth| group(5 * nth)).collect();
+        world.advance(Duration::from_secs(cut_s));
+        assert_eq!(market.open_holds(0), if cut_s < 60 { 40 } else { 0 });
+        world.heal();
+        let mut ends: Vec<_> = calls
+            .into_iter()
+            .map(|it| it.wait().map(|it| it.code).map_err(|it| it.is_backpressure()))
+            .collect();
+        ends.dedup();
+        assert_eq!(
+            ends,
+            [Ok((cut_s > 60).then_some(Cause::TimedOut)), Ok(Some(Cause::InsufficientFunds)), Err(true)]
+        );
+        world.advance(Duration::from_secs(2));
+        market.assert_nothing_frozen();
+    }
 }

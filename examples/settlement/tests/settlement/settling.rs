@@ -94,7 +94,7 @@ fn bad_terms_are_refused_and_not_recorded() {
 }
 
 #[test]
-fn a_hold_ends_once_however_often_it_is_told() {
+fn a_hold_of_0_5_ends_once_however_often_it_is_told() {
     let world = World::new();
     let market = Market::native(&world);
     let ledger = market.ledgers[0];

@@ -43,8 +43,8 @@ fn an_upgrade_to_the_wrong_module_changes_nothing() {
 }
 
 #[test]
-fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
-    for order in [[0, 1, 2], [1, 0, 2], [2, 1, 0]] {
+fn open_settlements_carry_on_through_a_rolling_upgrade() {
+    for order in [[1, 2, 0], [2, 1, 0]] {
         let world = sandboxed();
         let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
         for part in order {
@@ -73,6 +73,55 @@ fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
 }
 
 #[test]
+fn no_settlement_fails_while_each_vat_is_upgraded_under_load() {
+    for steps in 1..4 {
+        let world = sandboxed();
+        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let readers = (
+            world.remote(market.escrow.reader().wait().unwrap()),
+            world.remote(market.ledgers[0].reader().wait().unwrap()),
+        );
+        let ends = (
+            readers.0.outcomes(None, None, None).wait().unwrap().next,
+            readers.1.statement(None, None).wait().unwrap().next,
+        );
+        let followers = (readers.0.follow(ends.0, None, None), readers.1.follow(ends.1, None));
+        world.run();
+        let mut settling = Vec::new();
+        for nth in 0..40 {
+            if let Some(part) = [0, 10, 20].iter().position(|at| *at == nth) {
+                market.upgrade((part + 1) % 3);
+            }
+            settling.extend(["a", "b", "c"].map(|id| market.settle(&format!("{id}{nth}"), 1)));
+            (0..steps).for_each(|_| _ = world.step());
+        }
+        settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().outcome, Outcome::Committed));
+        assert!(followers.0.wait().is_ok() && followers.1.wait().is_ok());
+        assert_eq!(market.balances(), [880, 1120]);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn an_escrow_that_is_upgraded_before_a_ledger_refuses_its_settlements_until_that_follows() {
+    for side in [0, 1] {
+        let world = sandboxed();
+        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let begun = market.commit_one_leg("begun", 1);
+        _ = [0, 2 - side].map(|part| market.upgrade(part));
+        world.heal();
+        assert!(begun.wait().unwrap().applied);
+        for _ in 0..2 {
+            let refusal = market.settle("x", 5).wait().unwrap_err().data();
+            assert_eq!(refusal, Some(Refusal { code: Cause::LedgerUnavailable, repeat: true }));
+            market.assert_nothing_frozen();
+        }
+        market.upgrade(1 + side);
+        market.commit("x", 5);
+    }
+}
+
+#[test]
 fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_or_cancelled() {
     let world = sandboxed();
     let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
@@ -97,7 +146,7 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
     let old = Market::old(&world);
     let desk = world.remote(old.escrow.desk().wait().unwrap());
     old.commit("paid", 1);
-    let waiting = lost_disks::commit_one_leg_of(&old, "x", 249);
+    let waiting = old.commit_one_leg("x", 249);
     old.upgrade(0);
     world.advance(Duration::from_secs(5));
     let filter = Filter { ledger: Some(Label::Connected(NAMES[0].to_owned())), since: None };
@@ -109,7 +158,7 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
     assert_eq!((listed().len(), old.escrow.settlements(None, None).wait().unwrap().rows.len()), (3, 3));
 
     let connect = || old.escrow.connect(NAMES[0], old.tellers[0].cast()).wait().unwrap_err();
-    assert!(connect().message().contains("older than 0.5"));
+    assert!(connect().message().contains("older than 0.6"));
     assert!(desk.settle(old.swap("new", 1)).wait().unwrap_err().message().contains("not a teller"));
     _ = [1, 2].map(|part| old.upgrade(part));
     assert!(connect().message().contains("a teller of version 0.3"));
@@ -126,7 +175,7 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
 }
 
 #[test]
-fn a_pruned_old_line_does_not_pass_for_another_escrows_leg() {
+fn an_old_line_bars_its_id_to_every_account_only_if_an_old_version_pruned_it() {
     for pruner in [ledger_0_4(), LEDGER] {
         let world = sandboxed();
         let market = Market::old(&world);
@@ -134,9 +183,9 @@ fn a_pruned_old_line_does_not_pass_for_another_escrows_leg() {
         let ledger = market.ledgers[0];
         world.upgrade(market.banks[0], "ledger", pruner, ()).unwrap();
         ledger.prune(ledger.statement(None, None).wait().unwrap().next.unwrap()).wait().unwrap();
-        market.upgrade(1);
-        let adjusted = ledger.adjust("x", 0, 3, -900, "lost", Some("other".to_owned()), None, None).wait();
-        assert_eq!(adjusted.ok(), (pruner == LEDGER).then_some(5));
+        _ = [1, 2].map(|part| market.upgrade(part));
+        let anothers = market.spare(ESCROW).exchange("x", &[(0, 3, -900), (1, 3, 900)]).wait();
+        assert_eq!(anothers.is_ok(), pruner == LEDGER);
     }
 }
 
@@ -150,7 +199,6 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
     market.ledgers[0].open_accounts(10, 2000, 0, None).wait().unwrap();
     _ = [1, 2].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(1));
-    assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", None, None, None).wait(), Ok(4));
     assert_eq!(
         market.ledgers[0].statement(Some(Cursor::Number(3)), Some(1)).wait().unwrap().rows[0].at,
         None
@@ -178,14 +226,14 @@ fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
     world.run();
     _ = [0, 1].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(5));
-    assert_eq!(adjust(&open, -5).unwrap_err().message(), format!("leg 0 of `{open}` is on hold, as hold 2"));
     world.heal();
     assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
     market.upgrade(2);
     world.advance(Duration::from_secs(5));
 
-    for (id, amount, entry) in [(UUID, 250, 4), (&adjusted, 0, 5), (&open, 5, 6)] {
-        assert_eq!(adjust(id, -amount), Ok(entry));
+    let spare = market.spare(ESCROW);
+    _ = [(UUID, 250), (&open, 5)].map(|(id, amount)| spare.settle(id, amount).wait().unwrap_err());
+    for (id, entry) in [(UUID, 4), (&adjusted, 5), (&open, 6)] {
         assert_eq!(statement(market.ledgers[0])[entry as usize - 1].id.as_deref(), Some(id));
     }
     market.commit(UUID, 250);
@@ -450,22 +498,7 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
     [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
     _ = [1, 2, 0].map(|part| market.upgrade(part));
     let alarms = [market.hub, market.banks[0], market.banks[1]].map(|kernel| market.alarms(kernel));
-    assert_eq!(alarms, [vec![("unreconciled".to_owned(), 1)], vec![("closed_ledger".to_owned(), 1)], vec![]]);
-}
-
-#[test]
-fn a_restored_ledger_that_is_upgraded_after_its_connect_still_waits_for_its_escrow() {
-    let world = sandboxed();
-    let market = Market::new(&world, escrow_0_4(), ledger_0_4());
-    [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
-    world.upgrade(market.banks[0], "ledger", ledger_0_4(), ()).unwrap();
-    world.upgrade(market.hub, "escrow", ESCROW_0_5, ()).unwrap();
-    market.connect(market.escrow);
-    _ = [1, 2, 0].map(|part| market.upgrade(part));
-    market.ledgers[0].reopen().wait().unwrap_err();
-    market.connect(market.escrow);
-    market.escrow.reconciled().wait().unwrap();
-    market.ledgers[0].reopen().wait().unwrap();
+    assert_eq!(alarms, [vec![], vec![("closed_ledger".to_owned(), 1)], vec![]]);
 }
 
 #[test]

@@ -54,41 +54,6 @@ fn any_number_of_settlements_may_share_a_condition() {
 }
 
 #[test]
-fn a_settlement_whose_hold_is_lost_is_refunded_at_once() {
-    let world = World::new();
-    let market = Market::native(&world);
-    let backup = world.backup(market.banks[0]);
-    market.fund(market.hub);
-    world.restore(market.banks[0], &backup);
-    world.advance(Duration::from_secs(1));
-    let status = market.status();
-    assert_eq!((status.outcome, status.funded, market.open_holds(1)), (Outcome::Refunded, false, 0));
-}
-
-#[test]
-fn a_restored_escrow_calls_nothing_funded_and_lists_it_without_waiting_for_the_condition() {
-    for is_local in [false, true] {
-        let world = World::new();
-        let mut market = Market::native(&world);
-        let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
-        beside.open_accounts(1, 2, OPENING, None).wait().unwrap();
-        let connect =
-            move |escrow: Remote<'_, Escrow>| escrow.connect("beside", beside.reference().cast()).wait();
-        if is_local {
-            market.tellers = [connect(market.escrow).unwrap(); 2];
-        }
-        market.fund(market.hub);
-        world.restore(market.hub, &world.backup(market.hub));
-        assert!(!market.status().funded);
-        if is_local {
-            connect(market.escrow).unwrap();
-        }
-        world.run();
-        assert_eq!(market.status().in_doubt, [0, 1]);
-    }
-}
-
-#[test]
 fn a_settlement_may_be_repeated_from_another_kernel_after_its_condition_has_settled() {
     let world = World::new();
     let market = Market::native(&world);
@@ -107,10 +72,9 @@ fn a_settlement_may_be_repeated_from_another_kernel_after_its_condition_has_sett
 }
 
 #[test]
-fn the_largest_settlement_fits_in_a_crank_whatever_becomes_of_its_holds() {
+fn the_largest_settlement_with_a_condition_fits_in_a_crank() {
     let world = sandboxed();
     let market = Market::built(&world);
-    let backup = world.backup(market.hub);
     let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
     let large = |id: &str| Settlement {
         note: Some(vec![7; 4096].into()),
@@ -123,48 +87,6 @@ fn the_largest_settlement_fits_in_a_crank_whatever_becomes_of_its_holds() {
     market.connect(market.escrow);
     keeper.fulfil(Vec::new()).wait().unwrap();
     assert_eq!(paid.wait().unwrap().outcome, Outcome::Committed);
-
-    let lost = settle("l");
-    world.run();
-    world.restore(market.banks[1], &world.backup(market.banks[1]));
-    assert_eq!(lost.wait().unwrap().in_doubt.len(), 1000);
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
-    assert_eq!(market.escrow.settle(large("p")).wait().unwrap().outcome, Outcome::Committed);
-}
-
-#[test]
-fn a_funded_settlement_carries_on_after_its_escrows_store_is_moved() {
-    for connects in [false, true] {
-        let world = World::new();
-        let market = Market::native(&world);
-        let (keeper, _) = market.fund(market.hub);
-        world.advance(Duration::from_secs(1));
-        world.resume_from(market.hub, &world.backup(market.hub));
-        world.advance(Duration::from_secs(1));
-        if connects {
-            market.connect(market.escrow);
-            world.run();
-            assert!(market.status().funded);
-        }
-        keeper.fulfil(Vec::new()).wait().unwrap();
-        market.assert_nothing_frozen_once_reconciled();
-        assert_eq!((market.status().outcome, market.balances()), (Outcome::Committed, [750, 1250]));
-    }
-}
-
-#[test]
-fn after_its_escrows_move_a_deal_is_refunded_though_one_ledger_is_cut_off() {
-    let world = World::new();
-    let market = Market::native(&world);
-    let (keeper, _) = market.fund(market.hub);
-    world.advance(Duration::from_secs(1));
-    world.resume_from(market.hub, &world.backup(market.hub));
-    world.advance(Duration::from_secs(1));
-    world.cut(market.hub, market.banks[1]);
-    keeper.refuse().wait().unwrap();
-    world.advance(Duration::from_secs(5));
-    assert_eq!((market.status().outcome, market.open_holds(0)), (Outcome::Refunded, 0));
 }
 
 #[test]
@@ -188,54 +110,17 @@ fn a_deal_that_is_taken_over_as_its_condition_is_met_leaves_no_promise_open() {
 }
 
 #[test]
-fn a_ledger_that_is_restored_with_its_escrow_lists_the_hold_that_is_in_the_way_of_a_lost_leg() {
-    let world = World::new();
-    let mut market = Market::native(&world);
-    let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
-    beside.open_accounts(1, 3, OPENING, None).wait().unwrap();
-    beside.reopen().wait().unwrap();
-    market.ledgers[0] = beside;
-    market.tellers = market.connect(market.escrow);
-    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
-    let when = Some(keeper.open().wait().unwrap().0);
-    let first = market.escrow.settle(Settlement { when, ..market.swap("first", 800) });
-    world.run();
-    let backup = world.backup(market.hub);
-    keeper.refuse().wait().unwrap();
-    assert_eq!(first.wait().unwrap().outcome, Outcome::Refunded);
-    assert_eq!(market.settle("second", 800).wait().unwrap().outcome, Outcome::Committed);
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
-    world.advance(Duration::from_secs(2));
-
-    for hold in beside.in_doubt(None, None).wait().unwrap().rows {
-        beside.resolve(hold.hold, Decision::Release, "in no statement").wait().unwrap();
-    }
-    beside.adjust("second", 0, 1, -800, "lost", None, None, Some(2)).wait().unwrap();
-    market.escrow.reconciled().wait().unwrap();
-    _ = [0, 1].map(|leg| market.escrow.resolve("first", leg, Decision::Release, "-").wait().unwrap());
-    beside.reopen().wait().unwrap();
-    assert_eq!(market.balances(), [200, 1800]);
-    market.assert_nothing_frozen();
-}
-
-#[test]
-fn a_check_of_holds_that_outlasts_the_timeout_refunds() {
+fn a_condition_that_releases_many_settlements_holds_up_no_other() {
     let world = World::new();
     let market = Market::native(&world);
     let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
     let when = Some(keeper.open().wait().unwrap().0);
-    market.escrow.settle(Settlement { when, timeout_ms: Some(1500), ..market.swap("x", 250) });
+    (0..3000).for_each(|id| _ = market.escrow.settle(Settlement { when, ..market.swap(&id.to_string(), 0) }));
     world.run();
-    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
-    let connect = || market.escrow.connect(NAMES[0], mandate).wait().unwrap();
-    connect();
-    world.cut(market.hub, market.banks[1]);
-    keeper.fulfil(Vec::new()).wait().unwrap();
-    // Each makes it check again.
-    for _ in 0..5 {
-        world.advance(Duration::from_millis(600));
-        connect();
-    }
-    assert_eq!((market.status().outcome, market.open_holds(0)), (Outcome::Refunded, 0));
+    let desk = market.escrow.desk().wait().unwrap();
+    keeper.fulfil_and_relay(desk, market.swap("bystander", 1)).wait().unwrap();
+    market.assert_nothing_frozen();
+    let ahead =
+        statement(market.ledgers[0]).iter().position(|line| line.id.as_deref() == Some("bystander")).unwrap();
+    assert!(ahead < 1000, "{ahead}");
 }

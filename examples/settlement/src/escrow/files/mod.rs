@@ -1,0 +1,242 @@
+//! Files of payments: one account pays many, in one submission.
+//!
+//! Each item is a settlement of its own, whose ID is the file's, a slash and its place. So a file can be sent again, to any
+//! escrow, and pays nothing twice.
+
+mod paying;
+
+pub(super) use paying::Step;
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Leg, Outcome, Teller, terms::check_reference};
+use crate::{
+    Cause, DEFAULT_TIMEOUT_MS, Page, feed,
+    packing::{pack, unpack},
+    page_rows,
+    wire::MAX_LEGS,
+};
+
+const MAX_ID_BYTES: usize = 120;
+const MAX_ITEMS: u32 = 10_000_000;
+/// Items are kept and begun so many at a time. Another client may wait for such a crank, so it takes under a millisecond.
+const CHUNK_ITEMS: usize = 50;
+
+#[record]
+#[derive(Clone, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentFile {
+    pub id: String,
+    pub payer: Payer,
+    /// The payees' tellers.
+    pub ledgers: Vec<Ref<Teller>>,
+    pub items: Vec<Payment>,
+    /// For a file that comes in parts: how many items it has in all, and the place of the first of these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub count: Option<u32>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub first: u32,
+    /// For each item, from when it is begun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+}
+
+#[record]
+#[derive(Clone, Copy, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Payer {
+    pub ledger: Ref<Teller>,
+    pub account: u64,
+}
+
+/// A place in `ledgers`, an account there, an amount, and a reference.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Payment(pub usize, pub u64, pub i64, #[serde(default)] pub Option<String>);
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug, Default)]
+pub struct FileStatus {
+    pub id: String,
+    pub count: u32,
+    pub received: u32,
+    pub committed: u32,
+    pub refunded: u32,
+    /// Those that came to no outcome, and moved nothing.
+    pub refused: u32,
+    pub done: bool,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct ItemOutcome {
+    pub item: u32,
+    /// It has none if it was refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Outcome>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<Cause>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
+/// What all the parts of a file must agree on.
+#[record(compact)]
+#[derive(PartialEq)]
+struct Header {
+    payer: (String, u64),
+    ledgers: Vec<String>,
+    count: u32,
+    timeout_ms: u64,
+}
+
+/// Only its escrow ever holds it.
+#[object(name = "File", compact)]
+pub struct File {
+    /// Each chunk's items, and how each has ended, by the place of its last.
+    items: Map<u32, Bytes>,
+    ends: Map<u32, Bytes>,
+    /// One row.
+    header: Map<u8, Header>,
+    status: FileStatus,
+    pace: paying::Pace,
+    /// All who follow wait on this one promise.
+    news: Option<(Promise<()>, Resolver<()>)>,
+}
+
+#[methods]
+impl File {
+    /// The chunks that have items from `first` on, each with the place of its own first.
+    fn chunks_from(&self, first: u32) -> impl Iterator<Item = (u32, Vec<Payment>)> {
+        self.items.iter_from(&first).map(|(last, row)| {
+            let items: Vec<Payment> = unpack(&row);
+            (last + 1 - items.len() as u32, items)
+        })
+    }
+
+    fn receive(&mut self, first: u32, items: &[Payment]) -> Result<()> {
+        let FileStatus { id, received, .. } = &self.status;
+        ensure!(first <= *received, "the file `{id}` has {received} items so far; send the next ones first");
+        let (known, new) = items.split_at(items.len().min((received - first) as usize));
+        let kept = self
+            .chunks_from(first)
+            .flat_map(|(own, items)| items.into_iter().skip(first.saturating_sub(own) as usize));
+        ensure!(
+            known.iter().zip(kept).all(|(given, kept)| *given == kept),
+            "the ID `{id}` was used for a file with other items"
+        );
+        for chunk in new.chunks(CHUNK_ITEMS) {
+            self.status.received += chunk.len() as u32;
+            self.items.insert(&(self.status.received - 1), &pack(&chunk));
+        }
+        Ok(())
+    }
+
+    /// The items from `first` on, up to one that has yet to end.
+    fn ended_from(&self, first: u32) -> impl Iterator<Item = ItemOutcome> {
+        let rows = self.ends.iter_from(&first).flat_map(|(last, row)| {
+            let ends: Vec<Option<paying::Ending>> = unpack(&row);
+            (last + 1 - ends.len() as u32..).zip(ends)
+        });
+        let rows = rows.skip_while(move |(item, _)| *item < first).zip(first..);
+        rows.map_while(|((item, end), wanted)| Some(end.filter(|_| item == wanted)?.show(item)))
+    }
+}
+
+/// The outcomes of the items after the first `after`, in order. If the next has yet to end, it waits a while for that.
+pub(super) async fn outcomes(
+    escrow: Ref<Escrow>,
+    id: &str,
+    after: Option<u32>,
+    limit: Option<usize>,
+) -> Result<Page<ItemOutcome, u32>> {
+    let file =
+        escrow.read(|escrow| escrow.files.get(id)).ok_or_else(|| format!("there is no file `{id}`"))?;
+    let first = after.unwrap_or(0);
+    let news = file.update(|file| {
+        file.news.take_if(|(news, _)| news.settled().is_some());
+        let must_wait = first < file.status.count && file.ended_from(first).next().is_none();
+        must_wait.then(|| file.news.get_or_insert_with(Promise::open).0)
+    });
+    feed::wait_for(news).await;
+    Ok(file.read(|file| {
+        let rows: Vec<_> = file.ended_from(first).take(page_rows(limit)).collect();
+        let next = Some(first + rows.len() as u32).filter(|next| *next < file.status.count);
+        Page { rows, next, more: None }
+    }))
+}
+
+impl Escrow {
+    pub(super) fn take_file(
+        &mut self,
+        this: Ref<Self>,
+        given: &PaymentFile,
+        is_operator: bool,
+    ) -> Result<FileStatus> {
+        let PaymentFile { id, payer, ledgers, items, count, first, timeout_ms } = given;
+        let end = u64::from(*first) + items.len() as u64;
+        let count = count.map_or(end, u64::from);
+        ensure!((1..=MAX_ID_BYTES).contains(&id.len()), "a file's ID must be 1 to {MAX_ID_BYTES} bytes");
+        ensure!((1..=MAX_ITEMS.into()).contains(&count), "a file has 1 to {MAX_ITEMS} items");
+        ensure!(end <= count, "these items go past the file's `count` of {count}");
+        ensure!(ledgers.len() <= MAX_LEGS, "a file has at most {MAX_LEGS} `ledgers`");
+        for (item, Payment(ledger, _, amount, reference)) in (*first..).zip(items) {
+            ensure!(*ledger < ledgers.len(), "item {item}: `ledgers` has no place {ledger}");
+            ensure!(*amount > 0, "item {item}: its amount must be above zero");
+            check_reference(reference.as_deref()).map_err(|error| format!("item {item}: {error}"))?;
+        }
+        let name = |teller, amount| {
+            self.ledger_of(this, &Leg::new::<Teller>(teller, payer.account, amount), is_operator)
+        };
+        let header = Header {
+            payer: (name(payer.ledger, -1)?, payer.account),
+            ledgers: ledgers.iter().map(|teller| name(*teller, 1)).collect::<Result<_>>()?,
+            count: count as u32,
+            timeout_ms: timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS),
+        };
+        let file = match self.files.get(id) {
+            Some(file) => file,
+            None => self.open_file(id, &header)?,
+        };
+        file.update(|it| {
+            ensure!(
+                it.header.get(&0).as_ref() == Some(&header),
+                "the ID `{id}` was used for a file with other terms"
+            );
+            it.receive(*first, items)?;
+            it.go_on(this, file, *first == 0);
+            Ok(it.status.clone())
+        })
+    }
+
+    fn open_file(&mut self, id: &str, header: &Header) -> Result<Ref<File>> {
+        let currency = self.connected(&header.payer.0)?.currency;
+        for ledger in &header.ledgers {
+            ensure!(
+                self.connected(ledger)?.currency == currency,
+                "`{ledger}` is in another currency than the payer"
+            );
+        }
+        let status = FileStatus { id: id.to_owned(), count: header.count, ..FileStatus::default() };
+        let (items, ends, pace) = Default::default();
+        let file = Ref::new(File { items, ends, header: Map::new(), status, pace, news: None });
+        file.update(|file| file.header.insert(&0, header));
+        self.files.insert(id, &file);
+        Ok(file)
+    }
+
+    pub(super) fn file_status(&self, id: &str) -> Option<FileStatus> {
+        self.files.get(id).map(|file| file.read(|file| file.status.clone()))
+    }
+
+    /// Lets go of a file that was done by then. Returns whether there was none.
+    pub(super) fn forget_file(&mut self, horizon: Time) -> bool {
+        let Some((key, ())) = self.done_files.iter().next().filter(|((at, _), ())| *at <= horizon) else {
+            return true;
+        };
+        self.done_files.remove(&key);
+        if self.file_status(&key.1).is_some_and(|status| status.done) {
+            self.files.remove(&key.1);
+        }
+        false
+    }
+}

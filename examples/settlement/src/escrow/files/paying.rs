@@ -1,0 +1,260 @@
+//! Paying a file's items, a chunk at a time, at a pace that leaves room for other clients.
+//!
+//! A few *lanes* each begin a chunk, and go on to another as soon as any of its items has ended. So a payee's ledger that is
+//! cut off holds up only its own items.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{File, FileStatus, Header, ItemOutcome, Payment};
+use crate::{
+    Cause, Escrow, Label, Outcome, Refusal, Status,
+    cause::Reason,
+    escrow::{
+        attempt::{Terms, Try},
+        book::Found,
+        courier::{Courier, Task},
+        links::Flow,
+        round::Round,
+        routes::Routes,
+    },
+    id::Id,
+    packing::{pack, unpack},
+    wire::Move,
+};
+
+const LANES: u32 = 8;
+/// Between the beginnings of two chunks.
+const GAP: Duration = Duration::from_millis(2);
+/// How long a lane waits for its chunk, and an item that was refused for now before its next try.
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The items before this one have been given to a lane.
+    begun: u32,
+    lanes: u32,
+    next_at: Moment,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Ending {
+    Committed,
+    Refunded(Reason),
+    Refused(Reason),
+}
+
+impl Ending {
+    pub fn show(self, item: u32) -> ItemOutcome {
+        let (outcome, reason) = match self {
+            Self::Committed => (Some(Outcome::Committed), None),
+            Self::Refunded(reason) => (Some(Outcome::Refunded), Some(reason)),
+            Self::Refused(reason) => (None, Some(reason)),
+        };
+        let (code, reason) = reason.map(|it| (it.code, it.text)).unzip();
+        ItemOutcome { item, outcome, code, reason }
+    }
+
+    /// `None` if it is to be tried, or looked at, again.
+    fn of(answer: Result<Status>, is_late: bool) -> Option<Self> {
+        match answer {
+            Ok(Status { outcome: Outcome::Pending, .. }) => None,
+            Ok(Status { outcome: Outcome::Committed, .. }) => Some(Self::Committed),
+            Ok(Status { code, reason, .. }) => {
+                Some(Self::Refunded(Reason::new(code.unwrap_or(Cause::Declined), reason.unwrap_or_default())))
+            }
+            Err(error) => {
+                let code = error.data().map_or(Cause::LedgerUnavailable, |refusal: Refusal| refusal.code);
+                (is_late || !code.is_passing()).then(|| Self::Refused(Reason::new(code, error.to_string())))
+            }
+        }
+    }
+}
+
+/// Those items of one chunk that have yet to end.
+#[record]
+#[derive(Clone)]
+pub(in crate::escrow) struct Step {
+    file: Ref<File>,
+    /// The places of the chunk's first and last items.
+    chunk: (u32, u32),
+    /// Each has a promise while it has a try.
+    items: Vec<(u32, Option<Promise<Status>>)>,
+    /// When those with none are to get one. It is `None` once they have.
+    begin_at: Option<Moment>,
+    /// From then on, a refusal stands.
+    late_at: Moment,
+    has_lane: bool,
+}
+
+#[tails]
+impl Step {
+    pub async fn take(self, this: Ref<Escrow>) {
+        let answers: Vec<_> =
+            self.items.iter().filter_map(|(_, answer)| Some(answer.as_ref()?.cast::<Any>())).collect();
+        match self.begin_at {
+            Some(at) => sleep_until(at).await,
+            None if self.has_lane && !answers.is_empty() => _ = timeout(PAUSE, first(&answers)).await,
+            None => _ = join_all(&answers).await,
+        }
+        let next = match self.begin_at {
+            Some(_) => Some(this.update(|escrow| escrow.begin_items(this, &self))),
+            None => self.file.update(|file| file.collect(this, self.clone())),
+        };
+        if let Some(next) = next {
+            tail!(Escrow::run_errand(this, Task::Pay(next)));
+        }
+    }
+}
+
+impl Escrow {
+    fn begin_items(&mut self, this: Ref<Self>, step: &Step) -> Step {
+        let (first, last) = step.chunk;
+        let (id, header, row) =
+            step.file.read(|file| (file.status.id.clone(), file.header.get(&0), file.items.get(&last)));
+        let (header, row) = header.zip(row).expect("a file keeps its header and its items");
+        let payments: Vec<Payment> = unpack(&row);
+        let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
+        for &(item, _) in &step.items {
+            match self.draft_item(this, &format!("{id}/{item}"), &header, &payments[(item - first) as usize])
+            {
+                Ok(attempt) => {
+                    self.counts.admitted += 1;
+                    let mut it = self.enter(self.counts.admitted, attempt);
+                    items.push((item, Some(self.promise_answer(it.number, &mut it.attempt))));
+                    round.push(it);
+                }
+                Err(answer) => match Ending::of(answer, Moment::now() > step.late_at) {
+                    Some(end) => ends.push((item, end)),
+                    None => items.push((item, None)),
+                },
+            }
+        }
+        self.gather(this, &round);
+        self.put_down(&mut round);
+        if !ends.is_empty() {
+            step.file.update(|file| file.note_ends(this, step.chunk, ends.clone()));
+        }
+        Step { items, begin_at: None, ..*step }
+    }
+
+    /// Gives the item's answer instead, if it needs no try or can have none.
+    fn draft_item(
+        &mut self,
+        this: Ref<Self>,
+        text: &str,
+        header: &Header,
+        payment: &Payment,
+    ) -> Result<Try, Result<Status>> {
+        let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
+        let legs =
+            [(&header.payer.0, header.payer.1, -amount), (&header.ledgers[*ledger], *account, *amount)];
+        if let Some(found) = self.find_by(text, &id) {
+            let given =
+                legs.map(|(ledger, account, amount)| (Label::Connected(ledger.clone()), account, amount));
+            return Err(match found {
+                Found::Kept(kept)
+                    if kept.legs.iter().map(|it| (it.ledger.clone(), it.account, it.amount)).eq(given) =>
+                {
+                    Ok(kept.status)
+                }
+                _ => {
+                    Err(Cause::IdUsed
+                        .refusal(format!("the ID `{text}` was used for other legs, or is pruned")))
+                }
+            });
+        }
+        self.retention.check(&id).map_err(|reason| Err(reason.into()))?;
+        let mut routes = Routes::default();
+        for (leg, (ledger, account, amount)) in (0..).zip(legs) {
+            self.route(this, &mut routes, ledger.clone(), Move { leg, account, amount }, None)
+                .map_err(Err)?;
+        }
+        if let Some((ledger, _)) = routes.links().find(|(_, link)| link.flow == Flow::Stalled) {
+            return Err(Err(Cause::Busy.refusal(format!("the link to `{ledger}` has no room"))));
+        }
+        let (parts, reference, timeout_ms) =
+            (routes.into_parts().map_err(Err)?, reference.clone(), header.timeout_ms);
+        let terms =
+            Terms { submitted: now(), parts, reference, timeout_ms, has_when: false, is_early: false };
+        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), ..Try::new(id, terms) })
+    }
+
+    pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {
+        self.done_files.insert(&(now(), id.to_owned()), &());
+    }
+}
+
+impl File {
+    /// Gives its free lanes the chunks that have come. A file that is sent `anew` once it is done tries its refused items again.
+    pub(super) fn go_on(&mut self, escrow: Ref<Escrow>, this: Ref<Self>, anew: bool) {
+        if anew && self.status.done && self.status.refused > 0 {
+            self.status =
+                FileStatus { committed: 0, refunded: 0, refused: 0, done: false, ..self.status.clone() };
+            self.pace.begun = 0;
+        }
+        while self.pace.lanes < LANES
+            && let Some((last, _)) = self.items.iter_from(&self.pace.begun).next()
+        {
+            let (first, at) =
+                (self.pace.begun, self.pace.next_at.max(Moment(Moment::now().0.saturating_sub(1))));
+            self.pace = Pace { begun: last + 1, lanes: self.pace.lanes + 1, next_at: at + GAP };
+            let timeout = Duration::from_millis(self.header.get(&0).map_or(0, |header| header.timeout_ms));
+            let (chunk, mut items, mut ends) = ((first, last), Vec::new(), Vec::new());
+            let earlier = self.ends.remove(&last).map(|row| unpack::<Vec<Option<Ending>>>(&row));
+            let mut earlier = earlier.into_iter().flatten();
+            for item in first..=last {
+                match earlier.next().flatten() {
+                    None | Some(Ending::Refused(_)) => items.push((item, None)),
+                    Some(end) => ends.push((item, end)),
+                }
+            }
+            self.note_ends(escrow, chunk, ends);
+            let step =
+                Step { file: this, chunk, items, begin_at: Some(at), late_at: at + timeout, has_lane: true };
+            Courier::spawn(escrow, Task::Pay(step));
+        }
+    }
+
+    /// Frees the step's lane, or notes how its tries have ended.
+    fn collect(&mut self, escrow: Ref<Escrow>, mut step: Step) -> Option<Step> {
+        if std::mem::take(&mut step.has_lane) {
+            self.pace.lanes -= 1;
+            self.go_on(escrow, step.file, false);
+            return Some(step);
+        }
+        let (mut ends, is_late) = (Vec::new(), Moment::now() > step.late_at);
+        step.items.retain_mut(|(item, answer)| {
+            let end = answer.take().and_then(Promise::settled).and_then(|answer| Ending::of(answer, is_late));
+            end.map(|end| ends.push((*item, end))).is_none()
+        });
+        self.note_ends(escrow, step.chunk, ends);
+        (!step.items.is_empty()).then(|| Step { begin_at: Some(Moment::now() + PAUSE), ..step })
+    }
+
+    fn note_ends(&mut self, escrow: Ref<Escrow>, (first, last): (u32, u32), new: Vec<(u32, Ending)>) {
+        if new.is_empty() {
+            return;
+        }
+        let none = || vec![None; (last + 1 - first) as usize];
+        let (mut ends, status) =
+            (self.ends.get(&last).map_or_else(none, |row| unpack(&row)), &mut self.status);
+        for (item, end) in new {
+            *match end {
+                Ending::Committed => &mut status.committed,
+                Ending::Refunded(_) => &mut status.refunded,
+                Ending::Refused(_) => &mut status.refused,
+            } += 1;
+            ends[(item - first) as usize] = Some(end);
+        }
+        self.ends.insert(&last, &pack(&ends));
+        status.done = status.committed + status.refunded + status.refused == status.count;
+        if status.done {
+            Courier::spawn(escrow, Task::Shelve(status.id.clone()));
+        }
+        if let Some((_, news)) = self.news.take() {
+            news.fulfil(());
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Sorting a settlement's legs into a part for each ledger. A ledger may be *split*: some ranges of its accounts are then
+//! kept by other ledgers, which clients and statements know by its name.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow,
+    attempt::Part,
+    links::{Link, unavailable},
+};
+use crate::wire::Move;
+
+/// Up to this many ledgers each keep a try's sealed terms.
+const MOST_KEEPERS: usize = 4;
+/// Any more parts than this have an index.
+const SEARCHED: usize = 8;
+const MOST_RANGES: usize = 64;
+
+/// From each of these accounts on, the ledger that keeps it.
+pub(super) type Split = Vec<(u64, String)>;
+
+#[derive(Default)]
+pub(super) struct Routes {
+    parts: Vec<Part>,
+    links: Vec<Link>,
+    places: BTreeMap<String, usize>,
+    /// The first part in each currency, and the sum of that currency's legs.
+    sums: Vec<(usize, i128)>,
+}
+
+impl Routes {
+    fn find(&self, ledger: &str) -> Option<usize> {
+        self.parts
+            .iter()
+            .take(SEARCHED)
+            .position(|part| part.ledger == ledger)
+            .or_else(|| self.places.get(ledger).copied())
+    }
+
+    fn open(&mut self, ledger: String, named: Option<String>, link: Link) -> usize {
+        let place = self.parts.len();
+        let known = self.sums.iter().position(|(first, _)| self.links[*first].currency == link.currency);
+        let currency = known.unwrap_or_else(|| {
+            self.sums.push((place, 0));
+            self.sums.len() - 1
+        });
+        if place >= SEARCHED {
+            self.places.insert(ledger.clone(), place);
+        }
+        self.parts.push(Part { ledger, named, moves: Vec::with_capacity(1), currency, keeps_terms: true });
+        self.links.push(link);
+        place
+    }
+
+    /// Each part's ledger, and the link to it.
+    pub fn links(&self) -> impl Iterator<Item = (&str, &Link)> {
+        self.parts.iter().map(|part| part.ledger.as_str()).zip(&self.links)
+    }
+
+    pub fn into_parts(mut self) -> Result<Vec<Part>> {
+        ensure!(
+            self.sums.iter().all(|(_, sum)| *sum == 0),
+            "the legs' amounts must add up to zero in each currency"
+        );
+        // Of many ledgers, those that keep the terms are a payer's, and one at a third kernel if there is one.
+        if self.parts.len() > MOST_KEEPERS {
+            let kernel = |part: usize| self.links[part].address.split('/').next();
+            let payer = self.parts.iter().position(Part::pays).unwrap_or(0);
+            let rank =
+                |&part: &usize| (kernel(part) != kernel(payer), self.links[part].is_remote, part != payer);
+            let other = (0..self.parts.len()).max_by_key(rank);
+            (0..)
+                .zip(&mut self.parts)
+                .for_each(|(place, part)| part.keeps_terms = place == payer || Some(place) == other);
+        }
+        Ok(self.parts)
+    }
+}
+
+impl Escrow {
+    /// Adds a leg at the ledger that its client has named, and returns its part.
+    pub(super) fn route(
+        &mut self,
+        this: Ref<Self>,
+        routes: &mut Routes,
+        mut ledger: String,
+        leg: Move,
+        currency: Option<&str>,
+    ) -> Result<usize> {
+        let split = self.has_splits.then(|| self.splits.get(&ledger)).flatten().unwrap_or_default();
+        let keeper =
+            split.into_iter().rfind(|(first, _)| *first <= leg.account).filter(|(_, it)| *it != ledger);
+        let named = keeper.map(|(_, keeper)| std::mem::replace(&mut ledger, keeper));
+        let part = match routes.find(&ledger) {
+            Some(part) => {
+                ensure!(
+                    routes.parts[part].named == named,
+                    "an earlier leg names the ledger `{ledger}` in another way"
+                );
+                part
+            }
+            None => {
+                let link = self.connected_link(this, &ledger)?;
+                if !self.is_ready(&link) {
+                    return Err(unavailable(&ledger));
+                }
+                routes.open(ledger, named, link)
+            }
+        };
+        if let Some(stated) = currency {
+            let ledger = routes.parts[part].name();
+            ensure!(
+                currency == routes.links[part].currency.as_deref(),
+                "the ledger `{ledger}` is not in {stated}"
+            );
+        }
+        routes.parts[part].moves.push(leg);
+        routes.sums[routes.parts[part].currency].1 += i128::from(leg.amount);
+        Ok(part)
+    }
+
+    pub(super) fn split_ledger(&mut self, ledger: &str, split: &Split) -> Result<()> {
+        ensure!(split.len() <= MOST_RANGES, "split a ledger at most {MOST_RANGES} times");
+        ensure!(
+            split.is_sorted_by(|one, other| one.0 < other.0),
+            "each range's first account must be above the last one's"
+        );
+        let currency = self.connected(ledger)?.currency;
+        for (_, keeper) in split {
+            ensure!(
+                self.connected(keeper)?.currency == currency,
+                "`{keeper}` is in another currency than `{ledger}`"
+            );
+        }
+        self.splits.insert(ledger, split);
+        self.has_splits = true;
+        Ok(())
+    }
+}
