@@ -172,7 +172,6 @@ fn a_release_fails_if_the_escrow_has_refunded_the_deal() {
     }
 }
 
-
 #[test]
 fn a_deal_that_is_repeated_after_a_restore_is_paid_once() {
     for is_with_the_escrow in [false, true] {

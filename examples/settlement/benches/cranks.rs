@@ -1,5 +1,6 @@
 //! The time and fuel of each crank of a swap, host calls included: `cargo bench -p vatkeep-settlement`.
-//! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure. After `--`, a number of legs measures only that.
+//! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure. After `--`, a number of legs and how many come
+//! together measure only that.
 
 use std::{cell::RefCell, collections::BTreeMap, env, fs, rc::Rc, time::Instant};
 
@@ -21,6 +22,7 @@ fn sample(samples: &Samples, delivery: Delivery<'_>, crank: impl FnOnce() -> (En
     let saved = if let End::Wait { state, .. } = &end { state.body.len() as u64 } else { 0 };
     let kind = match delivery {
         Delivery::Call { method, .. } => method,
+        Delivery::GroupEnd { .. } => "(send)",
         Delivery::Resume { .. } if saved > 0 => "(decide)",
         _ => "(close)",
     };
@@ -51,7 +53,13 @@ fn uuid(number: u64) -> String {
     [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
 }
 
-fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledger: impl Program + Clone) {
+fn measure(
+    title: &str,
+    samples: &Samples,
+    (legs, together): (u64, u64),
+    escrow: impl Program,
+    ledger: impl Program + Clone,
+) {
     let (compiler, shared) = (Compiler::new(None).unwrap(), samples.clone());
     let world = World::new().with_vm(move || Box::new(Timed(Sandbox::new(compiler.clone()), shared.clone())));
     let [hub, east, west] = world.kernels();
@@ -78,11 +86,14 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
         let settlement =
             Settlement { note: Some(Bytes::from([2; 64])), ..Settlement::new(uuid(n), legs.collect()) };
         let settling = escrow.settle(settlement);
-        if n % 32 == 31 || n + 1 == count {
+        if (n + 1) % together == 0 || n + 1 == count {
             assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
         }
     }
-    println!("{title}, {legs} legs\n  {:10} {:>9} {:>9} {:>7}", "crank", "median ns", "fuel", "saved");
+    println!(
+        "{title}, {legs} legs, {together} at a time\n  {:10} {:>9} {:>9} {:>7}",
+        "crank", "median ns", "fuel", "saved"
+    );
     let mut total_ns = 0;
     for (kind, mut cranks) in samples.take() {
         cranks.sort_unstable();
@@ -98,11 +109,11 @@ fn main() {
     let samples = Samples::default();
     let [escrow, ledger] = [("ESCROW_WASM", vatkeep_vats::ESCROW), ("LEDGER_WASM", vatkeep_vats::LEDGER)]
         .map(|(variable, built)| env::var(variable).map_or(built.to_vec(), |path| fs::read(path).unwrap()));
-    if let Some(legs) = env::args().find_map(|argument| argument.parse().ok()) {
-        return measure("WebAssembly", &samples, legs, &escrow[..], &ledger[..]);
+    if let [legs, together] = Vec::from_iter(env::args().filter_map(|argument| argument.parse().ok()))[..] {
+        return measure("WebAssembly", &samples, (legs, together), &escrow[..], &ledger[..]);
     }
-    for legs in [2, 100, 1000] {
-        measure("WebAssembly", &samples, legs, &escrow[..], &ledger[..]);
+    for shape in [(2, 1), (2, 32), (100, 32), (1000, 32)] {
+        measure("WebAssembly", &samples, shape, &escrow[..], &ledger[..]);
     }
     let native = |run: fn(Delivery<'_>, &mut dyn Host) -> End| {
         let samples = samples.clone();
@@ -110,5 +121,5 @@ fn main() {
             sample(&samples, delivery, || (run(delivery, host), 0)).0
         }
     };
-    measure("native", &samples, 2, native(escrow::run), native(ledger::run));
+    measure("native", &samples, (2, 32), native(escrow::run), native(ledger::run));
 }

@@ -43,12 +43,16 @@ fn each_item_has_its_outcome_and_is_paid_once_however_often_and_wherever_the_fil
     let world = sandboxed();
     let first = Market::built(&world);
     let spare = first.spare(vatkeep_vats::ESCROW);
-    for market in [&first, &first, &spare] {
+    for (market, code) in [
+        (&first, Cause::InsufficientFunds),
+        (&first, Cause::InsufficientFunds),
+        (&spare, Cause::RefundedBefore),
+    ] {
         let desk = world.remote(market.escrow.desk().wait().unwrap());
         let file = market.file((0..700).map(|nth| if nth == 77 { 5000 } else { 1 }));
         assert_eq!(desk.submit_file(file).wait().unwrap().received, 700);
         let rows = market.follow_file();
-        assert_eq!((rows.len(), rows[77].code), (700, Some(Cause::InsufficientFunds)));
+        assert_eq!((rows.len(), rows[77].code), (700, Some(code)));
         assert_eq!((market.tally(), market.balances()), (([699, 1, 0], true), [301, 1349]));
         market.assert_nothing_frozen();
     }

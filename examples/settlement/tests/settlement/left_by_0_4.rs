@@ -1,5 +1,7 @@
 //! Modules before version 0.5 can pay twice. No kernel installs one, and one that still runs finds no partner.
 
+use std::time::Duration;
+
 use vatkeep_testkit::admin::Command;
 use vatkeep_vats::{ARBITER, ESCROW};
 
@@ -34,6 +36,7 @@ fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_us
         then.iter().for_each(|&part| market.upgrade(part));
         assert_eq!(market.settle("y", 250).wait().unwrap().outcome, Outcome::Committed);
         assert_eq!(market.spare(ESCROW).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        world.advance(Duration::from_secs(1));
         market.assert_nothing_frozen();
     }
 }

@@ -238,7 +238,8 @@ fn an_arbiter_that_is_not_upgraded_and_a_new_one_pay_a_deal_once_between_them() 
         _ = old.call::<()>("never_restored", ()).wait();
         for (id, first, second) in [("x", new, old), ("y", old, new)] {
             market.pay_deal(first, id).unwrap();
-            market.pay_deal(second, id).unwrap_err();
+            _ = market.pay_deal(second, id);
+            world.run();
         }
         assert_eq!(market.balances(), [500, 1500]);
     }

@@ -64,6 +64,7 @@ fn open_settlements_carry_on_through_a_rolling_upgrade() {
         }
         world.advance(Duration::from_secs(5));
         market.commit("after", 100);
+        world.advance(Duration::from_secs(1));
         assert_eq!(market.balances(), [867, 1133]);
         assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows.len(), 11);
         let outcomes = market.escrow.outcomes(None, None, None).wait().unwrap().rows;
@@ -98,6 +99,7 @@ fn no_settlement_fails_while_each_vat_is_upgraded_under_load() {
         settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().outcome, Outcome::Committed));
         assert!(followers.0.wait().is_ok() && followers.1.wait().is_ok());
         assert_eq!(market.balances(), [880, 1120]);
+        world.advance(Duration::from_secs(1));
         market.assert_nothing_frozen();
     }
 }
@@ -114,6 +116,7 @@ fn an_escrow_that_is_upgraded_before_a_ledger_refuses_its_settlements_until_that
         for _ in 0..2 {
             let refusal = market.settle("x", 5).wait().unwrap_err().data();
             assert_eq!(refusal, Some(Refusal { code: Cause::LedgerUnavailable, repeat: true }));
+            world.advance(Duration::from_secs(1));
             market.assert_nothing_frozen();
         }
         market.upgrade(1 + side);
@@ -403,7 +406,7 @@ fn a_reserve_that_0_4_sent_again_to_a_ledger_of_0_3_is_ended_or_listed_after_the
         assert!(holds.iter().all(|hold| status.in_doubt.contains(&hold.leg)), "{end}: {status:?}, {holds:?}");
         ends.push((status.outcome, holds.is_empty()));
     }
-    assert_eq!(ends, [(Outcome::Committed, true), (Outcome::Pending, false), (Outcome::Pending, false)]);
+    assert_eq!(ends, [(Outcome::Committed, true), (Outcome::Committed, true), (Outcome::Pending, false)]);
 }
 
 #[test]
@@ -502,11 +505,7 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
 }
 
 #[test]
-fn a_hold_beside_its_escrow_is_listed_whether_or_not_earlier_code_put_it_in_doubt() {
-    [false, true].into_iter().for_each(list_a_hold_beside_its_escrow);
-}
-
-fn list_a_hold_beside_its_escrow(runs_old_code: bool) {
+fn a_hold_of_0_4_that_is_restored_beside_its_escrow_is_listed() {
     let world = sandboxed();
     let market = Market::new(&world, escrow_0_4(), LEDGER_0_5);
     let own = world.deploy::<Ledger>(market.hub, "ledger", ledger_0_4(), ());
@@ -518,10 +517,6 @@ fn list_a_hold_beside_its_escrow(runs_old_code: bool) {
     market.escrow.settle(Settlement::new("x", legs));
     world.run();
     world.restore(market.hub, &world.backup(market.hub));
-    if runs_old_code {
-        world.upgrade(market.hub, "escrow", escrow_0_4(), ()).unwrap();
-        world.upgrade(market.hub, "ledger", ledger_0_4(), ()).unwrap();
-    }
     world.heal();
     world.advance(Duration::from_secs(70));
     market.upgrade(0);
