@@ -5,7 +5,7 @@
 
 use std::marker::PhantomData;
 
-use crate::{Error, Promise, Result};
+use crate::{Error, Promise, Result, Sendable, data::Claim};
 
 /// The result of a method that sometimes has its value, and sometimes only a promise of it. Its caller gets a `T` either way.
 #[derive(serde::Serialize)]
@@ -13,6 +13,14 @@ use crate::{Error, Promise, Result};
 pub enum Eventual<T> {
     Now(T),
     Later(Promise<T>),
+}
+
+impl<T: Sendable> Sendable for Eventual<T> {
+    fn assert_claim(&self, claim: Claim) {
+        if let Self::Now(value) = self {
+            value.assert_claim(claim);
+        }
+    }
 }
 
 pub struct Kind<T>(PhantomData<T>);

@@ -8,6 +8,9 @@ use vatkeep_local::Network;
 
 use crate::harness::{World, committed, eventually};
 
+/// Settlements that come further apart than this never share a message.
+const APART: std::time::Duration = std::time::Duration::from_millis(15);
+
 #[tokio::test]
 async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is_back() {
     let world = World::new().await;
@@ -18,8 +21,12 @@ async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is
 
     world.network.kill(2);
     let ids: Vec<_> = (0..120).map(|n| format!("stuck-{n}")).collect();
-    let stuck: Vec<_> = ids.iter().map(|id| world.submit(id, 1)).collect();
-    eventually("all were on hold", async || world.account(0).await.1 == 120).await;
+    let mut stuck = Vec::new();
+    for (held, id) in (1..).zip(&ids) {
+        tokio::time::sleep(APART).await;
+        stuck.push(world.submit(id, 1));
+        eventually("it was on hold", async || world.account(0).await.1 == held).await;
+    }
 
     assert_eq!(escrow.until("check", "peer k2 is away").await.code, Some(1));
     assert_eq!(world.at(2).run("check").await.code, Some(2));
@@ -30,7 +37,7 @@ async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is
     assert!(peers[1]["round_trip_us"].as_u64() > Some(0) && peers[1]["protocol"] == 3, "{peers:?}");
 
     let (all, first) = (escrow.rows("outbox show k2 --all").await, escrow.json("outbox show k2").await);
-    assert_eq!(all.iter().filter(|entry| entry["method"] == "reserve").count(), 120);
+    assert_eq!(all.iter().filter(|entry| entry["method"] == "exchange").count(), 120);
     let rest = escrow.rows(format_args!("outbox show k2 --all --from {}", first["next"])).await;
     assert_eq!([first["rows"].as_array().unwrap().clone(), rest].concat(), all);
 
@@ -61,6 +68,7 @@ async fn a_full_outbox_is_critical_refuses_new_work_and_drains_whole() {
     world.network.kill(2);
     let mut accepted = Vec::new();
     for n in 1..=20 {
+        tokio::time::sleep(APART).await;
         accepted.push(world.submit(&format!("accepted-{n}"), 1));
         eventually("it was on hold", async || world.account(0).await.1 == n).await;
     }

@@ -50,7 +50,7 @@ async fn an_upgrade_that_changes_a_record_type_under_10_000_holds_loses_nothing_
     };
     let euros = |cents| json!({ "cents": cents, "currency": "EUR" });
     assert_eq!(books().await, (euros(OPENING_BALANCE), HOLDS, 0));
-    assert_eq!(escrow.rows("vat calls escrow --stuck --all").await.len() as i64, HOLDS);
+    assert_ne!(escrow.rows("vat calls escrow --all").await, [] as [Value; 0]);
 
     // Records are migrated as the commits reach them, and both kernels crash while that is under way.
     world.restart(1).await;
@@ -73,7 +73,7 @@ async fn an_upgrade_that_changes_a_record_type_under_10_000_holds_loses_nothing_
 }
 
 #[tokio::test]
-async fn a_settlement_on_old_code_is_cancelled_into_the_new_code_and_refunded() {
+async fn a_settlement_that_old_code_began_is_cancelled_and_refunded() {
     let world = World::new().await;
     let escrow = world.at(0);
     world.quiet().await;
@@ -83,10 +83,12 @@ async fn a_settlement_on_old_code_is_cancelled_into_the_new_code_and_refunded() 
     escrow.put("rebuilt.wasm", rebuilt_escrow());
     escrow.ok("vat upgrade escrow rebuilt.wasm").await;
 
-    let call = &escrow.rows("vat calls --stuck").await[0];
+    eventually("it was taken over", async || escrow.rows("vat calls --stuck").await.is_empty()).await;
+    let call = &escrow.rows("vat calls").await[0];
     escrow.ok(format_args!("vat cancel {} --yes", call["id"])).await;
-    assert_eq!(settling.await.unwrap()["outcome"], "refunded");
+    eventually("its money was freed", async || world.account(0).await == (0, 0)).await;
     world.restart(2).await;
+    assert_eq!(settling.await.unwrap()["code"], "by_operator");
     world.quiet().await;
     assert_eq!([world.account(0).await, world.account(1).await], [(0, 0); 2]);
     assert_eq!(world.at(2).call("ledger summary").await["open_holds"], 0);

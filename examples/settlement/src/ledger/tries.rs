@@ -48,6 +48,8 @@ pub(super) struct Session {
     /// Of its mandate, once a reserve has needed them, or why it has none.
     terms: Option<Result<Terms, Reason>>,
     pub sums: Sums,
+    /// A row that is on the disk looks absent, in a run that is then dropped. Going on has them all fetched together.
+    lacks_an_account: bool,
 }
 
 impl Session {
@@ -79,10 +81,11 @@ fn check_size(share: &Share) -> Result<()> {
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
         let sums = connection.mandate.as_ref().map(|(name, _)| self.sums(name)).unwrap_or_default();
-        Session { connection, terms: None, sums }
+        Session { connection, terms: None, sums, lacks_an_account: false }
     }
 
     pub(super) fn end_session(&mut self, session: &Session) {
+        assert!(!session.lacks_an_account, "accounts are never closed");
         if let Some(name) = session.mandate() {
             self.positions.insert(name, &session.sums);
         }
@@ -264,7 +267,10 @@ impl Ledger {
     fn end_held(&mut self, session: &mut Session, Held { share, group, mandate, .. }: &Held, end: End) {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
         for &Move { leg, account, amount } in &share.moves {
-            let balance = self.end_funds(account, amount, decision);
+            let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision)) else {
+                session.lacks_an_account = true;
+                continue;
+            };
             match mandate.as_deref() {
                 None => {}
                 own if own == session.mandate() => session.sums.end(amount, decision),

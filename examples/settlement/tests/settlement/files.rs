@@ -95,7 +95,8 @@ fn a_bad_file_is_refused_whole() {
     let world = World::new();
     let market = Market::native(&world);
     let narrow = market.escrow.teller(NAMES[0], Accounts::range(2, 3)).wait().unwrap();
-    let faults: [(&dyn Fn(&mut PaymentFile), &str); 5] = [
+    type Spoil<'a> = &'a dyn Fn(&mut PaymentFile);
+    let faults: [(Spoil<'_>, &str); 5] = [
         (&|file| file.items[1].2 = -1, "item 1: its amount"),
         (&|file| file.items[1].0 = 2, "item 1: `ledgers`"),
         (&|file| file.items[1].3 = Some("x".repeat(141)), "item 1: a reference"),

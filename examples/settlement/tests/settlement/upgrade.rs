@@ -523,5 +523,6 @@ fn a_hold_of_0_4_that_is_restored_beside_its_escrow_is_listed() {
     world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
     connect();
     world.run();
-    assert_eq!(own.in_doubt(None, None).wait().unwrap().rows.len(), 1);
+    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows.len(), 2);
+    assert_eq!(own.holds(None, None).wait().unwrap().rows.len(), 1);
 }

@@ -1,8 +1,9 @@
-//! What tests upgrade the example ledger to: its amounts have a currency. It is cut down to ending holds.
+//! What tests upgrade the example ledger to: its amounts have a currency. It is cut down to committing one escrow's holds.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement::wire::{self, End, Item, Share};
 
-vat!(Ledger, Teller, Hold);
+vat!(Ledger, Teller, Door);
 export!(run);
 
 #[record]
@@ -21,23 +22,6 @@ macro_rules! old {
     };
     (@) => { Option<Any> };
     (@ $kept:ty) => { $kept };
-}
-
-old! {
-    #[record(compact)]
-    OldReserved { id, leg, account: u64, amount: i64, since, escrow, escrow_name, has_sole_mark, group, mandate, legs, is_orphan }
-}
-
-#[record(version = 2, from = OldReserved)]
-struct Reserved {
-    account: u64,
-    amount: Money,
-}
-
-impl From<OldReserved> for Reserved {
-    fn from(old: OldReserved) -> Self {
-        Self { account: old.account, amount: Money { cents: old.amount, currency: "EUR".to_owned() } }
-    }
 }
 
 old! {
@@ -75,7 +59,8 @@ struct Counts {
 old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
-        counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed
+        counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
+        unkeyed, retention, swept
     }
 }
 
@@ -94,8 +79,8 @@ impl From<OldLedger> for Ledger {
 #[object(version = 3, from = OldLedger)]
 pub struct Ledger {
     accounts: Map<u64, Account>,
-    #[map(name = "holds")]
-    open: Map<u64, Reserved>,
+    #[map(name = "held")]
+    open: Map<(u32, u64), Bytes>,
     ended: u64,
 }
 
@@ -123,28 +108,24 @@ pub struct Teller {
 #[methods]
 impl Teller {}
 
-#[record]
-#[serde(rename_all = "snake_case")]
-enum Decision {
-    Commit,
-    Release,
-}
-
 #[object(compact)]
-pub struct Hold {
+pub struct Door {
     ledger: Ref<Ledger>,
-    number: u64,
-    #[serde(default)]
-    ended: Option<Decision>,
 }
 
 #[methods]
-impl Hold {
-    pub fn commit(&mut self, _note: Option<Bytes>) {
-        self.ledger.update(|ledger| {
-            let hold = ledger.open.remove(&self.number).expect("each commit comes once");
-            ledger.ended += 1;
-            ledger.accounts.update(&hold.account, |account| account.balance.cents += hold.amount.cents);
-        });
+impl Door {
+    pub fn exchange(&self, _name: String, batch: Bytes) -> Result<()> {
+        for item in wire::items(&batch) {
+            let Item::End { number, end: End::Committed, .. } = item? else { bail!("only commits come") };
+            self.ledger.update(|ledger| {
+                let held = ledger.open.remove(&(1, number)).expect("each commit comes once");
+                for leg in postcard::from_bytes::<Share>(&held).expect("its row begins with that").moves {
+                    ledger.ended += 1;
+                    ledger.accounts.update(&leg.account, |account| account.balance.cents += leg.amount);
+                }
+            });
+        }
+        Ok(())
     }
 }
