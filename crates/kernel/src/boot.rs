@@ -18,7 +18,10 @@ use crate::{
     operate::{Operator, STOPPED_ADVICE},
     peers::PairPart,
     secrets::Secrets,
-    state::{Backing, FORMAT, HistoryTables, Ids, KernelTables, META_KEY, Meta, TABLES, all_tables},
+    state::{
+        Backing, COUNTS_KEY, FORMAT, HistoryTables, Ids, KernelTables, LoggedCounts, META_KEY, Meta, TABLES,
+        all_tables,
+    },
     timers::Timers,
     vats::VatPart,
     waits::Waits,
@@ -39,32 +42,56 @@ pub struct Recovery {
     boot: Boot,
     machine: Option<MachineTime>,
     secrets: Secrets,
-    meta: Result<Meta, BootError>,
+    meta: Result<(Meta, Vec<u64>), BootError>,
 }
 
-/// The checkpoint's meta row; the default one if there is no checkpoint.
-fn stored_meta(storage: &mut dyn Storage) -> Result<Meta, BootError> {
-    let mut meta = Ok(Meta { format: FORMAT, ..Meta::default() });
+/// The checkpoint's meta row and its tables' counts of rows; the default ones if there is no checkpoint.
+fn stored_meta(storage: &mut dyn Storage) -> Result<(Meta, Vec<u64>), BootError> {
+    let mut meta = Ok((Meta { format: FORMAT, ..Meta::default() }, LoggedCounts::default()));
     storage.get(META_KEY, &mut |bytes| meta = decode_meta(bytes));
-    meta
+    let ((meta, logged), mut counts) = (meta?, Ok(Vec::new()));
+    storage.get(COUNTS_KEY, &mut |bytes| counts = postcard::from_bytes(bytes));
+    let mut counts = counts.map_err(|_| BootError::Malformed)?;
+    if counts.is_empty() && logged.all.is_empty() && meta.position > 0 {
+        return Err(BootError::Malformed);
+    }
+    update_counts(&mut counts, logged)?;
+    Ok((meta, counts))
 }
 
-pub(crate) fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((1..=FORMAT, _)) => postcard::from_bytes(bytes).map_err(|_| BootError::Malformed),
-        Ok((other, _)) => Err(BootError::Format(other)),
-        Err(_) => Err(BootError::Malformed),
+pub(crate) fn decode_meta(bytes: &[u8]) -> Result<(Meta, LoggedCounts), BootError> {
+    let decoded = match postcard::take_from_bytes(bytes) {
+        Ok((1..=FORMAT, _)) => postcard::take_from_bytes::<(Meta, Vec<u64>)>(bytes),
+        Ok((other, _)) => return Err(BootError::Format(other)),
+        Err(error) => Err(error),
+    };
+    let ((meta, all), rest) = decoded.map_err(|_| BootError::Malformed)?;
+    let changed = if all.is_empty() { postcard::from_bytes(rest) } else { Ok(Default::default()) };
+    Ok((meta, LoggedCounts { all, changed: changed.map_err(|_| BootError::Malformed)? }))
+}
+
+fn update_counts(
+    counts: &mut Vec<u64>,
+    LoggedCounts { all, changed }: LoggedCounts,
+) -> Result<(), BootError> {
+    if !all.is_empty() {
+        *counts = all;
     }
+    counts.resize(TABLES, 0);
+    for (nth, count) in changed {
+        *counts.get_mut(usize::from(nth)).ok_or(BootError::Malformed)? = count;
+    }
+    Ok(())
 }
 
 impl Recovery {
     /// `storage` must stay at one checkpoint until [`Recovery::boot`] returns, but see [`Recovery::checkpointed`].
     pub fn new(mut storage: Box<dyn Storage>, vm: Box<dyn Vm>, limits: Limits, boot: Boot) -> Self {
         let meta = stored_meta(&mut *storage);
-        let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
+        let checkpointed = meta.as_ref().map_or(0, |(meta, _)| meta.epoch);
         let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
-        backing.last_stored_id.set(meta.as_ref().map_or(0, |meta| meta.last_id));
+        backing.last_stored_id.set(meta.as_ref().map_or(0, |(meta, _)| meta.last_id));
         let (db, graph) = (KernelTables::new(&backing), Graph::new(&backing));
         let (vats, clients, timers) =
             (VatPart::new(vm, &backing), ClientPart::new(&backing), Timers::new(&backing));
@@ -103,14 +130,18 @@ impl Recovery {
 
     /// Applies the next record after the checkpoint.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), BootError> {
-        let meta = self.meta.as_mut().map_err(|error| error.clone())?;
+        let (meta, counts) = self.meta.as_mut().map_err(|error| error.clone())?;
         let mut tables = all_tables!(self);
         for change in record::changes(record) {
             match change.map_err(|_| BootError::Malformed)? {
-                Change::Put { key: META_KEY, value } => *meta = decode_meta(value)?,
-                Change::Put { key: record::OWED_KEY, .. } => {}
+                Change::Put { key: META_KEY, value } => {
+                    let logged;
+                    (*meta, logged) = decode_meta(value)?;
+                    update_counts(counts, logged)?;
+                }
+                Change::Put { key: record::OWED_KEY | COUNTS_KEY, .. } => {}
                 change @ (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) => {
-                    let table = key.first().and_then(|tag| tables.get_mut(usize::from(*tag).checked_sub(1)?));
+                    let table = key.first().and_then(|tag| tables.get(*tag));
                     table.and_then(|table| table.replay(change)).ok_or(BootError::Malformed)?;
                 }
             }
@@ -133,12 +164,10 @@ impl Recovery {
 
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
     pub fn boot(mut self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        let mut meta = self.meta.clone()?;
+        let (mut meta, counts) = self.meta.clone()?;
         let stored_format = std::mem::replace(&mut meta.format, FORMAT);
-        meta.rows.resize(TABLES, 0);
-        for (table, rows) in all_tables!(self).into_iter().zip(&meta.rows) {
-            *table.rows_mut() = *rows;
-        }
+        (0..TABLES).for_each(|nth| *all_tables!(self).nth(nth).rows_mut() = counts[nth]);
+        self.log.counts = counts;
         self.timers.note_saved(meta.uptime_ms);
         let Self {
             mut db,

@@ -17,7 +17,8 @@ use crate::{
         STEP_BYTES, STEPS_PER_EPOCH,
     },
     room::Room,
-    state::{AnyTable, Backing, Footprints, META_KEY, Meta, all_tables},
+    state::{AllTables, Backing, COUNTS_KEY, Footprints, LoggedCounts, META_KEY, Meta, TABLES, all_tables},
+    vats::VatStep,
     waits::{Probing, Waiter},
 };
 
@@ -61,6 +62,8 @@ pub(crate) struct Log {
     eviction: Option<(usize, usize)>,
     stalled_at_us: Option<u64>,
     next_probe_us: u64,
+    /// Each table's count of rows, as last logged.
+    pub counts: Vec<u64>,
     pub room: Room,
     pub spare_job_steps: u32,
     pub spare_collection_steps: u32,
@@ -73,6 +76,7 @@ impl Log {
             backing,
             checkpoint_bytes,
             room,
+            counts: Vec::new(),
             logged_bytes: 0,
             low_space_bytes: 0,
             uncovered: VecDeque::new(),
@@ -154,7 +158,7 @@ impl Log {
     /// A probe that misses changes nothing.
     pub fn checkpointed(&mut self) {
         let (backing, mut meta) = (&self.backing, None);
-        backing.get(META_KEY, &mut |bytes| meta = Some(decode_meta(bytes).expect("we wrote this row")));
+        backing.get(META_KEY, &mut |bytes| meta = Some(decode_meta(bytes).expect("we wrote this row").0));
         let Some(Meta { epoch, last_id, .. }) = meta else { return };
         if epoch > backing.checkpointed.get() {
             backing.checkpointed.set(epoch);
@@ -170,14 +174,14 @@ impl Log {
         self.eviction.is_some()
     }
 
-    pub fn evict(&mut self, tables: &mut [&mut dyn AnyTable], rows: usize) {
+    pub fn evict(&mut self, tables: &mut AllTables<'_>, rows: usize) {
         let (first, mut from) = self.eviction.take().unwrap_or_default();
         if (first, from) == (0, 0) {
             self.backing.budget.begin_eviction(self.backing.loaded_bytes.take(), self.epoch_ended_idle);
         }
         let mut left = rows;
-        for (number, table) in tables.iter_mut().enumerate().skip(first) {
-            let places = table.evict(from, left, self.epoch_ended_idle);
+        for number in first..TABLES {
+            let places = tables.nth(number).evict(from, left, self.epoch_ended_idle);
             if from + left < places {
                 self.eviction = Some((number, from + left));
                 return;
@@ -230,6 +234,14 @@ impl Log {
     }
 }
 
+fn set_bits(mut bits: u128) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = bits.trailing_zeros() as usize;
+        bits &= bits.checked_sub(1)?;
+        Some(lowest)
+    })
+}
+
 impl Kernel {
     /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
     pub fn seal(&mut self) -> Sealed {
@@ -242,11 +254,9 @@ impl Kernel {
         }
         self.with_pairs(|pairs| pairs.answer_questions());
         let ends_idle = self.idle_epoch_end_at().is_some_and(|due| due <= self.clock.now.steady_us);
-        if self.log.has_changes()
-            || ends_idle
-            || self.peers.trim_at.is_some_and(|due| due <= self.clock.now.steady_us)
-        {
-            self.with_pairs(|pairs| pairs.trim_outboxes());
+        let trim_is_due = self.peers.trim_at.map(|due| ends_idle || due <= self.clock.now.steady_us);
+        if let Some(is_due) = trim_is_due.filter(|is_due| *is_due || self.log.has_changes()) {
+            self.with_pairs(|pairs| pairs.trim_outboxes(is_due));
         }
         let record = (self.log.has_changes() || ends_idle).then(|| {
             self.clients.save();
@@ -273,20 +283,27 @@ impl Kernel {
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (all_tables!(self), log.backing.changed.take());
-        let changed = (0..tables.len()).filter(|nth| changed >> (nth + 1) & 1 != 0);
+
         self.meta.position += 1;
         self.meta.last_id = self.ids.last();
         self.meta.epoch = log.backing.epoch.get();
         self.meta.uptime_ms = self.clock.uptime_ms();
-        changed.clone().for_each(|nth| self.meta.rows[nth] = *tables[nth].rows_mut());
+        let mut counts = LoggedCounts::default();
+        for nth in set_bits(changed >> 1) {
+            let count = *tables.nth(nth).rows_mut();
+            if std::mem::replace(&mut log.counts[nth], count) != count {
+                counts.changed.push((nth as u8, count));
+            }
+        }
         // First, so that replay meets an unknown format before any row in that format.
-        writer.put(false, |key| key.extend_from_slice(META_KEY), &self.meta);
-        changed.for_each(|nth| tables[nth].log(&mut writer));
+        writer.put(false, |key| key.extend_from_slice(META_KEY), &(&self.meta, &counts.all, &counts.changed));
+        set_bits(changed >> 1).for_each(|nth| tables.nth(nth).log(&mut writer));
 
         let volume = log.volume().max((log.logged_bytes + writer.size_bytes()) / 2);
         let ends_epoch = ends_idle || volume >= most_bytes;
         if ends_epoch {
             writer.put(false, |key| key.extend_from_slice(record::OWED_KEY), &owed_bytes);
+            writer.put(false, |key| key.extend_from_slice(COUNTS_KEY), &log.counts);
         }
         let bytes = writer.size_bytes();
         log.low_space_bytes = if is_space_low { log.low_space_bytes + bytes } else { 0 };
@@ -323,7 +340,7 @@ impl Kernel {
 
     /// Roughly the memory that rows take now. It looks at every one, so it is for tests.
     pub fn cached_row_bytes(&mut self) -> usize {
-        all_tables!(self).iter().map(|table| table.cached_bytes()).sum()
+        all_tables!(self).sum(|table| table.cached_bytes())
     }
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
@@ -383,10 +400,12 @@ impl Kernel {
     pub(crate) fn look_at_room(&mut self) {
         let bytes = self.log.backing().storage.borrow().room_bytes();
         self.log.room.look(bytes, self.clock.now.steady_us);
-        self.with_vats(|vats| vats.wake_withheld());
-        let have_room =
-            self.waits.for_room().filter(|(source, reason)| self.policy().has_room_for(*source, *reason));
-        Vec::from_iter(have_room).into_iter().for_each(|(source, _)| self.waits.unblock(source));
+        VatStep::of(self).wake_withheld();
+        if self.waits.any_for_room() {
+            let have_room =
+                self.waits.for_room().filter(|(source, reason)| self.policy().has_room_for(*source, *reason));
+            Vec::from_iter(have_room).into_iter().for_each(|(source, _)| self.waits.unblock(source));
+        }
     }
 
     /// When to set the time even with nothing to do, and even while stalled.

@@ -6,7 +6,7 @@ use vatkeep_abi::{Deadline, Moment};
 
 use crate::{
     clock::Clock,
-    state::{Backing, Ids, Reader, Table, Tagged, Timer, TimerKey, TimerTables},
+    state::{Backing, Group, Ids, Reader, Table, Timer, TimerKey, TimerTables},
     waits::{Waiter, Waits},
 };
 
@@ -48,8 +48,8 @@ impl Timers {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     pub fn len(&self) -> u64 {
@@ -156,14 +156,21 @@ impl Timers {
     }
 
     pub fn next_due_us(&self, clock: &Clock, waits: &Waits) -> Option<u64> {
-        let (now, Timers { deadline_floor, expiry_floor, .. }) = (clock.now, self);
-        let deadline = (!self.db.deadlines.is_empty() && *deadline_floor < vatkeep_abi::Raise::RESTORE.0)
-            .then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
-        let expiry = (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(clock.uptime_ms()));
-        let span = self.next_span_ms(clock).map(|[left_ms, save_ms]| left_ms.min(save_ms));
-        let dials = [(Dial::Wall, deadline), (Dial::Uptime, expiry), (Dial::Steady, span)].into_iter();
-        let first_ms =
-            dials.filter_map(|(dial, ms)| ms.filter(|_| !waits.is_waiting(Waiter::Timers(dial)))).min();
-        first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
+        let mut first_ms = None;
+        let mut consider = |dial, ms: u64| {
+            if first_ms.is_none_or(|first_ms| ms < first_ms) && !waits.is_waiting(Waiter::Timers(dial)) {
+                first_ms = Some(ms);
+            }
+        };
+        if !self.db.deadlines.is_empty() && self.deadline_floor < vatkeep_abi::Raise::RESTORE.0 {
+            consider(Dial::Wall, self.deadline_floor.saturating_sub(clock.now.wall.0).min(WALL_CHECK_MS));
+        }
+        if !self.db.expiries.is_empty() {
+            consider(Dial::Uptime, self.expiry_floor.saturating_sub(clock.uptime_ms()));
+        }
+        if let Some([left_ms, save_ms]) = self.next_span_ms(clock) {
+            consider(Dial::Steady, left_ms.min(save_ms));
+        }
+        first_ms.map(|ms| clock.now.steady_us.saturating_add(ms.saturating_mul(1000)))
     }
 }

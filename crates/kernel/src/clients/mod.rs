@@ -26,8 +26,8 @@ use crate::{
     peers::Peers,
     policy::{Class, Pressure},
     state::{
-        Backing, Call, ClientRows, ClientTables, Message, OutcomeKey, PromiseId, Recorded, ReplyTo, Slot,
-        Tagged, Tail, Timer, TimerKey,
+        Backing, Call, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, Recorded, ReplyTo,
+        Slot, Tail, Timer, TimerKey,
     },
     step::step,
     vats::Vats,
@@ -55,8 +55,8 @@ impl ClientPart {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     pub fn rows(&mut self) -> ClientRows<'_> {

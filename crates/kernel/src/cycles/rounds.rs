@@ -207,12 +207,15 @@ impl Cycles {
             (graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
             ((graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
         ];
-        let free =
-            piles.into_iter().filter(|(_, pile)| pile.quarry() != Quarry::Garbage || !self.has_verdict());
-        let due = free.filter_map(|(ripe_us, pile)| {
-            let at_us = ripe_us.map(|ripe_us| ripe_us.max(due_us[pile as usize]));
-            Some((self.traces.opening_us(pile, at_us)?, pile))
-        });
-        due.min_by_key(|(at_us, _)| *at_us)
+        let mut first = None;
+        for (ripe_us, pile) in piles {
+            if let Some(at_us) = self.traces.opening_us(pile, ripe_us.map(|us| us.max(due_us[pile as usize])))
+                && (pile.quarry() != Quarry::Garbage || !self.has_verdict())
+                && first.is_none_or(|(first_us, _)| at_us < first_us)
+            {
+                first = Some((at_us, pile));
+            }
+        }
+        first
     }
 }

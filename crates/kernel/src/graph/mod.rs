@@ -18,8 +18,8 @@ use barrier::Barrier;
 use vatkeep_abi::Rejection;
 
 use crate::state::{
-    Backing, Counts, Decider, GraphTables, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
-    PromiseState, Reader, Report, Slot, Tagged, promise_in,
+    Backing, Counts, Decider, GraphTables, Group, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
+    PromiseState, Reader, Report, Slot, promise_in,
 };
 
 pub(crate) use barrier::Watch;
@@ -81,8 +81,8 @@ impl Graph {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     pub fn objects(&mut self) -> Reader<'_, ObjectId, Object> {

@@ -7,7 +7,7 @@ use vatkeep_wire::{Incarnation, KernelId, Mark};
 use super::{History, HistoryStep};
 use crate::{
     secrets::{NONCE, NONCE_BITS, Purpose, Secrets, VOUCHER},
-    state::Given,
+    state::{Given, PairId},
 };
 
 /// What a mark that a peer handed back says about our store.
@@ -18,10 +18,10 @@ pub(super) enum MarkCheck {
 }
 
 impl History {
-    /// The mark of a record of this boot, for `peer`. Its nonce and its peer are folded into its two numbers, and its
+    /// The mark of a record of this boot, for the peer that has `branch`. Its nonce and its peer are folded into its two numbers, and its
     /// proof is as every release has made it, so a store that still runs an earlier one can tell that it is true.
-    pub(crate) fn mark(&self, secrets: &Secrets, peer: KernelId, (position, nonce): (u64, u32)) -> Mark {
-        let (branch, position) = (self.branch_for(secrets, peer), position << NONCE_BITS | u64::from(nonce));
+    pub(crate) fn mark(&self, branch: u64, (position, nonce): (u64, u32)) -> Mark {
+        let position = position << NONCE_BITS | u64::from(nonce);
         Mark {
             branch,
             position,
@@ -30,7 +30,7 @@ impl History {
     }
 
     /// This boot's branch, as that peer's marks name it.
-    pub(super) fn branch_for(&self, secrets: &Secrets, peer: KernelId) -> u64 {
+    pub(crate) fn branch_for(&self, secrets: &Secrets, peer: KernelId) -> u64 {
         let masked = secrets.branches[secrets.branch() as usize].id ^ self.mask(peer);
         secrets.vouched(masked, self.identity.id, self.identity.incarnation)
     }
@@ -51,6 +51,21 @@ impl HistoryStep<'_> {
     /// Saves what the peer was given on their last connection.
     pub fn note_given(&mut self, peer: KernelId, given: Given) {
         self.own.db.given.put(peer, given);
+    }
+
+    /// Saves those of its present one, since the peer was last heard.
+    pub fn note_marked(&mut self, pair: PairId) {
+        let (peer, Some((given, heard_at))) = (self.peers[pair].row.peer, self.peers[pair].marks()) else {
+            return;
+        };
+        match self.own.db.given.get_mut(&peer) {
+            Some(saved) => saved.copy(given, heard_at),
+            None => {
+                let mut saved = Given::since(heard_at);
+                saved.copy(given, heard_at);
+                self.own.db.given.create(peer, saved);
+            }
+        }
     }
 
     /// The index of the mark's branch, if it is in this history and the mark was made for `peer`.

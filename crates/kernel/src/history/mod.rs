@@ -21,7 +21,7 @@ use crate::{
     mail::{Mail, ToKernel},
     peers::Peers,
     secrets::Secrets,
-    state::{HistoryTables, Identity, Tagged},
+    state::{Group, HistoryTables, Identity},
 };
 
 pub(crate) use self::{hello::Verdict, members::Members, past::Past};
@@ -37,8 +37,8 @@ pub struct History {
 
 impl History {
     /// For logging, replaying and evicting rows.
-    pub(crate) fn tagged(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub(crate) fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     #[inline]

@@ -29,7 +29,7 @@ use crate::{
     clients::ClientStep,
     history::Past,
     peers::PairStep,
-    state::{Backing, CallId, ObjectId, OperatorTables, Slot, Stage, Tagged, VatId},
+    state::{Backing, CallId, Group, ObjectId, OperatorTables, Slot, Stage, VatId},
     vats::{Cause, Obstacle, VatStep, sent_method},
     waits::{Probing, Waiter},
 };
@@ -46,8 +46,8 @@ impl Operator {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     pub fn load(&mut self) {

@@ -50,8 +50,8 @@ pub(super) struct Account {
 
 impl PairStep<'_> {
     fn account(&mut self, pair: PairId) -> &mut Account {
-        let member = self.peers[pair].row.peer;
-        &mut self.peers.by_id.entry(member).or_default().account
+        let place = self.peers[pair].peer_place;
+        &mut self.peers.by_id[place].account
     }
 
     pub(super) fn charge_answer(&mut self, pair: PairId, bytes: u64) {

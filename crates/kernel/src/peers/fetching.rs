@@ -92,6 +92,9 @@ impl PairStep<'_> {
         sealed: u64,
         room_bytes: usize,
     ) -> u64 {
+        if self.are_outboxes_at_hand() {
+            return sealed + 1;
+        }
         let mut bytes = 0;
         let first = chunk;
         let is_whole = self.is_at_hand(Waiter::Outbox(pair), |step| {
@@ -115,14 +118,21 @@ impl PairStep<'_> {
         let Pair { row, tail_count, .. } = &self.peers[pair];
         let (mut chunk, last) =
             (row.first_chunk, (row.acknowledged + 1).min(row.sent - u64::from(*tail_count)));
-        self.is_at_hand(Waiter::Trim(pair), |step| {
-            while let Some(found) = (chunk <= last).then(|| step.need_chunk(pair, chunk)).flatten() {
-                chunk += found.entries;
-            }
-        })
+        self.are_outboxes_at_hand()
+            || self.is_at_hand(Waiter::Trim(pair), |step| {
+                while let Some(found) = (chunk <= last).then(|| step.need_chunk(pair, chunk)).flatten() {
+                    chunk += found.entries;
+                }
+            })
     }
 
     pub(crate) fn announce(&mut self, pair: PairId) {
         self.peers.announced.push(self.peers[pair].row.peer);
+    }
+
+    /// As they are while every link keeps up.
+    #[inline]
+    fn are_outboxes_at_hand(&mut self) -> bool {
+        self.db.outbox.is_in_memory() && self.graph.loans().len() == 0 && !self.waits.has_waiters()
     }
 }

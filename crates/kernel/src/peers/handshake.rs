@@ -52,6 +52,7 @@ impl PairStep<'_> {
             rumoured => self.meet_incarnation(peer, party.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
+        let branch = self.history.branch_for(self.secrets, peer);
         let pair = self.pair_mut(id);
         (pair.row.open, pair.down_since) = (true, None);
         pair.link = Some(Link {
@@ -70,6 +71,7 @@ impl PairStep<'_> {
 
             shortest_outbox: pair.outbox().entries,
             unread: Default::default(),
+            branch,
             given: Given::since(heard_at + 1),
             heard_at,
         });
@@ -205,7 +207,7 @@ impl PairStep<'_> {
     pub(super) fn refute_rumours(&mut self, live: PairId) {
         let row = &self.peers[live].row;
         let acknowledged = row.acknowledged;
-        for id in self.peers.by_id[&row.peer].rumoured.clone() {
+        for id in self.peers.by_id[self.peers[live].peer_place].rumoured.clone() {
             if matches!(self.peers[id].row.standing, Standing::Rumoured { ping: Some(ping) } if ping <= acknowledged)
             {
                 self.end_pair(id, Code::NoSuchObject);
@@ -221,13 +223,6 @@ impl PairStep<'_> {
         pair.row.open = false;
         self.mail.kernel.push_back(ToKernel::Given(peer, link.given));
         self.peers.roll_call.note_link_closed(peer);
-    }
-
-    /// The mark of the last record that changed a connected pair, and which lists that mark among those given.
-    pub(super) fn give_mark(&self, id: PairId) -> Mark {
-        let pair = &self.peers[id];
-        let newest = pair.link.as_ref().and_then(|link| link.given.newest());
-        self.history.mark(self.secrets, pair.row.peer, newest.expect("its connection has been sealed"))
     }
 
     pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {

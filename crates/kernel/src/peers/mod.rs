@@ -47,8 +47,8 @@ use crate::{
     room::long_part,
     schedule::{Pacers, Source},
     state::{
-        Backing, Decider, Given, Kind, Load, Meta, Object, ObjectId, PairId, PairRow, PairTables, PromiseId,
-        Standing, Tagged, Work,
+        Backing, Decider, Given, Group, Kind, Load, Meta, Object, ObjectId, PairId, PairRow, PairTables,
+        PromiseId, Standing, Work,
     },
     step::{ReadOnly, step},
     vats::VatPart,
@@ -77,8 +77,11 @@ pub(crate) struct Link {
     /// The next entry to hand out, and the key of the chunk that holds it, once that has been found.
     next: u64,
     next_chunk: Option<u64>,
-    /// The last entry that a sealed record covers. None until the connection itself has been sealed.
-    sealed: Option<u64>,
+    /// The last entry that a sealed record covers, and the mark of the last record that changed the pair, which lists that mark
+    /// among those given. None until the connection itself has been sealed.
+    sealed: Option<(u64, Mark)>,
+    /// This boot's, as the peer's marks name it.
+    branch: u64,
     inbox: VecDeque<Batch>,
     inbox_bytes: usize,
     /// The number that the next batch must start with.
@@ -98,6 +101,8 @@ pub(crate) struct Link {
 
 pub(crate) struct Pair {
     pub row: PairRow,
+    /// Where its peer is in [`Peers::by_id`], from which none is removed.
+    peer_place: usize,
     pub link: Option<Link>,
     /// That of its last connection. It never falls, since the outbox may hold what an earlier one cannot say.
     version: Option<Protocol>,
@@ -134,8 +139,12 @@ impl Pair {
         self.link.as_ref().map_or(0, |link| self.outbox().entries.saturating_sub(link.shortest_outbox))
     }
 
-    fn new(row: PairRow) -> Self {
+    fn new(row: PairRow, by_id: &mut IndexMap<KernelId, Peer, FixedState>) -> Self {
+        let entry = by_id.entry(row.peer);
+        let peer_place = entry.index();
+        entry.or_default();
         Self {
+            peer_place,
             last_urgent: row.sent,
             last_claim_answered: 0,
             row,
@@ -190,6 +199,11 @@ impl Pair {
         if self.row.mark.is_none_or(|saved| saved.position <= mark.position) {
             self.row.mark = Some(mark);
         }
+    }
+
+    /// The marks of its connection, and the position from which its peer may not have had them.
+    pub fn marks(&self) -> Option<(&Given, u64)> {
+        self.link.as_ref().map(|link| (&link.given, link.heard_at))
     }
 }
 
@@ -295,8 +309,8 @@ impl PairPart {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     #[inline]
@@ -339,7 +353,7 @@ impl PairStep<'_> {
         let peers = &mut self.peers;
         peers.by_id.extend(self.history.members().known().map(|id| (id, Peer::default())));
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
-            let mut pair = Pair::new(row.clone());
+            let mut pair = Pair::new(row.clone(), &mut peers.by_id);
             // If the disk was rolled back, a history that it has lost may have sent any of them.
             if std::mem::take(&mut pair.row.open) || !pair.has_ended() {
                 pair.row.left = pair.row.sent;
@@ -425,7 +439,7 @@ impl PairStep<'_> {
             return id;
         }
         let id = PairId(self.peers.pairs.len() as u32);
-        self.peers.pairs.push(Pair::new(PairRow {
+        let row = PairRow {
             peer,
             incarnation,
             standing,
@@ -444,7 +458,8 @@ impl PairStep<'_> {
             claims: 0,
             held: 0,
             overdrafts: Vec::new(),
-        }));
+        };
+        self.peers.pairs.push(Pair::new(row, &mut self.peers.by_id));
         self.pair_mut(id);
         id
     }
@@ -461,19 +476,22 @@ impl PairStep<'_> {
     }
 
     pub(crate) fn save_pairs(&mut self) {
-        for id in std::mem::take(&mut self.peers.changed) {
+        while let Some(id) = self.peers.changed.pop() {
             self.close_chunk(id);
             let pair = &mut self.peers[id];
             pair.changed = false;
             let peer = pair.row.peer;
             if let Some(link) = &mut pair.link {
-                link.sealed = Some(pair.row.sent);
                 let position = self.meta.position + 1;
-                link.given.note(position, self.secrets.nonce(position));
-                let given = link.given.from(link.heard_at);
-                self.mail.kernel.push_back(ToKernel::Given(peer, given));
+                let nonce = self.secrets.nonce(position);
+                link.sealed = Some((pair.row.sent, self.history.mark(link.branch, (position, nonce))));
+                link.given.note(position, nonce);
+                self.mail.kernel.push_back(ToKernel::Marked(id));
             }
-            self.db.pairs.put(id, self.peers[id].row.clone());
+            match self.db.pairs.get_mut(&id) {
+                Some(row) => row.clone_from(&pair.row),
+                None => self.db.pairs.create(id, pair.row.clone()),
+            }
             self.peers.announced.push(peer);
         }
     }
@@ -488,8 +506,10 @@ impl PairStep<'_> {
             self.note_outage(id);
             let pair = &mut self.peers[id];
             let received = pair.row.received;
-            if pair.link.as_mut().is_some_and(|link| link.acknowledged.replace(received) != Some(received)) {
-                let mark = self.give_mark(id);
+            if let Some(link) = &mut pair.link
+                && link.acknowledged.replace(received) != Some(received)
+            {
+                let (_, mark) = link.sealed.expect("its connection has been sealed");
                 self.outputs.push(Output::Ack(*peer, Ack { received, mark }));
             }
         }
@@ -507,7 +527,7 @@ impl PairStep<'_> {
     }
 
     fn waits_for_room(&self, pair: PairId) -> bool {
-        self.waits.for_room().any(|(source, _)| source == Source::Peer(pair))
+        self.waits.any_for_room() && self.waits.for_room().any(|(source, _)| source == Source::Peer(pair))
     }
 
     /// The roster has changed, and has these for the first time.

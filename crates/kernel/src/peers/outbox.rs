@@ -7,6 +7,7 @@
 //! has been answered is never taken for lost. The trim, which removes its chunk, may have to wait for a read.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record, v2};
 
 use super::{PairStep, Peers, expiry::withdraw};
@@ -115,7 +116,7 @@ impl PairStep<'_> {
     pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
         let id = self.peers.live(peer)?;
         let link = self.peers[id].link.as_ref()?;
-        let (first, sealed) = (link.next, link.sealed.filter(|sealed| link.next <= *sealed)?);
+        let (first, (sealed, mark)) = (link.next, link.sealed.filter(|(sealed, _)| link.next <= *sealed)?);
         let mut key = link.next_chunk.or_else(|| self.find_chunk(id, first))?;
         let sealed = self.outbox_at_hand(id, key, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
         let mut next = first;
@@ -162,7 +163,7 @@ impl PairStep<'_> {
         let count = (next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
         let entries = if is_translated { v2::write(&entries).into() } else { entries };
-        Some(Batch { first, count, mark: self.give_mark(id), entries })
+        Some(Batch { first, count, mark, entries })
     }
 
     /// Returns whether the peer has saved a mark of this connection.
@@ -195,10 +196,15 @@ impl PairStep<'_> {
         self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
     }
 
-    pub(crate) fn trim_outboxes(&mut self) {
-        self.peers.trim_at = None;
+    /// Until the trim `is_due`, a pair that the next record would not otherwise have is left for a later one.
+    pub(crate) fn trim_outboxes(&mut self, is_due: bool) {
         self.sample_drain_rate();
-        for id in std::mem::take(&mut self.peers.to_trim).into_iter().rev() {
+        let Peers { to_trim, pairs, trim_at, .. } = &mut *self.peers;
+        let ripe = SmallVec::<[PairId; 8]>::from_iter(
+            to_trim.extract_if(.., |id| is_due || pairs[id.0 as usize].changed),
+        );
+        trim_at.take_if(|_| to_trim.is_empty());
+        for &id in ripe.iter().rev() {
             self.peers[id].awaits_trim = false;
             // The sweep of an ended pair removes its chunks.
             if self.peers[id].has_ended() {
@@ -298,7 +304,7 @@ impl PairStep<'_> {
 
 impl Peers {
     pub fn backlog(&self, peer: KernelId) -> u64 {
-        self.link(peer).map_or(0, |link| link.sealed.map_or(0, |sealed| sealed + 1 - link.next))
+        self.link(peer).map_or(0, |link| link.sealed.map_or(0, |(sealed, _)| sealed + 1 - link.next))
     }
 
     pub fn last_urgent(&self, peer: KernelId) -> u64 {

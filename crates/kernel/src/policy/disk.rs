@@ -65,8 +65,7 @@ impl Policy<'_> {
     #[inline]
     fn is_out_of_room(&self) -> bool {
         let room = &self.log.room;
-        room.is_last()
-            && (self.waits.for_room().next().is_some() || self.vats.withholds_for_store || self.is_crammed())
+        room.is_last() && (self.waits.any_for_room() || self.vats.withholds_for_store || self.is_crammed())
     }
 
     /// Whether long messages have had their share of the last room.

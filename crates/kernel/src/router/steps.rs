@@ -71,7 +71,7 @@ impl Kernel {
 
     pub(super) fn advance_recount(&mut self) -> bool {
         if self.audits.is_walk_awaited().is_some_and(|is_awaited| !is_awaited || self.walk_is_too_large()) {
-            all_tables!(self).into_iter().for_each(|table| table.thaw());
+            all_tables!(self).for_each(|table| table.thaw());
             AuditStep::of(self).give_up_walk();
             return true;
         }
@@ -86,7 +86,7 @@ impl Kernel {
 
     /// Whether the rows that are kept as they were take over half as much as the row cache may.
     fn walk_is_too_large(&mut self) -> bool {
-        let bytes: usize = all_tables!(self).iter().map(|table| table.frozen_bytes()).sum();
+        let bytes: usize = all_tables!(self).sum(|table| table.frozen_bytes());
         bytes > self.log.backing().budget.most_bytes.get() / 2
     }
 

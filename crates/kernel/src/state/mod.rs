@@ -44,6 +44,8 @@ pub(crate) use unsorted::Scope;
 /// It only adds to the one before, which therefore reads as it is.
 pub(crate) const FORMAT: u32 = 5;
 pub(crate) const META_KEY: &[u8] = &[0];
+/// Each table's count of rows, in the last record of an epoch. From format 5.
+pub(crate) const COUNTS_KEY: &[u8] = &[0, 2];
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.
 pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
@@ -61,8 +63,32 @@ pub(crate) type AlarmKey = (VatId, u8, Tail);
 /// Rows that are neighbours in their table: an owner, and a number among that owner's families.
 pub(crate) type Family = (u64, u32);
 
-/// A table and its tag.
-pub(crate) type Tagged<'a> = (u8, &'a mut dyn AnyTable);
+/// One owner's tables. Through this they can only be logged, replayed and evicted.
+pub(crate) trait Group {
+    fn table(&mut self, tag: u8) -> Option<&mut dyn AnyTable>;
+}
+
+/// Every owner's.
+pub(crate) struct AllTables<'a>(pub [&'a mut dyn Group; 8]);
+
+impl AllTables<'_> {
+    pub fn get(&mut self, tag: u8) -> Option<&mut dyn AnyTable> {
+        self.0.iter_mut().find_map(|group| group.table(tag))
+    }
+
+    /// They are in the order of their tags, from 1.
+    pub fn nth(&mut self, nth: usize) -> &mut dyn AnyTable {
+        self.get(nth as u8 + 1).expect("tags have no gaps")
+    }
+
+    pub fn for_each(&mut self, mut visit: impl FnMut(&mut dyn AnyTable)) {
+        (0..TABLES).for_each(|nth| visit(self.nth(nth)));
+    }
+
+    pub fn sum(&mut self, figure: impl Fn(&dyn AnyTable) -> usize) -> usize {
+        (0..TABLES).map(|nth| figure(self.nth(nth))).sum()
+    }
+}
 
 /// One owner's tables. Only that owner has the group, and it may lend others what the group is read as.
 macro_rules! tables {
@@ -93,9 +119,14 @@ macro_rules! tables {
             pub fn new(backing: &Rc<Backing>) -> Self {
                 Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.$option($($argument)?))?,)+ }
             }
+        }
 
-            pub fn tagged(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-                [$(($tag, &mut self.$name as &mut dyn AnyTable)),+].into_iter()
+        impl Group for $group {
+            fn table(&mut self, tag: u8) -> Option<&mut dyn AnyTable> {
+                match tag {
+                    $($tag => Some(&mut self.$name),)+
+                    _ => None,
+                }
             }
         }
     };
@@ -110,19 +141,20 @@ pub(crate) const TABLES: usize = KernelTables::COUNT
     + TimerTables::COUNT
     + HistoryTables::COUNT;
 
-/// Every owner's tables, in the order of their tags, from 1. They can only be logged, replayed and evicted.
+/// Those that change most often come first.
 macro_rules! all_tables {
-    ($owners:expr) => {{
-        let tagged = ($owners.db.tagged().chain($owners.graph.tables()).chain($owners.timers.tables()))
-            .chain($owners.history.tagged())
-            .chain($owners.vats.tables())
-            .chain($owners.peers.tables())
-            .chain($owners.operator.tables())
-            .chain($owners.clients.tables());
-        let mut all = [const { None }; $crate::state::TABLES];
-        tagged.for_each(|(tag, table)| all[usize::from(tag) - 1] = Some(table));
-        all.map(|table| table.expect("tags have no gaps"))
-    }};
+    ($owners:expr) => {
+        $crate::state::AllTables([
+            $owners.peers.tables(),
+            $owners.graph.tables(),
+            $owners.vats.tables(),
+            $owners.history.tables(),
+            $owners.clients.tables(),
+            $owners.timers.tables(),
+            $owners.operator.tables(),
+            &mut $owners.db,
+        ])
+    };
 }
 pub(crate) use all_tables;
 
@@ -281,4 +313,11 @@ tables! {
     44 anchor: u8 => Anchor, ordered false;
     /// One row, at 0.
     69 growth: u8 => Growth, ordered false;
+}
+
+impl HistoryTables {
+    /// They have no owner until the log has been replayed.
+    pub fn tables(&mut self) -> &mut dyn Group {
+        self
+    }
 }

@@ -21,6 +21,12 @@ impl<K: Key, V: Row> Table<K, V> {
         Reader(self)
     }
 
+    /// Whether no read of it can miss.
+    #[inline]
+    pub fn is_in_memory(&self) -> bool {
+        self.cached_rows == self.rows
+    }
+
     /// Like `get`, for a probe that must tell a cold row from an absent one.
     #[inline]
     pub fn read(&mut self, key: &K) -> Result<Option<&V>, Cold> {

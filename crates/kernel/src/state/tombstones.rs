@@ -11,6 +11,8 @@ use super::{
 };
 
 const GROUP_BITS: u32 = u64::BITS.ilog2();
+const SEARCHED_KEYS: usize = 8;
+const UNSTORED: Tombstone = Tombstone { stored: false, unlogged: true };
 
 #[derive(Default)]
 struct Group {
@@ -34,6 +36,8 @@ pub(super) struct Tombstones<K> {
     /// Each is under the first key that it could hold.
     groups: Cache<K, Group>,
     changed: Vec<Place>,
+    /// Rows that only the log has, and must be told of. They need a group only if one of them may live again first.
+    fleeting: Vec<K>,
 }
 
 /// The key of a row's group, and the row's bit there.
@@ -47,7 +51,7 @@ fn group_of<K: Key>(key: &K) -> (K, u64) {
 
 impl<K: Key> Tombstones<K> {
     pub fn new(hasher: FixedState) -> Self {
-        Self { groups: Cache::new(hasher, GROUP_BITS), changed: Vec::new() }
+        Self { groups: Cache::new(hasher, GROUP_BITS), changed: Vec::new(), fleeting: Vec::new() }
     }
 
     pub fn groups(&self) -> usize {
@@ -65,6 +69,14 @@ impl<K: Key> Tombstones<K> {
 
     #[inline]
     pub fn insert(&mut self, key: &K, tombstone: Tombstone, epoch: u32) {
+        if tombstone.stored {
+            self.add_to_group(key, tombstone, epoch)
+        } else {
+            self.fleeting.push(key.clone())
+        }
+    }
+
+    fn add_to_group(&mut self, key: &K, tombstone: Tombstone, epoch: u32) {
         let (first, bit) = group_of(key);
         let place = self.groups.find(&first).unwrap_or_else(|| self.groups.insert(first, Group::default()));
         let group = self.groups.row_mut(place);
@@ -83,6 +95,14 @@ impl<K: Key> Tombstones<K> {
     /// Forgets a row that is about to live again.
     #[inline]
     pub fn take(&mut self, key: &K) -> Tombstone {
+        if self.fleeting.len() > SEARCHED_KEYS {
+            while let Some(key) = self.fleeting.pop() {
+                self.add_to_group(&key, UNSTORED, 0);
+            }
+        } else if let Some(place) = self.fleeting.iter().position(|other| other == key) {
+            self.fleeting.swap_remove(place);
+            return UNSTORED;
+        }
         if self.groups() == 0 {
             return Tombstone::default();
         }
@@ -97,6 +117,8 @@ impl<K: Key> Tombstones<K> {
 
     /// Shows `visit` each deletion since the last call, and whether a checkpoint may have its row.
     pub fn take_unlogged(&mut self, mut visit: impl FnMut(&K, bool)) {
+        self.fleeting.drain(..).for_each(|key| visit(&key, false));
+        self.fleeting.shrink_to(4096);
         for place in self.changed.drain(..) {
             let (first, group) = self.groups.at_mut(place).expect("a changed group stays");
             group.changed = false;

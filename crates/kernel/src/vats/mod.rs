@@ -34,7 +34,7 @@ use crate::{
     peers::{PairRows, Peers},
     schedule::Stopwatch,
     state::{
-        Backing, Consequence, Decider, ObjectId, PairId, PromiseId, ReplyTo, Report, Tagged, VatId, VatRows,
+        Backing, Consequence, Decider, Group, ObjectId, PairId, PromiseId, ReplyTo, Report, VatId, VatRows,
         VatTables, Work,
     },
     step::{ReadOnly, step},
@@ -88,8 +88,8 @@ impl VatPart {
     }
 
     /// For logging, replaying and evicting rows.
-    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
-        self.db.tagged()
+    pub fn tables(&mut self) -> &mut dyn Group {
+        &mut self.db
     }
 
     #[inline]

@@ -80,8 +80,12 @@ impl VatStep<'_> {
             .map(|(pair, _)| *pair)
     }
 
+    #[inline]
     pub(crate) fn wake_withheld(&mut self) {
-        if self.pair_with_room().is_some() && !self.waits.is_waiting(Source::Withheld) {
+        if !self.vats.withheld.pairs.is_empty()
+            && self.pair_with_room().is_some()
+            && !self.waits.is_waiting(Source::Withheld)
+        {
             self.waits.wake(Source::Withheld);
         }
     }

@@ -126,6 +126,11 @@ impl Waits {
             && self.errands.by_waiter.get(&waiter.into()).is_some_and(|wait| wait.errands > 0)
     }
 
+    #[inline]
+    pub fn has_waiters(&self) -> bool {
+        !self.errands.by_waiter.is_empty()
+    }
+
     /// How often its step has been put off.
     #[inline]
     pub fn tries(&self, waiter: Waiter) -> u32 {

@@ -198,6 +198,11 @@ impl Waits {
         }
     }
 
+    #[inline]
+    pub fn any_for_room(&self) -> bool {
+        !self.for_room.is_empty()
+    }
+
     pub fn for_room(&self) -> impl Iterator<Item = (Source, Reason)> {
         self.for_room.iter().map(|source| (*source, self.blocked[source]))
     }

@@ -1,6 +1,7 @@
 //! The kernel as a whole: who it is, its history and its clocks.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Incarnation, KernelId};
 
@@ -18,8 +19,15 @@ pub(crate) struct Meta {
     pub uptime_ms: u64,
     pub open_promises: u64,
     pub trapped_calls: u64,
-    /// Each table's row count.
-    pub rows: Vec<u64>,
+}
+
+/// It follows [`Meta`] in its row.
+#[derive(Default)]
+pub(crate) struct LoggedCounts {
+    /// Every table's, until format 5.
+    pub all: Vec<u64>,
+    /// From then on, those that the record changes, each behind its table's place.
+    pub changed: SmallVec<[(u8, u64); 16]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -160,10 +160,13 @@ impl Given {
         self.marks.back().copied()
     }
 
-    /// The part of the list from `position` on.
-    pub fn from(&self, position: u64) -> Self {
-        let first = self.marks.partition_point(|(other, _)| *other < position);
-        Self { since: self.since.max(position), marks: self.marks.range(first..).copied().collect() }
+    /// Becomes the part of `all` from `position` on.
+    pub fn copy(&mut self, all: &Self, position: u64) {
+        self.since = all.since.max(position);
+        self.marks.clear();
+        for mark in all.marks.iter().rev().take_while(|(other, _)| *other >= position) {
+            self.marks.push_front(*mark);
+        }
     }
 
     pub fn rules_out(&self, position: u64, nonce: u32) -> bool {
