@@ -4,7 +4,10 @@
 //! change in a small row of their own, and go back into the node's whenever that is written anyway.
 
 use super::Graph;
-use crate::state::{Counts, GraphTables, Holds, Key, Node, Reader, Recount, Row, Slot, Table};
+use crate::{
+    state::{Counts, Found, GraphTables, Holds, Key, Node, Reader, Recount, Row, Slot, Table},
+    vats::Vats,
+};
 
 type Recounts = Table<Slot, Recount>;
 
@@ -15,66 +18,100 @@ pub(super) fn take_back<'a, K: Key + Into<Slot>, N: Node + Row>(
     recounts: &mut Recounts,
     id: K,
 ) -> Option<&'a mut N> {
-    let (counts, apart) = read(nodes, recounts, &id)?;
-    let node = nodes.get_mut(&id)?;
-    if apart.is_some() {
-        recounts.remove(&id.into());
-        node.write_counts(counts);
-    }
+    let found = nodes.find(&id)?;
+    let recount = if are_apart(&found) { remove_recount(recounts, id.into()) } else { None };
+    let node = found.change();
+    recount.inspect(|counts| node.write_counts(*counts));
     Some(node)
 }
 
-/// The node's counts, and if they change apart from its row, the holds that the row has.
+/// Whether its counts change apart from its row.
 #[inline]
-fn read<K: Key + Into<Slot>, N: Node + Row>(
+fn are_apart<K: Key, N: Node + Row>(found: &Found<'_, K, N>) -> bool {
+    let (node, is_changed) = found.with_change();
+    !is_changed && node.is_large()
+}
+
+#[cold]
+fn read_recount(recounts: &mut Recounts, slot: Slot) -> Option<Counts> {
+    recounts.get(&slot).map(|recount| recount.counts)
+}
+
+#[cold]
+fn remove_recount(recounts: &mut Recounts, slot: Slot) -> Option<Counts> {
+    recounts.remove(&slot).map(|recount| recount.counts)
+}
+
+/// The node, with its latest counts.
+#[inline]
+pub(super) fn read<'a, K: Key + Into<Slot>, N: Node + Row>(
+    nodes: &'a mut Table<K, N>,
+    recounts: &mut Recounts,
+    id: K,
+) -> Option<(Found<'a, K, N>, Counts)> {
+    let found = nodes.find(&id)?;
+    let recount = if are_apart(&found) { read_recount(recounts, id.into()) } else { None };
+    let counts = recount.unwrap_or(found.get().written_counts());
+    Some((found, counts))
+}
+
+/// Returns the node, its latest counts, and whether the next record would have had it.
+#[inline]
+pub(super) fn remove<K: Key + Into<Slot>, N: Node + Row>(
     nodes: &mut Table<K, N>,
     recounts: &mut Recounts,
-    id: &K,
-) -> Option<(Counts, Option<u32>)> {
-    let (node, is_changed) = nodes.get_with_change(id)?;
-    let written = node.written_counts();
-    if is_changed || !node.is_large() {
-        return Some((written, None));
-    }
-    let counts = recounts.get(&id.clone().into()).map_or(written, |recount| recount.counts);
-    Some((counts, Some(written.holds.all)))
+    id: K,
+) -> (N, Counts, bool) {
+    let found = nodes.find(&id).expect("only what exists is removed");
+    let recount = if are_apart(&found) { remove_recount(recounts, id.into()) } else { None };
+    let (node, is_changed) = found.with_change();
+    let counts = recount.unwrap_or(node.written_counts());
+    (found.remove(), counts, is_changed)
 }
 
 #[inline]
-fn write<K: Key + Into<Slot>, N: Node + Row>(
+fn write<K: Key + Into<Slot> + Copy, N: Node + Row>(
     nodes: &mut Table<K, N>,
     recounts: &mut Recounts,
     id: K,
     change: impl FnOnce(&mut Counts),
 ) -> Counts {
-    let (mut counts, apart) = read(nodes, recounts, &id).expect("what is held exists");
-    change(&mut counts);
-    match apart {
-        Some(replaced_holds) => _ = recounts.put(id.into(), Recount { counts, replaced_holds }),
-        None => nodes.get_mut(&id).expect("it was just read").write_counts(counts),
+    let found = nodes.find(&id).expect("what is held exists");
+    let mut counts = found.get().written_counts();
+    if are_apart(&found) {
+        let replaced_holds = counts.holds.all;
+        counts = read_recount(recounts, id.into()).unwrap_or(counts);
+        change(&mut counts);
+        recounts.put(id.into(), Recount { counts, replaced_holds });
+    } else {
+        change(&mut counts);
+        found.change().write_counts(counts);
     }
     counts
 }
 
 impl Graph {
     #[inline]
-    fn find_counts(&mut self, slot: Slot) -> Option<(Counts, Option<u32>)> {
+    pub fn counts(&mut self, slot: Slot) -> Option<Counts> {
         let GraphTables { objects, promises, counts, .. } = &mut self.db;
         match slot {
-            Slot::Object(id) => read(objects, counts, &id),
-            Slot::Promise(id) => read(promises, counts, &id),
+            Slot::Object(id) => Some(read(objects, counts, id)?.1),
+            Slot::Promise(id) => Some(read(promises, counts, id)?.1),
         }
     }
 
+    /// Its counts, and whether it may hold anything that is on a garbage cycle. `None` if it is gone, or must stay anyway.
     #[inline]
-    pub fn counts(&mut self, slot: Slot) -> Option<Counts> {
-        self.find_counts(slot).map(|(counts, _)| counts)
-    }
-
-    /// The node is about to be removed.
-    pub(super) fn forget_recount(&mut self, slot: Slot) {
-        if let Some((_, Some(_))) = self.find_counts(slot) {
-            self.db.counts.remove(&slot);
+    pub fn weigh(&mut self, slot: Slot, vats: &Vats) -> Option<(Counts, bool)> {
+        let GraphTables { objects, promises, counts, .. } = &mut self.db;
+        match slot {
+            Slot::Object(id) => {
+                read(objects, counts, id).map(|(it, counts)| (counts, it.get().has_edges(vats)))
+            }
+            Slot::Promise(id) => {
+                let (found, counts) = read(promises, counts, id)?;
+                (!found.get().stays()).then(|| (counts, !found.get().slots().is_empty()))
+            }
         }
     }
 

@@ -23,6 +23,11 @@ const KEPT_CAPACITY: usize = 64;
 pub(super) struct Keepers(Lookup<Slot, Slot>);
 
 impl Keepers {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn hold(&mut self, slot: Slot, holder: Slot) {
         self.0.insert(slot, holder);
     }

@@ -18,8 +18,8 @@ use barrier::Barrier;
 use vatkeep_abi::Rejection;
 
 use crate::state::{
-    Backing, Counts, Decider, GraphTables, Group, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
-    PromiseState, Reader, Report, Slot, promise_in,
+    Backing, Counts, Decider, GraphTables, Group, Holds, Node, Object, ObjectId, Outcome, Pending, Promise,
+    PromiseId, PromiseState, Reader, Report, Slot, promise_in,
 };
 
 pub(crate) use barrier::Watch;
@@ -187,10 +187,13 @@ impl Graph {
         counts::take_back(&mut self.db.promises, &mut self.db.counts, id)
     }
 
-    /// Returns its former decider, or `None` if it has settled.
-    pub fn replace_decider(&mut self, id: PromiseId, decider: Decider) -> Option<Decider> {
+    /// Returns its former decider and how many calls are queued on it, or `None` if it has settled.
+    #[inline]
+    pub fn replace_decider(&mut self, id: PromiseId, decider: Decider) -> Option<(Decider, u32)> {
+        let pending = self.pending_mut(id)?;
+        let before = (std::mem::replace(&mut pending.decider, decider), pending.queued_calls);
         self.wait_barrier.touch(id.into());
-        Some(std::mem::replace(&mut self.pending_mut(id)?.decider, decider))
+        Some(before)
     }
 
     /// Its call has been given this place in a stream.
@@ -203,20 +206,32 @@ impl Graph {
         }
     }
 
-    /// Returns what it was, or `None` if it had settled already.
-    pub fn settle(&mut self, id: PromiseId, outcome: Arc<Outcome>) -> Option<Pending> {
-        self.pending(id)?;
+    /// Returns what it was and its holds, or `None` if it had settled already.
+    #[inline]
+    pub fn settle(&mut self, id: PromiseId, outcome: Arc<Outcome>) -> Option<(Pending, Holds)> {
+        let promise = self.unsettled_mut(id)?;
+        let holds = promise.written_counts().holds;
+        let PromiseState::Pending(pending) =
+            std::mem::replace(&mut promise.state, PromiseState::Settled(outcome))
+        else {
+            unreachable!("it was pending")
+        };
         self.wait_barrier.touch(id.into());
-        match std::mem::replace(&mut self.promise_mut(id)?.state, PromiseState::Settled(outcome)) {
-            PromiseState::Pending(pending) => Some(pending),
-            PromiseState::Settled(_) => unreachable!("it was pending"),
-        }
+        Some((pending, holds))
+    }
+
+    /// Such a row is small, so it has its own counts.
+    fn unsettled_mut(&mut self, id: PromiseId) -> Option<&mut Promise> {
+        let found =
+            self.db.promises.find(&id).filter(|it| matches!(it.get().state, PromiseState::Pending(_)))?;
+        self.barrier.touch(id.into());
+        Some(found.change())
     }
 
     /// For its listeners and its queue. A new decider goes through [`Self::replace_decider`].
+    #[inline]
     pub fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
-        self.pending(id)?;
-        match &mut self.promise_mut(id)?.state {
+        match &mut self.unsettled_mut(id)?.state {
             PromiseState::Pending(pending) => Some(pending),
             PromiseState::Settled(_) => None,
         }
@@ -232,28 +247,30 @@ impl Graph {
 
     /// Nothing may hold it.
     pub fn remove_object(&mut self, id: ObjectId) -> Object {
-        self.before_removal(id.into());
-        self.db.objects.remove(&id).expect("only what exists is removed")
+        let (object, counts, _) = counts::remove(&mut self.db.objects, &mut self.db.counts, id);
+        self.note_removal(id.into(), counts);
+        object
     }
 
-    /// Its outcome, if the next record is to have that.
-    pub fn unlogged_outcome(&mut self, id: PromiseId) -> Option<&Outcome> {
-        match self.db.promises.get_with_change(&id)? {
-            (Promise { state: PromiseState::Settled(outcome), .. }, true) => Some(outcome),
-            _ => None,
-        }
+    /// Whether the next record is to have it.
+    pub fn is_unlogged(&mut self, id: PromiseId) -> bool {
+        self.db.promises.find(&id).is_some_and(|found| found.with_change().1)
     }
 
-    /// Nothing may hold it.
-    pub fn remove_promise(&mut self, id: PromiseId) -> Promise {
-        self.before_removal(id.into());
-        self.db.promises.remove(&id).expect("only what exists is removed")
+    /// Nothing may hold it. Also returns whether the next record would have had it.
+    #[inline]
+    pub fn remove_promise(&mut self, id: PromiseId) -> (Promise, bool) {
+        let (promise, counts, was_changed) = counts::remove(&mut self.db.promises, &mut self.db.counts, id);
+        self.note_removal(id.into(), counts);
+        (promise, was_changed)
     }
 
-    fn before_removal(&mut self, slot: Slot) {
+    #[inline]
+    fn note_removal(&mut self, slot: Slot, counts: Counts) {
         self.barrier.touch(slot);
-        self.acquit(slot);
-        self.forget_recount(slot);
+        if counts.holds.suspect {
+            self.unlist_suspect(slot);
+        }
     }
 }
 
@@ -261,8 +278,9 @@ impl Graph {
 impl Graph {
     pub fn hold(&mut self, slot: impl Into<Slot>, by: By) {
         let slot = slot.into();
-        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, .. }| {
+        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, exports, .. }| {
             holds.all = holds.all.strict_add(1);
+            *exports += u32::from(by == By::Export);
             holds.rooted += u32::from(by == By::Root);
         });
         match by {
@@ -274,11 +292,12 @@ impl Graph {
 
     pub fn release(&mut self, slot: impl Into<Slot>, by: By) {
         let slot = slot.into();
-        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, .. }| {
+        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, exports, .. }| {
             holds.all = holds.all.strict_sub(1);
+            *exports = exports.strict_sub(u32::from(by == By::Export));
             holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
         });
-        if holds.rooted == 0 {
+        if holds.rooted == 0 && self.released.last() != Some(&slot) {
             self.released.push(slot);
         }
         if let By::Node(holder) = by {
@@ -304,10 +323,11 @@ impl Graph {
     }
 
     /// It passes over those that are known to be alive.
+    #[inline]
     pub fn next_released(&mut self) -> Option<Slot> {
         loop {
             let slot = self.released.pop()?;
-            if !self.is_kept(slot) {
+            if self.keepers.is_empty() || !self.is_kept(slot) {
                 return Some(slot);
             }
         }

@@ -26,8 +26,11 @@ impl SettledRuns {
     }
 
     /// A crank that runs aside draws its promises' IDs long before it makes them.
+    #[inline]
     pub fn open(&mut self, id: PromiseId) {
-        if let Some((_, end)) = self.0.range_mut(..=id.0).next_back() {
+        if !self.0.is_empty()
+            && let Some((_, end)) = self.0.range_mut(..=id.0).next_back()
+        {
             *end = id.0.min(*end);
         }
     }

@@ -86,9 +86,13 @@ impl Graph {
     pub fn acquit(&mut self, slot: Slot) {
         if self.holds(slot).is_some_and(|holds| holds.suspect) {
             self.flag_suspect(slot, false);
-            self.db.suspects.remove(&slot);
-            self.new_suspects.listed.remove(&slot);
+            self.unlist_suspect(slot);
         }
+    }
+
+    pub(super) fn unlist_suspect(&mut self, slot: Slot) {
+        self.db.suspects.remove(&slot);
+        self.new_suspects.listed.remove(&slot);
     }
 
     fn flag_suspect(&mut self, slot: Slot, is_suspect: bool) {

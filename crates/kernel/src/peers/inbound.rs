@@ -262,12 +262,16 @@ impl PairStep<'_> {
         }
     }
 
+    fn promise_of(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
+        match question {
+            Question::Result(number) => Some(PromiseId(number)),
+            Question::Passed(number) => self.db.passed.get(&(pair, number)).copied(),
+        }
+    }
+
     /// The pending promise that the pair owes us as `question`.
     pub(super) fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
-        let id = match question {
-            Question::Result(number) => PromiseId(number),
-            Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
-        };
+        let id = self.promise_of(pair, question)?;
         matches!(*self.graph.decider(id)?, Decider::Peer { pair: owner, question: owed, .. } if (owner, owed) == (pair, question))
             .then_some(id)
     }
@@ -374,7 +378,7 @@ impl PairStep<'_> {
         outcome: &Result<Payload<'_>, Rejection>,
         keep: bool,
     ) {
-        let id = self.asked(pair, question).expect("the entry was checked");
+        let id = self.promise_of(pair, question).expect("the entry was checked");
         let outcome = Arc::new(match outcome {
             Ok(payload) => Ok(self.message(pair, payload)),
             Err(error) => Err(self.doubt_answer(id, error.clone())),

@@ -58,7 +58,7 @@ impl PairStep<'_> {
     pub(crate) fn add_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
         let id = ObjectId(name.number);
         self.list_export(pair, name, row);
-        self.graph.change_counts(id.into(), |counts| counts.exports += 1);
+
         self.graph.hold(id, By::Export);
     }
 
@@ -77,7 +77,7 @@ impl PairStep<'_> {
         let id = ObjectId(name.number);
         self.db.exports.remove(&(pair, id));
         self.count_export(pair, name, false);
-        self.graph.change_counts(id.into(), |counts| counts.exports -= 1);
+
         self.graph.release(id, By::Export);
     }
 

@@ -17,7 +17,7 @@ pub(crate) use lanes::{Demand, TURN_NS};
 pub(crate) use outlook::Outlook;
 pub(crate) use pacing::Pacers;
 
-use self::outlook::Found;
+use self::outlook::Sighted;
 use crate::{
     Kernel, Lookup,
     admin::TimeSpent,
@@ -134,7 +134,7 @@ impl<'a> ScheduleStep<'a> {
         Self { scheduler, waits, clock, vats, peers, clients }
     }
 
-    pub fn wake(&mut self, Found { due, has_timers, has_sweeping }: Found) {
+    pub fn wake(&mut self, Sighted { due, has_timers, has_sweeping }: Sighted) {
         self.waits.unblock_due(self.clock.now.steady_us);
         if !has_timers {
             self.scheduler.pacers.timers.reset();

@@ -24,7 +24,7 @@ pub(crate) struct Outlook<'a> {
 }
 
 /// The work that is found by looking, rather than announced.
-pub(crate) struct Found {
+pub(crate) struct Sighted {
     pub(super) due: [(Source, bool); 5],
     pub(super) has_timers: bool,
     pub(super) has_sweeping: bool,
@@ -64,7 +64,7 @@ impl<'a> Outlook<'a> {
         }
     }
 
-    pub fn look(&self) -> Found {
+    pub fn look(&self) -> Sighted {
         let is_due = |at_us: Option<u64>| at_us.is_some_and(|at_us| at_us <= self.clock.now.steady_us);
         let (has_timers, may_sweep) = (is_due(self.next_timer_us()), is_due(self.sweeping_at()));
         let due = [
@@ -74,7 +74,7 @@ impl<'a> Outlook<'a> {
             (Source::Jobs, may_sweep && self.may_advance_job()),
             (Source::Cycles, is_due(self.next_trace_us())),
         ];
-        Found { due, has_timers, has_sweeping: self.graph.deferred_count() > 0 || self.has_jobs }
+        Sighted { due, has_timers, has_sweeping: self.graph.deferred_count() > 0 || self.has_jobs }
     }
 
     /// When a kernel that is running, and is not stalled, next has work.

@@ -7,6 +7,7 @@ mod budget;
 mod cache;
 mod chunk;
 mod footprints;
+mod found;
 mod ids;
 mod key;
 mod misses;
@@ -30,6 +31,7 @@ use crate::admin::Action;
 
 pub(crate) use chunk::Chunk;
 pub(crate) use footprints::{Footprints, Print};
+pub(crate) use found::Found;
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
 pub(crate) use misses::Misses;

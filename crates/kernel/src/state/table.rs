@@ -244,14 +244,6 @@ impl<K: Key, V: Row> Table<K, V> {
         Some(&self.cache.row(place).value)
     }
 
-    /// The row, and whether the next record will have it.
-    #[inline]
-    pub fn get_with_change(&mut self, key: &K) -> Option<(&V, bool)> {
-        let place = self.locate(key)?;
-        let row = self.cache.row(place);
-        Some((&row.value, row.changed))
-    }
-
     /// The row will be logged whether or not the caller changes it.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
@@ -259,7 +251,7 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     #[inline]
-    fn change(&mut self, place: Place) -> &mut V {
+    pub(super) fn change(&mut self, place: Place) -> &mut V {
         if !self.cache.row(place).changed || self.frozen.is_some() {
             self.begin_change(place);
         }
@@ -363,7 +355,7 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     #[inline]
-    fn remove_at(&mut self, place: Place, key: &K) -> V {
+    pub(super) fn remove_at(&mut self, place: Place, key: &K) -> V {
         let (row, epoch) = (self.cache.row(place), self.backing.epoch.get());
         save_frozen(&mut self.frozen, key, Some(row));
         // A row that has come and gone since leaves nothing to hide from the reader.

@@ -104,30 +104,25 @@ impl VatStep<'_> {
     }
 
     fn examine(&mut self, slot: Slot) {
-        let has_edges = match slot {
-            Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.has_edges(self.vats)),
-            Slot::Promise(id) => (self.graph.promises().get(&id))
-                .filter(|promise| !promise.stays())
-                .map(|promise| !promise.slots().is_empty()),
+        let Some((Counts { holds, watched: is_watched, .. }, has_edges)) = self.graph.weigh(slot, self.vats)
+        else {
+            return;
         };
-        let Some(has_edges) = has_edges else { return };
-        let Counts { holds, watched: is_watched, .. } = self.graph.counts(slot).expect("it was just read");
         if holds.all > 0 {
             if holds.rooted == 0 && has_edges && !self.graph.holds_only_rooted(slot) {
                 self.graph.suspect(slot, self.clock.uptime_ms());
             }
             return;
         }
-        if !self.prefetch(|step| step.need_to_dismantle(slot)) {
+        let is_warm = matches!(slot, Slot::Promise(id) if self.graph.holds_only_warm(id.0));
+        if !is_warm && !self.prefetch(|step| step.need_to_dismantle(slot)) {
             return self.graph.defer(slot);
         }
         match slot {
             Slot::Object(id) => self.collect_object(id, is_watched),
             // Its stored body moves, so it waits for a step with room.
             Slot::Promise(id)
-                if self.graph.lends_to_keys(id)
-                    && self.is_step_full()
-                    && self.graph.unlogged_outcome(id).is_none() =>
+                if self.graph.lends_to_keys(id) && self.is_step_full() && !self.graph.is_unlogged(id) =>
             {
                 self.graph.defer(slot)
             }
@@ -136,13 +131,12 @@ impl VatStep<'_> {
     }
 
     fn collect_promise(&mut self, id: PromiseId) {
-        if let Some(outcome) = self.graph.unlogged_outcome(id) {
-            self.log.uncount_written(outcome_bytes(outcome));
-        }
         self.graph.leave_body_to_keys(id, self.log);
-        let promise = self.graph.remove_promise(id);
+        let (promise, was_unlogged) = self.graph.remove_promise(id);
         if let PromiseState::Settled(outcome) = &promise.state {
-            self.log.room.note_rows(0, outcome_bytes(outcome));
+            let bytes = outcome_bytes(outcome);
+            self.log.uncount_written(if was_unlogged { bytes } else { 0 });
+            self.log.room.note_rows(0, bytes);
         }
         self.graph.release_all(promise.slots(), By::Node(id.into()));
         if let Some(relay) = promise.relay {

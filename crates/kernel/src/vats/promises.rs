@@ -86,11 +86,9 @@ impl VatStep<'_> {
 
     /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.
     pub(crate) fn set_decider(&mut self, id: PromiseId, decider: Decider) {
-        let Some(pending) = self.graph.pending(id) else { return };
-        let forwards =
-            pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
-        let old = self.graph.replace_decider(id, decider).expect("it is pending");
-        if forwards {
+        let forwards = matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
+        let Some((old, queued_calls)) = self.graph.replace_decider(id, decider) else { return };
+        if forwards && queued_calls > 0 {
             self.agenda.consequences.push_back(Consequence::Forward(id));
         }
         self.dismiss(id, old);
@@ -146,8 +144,10 @@ impl VatStep<'_> {
 
     /// The promise must be pending.
     pub(crate) fn listen(&mut self, id: PromiseId, listener: Listener) {
-        self.want_outcome(id);
         let pending = self.graph.pending_mut(id).expect("only pending promises have listeners");
+        if let Decider::Dormant(_) = pending.decider {
+            self.agenda.consequences.push_back(Consequence::Rouse(id));
+        }
         if pending.listener.is_none() {
             pending.listener = Some(listener);
         } else {
@@ -216,12 +216,9 @@ impl VatStep<'_> {
 
     /// If the step has no room to move the calls that are queued on it, it settles in a later one.
     pub(crate) fn settle(&mut self, id: PromiseId, outcome: Arc<Outcome>) {
-        let is_full = self.is_step_full();
-        match self.graph.pending(id) {
+        match self.is_step_full().then(|| self.graph.pending(id)).flatten() {
             // If its own call is still queued, only its having settled keeps that from running.
-            Some(Pending { queued_calls: 1.., decider, .. })
-                if is_full && !matches!(decider, Decider::Behind(_)) =>
-            {
+            Some(Pending { queued_calls: 1.., decider, .. }) if !matches!(decider, Decider::Behind(_)) => {
                 self.put_off(Consequence::Settle(id, outcome))
             }
             _ => self.settle_now(id, outcome),
@@ -229,7 +226,7 @@ impl VatStep<'_> {
     }
 
     pub(crate) fn settle_now(&mut self, id: PromiseId, outcome: Arc<Outcome>) {
-        let Some(pending) = self.graph.settle(id, outcome.clone()) else { return };
+        let Some((pending, holds)) = self.graph.settle(id, outcome.clone()) else { return };
         self.graph.open_promises -= 1;
         if let Ok(value) = &*outcome {
             self.graph.hold_all(&value.slots, By::Node(id.into()));
@@ -239,12 +236,16 @@ impl VatStep<'_> {
             Some(owner) => (owner, self.graph.value(owner).expect("only a settled promise lends").1.clone()),
             None => (id, outcome),
         };
-        self.graph.examine_soon(id.into());
+        if holds.rooted == 0 {
+            self.graph.examine_soon(id.into());
+        }
         self.dismiss(id, pending.decider);
         if pending.waiter {
             self.graph.acquit_waiter(id);
         }
-        self.forward_queue(id, 0..pending.queued_calls, usize::MAX);
+        if pending.queued_calls > 0 {
+            self.forward_queue(id, 0..pending.queued_calls, usize::MAX);
+        }
 
         let has_more = match pending.listener {
             Some(listener) if self.is_step_full() => {
@@ -252,7 +253,7 @@ impl VatStep<'_> {
                 true
             }
             first => {
-                first.inspect(|listener| self.notify(*listener, owner, &outcome));
+                first.inspect(|listener| self.notify(*listener, (id, owner), &outcome));
                 pending.more_listeners > 0 && (self.is_step_full() || self.notify_more(id))
             }
         };
@@ -292,15 +293,15 @@ impl VatStep<'_> {
                 return true;
             }
             self.db.listeners.remove(key);
-            self.notify(key.1, owner, &outcome);
+            self.notify(key.1, (id, owner), &outcome);
         }
         keys.len() == self.limits.slice_rows
     }
 
-    fn notify(&mut self, listener: Listener, owner: PromiseId, outcome: &Arc<Outcome>) {
+    fn notify(&mut self, listener: Listener, (id, owner): (PromiseId, PromiseId), outcome: &Arc<Outcome>) {
         let resolve = |pair, question| ToPairs::Resolve { pair, question, owner, outcome: outcome.clone() };
         match listener {
-            Listener::Call(call) => self.poke_call(call, outcome.is_err()),
+            Listener::Call(call) => self.poke_call(call, id, outcome.is_err()),
             Listener::Follower(follower) => self.agenda.consequences.push_back(Consequence::Follow(follower)),
             Listener::Embargo(held_back) => {
                 if let Some(&Decider::Embargo(object)) = self.graph.decider(held_back) {

@@ -3,7 +3,7 @@
 //! A waiting call's row is not rewritten as its promises settle, and a join wakes its vat once.
 
 use smol_str::SmolStr;
-use vatkeep_abi::Until;
+use vatkeep_abi::{Deadline, Until};
 
 use super::VatStep;
 use crate::{
@@ -84,7 +84,7 @@ impl VatStep<'_> {
             return self.enqueue(vat, Task::Resume(id));
         }
         for promise in &call.promises {
-            if self.graph.pending(*promise).is_some() {
+            if settled == 0 || self.graph.pending(*promise).is_some() {
                 self.listen(*promise, Listener::Call(id));
             }
         }
@@ -100,36 +100,40 @@ impl VatStep<'_> {
     }
 
     /// One of the promises that the call waits for has settled.
-    pub(crate) fn poke_call(&mut self, id: CallId, rejected: bool) {
-        let Some(call) = self.db.suspended.get(&id) else { return };
-        let is_settled = |id: &&PromiseId| self.graph.verdict(**id).is_some();
-        let all_settled = || self.runner.joins.have_all_settled(id, &call.promises, is_settled);
-        let ready = match call.until {
-            Until::First => true,
-            Until::AllOrRejection => rejected || all_settled(),
-            Until::All => all_settled(),
+    pub(crate) fn poke_call(&mut self, id: CallId, settled: PromiseId, rejected: bool) {
+        let Some(found) = self.db.suspended.find(&id).filter(|it| it.get().stage == Stage::Waiting) else {
+            return;
         };
-        if ready {
+        let call = found.get();
+        let is_settled = |id: &&PromiseId| **id == settled || self.graph.verdict(**id).is_some();
+        let ends_early = matches!((call.until, rejected), (Until::First, _) | (Until::AllOrRejection, true));
+        if ends_early {
             self.wake_call(id, false);
+        } else if self.runner.joins.have_all_settled(id, &call.promises, is_settled) {
+            let call = found.change();
+            call.stage = Stage::Woken { timed_out: false };
+            let Suspended { vat, deadline, .. } = *call;
+            self.stop_waiting(id, &[], deadline);
+            self.enqueue(vat, Task::Resume(id));
         }
     }
 
     pub(crate) fn wake_call(&mut self, id: CallId, timed_out: bool) {
         if let Some(call) = self.db.suspended.get_mut(&id).filter(|call| call.stage == Stage::Waiting) {
             call.stage = Stage::Woken { timed_out };
-            let vat = call.vat;
-            self.stop_waiting(id);
+            let (vat, promises, deadline) = (call.vat, call.promises.clone(), call.deadline);
+            self.stop_waiting(id, &promises, deadline);
             self.enqueue(vat, Task::Resume(id));
         }
     }
 
-    fn stop_waiting(&mut self, id: CallId) {
-        let call = self.db.suspended.get(&id).expect("the caller found it");
-        let (promises, deadline) = (call.promises.clone(), call.deadline);
-        self.runner.joins.0.remove(&id);
-        for promise in promises {
-            self.unlisten(promise, Listener::Call(id));
+    /// `promises` are those that may still be pending.
+    #[inline]
+    fn stop_waiting(&mut self, id: CallId, promises: &[PromiseId], deadline: Option<Deadline>) {
+        if !self.runner.joins.0.is_empty() {
+            self.runner.joins.0.remove(&id);
         }
+        promises.iter().for_each(|promise| self.unlisten(*promise, Listener::Call(id)));
         if let Some(deadline) = deadline {
             self.timers.cancel_deadline(deadline, id.0);
         }
@@ -137,12 +141,13 @@ impl VatStep<'_> {
 
     /// Takes a call out, whatever its stage, and lets go of what it holds.
     pub(crate) fn take_suspended(&mut self, id: CallId) -> Option<Suspended> {
-        match self.db.suspended.get(&id)?.stage {
-            Stage::Waiting => self.stop_waiting(id),
+        let call = self.db.suspended.remove(&id)?;
+        match call.stage {
+            Stage::Waiting => self.stop_waiting(id, &call.promises, call.deadline),
             Stage::Woken { .. } => {}
             Stage::Trapped { .. } => self.vats.trapped_calls -= 1,
         }
-        let call = self.db.suspended.remove(&id)?;
+
         self.graph.release_all(&call.state.slots, By::Root);
         call.promises.iter().for_each(|promise| self.graph.release(*promise, By::Root));
         Some(call)

@@ -17,8 +17,8 @@ use crate::{
     graph::{Graph, Way, undeliverable},
     policy::{Class, Cost, Queue},
     state::{
-        AlarmKind, Call, Cold, Granted, Kind, Load, MapKey, Message, Object, ObjectId, Outcome, PromiseId,
-        ReplyTo, Report, Scope, Slot, Tail, key_slot,
+        AlarmKind, Call, Cold, Decider, Granted, Kind, Load, MapKey, Message, Object, ObjectId, Outcome,
+        PromiseId, PromiseState, ReplyTo, Report, Scope, Slot, Tail, key_slot,
     },
     vats::{VatStep, address, grants::grant_key},
 };
@@ -600,9 +600,10 @@ impl Host for Crank<'_, '_> {
                 None
             });
         }
-        self.step.graph.promises().read(&id)?;
-        if self.step.graph.pending(id).is_some() {
-            let is_noted = self.draft.is_aside || self.step.graph.is_dormant(id);
+        if let Some(PromiseState::Pending(pending)) =
+            self.step.graph.promises().read(&id)?.map(|it| &it.state)
+        {
+            let is_noted = self.draft.is_aside || matches!(pending.decider, Decider::Dormant(_));
             self.draft.seen_pending.extend(is_noted.then_some(id));
             return Ok(None);
         }

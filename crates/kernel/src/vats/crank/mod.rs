@@ -349,7 +349,8 @@ impl VatStep<'_> {
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
                 bulk.inspect(|bulk| self.log.room.note_rows(bulk.added_bytes, bulk.freed_bytes));
-                self.apply(&mut draft, code, ending, reply, cause.sent_method());
+                let method = if let ReplyTo::OneWay { .. } = reply { cause.sent_method() } else { "" };
+                self.apply(&mut draft, code, ending, reply, method);
                 if surcharge > 0 {
                     self.add_surcharges(&draft, surcharge);
                 }
