@@ -5,21 +5,16 @@
 
 use std::{
     future::poll_fn,
-    pin::Pin,
+    io,
     sync::Arc,
     task::{Poll, Wake, Waker},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use tokio::{
-    runtime::Runtime,
-    sync::oneshot,
-    task::JoinHandle,
-    time::{Sleep, sleep},
-};
+use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle, time::sleep};
 
-use crate::mailbox::Mailbox;
+use crate::{mailbox::Mailbox, timer::Timer};
 
 /// How long a stopping kernel's last replies have to be written.
 const LAST_REPLIES: Duration = Duration::from_millis(10);
@@ -29,7 +24,7 @@ const LEAST_CORES: usize = 3;
 pub(crate) struct Home {
     runtime: Arc<Runtime>,
     gateway: JoinHandle<()>,
-    timer: Pin<Box<Sleep>>,
+    timer: Timer,
     has_cores: bool,
     /// The other thread ends when this is dropped.
     apart: Option<oneshot::Sender<()>>,
@@ -44,17 +39,17 @@ impl Wake for Unpark {
 }
 
 impl Home {
-    pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> Self {
-        Self {
+    pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> io::Result<Self> {
+        Ok(Self {
             gateway: runtime.spawn(gateway),
             timer: {
                 let _context = runtime.enter();
-                Box::pin(sleep(Duration::ZERO))
+                Timer::new()?
             },
             runtime: Arc::new(runtime),
             has_cores: thread::available_parallelism().is_ok_and(|cores| cores.get() >= LEAST_CORES),
             apart: None,
-        }
+        })
     }
 
     /// Returns whether another thread now drives it.
@@ -99,17 +94,10 @@ impl Home {
             }
             return;
         }
-        let timer = &mut self.timer;
-        // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
-        if let Some(deadline) = deadline
-            && (timer.is_elapsed() || deadline < timer.deadline().into_std())
-        {
-            timer.as_mut().reset(deadline.max(Instant::now()).into());
-        }
+        deadline.inspect(|deadline| self.timer.ring_by(*deadline));
         let mut has_slept = false;
         self.runtime.block_on(poll_fn(|context| {
-            if mailbox.poll(context.waker()) || deadline.is_some() && timer.as_mut().poll(context).is_ready()
-            {
+            if mailbox.poll(context.waker()) || self.timer.has_rung(context) {
                 return Poll::Ready(());
             }
             has_slept = true;

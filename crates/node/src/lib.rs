@@ -36,6 +36,7 @@ mod running;
 mod shared;
 mod sockets;
 mod stalls;
+mod timer;
 mod tls;
 mod turns;
 
