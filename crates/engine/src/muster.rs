@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use vatkeep_kernel::{Output, Refusal, Reply, Request, RequestId};
+use vatkeep_kernel::{Output, Refusal, Reply, Request, RequestId, StreamId};
 use vatkeep_wire::KernelId;
 
 use crate::Engine;
@@ -23,7 +23,7 @@ const HELD_BYTES: usize = 64 << 20;
 const REQUEST_BYTES: usize = 512;
 
 enum Held {
-    Request(RequestId, Request),
+    Request(StreamId, RequestId, Request),
     Cancel(RequestId),
 }
 
@@ -70,7 +70,7 @@ impl Muster {
         }
     }
 
-    pub fn hold(&mut self, id: RequestId, request: Request) -> Result<(), Refusal> {
+    pub fn hold(&mut self, stream: StreamId, id: RequestId, request: Request) -> Result<(), Refusal> {
         if self.held_bytes > HELD_BYTES {
             return Err(Refusal::Unavailable(
                 "this kernel has just started, and is greeting its peers".into(),
@@ -80,7 +80,7 @@ impl Muster {
             self.held_bytes += args.body.len() + size_of_val(&args.refs[..]);
         }
         self.held_bytes += REQUEST_BYTES;
-        self.held.push(Held::Request(id, request));
+        self.held.push(Held::Request(stream, id, request));
         self.open.insert(id);
         Ok(())
     }
@@ -110,8 +110,12 @@ impl Muster {
 impl Engine {
     /// Every request gets one [`crate::Action::Reply`], unless it is cancelled or the engine is dropped.
     pub fn request(&mut self, id: RequestId, request: Request) {
-        let Some(muster) = &mut self.muster else { return self.kernel_mut().request(id, request) };
-        if let Err(refusal) = muster.hold(id, request) {
+        self.request_on(StreamId::default(), id, request);
+    }
+
+    pub fn request_on(&mut self, stream: StreamId, id: RequestId, request: Request) {
+        let Some(muster) = &mut self.muster else { return self.kernel_mut().request_on(stream, id, request) };
+        if let Err(refusal) = muster.hold(stream, id, request) {
             self.gate.hold_output(Output::Reply(id, Reply::Refused(refusal)));
             self.is_ready = true;
         }
@@ -151,7 +155,7 @@ impl Engine {
         self.give_marks();
         for held in muster.held {
             match held {
-                Held::Request(id, request) => self.request(id, request),
+                Held::Request(stream, id, request) => self.request_on(stream, id, request),
                 Held::Cancel(id) => self.cancel_request(id),
             }
         }

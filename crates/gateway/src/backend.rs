@@ -4,7 +4,7 @@ use std::{net::IpAddr, pin::Pin, vec};
 
 use tokio::io::DuplexStream;
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
-use vatkeep_kernel::{Request, RequestId, admin::AdminError};
+use vatkeep_kernel::{Request, RequestId, StreamId, admin::AdminError};
 use vatkeep_wire::Token;
 
 use crate::{Metrics, port::Charge};
@@ -44,6 +44,7 @@ pub enum Input {
 }
 
 pub struct Batch {
+    pub stream: StreamId,
     pub(crate) inputs: Vec<Input>,
     pub(crate) _charge: Charge,
 }

@@ -131,6 +131,8 @@ pub(crate) struct Shared {
     pub places: Places,
     pub scrapes: Scrapes,
     pub throttle: Throttle,
+    /// How many have been opened.
+    pub streams: AtomicU64,
     pub answered: AtomicU64,
     pub refused_busy: AtomicU64,
     pub refusals: Mutex<BTreeMap<&'static str, u64>>,
@@ -154,6 +156,7 @@ impl Port {
             places: Places::new(limits.connections, limits.large_requests),
             scrapes: Scrapes::default(),
             throttle: Throttle::default(),
+            streams: AtomicU64::new(0),
             answered: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),
             refusals: Mutex::default(),

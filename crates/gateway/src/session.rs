@@ -1,11 +1,14 @@
 //! One client's open requests. Dropping a session cancels them all; their calls carry on.
 
-use std::{mem, sync::Arc};
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use foldhash::HashMap;
 use vatkeep_api::{Code, Error};
 use vatkeep_kernel::{
-    Reply, Request, RequestId,
+    Reply, Request, RequestId, StreamId,
     admin::{Answer, Command},
 };
 
@@ -47,6 +50,7 @@ struct Open {
 /// Requests are named by tags, which the client chooses.
 pub(crate) struct Session {
     context: Context,
+    stream: StreamId,
     mailbox: Arc<Mailbox>,
     open: HashMap<u64, Open>,
     staged: Vec<Input>,
@@ -56,7 +60,21 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(context: Context) -> Self {
         let staged_charge = context.shared.untaken_bytes.charge(0);
-        Self { context, mailbox: Arc::default(), open: HashMap::default(), staged: Vec::new(), staged_charge }
+        Self {
+            context,
+            stream: StreamId::default(),
+            mailbox: Arc::default(),
+            open: HashMap::default(),
+            staged: Vec::new(),
+            staged_charge,
+        }
+    }
+
+    /// Its requests take turns with those of other streams.
+    pub fn for_stream(context: Context) -> Self {
+        let mut session = Self::new(context);
+        session.stream = StreamId(session.context.shared.streams.fetch_add(1, Relaxed) + 1);
+        session
     }
 
     pub fn is_open(&self, tag: u64) -> bool {
@@ -93,7 +111,11 @@ impl Session {
     pub fn submit(&mut self) {
         if !self.staged.is_empty() {
             let charge = mem::replace(&mut self.staged_charge, self.context.shared.untaken_bytes.charge(0));
-            self.context.backend.submit(Batch { inputs: mem::take(&mut self.staged), _charge: charge });
+            self.context.backend.submit(Batch {
+                stream: self.stream,
+                inputs: mem::take(&mut self.staged),
+                _charge: charge,
+            });
         }
     }
 

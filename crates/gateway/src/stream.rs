@@ -45,7 +45,7 @@ pub(crate) async fn serve(
     let (mut reader, mut writer) = tokio::io::split(socket);
     let mut input = Input::default();
     let context = &place.context;
-    let session = Session::new(context.clone());
+    let session = Session::for_stream(context.clone());
     let mut stream =
         Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
     let last_word = loop {

@@ -105,6 +105,10 @@ pub enum BootError {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub struct RequestId(pub u64);
 
+/// Requests keep their order within a stream, and streams take turns. Those that came by none share the default.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug, Default)]
+pub struct StreamId(pub u64);
+
 /// Why a connection must close. The outbox and tables are untouched.
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum LinkError {

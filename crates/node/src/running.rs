@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use vatkeep_engine::{Action, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    Reply, Request, RequestId,
+    Reply, Request, RequestId, StreamId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::{Append, Reader};
@@ -95,9 +95,10 @@ impl Running {
         let engine = &mut self.engine;
         match input {
             KernelInput::Clients(batch) => {
+                let stream = batch.stream;
                 for input in batch {
                     match input {
-                        ClientInput::Request(id, request) => self.request(id, request),
+                        ClientInput::Request(id, request) => self.request(stream, id, request),
                         ClientInput::Cancel(id) => self.engine.cancel_request(id),
                     }
                 }
@@ -145,7 +146,7 @@ impl Running {
         }
     }
 
-    fn request(&mut self, id: RequestId, request: Request) {
+    fn request(&mut self, stream: StreamId, id: RequestId, request: Request) {
         if module_of(&request).is_some() {
             let (shared, tenure) = (self.shared.clone(), self.tenure);
             self.shared.side.spawn_blocking(move || {
@@ -153,7 +154,7 @@ impl Running {
                 shared.mailbox.tell(KernelInput::Compiled { tenure, id, request: compiled.map(|_| request) });
             });
         } else {
-            self.engine.request(id, request);
+            self.engine.request_on(stream, id, request);
         }
     }
 

@@ -194,3 +194,30 @@ fn requests_for_unknown_urls_cannot_fill_the_door() {
     assert!(strangers.iter().all(|&id| world.refusal(id) == Some(&Refusal::UnknownUrl)));
     assert!(world.is_fulfilled(0, member));
 }
+
+/// Each call is a stream and a key. Returns their places in the list, in the order of their replies.
+fn order_of_replies(calls: impl IntoIterator<Item = (u64, u64)>) -> Vec<u64> {
+    let World { members: [mut member, _], .. } = World::connected();
+    for (place, (stream, key)) in (0..).zip(calls) {
+        let (target, key) = (member.own_url, Some(key.to_string()));
+        let call = Request::Call { target, method: "echo".into(), args: no_arguments(), key };
+        member.engine.request_on(vatkeep_kernel::StreamId(stream), vatkeep_kernel::RequestId(place), call);
+    }
+    while member.engine.work(1000) {}
+    let number = member.engine.seal().unwrap().number;
+    member.engine.durable(number);
+    let place = |action| if let vatkeep_engine::Action::Reply(id, _) = action { Some(id.0) } else { None };
+    std::iter::from_fn(|| member.engine.next_action()).filter_map(place).collect()
+}
+
+#[test]
+fn a_call_does_not_wait_behind_another_streams_flood_of_the_same_vat() {
+    let order = order_of_replies((0..1000).map(|key| (1, key)).chain([(2, 1000)]));
+    assert_eq!(order, Vec::from_iter([0, 1000].into_iter().chain(1..1000)));
+}
+
+#[test]
+fn a_client_that_repeats_a_call_on_a_new_stream_does_not_overtake_it() {
+    let order = order_of_replies((0..100).map(|key| (1, key)).chain([(2, 99), (2, 100)]));
+    assert_eq!(order, Vec::from_iter(0..102));
+}

@@ -3,8 +3,8 @@
 //! A call that waits here has cost next to nothing, and one that has been admitted holds rows and perhaps money. So a
 //! kernel that is behind finishes what it has begun, and lets this queue take the strain.
 //!
-//! Each vat's requests are a line, and the queue is served in rounds that take one from each line. So a flood of calls to
-//! one vat delays only that vat's callers.
+//! Each stream's requests for each vat are a line, and the queue is served in rounds that take one from each line. So a flood
+//! delays only its own line.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use super::{
     waits::Timing,
 };
 use crate::{
-    Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage,
+    Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage, StreamId,
     limits::{DOOR_BYTES, SHORT_ENTRIES},
     mail::ToVats,
     schedule::Source,
@@ -30,6 +30,8 @@ use crate::{
 const SLOW_US: u64 = 20_000;
 /// A line is short below this share of the door's places.
 const SHORT_LINE_SHARE: u64 = 128;
+/// Lines that have emptied are forgotten once there are this many.
+const KEPT_LINES: usize = 256;
 
 struct Waiting {
     /// The request's own, then those of its repeats.
@@ -59,7 +61,7 @@ pub(super) struct Door {
     /// The round that is being served, or that of the newest request that none may pass.
     floor_round: u64,
     /// The round of each line's newest request.
-    last_rounds: Lookup<Option<VatId>, u64>,
+    last_rounds: Lookup<(Option<VatId>, StreamId), u64>,
     /// Where the newest waiting call with each key is.
     places: Lookup<OutcomeKey, Place>,
     /// The newest revocation, while it waits.
@@ -79,11 +81,11 @@ impl Door {
         self.queue.values().next()
     }
 
-    fn next_place(&mut self, line: Line, now_us: u64) -> Place {
+    fn next_place(&mut self, line: Line, stream: StreamId, now_us: u64) -> Place {
         let end_round = self.queue.keys().next_back().map_or(self.floor_round, |place| place.0);
         let round = match line {
             Line::Of(vat) => {
-                let last = self.last_rounds.entry(vat).or_default();
+                let last = self.last_rounds.entry((vat, stream)).or_default();
                 *last = self.floor_round.max(*last) + 1;
                 *last
             }
@@ -101,6 +103,7 @@ impl Door {
 
     fn pop(&mut self) -> Option<Waiting> {
         let (place, waiting) = self.queue.pop_first()?;
+        let is_new_round = place.0 > self.floor_round;
         self.floor_round = self.floor_round.max(place.0);
         self.revocation.take_if(|newest| *newest == place);
         self.queued_bytes -= size_bytes(&waiting.request);
@@ -109,6 +112,9 @@ impl Door {
         }
         if self.queue.is_empty() {
             self.places.shrink_to(4096);
+        }
+        if is_new_round && self.last_rounds.len() > 2 * self.queue.len() + KEPT_LINES {
+            self.last_rounds.retain(|_, last| *last >= self.floor_round);
         }
         Some(waiting)
     }
@@ -133,7 +139,7 @@ fn is_same_call(one: &Request, other: &Request) -> bool {
 }
 
 impl ClientStep<'_> {
-    pub(super) fn queue_request(&mut self, id: RequestId, request: Request) {
+    pub(super) fn queue_request(&mut self, stream: StreamId, id: RequestId, request: Request) {
         let (door, now_us) = (&mut self.clients.door, self.clock.now.steady_us);
         let most_requests = self.limits.open_requests.max(2 * self.limits.client_queue_entries as usize);
         let is_crowded = self.clients.waiters.queued().max(door.queue.len()) > most_requests;
@@ -150,7 +156,13 @@ impl ClientStep<'_> {
                 original.ids.retain(|id| self.clients.waiters.is_open(*id));
                 original.ids.reserve(original.ids.len());
             }
-            return original.ids.push(id);
+            original.ids.push(id);
+            // A client that has come back on a new stream keeps its order.
+            if let Line::Of(vat) = self.line_for(&request) {
+                let last = self.clients.door.last_rounds.entry((vat, stream)).or_default();
+                *last = place.0.max(*last);
+            }
+            return;
         }
         let may_pass = door.revocation.is_none();
         let is_live = self.knows_url(request.target());
@@ -160,7 +172,7 @@ impl ClientStep<'_> {
                 self.serve(&[id], request, now_us, false);
                 return self.evict_excess();
             }
-            if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(&request)) {
+            if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, &request)) {
                 return self.reply(
                     id,
                     Reply::Refused(Refusal::Busy(Busy::new(
@@ -175,7 +187,7 @@ impl ClientStep<'_> {
         if is_crowded || door.queued_bytes > 2 * DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
-        let own_place = door.next_place(line, now_us);
+        let own_place = door.next_place(line, stream, now_us);
         if matches!(request, Request::Revoke(_)) {
             door.revocation = Some(own_place);
         }
@@ -187,10 +199,11 @@ impl ClientStep<'_> {
     }
 
     /// Whether a call may join a full door, because others have filled it and its own line is short.
-    fn is_bystander(&mut self, request: &Request) -> bool {
+    fn is_bystander(&mut self, stream: StreamId, request: &Request) -> bool {
         let Line::Of(vat) = self.line_for(request) else { return false };
         let (door, limit) = (&self.clients.door, self.limits.client_queue_entries);
-        let ahead = door.last_rounds.get(&vat).map_or(0, |last| last.saturating_sub(door.floor_round));
+        let ahead =
+            door.last_rounds.get(&(vat, stream)).map_or(0, |last| last.saturating_sub(door.floor_round));
         ahead < limit / SHORT_LINE_SHARE && door.len() / 2 < limit && door.queued_bytes < DOOR_BYTES * 3 / 2
     }
 
@@ -238,7 +251,7 @@ impl ClientStep<'_> {
         let door = &self.clients.door;
         let Some(&(round, _)) = door.queue.keys().next() else { return false };
         // They are counted, so their order does not matter.
-        let waiting = door.last_rounds.iter().filter(|(line, last)| **line != Some(vat) && **last >= round);
+        let waiting = door.last_rounds.iter().filter(|(line, last)| line.0 != Some(vat) && **last >= round);
         waiting.count() > 0
             && self.policy().vat_has_room(vat, Load::default(), 2)
             && !self.policy().is_held_up_by_checkpoints()

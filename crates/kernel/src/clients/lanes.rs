@@ -11,16 +11,18 @@ use super::{
     keys::{Pin, places_of},
 };
 use crate::{
-    Refusal, Reply, Request, RequestId,
+    Refusal, Reply, Request, RequestId, StreamId,
     limits::DOOR_BYTES,
     state::{Slot, VatId},
     waits::{Probing, Waiter},
 };
 
+type Fetching = (StreamId, RequestId, Request, Pin);
+
 #[derive(Default)]
 pub(super) struct Lanes {
     /// None is empty.
-    by_line: BTreeMap<Option<Line>, VecDeque<(RequestId, Request, Pin)>>,
+    by_line: BTreeMap<Option<Line>, VecDeque<Fetching>>,
     requests: u64,
     bytes: usize,
 }
@@ -43,35 +45,35 @@ impl ClientStep<'_> {
     }
 
     /// Gives the request to the door, once its rows are at hand.
-    pub(super) fn fetch_and_queue(&mut self, id: RequestId, request: Request) {
+    pub(super) fn fetch_and_queue(&mut self, stream: StreamId, id: RequestId, request: Request) {
         let is_at_hand = self.prefetch(|step| _ = step.need_request(&request));
         let lanes = &self.clients.lanes;
         if is_at_hand && lanes.by_line.is_empty() {
-            return self.queue_request(id, request);
+            return self.queue_request(stream, id, request);
         }
         // Its key has not been read, so it cannot be told that nothing ran.
         if lanes.requests >= self.limits.open_requests as u64 || lanes.bytes > DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
-        self.join_lane(None, id, request);
+        self.join_lane(None, stream, id, request);
     }
 
-    fn join_lane(&mut self, line: Option<Line>, id: RequestId, request: Request) {
+    fn join_lane(&mut self, line: Option<Line>, stream: StreamId, id: RequestId, request: Request) {
         let lanes = &mut self.clients.lanes;
         (lanes.requests, lanes.bytes) = (lanes.requests + 1, lanes.bytes + size_bytes(&request));
         let lane = lanes.by_line.entry(line).or_default();
         let pin = self.clients.pins.pin(&request);
-        lane.push_back((id, request, pin));
+        lane.push_back((stream, id, request, pin));
         if lane.len() == 1 {
             self.advance_lane(line);
         }
     }
 
     fn advance_lane(&mut self, lane: Option<Line>) {
-        while let Some((id, request, pin)) = self.next_in_lane(lane) {
+        while let Some((stream, id, request, pin)) = self.next_in_lane(lane) {
             match lane.is_none().then(|| self.line_for(&request)) {
-                line @ Some(Line::Of(_)) => self.join_lane(line, id, request),
-                _ => self.queue_request(id, request),
+                line @ Some(Line::Of(_)) => self.join_lane(line, stream, id, request),
+                _ => self.queue_request(stream, id, request),
             }
             self.clients.pins.unpin(pin);
         }
@@ -85,9 +87,9 @@ impl ClientStep<'_> {
         }
     }
 
-    fn next_in_lane(&mut self, lane: Option<Line>) -> Option<(RequestId, Request, Pin)> {
+    fn next_in_lane(&mut self, lane: Option<Line>) -> Option<Fetching> {
         let mut queue = self.clients.lanes.by_line.remove(&lane)?;
-        let (_, request, _) = queue.front().expect("no lane is empty");
+        let (_, _, request, _) = queue.front().expect("no lane is empty");
         let mut waits_for_all = false;
         let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |step| {
             let is_for_all = lane.is_none() && step.line_for(request) == Line::All;
@@ -101,7 +103,7 @@ impl ClientStep<'_> {
         if !queue.is_empty() {
             lanes.by_line.insert(lane, queue);
         }
-        next.inspect(|(_, request, _)| {
+        next.inspect(|(_, _, request, _)| {
             (lanes.requests, lanes.bytes) = (lanes.requests - 1, lanes.bytes - size_bytes(request))
         })
     }

@@ -147,11 +147,11 @@ pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
 }
 
 impl ClientStep<'_> {
-    pub fn request(&mut self, id: RequestId, request: Request) {
+    pub fn request(&mut self, stream: crate::StreamId, id: RequestId, request: Request) {
         self.clients.waiters.open(id, &request);
         match self.past.unavailable() {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
-            None => self.fetch_and_queue(id, request),
+            None => self.fetch_and_queue(stream, id, request),
         }
     }
 

@@ -143,9 +143,13 @@ impl Kernel {
 
     /// Every request gets exactly one [`crate::Output::Reply`], unless it is cancelled or the kernel is dropped.
     pub fn request(&mut self, id: RequestId, request: Request) {
+        self.request_on(crate::StreamId::default(), id, request);
+    }
+
+    pub fn request_on(&mut self, stream: crate::StreamId, id: RequestId, request: Request) {
         match request {
             Request::Admin(command) => self.command(id, *command),
-            request => self.with_clients(|clients| clients.request(id, request)),
+            request => self.with_clients(|clients| clients.request(stream, id, request)),
         }
     }
 
