@@ -22,7 +22,7 @@ def settle(escrow, id, payer, payee, account, amount):
         {"ledger": payer, "account": account, "amount": -amount},
         {"ledger": payee, "account": account, "amount": amount},
     ]
-    return Escrow(client, escrow).settle({"id": id, "legs": legs})
+    return Escrow(client, escrow).settle({"id": id, "legs": legs, "reference": "rent"})
 
 
 def load(escrow, payer, payee, accounts, ms):

@@ -59,6 +59,8 @@ def test_typed_methods_move_an_amount_with_every_digit(tmp_path, language):
             assert bank.do("balance", ledger, 1)["balance"] == 2**61 + moved
             page = bank.do("statement", ledger, None)
             assert [(row["id"], row["amount"]) for row in page["rows"]] == [(None, 2**61)] * 2 + [(id, moved)]
+            line = page["rows"][-1]
+            assert (line["reference"], line["payee"]) == ("rent", {"ledger": "bank1", "account": 1})
             assert bank.do("statement", ledger, page["next"])["rows"] == []
 
 

@@ -22,6 +22,8 @@ export interface Settlement {
   /** From `newId`. Save it first: to repeat a settlement under its ID never pays twice. */
   id: string;
   legs: Leg[];
+  /** Text for both parties' statements. */
+  reference?: string;
   timeout_ms?: number;
   when?: Ref;
   note?: Uint8Array;
@@ -45,6 +47,11 @@ export interface Balance {
   incoming: bigint;
 }
 
+export interface Party {
+  ledger: string;
+  account: bigint;
+}
+
 /** One line of a ledger's statement. */
 export interface Entry {
   number: number;
@@ -54,6 +61,9 @@ export interface Entry {
   balance: bigint;
   /** `null` for an opening balance. */
   id: string | null;
+  payer?: Party;
+  payee?: Party;
+  reference?: string;
 }
 
 /** Part of a statement. Pass `next` back as `after` for the rest. */
@@ -116,12 +126,19 @@ export class Ledger {
 
   async statement(after?: string, limit?: number): Promise<Statement> {
     const page = await this.client.read<Statement>(this.ref, "statement", after, limit);
-    return { ...page, rows: page.rows.map((row) => widen(row, "account", "amount", "balance")) };
+    return { ...page, rows: page.rows.map(widenEntry) };
   }
 
   mandate(name: string, terms: MandateTerms): Promise<Ref> {
     return this.client.call(this.ref, "mandate", name, terms);
   }
+}
+
+function widenEntry(row: Entry): Entry {
+  const entry = widen(row, "account", "amount", "balance");
+  entry.payer &&= widen(entry.payer, "account");
+  entry.payee &&= widen(entry.payee, "account");
+  return entry;
 }
 
 function widen<Name extends string, T extends Record<Name, bigint>>(row: T, ...names: Name[]): T {

@@ -15,7 +15,7 @@ function settle(escrow, id, payer, payee, account, amount) {
     { ledger: payer, account, amount: -amount },
     { ledger: payee, account, amount },
   ];
-  return new Escrow(client, escrow).settle({ id, legs });
+  return new Escrow(client, escrow).settle({ id, legs, reference: "rent" });
 }
 
 async function load(escrow, payer, payee, accounts, ms) {

@@ -33,7 +33,9 @@ impl Line {
         amount: i64,
     ) -> Result<Status, Error> {
         let legs = vec![Leg::new(payer, account, -amount), Leg::new(payee, account, amount)];
-        self.escrow().settle(&Settlement { id, legs, ..Settlement::default() }).await
+        self.escrow()
+            .settle(&Settlement { id, legs, reference: Some("rent".into()), ..Settlement::default() })
+            .await
     }
 
     async fn load(&self) -> Result<(u64, u128), Error> {

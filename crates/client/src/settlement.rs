@@ -40,6 +40,9 @@ pub struct Settlement {
     /// From [`new_id`]. Save it first: to repeat a settlement under its ID never pays twice.
     pub id: String,
     pub legs: Vec<Leg>,
+    /// Text for both parties' statements.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -78,6 +81,12 @@ pub struct Balance {
     pub incoming: i64,
 }
 
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Party {
+    pub ledger: String,
+    pub account: u64,
+}
+
 /// One line of a ledger's statement.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[non_exhaustive]
@@ -89,6 +98,9 @@ pub struct Entry {
     pub balance: i64,
     /// `None` for an opening balance.
     pub id: Option<String>,
+    pub payer: Option<Party>,
+    pub payee: Option<Party>,
+    pub reference: Option<String>,
 }
 
 /// Part of a statement. Pass `next` back for the rest.

@@ -40,6 +40,7 @@ class _Settlement(TypedDict):
 class Settlement(_Settlement, total=False):
     """Take `id` from `new_id`, and save it first: to repeat a settlement under its ID never pays twice."""
 
+    reference: str
     timeout_ms: int
     when: Ref
     note: bytes
@@ -66,15 +67,26 @@ class Balance(TypedDict):
     incoming: int
 
 
-class Entry(TypedDict):
-    """One line of a statement. An opening balance has no `id`."""
+class Party(TypedDict):
+    ledger: str
+    account: int
 
+
+class _Entry(TypedDict):
     number: int
     at: int | None
     account: int
     amount: int
     balance: int
     id: str | None
+
+
+class Entry(_Entry, total=False):
+    """One line of a statement. An opening balance has no `id`."""
+
+    payer: Party
+    payee: Party
+    reference: str
 
 
 class Statement(TypedDict):

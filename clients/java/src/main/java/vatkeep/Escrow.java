@@ -17,10 +17,15 @@ public record Escrow(Client client, Ref ref) {
   /** Take its ID from Ids, and save it first: a repeat under that ID never pays twice. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Settlement(
-      String id, List<Leg> legs, @JsonProperty("timeout_ms") Long timeoutMs, Ref when, byte[] note,
-      @JsonProperty("wait_until") String waitUntil) {
+      String id, List<Leg> legs, String reference, @JsonProperty("timeout_ms") Long timeoutMs,
+      Ref when, byte[] note, @JsonProperty("wait_until") String waitUntil) {
     public Settlement(String id, Leg... legs) {
-      this(id, List.of(legs), null, null, null, null);
+      this(id, List.of(legs), null, null, null, null, null);
+    }
+
+    /** Adds text for both parties' statements. */
+    public Settlement withReference(String text) {
+      return new Settlement(id, legs, text, timeoutMs, when, note, waitUntil);
     }
   }
 

@@ -11,7 +11,12 @@ public record Ledger(Client client, Ref ref) {
   public record Balance(long account, long balance, long held, long incoming) {}
 
   /** One line of a statement. An opening balance has no ID. */
-  public record Entry(long number, Long at, long account, long amount, long balance, String id) {}
+  public record Entry(
+      long number, Long at, long account, long amount, long balance, String id,
+      Party payer, Party payee, String reference) {}
+
+  /** An account at a named ledger. */
+  public record Party(String ledger, long account) {}
 
   /** Part of a statement. Pass next back for the rest. */
   public record Statement(List<Entry> rows, String next, boolean more) {}

@@ -97,7 +97,8 @@ final class Driver {
 
   private Reply<Escrow.Status> settle(String id, Ref payer, Ref payee, long account, long amount) {
     return escrow().settle(new Escrow.Settlement(
-        id, new Escrow.Leg(payer, account, -amount), new Escrow.Leg(payee, account, amount)));
+        id, new Escrow.Leg(payer, account, -amount), new Escrow.Leg(payee, account, amount))
+        .withReference("rent"));
   }
 
   private CompletableFuture<List<Long>> load(long count, long longest, long end) {
