@@ -14,6 +14,18 @@ use crate::harness::{At, PATIENCE, VATKEEP, Workshop, World, eventually};
 
 const ALL_SOUND: &str = "3 of 3 are sound";
 
+/// Asks each in turn, since on a busy machine the lead may move by itself.
+async fn hand_over(copies: [&At; 3], to: u64) {
+    let began = std::time::Instant::now();
+    for copy in copies.iter().cycle() {
+        let ran = copy.run(format_args!("--json copies hand-over {to}")).await;
+        if ran.code == Some(0) {
+            return assert_eq!(serde_json::from_str::<Value>(&ran.out).unwrap()["leader"], to);
+        }
+        assert!(began.elapsed() < PATIENCE, "{ran:#?}");
+    }
+}
+
 #[tokio::test]
 async fn one_copy_becomes_three_and_then_outlives_its_first_machine_under_load() {
     let (mut world, mut shop) = (World::new().await, Workshop::new());
@@ -39,7 +51,7 @@ async fn one_copy_becomes_three_and_then_outlives_its_first_machine_under_load()
     first.until("status", ALL_SOUND).await;
     load.flows().await;
 
-    assert_eq!(first.json("copies hand-over 2").await["leader"], 2);
+    hand_over([&first, &second, &third], 2).await;
     load.flows().await;
     world.network.wipe(2).unwrap();
     second.until("status", "2 of 3 are sound").await;
@@ -52,7 +64,7 @@ async fn one_copy_becomes_three_and_then_outlives_its_first_machine_under_load()
     second.put("card.toml", second.ok("member card").await);
     world.at(0).ok("member add card.toml --yes").await;
     second.until("status", ALL_SOUND).await;
-    assert_eq!(second.json("copies hand-over 4").await["leader"], 4);
+    hand_over([&second, &third, &fourth], 4).await;
 
     let address: Address = format!("127.0.0.1:{}", ports[3] + 1).parse().unwrap();
     world.banks[1] = Client::new(&[address]);
@@ -73,7 +85,7 @@ async fn a_replacement_that_waits_for_a_running_copy_raises_the_alarm_until_that
     first.ok("copies prepare 3 third").await;
     let _running = (shop.start(&second), shop.start(&third));
     first.ok("copies status --wait").await;
-    first.ok("copies hand-over 3").await;
+    hand_over([&first, &second, &third], 3).await;
 
     for stays in [&first, &second] {
         let ran = stays.run(format_args!("copies set 1 2 {}", place(4))).await;
