@@ -31,6 +31,8 @@ use crate::{
     tls::Certificate,
 };
 
+/// With too few, replies to many connections would each wait through several syncs.
+const TASKS_PER_LOOK: u32 = 512;
 /// A new leader makes a handshake with every peer at once.
 const FAILOVER_THREADS: usize = 4;
 
@@ -100,7 +102,7 @@ fn raise_file_limit() {
 
 fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Result<EventLoop> {
     let config = dir.config()?;
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().event_interval(TASKS_PER_LOOK).build()?;
     let roster = roster::Live::read(dir, &config)?;
     let (relays, relayed) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
