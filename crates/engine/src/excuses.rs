@@ -19,7 +19,8 @@ impl Engine {
         let is_late_again =
             state.dialled == Some(conn) && std::mem::replace(&mut state.was_late_to_greet, true);
         if [state.live, state.dialled].contains(&Some(conn)) && !is_late_again {
-            self.dialler.retry(self.now_us + self.options.links.tick_ms * 1000, peer, true);
+            self.dialler.retry(self.now_us, peer, true);
+            self.dialler.schedule(peer, Some(self.now_us + self.options.links.tick_ms * 1000));
         }
     }
 

@@ -78,6 +78,18 @@ fn a_peer_that_is_only_late_keeps_its_link_though_no_dial_gets_through() {
 }
 
 #[test]
+fn the_outage_of_a_late_peer_counts_from_when_it_was_excused() {
+    let mut world = World::connected();
+    (world.is_reachable, world.is_delivering) = (false, true);
+    world.call(0);
+    let first_down_ms = (0..1000).find_map(|_| {
+        world.stall_wires(1);
+        world.members[0].engine.links()[0].down_ms
+    });
+    assert_eq!(first_down_ms, Some(0));
+}
+
+#[test]
 fn giving_up_slows_dialling_and_discards_nothing() {
     let mut world = World::new(Options::default());
     let call = world.call(0);
