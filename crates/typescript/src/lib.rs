@@ -5,6 +5,7 @@
 //! `scripts/build-engine` rebuilds the engine.
 
 mod classes;
+mod closures;
 mod constants;
 mod erase;
 mod link;
@@ -27,7 +28,7 @@ use crate::types::Types;
 
 const ENGINE: &[u8] = include_bytes!("../engine.wasm");
 /// The parser recurses, and only the pages that it reaches are ever backed.
-const STACK_BYTES: usize = 1 << 30;
+const STACK_BYTES: usize = 256 << 20;
 
 /// Whether [`build`] is for a file of this name.
 pub fn is_source(path: &Path) -> bool {

@@ -53,6 +53,7 @@ fn module(id: FileId, types: &mut Types<'_, '_>, bundle: &mut Bundle) -> Result<
     let mut uses = Uses { file: id, types, edits: Vec::new(), error: None };
     if id >= ENTRY {
         uses.visit_program(file.tree);
+        uses.edits.extend(crate::closures::watches(file));
     }
     let mut edits = uses.error.map_or(Ok(uses.edits), Err)?;
     edits.extend(eraser.edits);
@@ -114,6 +115,18 @@ fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
     format!("\n;$declare([{}], [{}]);", classes.join(", "), values.join(", "))
 }
 
+/// Whether an expression awaits.
+struct Awaits(bool);
+
+impl<'a> Visit<'a> for Awaits {
+    fn visit_expression(&mut self, it: &Expression<'a>) {
+        self.0 |= matches!(it, Expression::AwaitExpression(_));
+        if !it.is_function() {
+            walk::walk_expression(self, it);
+        }
+    }
+}
+
 /// What an author's code asks of its host.
 struct Uses<'t, 's, 'a> {
     file: FileId,
@@ -133,6 +146,18 @@ impl<'a> Visit<'a> for Uses<'_, '_, 'a> {
         {
             self.error.get_or_insert(file.error(it.span, format!("a vat has no `{name}`; {instead}")));
         }
+    }
+
+    fn visit_assignment_expression(&mut self, it: &AssignmentExpression<'a>) {
+        let mut awaits = Awaits(false);
+        if !it.operator.is_assign() && it.left.is_member_expression() {
+            awaits.visit_expression(&it.right);
+        }
+        if awaits.0 {
+            let why = "this reads before its `await` and writes after it, and so would undo other calls; await first";
+            self.error.get_or_insert(self.types.sources.files[self.file].error(it.span, why));
+        }
+        walk::walk_assignment_expression(self, it);
     }
 
     fn visit_call_expression(&mut self, it: &CallExpression<'a>) {

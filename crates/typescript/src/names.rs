@@ -85,7 +85,7 @@ impl<'a> Search<'_, 'a> {
         let file = &self.sources.files[id];
         let tree: &'a Program<'a> = file.tree;
         let mut interfaces = Vec::new();
-        for (_, named) in tree.body.iter().flat_map(|it| declared(id, it)).filter(|it| it.0 == name) {
+        for (named, _) in file.declared.get(name).into_iter().flatten().cloned() {
             match (named, self.space) {
                 (Named::Interface(_, more), Space::Type) => interfaces.extend(more),
                 (named @ Named::Class(..), _)
@@ -113,13 +113,13 @@ impl<'a> Search<'_, 'a> {
         };
         let file = &self.sources.files[id];
         let tree: &'a Program<'a> = file.tree;
+        if file.declared.get(name).is_some_and(|all| all.iter().any(|(_, is_exported)| *is_exported)) {
+            return self.local(id, name);
+        }
         let local = |all: &[ExportSpecifier<'a>]| {
             Some(all.iter().find(|it| it.exported.name() == name)?.local.name().as_str())
         };
         let direct = tree.body.iter().find_map(|statement| match statement {
-            Statement::ExportDeclaration(_) if declared(id, statement).iter().any(|it| it.0 == name) => {
-                self.local(id, name)
-            }
             Statement::ExportDefaultDeclaration(it) if name == "default" => {
                 match it.declaration.as_expression() {
                     Some(expression) => self.expression(id, expression),

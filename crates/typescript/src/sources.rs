@@ -8,10 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use oxc_allocator::Allocator;
 use oxc_ast::ast::*;
-use oxc_ast_visit::Visit;
+use oxc_ast_visit::{Visit, walk};
 use oxc_parser::Parser;
 use oxc_span::{SourceType, Span};
 use vatkeep_sandbox::MAX_MODULE_BYTES;
+
+use crate::names::{Named, declared};
 
 pub const SDK: &str = "@vatkeep/vat";
 
@@ -41,6 +43,8 @@ pub struct File<'a> {
     /// By what its imports and exports say.
     pub origins: HashMap<&'a str, Origin>,
     pub words: Words<'a>,
+    /// What its top level declares, and whether that statement exports it.
+    pub declared: HashMap<&'a str, Vec<(Named<'a>, bool)>>,
 }
 
 /// The names in a file's JavaScript, whatever their scope.
@@ -48,6 +52,7 @@ pub struct File<'a> {
 pub struct Words<'a> {
     pub used: HashSet<&'a str>,
     pub bound: HashSet<&'a str>,
+    pub assigned: HashSet<&'a str>,
 }
 
 impl<'a> Visit<'a> for Words<'a> {
@@ -57,6 +62,21 @@ impl<'a> Visit<'a> for Words<'a> {
 
     fn visit_binding_identifier(&mut self, it: &BindingIdentifier<'a>) {
         self.bound.insert(it.name.as_str());
+    }
+
+    fn visit_simple_assignment_target(&mut self, it: &SimpleAssignmentTarget<'a>) {
+        if let SimpleAssignmentTarget::AssignmentTargetIdentifier(it) = it {
+            self.assigned.insert(it.name.as_str());
+        }
+        self.assigned.extend(
+            it.get_expression().and_then(|it| it.get_identifier_reference()).map(|it| it.name.as_str()),
+        );
+        walk::walk_simple_assignment_target(self, it);
+    }
+
+    fn visit_assignment_target_property_identifier(&mut self, it: &AssignmentTargetPropertyIdentifier<'a>) {
+        self.assigned.insert(it.binding.name.as_str());
+        walk::walk_assignment_target_property_identifier(self, it);
     }
 
     fn visit_ts_type(&mut self, _: &TSType<'a>) {}
@@ -73,7 +93,8 @@ impl<'a> File<'a> {
         let (tree, mut words) = (&*allocator.alloc(parsed.program), Words::default());
         words.visit_program(tree);
         let line_ends = text.match_indices('\n').map(|(at, _)| at).collect();
-        let file = Self { name, path, tree, line_ends, origins: HashMap::new(), words };
+        let file =
+            Self { name, path, tree, line_ends, origins: HashMap::new(), words, declared: HashMap::new() };
         match parsed.diagnostics.first() {
             Some(error) => {
                 Err(file.error(error.labels.first().map(|it| it.span()).unwrap_or_default(), &error.message))
@@ -144,6 +165,10 @@ impl<'a> Sources<'a> {
         let mut next = 0;
         while let Some(&File { tree, .. }) = sources.files.get(next) {
             for statement in &tree.body {
+                for (name, named) in declared(next, statement) {
+                    let is_exported = matches!(statement, Statement::ExportDeclaration(_));
+                    sources.files[next].declared.entry(name).or_default().push((named, is_exported));
+                }
                 let source = match statement {
                     Statement::ImportDeclaration(it) => &it.source,
                     Statement::ExportFromDeclaration(it) => &it.source,

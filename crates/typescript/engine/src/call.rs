@@ -125,6 +125,7 @@ pub fn run(head: Head) -> End {
 /// Runs what `method` has begun.
 pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bool) -> End {
     let bug = |what: &str| End::Trap(format!("{}.{} ({}) {what}", class.name, method.name, method.place));
+    let begun = begun.map(|value| if value.is_instance() { vat::hook("adopt", &[value]) } else { value });
     // Whether the call had several waits when it was last suspended, and whether its method had returned by then.
     let (mut had_strands, mut had_returned) = (false, false);
     loop {

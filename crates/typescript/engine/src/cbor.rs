@@ -116,6 +116,7 @@ fn take_bytes<'a>(from: &mut Value<'a>, count: u64) -> Option<&'a [u8]> {
     from.body.split_off(..usize::try_from(count).ok()?)
 }
 
+#[inline(always)]
 fn take_head(from: &mut Value<'_>) -> Option<(u8, Left)> {
     let first = *from.body.split_off_first()?;
     let number = match first & 31 {

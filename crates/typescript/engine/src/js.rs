@@ -45,6 +45,11 @@ pub fn start() {
     PLAIN.set((plain.class(), plain.prototype()));
 }
 
+/// Takes a block from QuickJS for good.
+pub fn allocate(bytes: usize) {
+    quick!(js_malloc(bytes as _));
+}
+
 pub fn run_jobs() {
     // SAFETY: the runtime is live.
     while let done @ (..=-1 | 1..) = unsafe { JS_ExecutePendingJob(runtime(), &mut context()) } {
@@ -239,6 +244,10 @@ impl Js {
     pub fn is_object(self) -> bool {
         // SAFETY: this only looks at the tag.
         unsafe { JS_IsObject(self.0) }
+    }
+
+    pub fn is_instance(self) -> bool {
+        self.class() == PLAIN.get().0 && !matches!(self.kind(), Kind::Plain)
     }
 
     pub fn kind(self) -> Kind {

@@ -40,6 +40,8 @@ impl<T: 'static> Native<T> {
             JS_NewClassID(js::runtime(), self.0.as_ptr());
             JS_NewClass(js::runtime(), self.0.get(), &class);
             JS_SetClassProto(js::context(), self.0.get(), prototype.give());
+            // It is never used or freed, so that no crank has to make the shape of such objects.
+            JS_NewObjectClass(js::context(), self.0.get());
         }
     }
 

@@ -100,6 +100,7 @@ pub fn save() {
         }
     }
     write::check_frozen_bytes();
+    vat().check_top_level.map(|check| check.call(&[]));
 }
 
 /// A replay has come to the end of a stretch.

@@ -6,13 +6,15 @@
 use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Handle, Host, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
 
+use crate::cbor::Item;
 use crate::compare::{Comparison, is_listed};
 use crate::history::{host, sure};
 use crate::js::Js;
 use crate::native::Exotic;
 use crate::program::{Class, Field, Schema, Type};
-use crate::read::{self, Rules};
+use crate::read::{self, Reader, Rules};
 use crate::vat::{self, vat};
+use crate::write::{self, Form, Writer};
 use crate::{maps, objects};
 
 /// What a [`Saved`] begins with. It is not CBOR, so the Rust SDK cannot take it for its own.
@@ -76,6 +78,13 @@ fn check_field(types: &mut Comparison<'_>, written: &Field, read: &Field, place:
     written.versions.iter().zip(&read.versions).try_for_each(|(&from, &to)| types.check(from, to, place))
 }
 
+/// What a stored value has become, in today's version.
+fn migrated(stored: &[u8], field: &'static Field) -> Option<Value<'static>> {
+    let value =
+        Reader::new(Value { body: stored.to_vec().leak(), refs: &[] }, Rules::Stored).versioned(field);
+    value.and_then(|value| write::write(value, Form::Stored)).ok()
+}
+
 impl Saved {
     fn follow(&mut self, old: &Self) -> Result<(), String> {
         let (new, waivers) = (&vat().program.schema, &vat().program.waivers);
@@ -119,7 +128,9 @@ impl Saved {
             let (place, before) = (place(class, field), counterpart(was, field));
             let relied_on = old.defaults.iter().find(|it| it.0 == place).map(|it| &it.1);
             if field.key.is_none() && (before.is_none() || relied_on.is_some()) {
-                self.defaults.push((place.clone(), default.body.clone()));
+                let mut tagged = Writer::new(Form::Stored);
+                tagged.put(Item::Version(field.versions.len() - 1));
+                self.defaults.push((place.clone(), [tagged.out.body, default.body.clone()].concat()));
             }
             if is_listed(&waivers.unchecked, &place) {
                 continue;
@@ -137,7 +148,7 @@ impl Saved {
                     ));
                 }
             }
-            if relied_on.is_some_and(|was| *was != default.body) {
+            if relied_on.is_some_and(|was| migrated(was, field) != Some(default.as_value())) {
                 return Err(format!(
                     "`{place}` has another first value, which would change the records that lack it"
                 ));

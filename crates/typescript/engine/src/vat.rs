@@ -41,6 +41,7 @@ pub struct Vat {
     pub classes: Vec<Class>,
     /// What `Hooks` in `engine.ts` describes.
     hooks: Js,
+    pub check_top_level: Option<Js>,
     pub then: Atom,
 }
 
@@ -106,13 +107,20 @@ pub fn load(bytes: &[u8]) {
         None => fault::abort("a module's top level waits for a promise that nothing can settle"),
     }
     let hooks = HOOKS.get();
-    hooks.get("seal").call(&[]);
+    let check_top_level = Some(hooks.get("seal").call(&[])).filter(|check| check.is_object());
     objects::OBJECTS.register_exotic();
     send::register();
     maps::MAPS.register(hooks.get("mapPrototype"));
     promises::register(hooks);
     let classes = (0..program.schema.classes.len()).map(|id| bind(program, id)).collect();
-    VAT.set(Some(Box::leak(Box::new(Vat { program, classes, hooks, then: Atom::new("then") }))));
+    VAT.set(Some(Box::leak(Box::new(Vat {
+        program,
+        classes,
+        hooks,
+        check_top_level,
+        then: Atom::new("then"),
+    }))));
+    heap::abandon_holes(js::allocate);
     heap::reserve(HEADROOM_BYTES);
 }
 

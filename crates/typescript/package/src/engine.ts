@@ -8,8 +8,10 @@ export interface Hooks {
   mapPrototype: object;
   promisePrototype: object;
   resolverPrototype: object;
-  /** Every module has run. */
-  seal(): void;
+  /** Every module has run. Returns a check for the end of each crank, if one is needed. */
+  seal(): (() => void) | undefined;
+  /** A real promise for a timer or a join. */
+  adopt(value: unknown): unknown;
   get(prototype: object, key: PropertyKey, receiver: unknown): unknown;
   set(prototype: object, key: PropertyKey, value: unknown, receiver: unknown): boolean;
   wide(isNegative: boolean, high: bigint, low: bigint): bigint;

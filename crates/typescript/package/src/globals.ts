@@ -45,6 +45,23 @@ function $declare(classes: [number, unknown][], values: unknown[]): void {
   constants.push(...values);
 }
 
+/** The variables that closures of the top level keep. One that the code assigns to has a name. */
+const hidden: { get: () => unknown; name?: string }[] = [];
+
+function $watch(get: () => unknown, name?: string): void {
+  hidden.push({ get, name });
+}
+
+function watchHidden(): (() => void) | undefined {
+  const watched = hidden.filter(({ name }) => name).map((it) => ({ ...it, value: it.get() }));
+  const check = (): void => {
+    const changed = watched.find(({ get, value }) => !Object.is(get(), value));
+    if (changed)
+      engine.abort(`${changed.name} was made at the top level, and is reset after every crank; use a field`);
+  };
+  return watched.length > 0 ? check : undefined;
+}
+
 const refuseChange = (): never =>
   engine.trap("a module's constant is reset after every crank, so it cannot change; use a field");
 
@@ -52,7 +69,7 @@ const refuseChange = (): never =>
 function freezeConstants(): void {
   const prototypes = new Set<unknown>([null, Object.prototype, Array.prototype, Function.prototype]);
   for (const value of constants) if (typeof value === "function") prototypes.add(value.prototype);
-  const all = new Set(constants);
+  const all = new Set([...constants, ...hidden.map(({ get }) => get())]);
   for (const value of all) {
     if (value instanceof Uint8Array) engine.freeze(value);
     const isCollection = [Map, Set, WeakMap, WeakSet, Date].some((type) => value instanceof type);
@@ -80,6 +97,7 @@ const remove = (names: string[]): void => names.forEach((name) => Reflect.delete
 remove(["$engine", "WeakRef", "FinalizationRegistry", "SharedArrayBuffer", "performance"]);
 Object.assign(globalThis, {
   $declare,
+  $watch,
   console: { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) },
 });
 
@@ -90,9 +108,11 @@ engine.connect({
   seal() {
     freezeConstants();
     remove(["$declare"]);
-    Object.freeze(globalThis);
+    Object.freeze(Object.assign(globalThis, { $watch: undefined }));
     trapBugs();
+    return watchHidden();
   },
+  adopt: (value) => Promise.resolve(value),
   get: Reflect.get,
   set: Reflect.set,
   wide: (isNegative, high, low) => (isNegative ? ~((high << 64n) | low) : (high << 64n) | low),

@@ -33,6 +33,10 @@ fn each_mistake_in_a_method_traps_with_its_line_and_changes_nothing() {
         ("(async () => { throw new Error('lost') })()", "unhandled: Error: lost…LINE"),
         ("SEEN.add(1)", "constant is reset…LINE"),
         ("LIMITS.each.push(1)", "TypeError…LINE"),
+        ("next()", "`n` (vat.ts:1) was made at the top level"),
+        ("from()", "`at` (vat.ts:1) was made at the top level"),
+        ("note(1)", "not extensible…LINE"),
+        ("TALLY.add()", "`this.#n` (vat.ts:1) was made at the top level"),
         ("Desk.calls++", "read-only…LINE"),
         ("(globalThis as any).calls = 1", "TypeError…LINE"),
         ("E(this as any).mint()", "no public method `mint`…LINE"),
@@ -48,13 +52,16 @@ fn each_mistake_in_a_method_traps_with_its_line_and_changes_nothing() {
     let source = class(&format!(
         "static calls = 0; private mint() {{}} text() {{ return Symbol() }}
         count = 0; items: unknown[] = []; row = {{ n: 0 }}; rows = new StoredMap<number, {{ n: number }}>();
-        blobs = new StoredMap<number, Uint8Array>(); total() {{ return this.count }}\n{methods}"
+        blobs = new StoredMap<number, Uint8Array>(); total() {{ make()[0](); new Tally().add(); return this.count }}\n{methods}"
     ));
+    let hidden = "const make = () => { let n = 0; const all = [] as 1[]; return [() => ++n, (it: 1) => all.push(it)] }; \
+        const [next, note] = make(), from = ((at: number): (() => number) => () => at++)(5); \
+        class Tally { #n: number = 0; add() { this.#n++ } } const TALLY = new Tally();";
     let (world, [kernel, _]) = world();
     let desk = deploy(
         &world,
         kernel,
-        &module(&format!("const SEEN = new Set(), LIMITS = {{ each: [] }}; {source}")),
+        &module(&format!("const SEEN = new Set(), LIMITS = {{ each: [] }}; {hidden} {source}")),
     );
     for (n, (_, text)) in cases.iter().enumerate() {
         desk.fails(&format!("m{n}"), (), Code::Trapped, &text.replace("LINE", &format!("vat.ts:{}", n + 4)));
@@ -66,6 +73,7 @@ fn each_mistake_in_a_method_traps_with_its_line_and_changes_nothing() {
 fn each_mistake_that_the_source_shows_is_refused_with_its_line() {
     for (source, text) in [
         ("let calls = 0;", "reset after every crank"),
+        ("class A extends Stored { n = 0; async f() { this.n += await g() } }", "await first"),
         ("enum Side { Buy }", "union of strings"),
         ("const f = () => fetch('x');", "no `fetch`"),
         ("const f = () => setTimeout(f, 1);", "await sleep(ms)"),
@@ -154,11 +162,12 @@ fn work_that_is_not_awaited_is_finished_or_else_traps() {
           await Promise.race([Promise.all([never]), Promise.any([never, sleep(1e9)]), timeout(1e9, never), sleep(1)]);
           return 'done';
         }
+        joined() { return Promise.race([sleep(Infinity), sleep(1)]) }
         async abandons() { await Promise.all([this.later(50), this.fail()]) }
         async clean() { this.later(5); throw new Error('nothing had begun') }",
     );
     let desk = deploy(&world, kernel, &module(&source));
-    for (method, count) in [("plain", 1), ("each", 3), ("loser", 4), ("quick", 4)] {
+    for (method, count) in [("plain", 1), ("each", 3), ("loser", 4), ("quick", 4), ("joined", 4)] {
         desk.ask(method, ());
         assert_eq!(desk.ask("total", ()), count, "{method}");
     }

@@ -17,6 +17,12 @@ fn an_upgrade_that_does_not_fit_what_is_stored_is_refused() {
         (&["n?: number", "n = 0"], false, "may hold undefined"),
         (&["n = 0", "n = new StoredMap<1, 1>()"], false, "between a map and a field"),
         (&["", "at = Date.now()"], false, "give it a constant first value"),
+        (
+            &["", "n = 1", "n = 1; static migrations = { n: [(old: number) => 100 * old] }"],
+            false,
+            "another first value",
+        ),
+        (&["", "n = 1", "n = 100; static migrations = { n: [(old: number) => 100 * old] }"], false, ""),
         (&["", "n = 1", "n = 2"], false, "another first value"),
         (&["n = 0", "static dropped = ['Desk.n']", "", "n = 0"], false, "was dropped"),
         (&["m = new StoredMap<string, 1>()", "m = new StoredMap<number, 1>()"], false, "`Desk.m.key`"),

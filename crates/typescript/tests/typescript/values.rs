@@ -111,3 +111,21 @@ fn what_is_stored_comes_back_the_same_and_keys_come_in_order() {
     assert_eq!(desk.ask("order", ()), true);
     assert_eq!(desk.ask("from", ()), json!([["a", false], ["a\0", false]]));
 }
+
+#[test]
+fn there_is_fuel_for_the_longest_text_and_for_thousands_of_objects() {
+    let source = class(
+        "rows = new StoredMap<1, string | { a: number; b: string }[]>();
+        put(rows: string | { a: number; b: string }[]) { this.rows.set(1, rows) }
+        async count() { const rows = this.rows.get(1); await sleep(0); return rows.length }",
+    );
+    let (world, [kernel, _]) = world();
+    let (desk, letters) =
+        (deploy(&world, kernel, &module(&source)), vatkeep_sdk::abi::MAX_BODY_BYTES / 2 - 4);
+    for (value, count) in
+        [(json!("é".repeat(letters)), letters), (json!(vec![json!({ "a": 1, "b": "ab" }); 4000]), 4000)]
+    {
+        desk.ask("put", (vatkeep_sdk::AsWritten(value),));
+        assert_eq!(desk.ask("count", ()), count);
+    }
+}
