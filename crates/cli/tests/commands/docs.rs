@@ -126,6 +126,11 @@ async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
     assert!(!shown.is_empty() && shown.iter().all(|line| printed.contains(line)), "{printed}");
 }
 
+#[tokio::test]
+async fn the_typescript_page_works_as_typed() {
+    assert!(follow("docs/typescript.md").await.contains(r#"{"$ref":"http"#));
+}
+
 /// Its second half compiles a vat, so that runs only where the WebAssembly target is installed.
 #[tokio::test]
 async fn the_tutorial_works_as_typed() {
@@ -133,7 +138,7 @@ async fn the_tutorial_works_as_typed() {
         .args(["--print", "target-libdir", "--target", "wasm32-unknown-unknown"])
         .output();
     let has_target = asked.is_ok_and(|it| Path::new(String::from_utf8_lossy(&it.stdout).trim()).exists());
-    let (end, balance) = if has_target { (None, 1280) } else { (Some("## Write a vat"), 1250) };
+    let (end, balance) = if has_target { (None, 1290) } else { (Some("## Write it in Rust"), 1260) };
     let printed = follow_until("docs/tutorial.md", end).await;
     assert!(printed.contains(&format!(r#""balance":{balance}"#)), "{printed}");
 }
