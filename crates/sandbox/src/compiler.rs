@@ -1,7 +1,6 @@
 //! Turns modules into code that is ready to instantiate, once a process and, with a cache, once a machine.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -18,8 +17,6 @@ use crate::{MAX_MODULE_BYTES, MAX_STACK_BYTES, check, child, imports, program, r
 pub(crate) struct Compiled {
     pub linked: InstancePre<State>,
     pub image: Arc<Image>,
-    /// If the image is a loaded program's: where a new instance has the interpreter's own data.
-    pub interpreter_data: Option<Range<usize>>,
 }
 
 /// Cheap to clone; clones share what has been compiled. It keeps no threads while idle.
@@ -91,7 +88,7 @@ impl Compiler {
             Some((interpreter, program)) => {
                 let interpreter = self.compiled(CodeId(blake3::hash(interpreter).into()), interpreter)?;
                 let image = Arc::new(program::load(&interpreter, program)?);
-                Compiled { image, interpreter_data: Some(interpreter.image.stretch()), ..interpreter }
+                Compiled { image, ..interpreter }
             }
             None => self.compile(code, module)?,
         };
@@ -114,7 +111,7 @@ impl Compiler {
             .instantiate_pre(&native)
             .map_err(|error| format!("the module needs a host function that this kernel lacks: {error:#}"))?;
         let image = initial_image(&linked).map_err(|error| format!("the module cannot start: {error:#}"))?;
-        Ok(Compiled { linked, image: Arc::new(image), interpreter_data: None })
+        Ok(Compiled { linked, image: Arc::new(image) })
     }
 
     fn ready(&self) -> MutexGuard<'_, HashMap<CodeId, Compiled>> {

@@ -202,12 +202,10 @@ pub fn initial_image(linked: &InstancePre<State>) -> wasmtime::Result<Image> {
 impl Instance {
     pub fn new(compiled: &Compiled) -> wasmtime::Result<Box<Self>> {
         let (mut store, instance, memory) = instantiate(&compiled.linked)?;
-        if let Some(data) = compiled.interpreter_data.clone() {
+        if let Some(changes) = compiled.image.changes() {
             let pages = (compiled.image.memory_bytes - memory.data_size(&store)) / PAGE_BYTES;
             memory.grow(&mut store, pages as u64)?;
-            for range in [data, compiled.image.stretch()] {
-                compiled.image.restore_range(memory.data_mut(&mut store), range);
-            }
+            compiled.image.restore_range(memory.data_mut(&mut store), changes);
         }
         let cards = instance.get_memory(&mut store, CARDS_EXPORT).expect("it was added");
         store.data_mut().memories = Some([memory, cards]);

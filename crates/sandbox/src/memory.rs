@@ -1,14 +1,17 @@
 //! Putting linear memory back as it was, by the cards that the barrier and the host have marked.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::rewrite::{CARD_BYTES, SPILL_BYTES};
 
-/// A module's initial memory: zeros, but for one stretch.
+/// A module's initial memory: zeros or another image, but for one stretch.
 #[derive(Default)]
 pub struct Image {
     start: usize,
     bytes: Vec<u8>,
+    /// What comes before the stretch.
+    base: Option<Arc<Self>>,
     /// The size of the whole memory.
     pub memory_bytes: usize,
 }
@@ -19,11 +22,26 @@ impl Image {
         let first = fresh.chunks(CARD_BYTES).position(used).unwrap_or(0);
         let end = fresh.chunks(CARD_BYTES).rposition(used).map_or(0, |last| last + 1);
         let bytes = fresh[first * CARD_BYTES..end * CARD_BYTES].to_vec();
-        Self { start: first * CARD_BYTES, bytes, memory_bytes: fresh.len() }
+        Self { start: first * CARD_BYTES, bytes, base: None, memory_bytes: fresh.len() }
     }
 
-    pub fn stretch(&self) -> Range<usize> {
-        self.start..self.start + self.bytes.len()
+    /// What a program has made of `base`. Its constants are shared, and its stack, which comes before them, is not kept.
+    pub fn over(base: &Arc<Self>, loaded: &[u8]) -> Self {
+        let same = base.bytes.iter().zip(&loaded[base.start..]).take_while(|(old, new)| old == new).count();
+        let used =
+            loaded.chunks(CARD_BYTES).rposition(|card| card != [0; CARD_BYTES]).map_or(0, |last| last + 1);
+        let (start, end) = (base.start + same, (used * CARD_BYTES).max(base.start + base.bytes.len()));
+        Self {
+            start,
+            bytes: loaded[start..end].to_vec(),
+            base: Some(base.clone()),
+            memory_bytes: loaded.len(),
+        }
+    }
+
+    /// Where it differs from its base, if it has one.
+    pub fn changes(&self) -> Option<Range<usize>> {
+        self.base.as_ref().map(|_| self.start..self.start + self.bytes.len())
     }
 
     /// Restores whatever is marked, and clears the marks.
@@ -47,6 +65,11 @@ impl Image {
         // Filling nothing is not free: glibc makes a masked store, which is slow on a page that was never written.
         for zeros in [range.start..from, to..range.end].into_iter().filter(|zeros| !zeros.is_empty()) {
             memory[zeros].fill(0);
+        }
+        if let Some(base) = &self.base
+            && from > base.start
+        {
+            base.restore_range(memory, range.start..from);
         }
         if from < to {
             memory[from..to].copy_from_slice(&self.bytes[from - self.start..to - self.start]);

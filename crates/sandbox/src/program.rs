@@ -2,7 +2,7 @@
 //!
 //! The program is a custom section at the module's end. All that comes before it is compiled once, however many programs
 //! it runs. The program is delivered as the arguments of a [`Delivery::Start`], with no host, and the memory that this
-//! leaves is what every crank starts from. Globals start as the module states them.
+//! leaves is what every crank starts from. Globals, and the stack below the interpreter's data, start as the module states them.
 
 use vatkeep_abi::{Delivery, End, Value};
 use wasm_encoder::{CustomSection, Section};
@@ -43,7 +43,9 @@ pub(crate) fn load(interpreter: &Compiled, program: &[u8]) -> Result<Image, Stri
     let delivery = Delivery::Start { args: Value { body: program, refs: &[] } };
     let (end, _) = instance.crank(FUEL, &delivery, &mut crate::aside::no_host(), &mut Spare::default());
     match end {
-        End::Return(_) if instance.memory().len() <= MAX_LOADED_BYTES => Ok(Image::of(instance.memory())),
+        End::Return(_) if instance.memory().len() <= MAX_LOADED_BYTES => {
+            Ok(Image::over(&interpreter.image, instance.memory()))
+        }
         End::Return(_) | End::OutOfMemory => {
             Err(format!("its top level needs over {} MiB of memory", MAX_LOADED_BYTES >> 20))
         }

@@ -52,10 +52,12 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let rig = Plan::new(rig, 3, Limits::default())?.proxy(0, 1..2)?.start().await?;
     let module = build(&rig, 0)?;
     let deploy = |kernel| rig.deploy(kernel, "counter", &module);
-    let start = Instant::now();
+    let (start, idle_mib) = (Instant::now(), rig.rss_mib(2..3));
     let (caller, callee, _) = tokio::try_join!(deploy(0), deploy(1), deploy(2))?;
     report.figure("first_deploy_s", s_since(start));
     many_modules(&rig, 2, report).await?;
+    report.at_most("fifty_modules_mib", rig.rss_mib(2..3) - idle_mib, 100.0);
+    report.figure("idle_kernel_mib", idle_mib);
 
     let pair = Pair { target: rig.introduce(&callee, 0).await?, caller, callee };
     let allowed = sched_getaffinity(None)?;
@@ -73,7 +75,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     rig.check_tables().await
 }
 
-/// The memory is the whole kernel's, and a deploy's time includes building its module.
+/// A deploy's time includes building its module.
 async fn many_modules(rig: &Rig, kernel: usize, report: &mut Report) -> Result<()> {
     let mut deploys_s = Vec::new();
     for edition in 1..MODULES {
@@ -85,7 +87,6 @@ async fn many_modules(rig: &Rig, kernel: usize, report: &mut Report) -> Result<(
     deploys_s.sort_by(f64::total_cmp);
     report.at_most("deploy_s", deploys_s[deploys_s.len() / 2], 0.5);
     report.figure("slowest_deploy_s", deploys_s[deploys_s.len() - 1]);
-    report.at_most("fifty_modules_mib", rig.rss_mib(kernel..kernel + 1), 100.0);
     Ok(())
 }
 

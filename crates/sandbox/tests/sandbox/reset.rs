@@ -1,8 +1,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use vatkeep_abi::End;
+use vatkeep_sandbox::{Compiler, with_program};
 
-use crate::support::Vat;
+use crate::support::{Vat, module};
 
 /// Choice 0 returns a global and the whole of memory. Any other runs `scribble`, with the choice as an address.
 fn scribbler(scribble: &str) -> Vat {
@@ -126,4 +127,29 @@ fn a_panic_in_the_host_reaches_the_caller_and_leaves_nothing() {
     assert_eq!(payload.downcast_ref(), Some(&"damage"));
     assert!(vat.returned(0) == fresh);
     assert_eq!(vat.run(2).0, End::Trap("no such handle".into()));
+}
+
+/// Loading copies the program's delivery over some of the data, and dirties the stack. A call returns memory and scribbles on it.
+#[test]
+fn every_crank_of_a_program_starts_from_what_loading_it_left_on_either_thread() {
+    let interpreter = module(
+        r#"(data (i32.const 1000) "constants") (data (i32.const 5000) "variables")"#,
+        "(if (i32.eqz (i32.load (i32.const 6000))) (then
+             (memory.copy (i32.const 5000) (i32.const 128) (local.get 0))
+             (i32.store (i32.const 6000) (memory.grow (i32.const 1)))))
+         (call $finish (i32.const 300) (i32.const 9000))
+         (if (i32.eq (i32.load (i32.const 128)) (i32.const 1)) (then
+             (memory.fill (i32.const 0) (i32.const 255) (i32.const 9000))))
+         (i32.store (i32.const 400) (i32.const -1))",
+    );
+    let compiler = Compiler::new(None).unwrap();
+    for program in [b"first", b"other"] {
+        let mut vat = Vat::with(compiler.clone(), &with_program(&interpreter, program));
+        let fresh = vat.returned(0);
+        let has = |text: &[u8]| fresh.windows(text.len()).any(|window| window == text);
+        assert!(has(program) && has(b"constants") && !has(b"variables") && !has(&[255]));
+        for end in [vat.run(0).0, vat.run_aside().0, vat.run_aside().0] {
+            assert!(matches!(end, End::Return(value) if value.body == fresh));
+        }
+    }
 }

@@ -28,18 +28,6 @@ pub fn reserve(bytes: usize) {
     }
 }
 
-/// Leaves no free block among what has been loaded. A crank's own blocks then lie together, and there is less to reset.
-/// QuickJS keeps small blocks in arenas, so each size is taken until it has a new one.
-pub fn abandon_holes(allocate: fn(usize)) {
-    FREE.with(|free| free.iter().for_each(|list| list.set(ptr::null_mut())));
-    for bytes in (8..=256).step_by(8) {
-        let end = END.get();
-        while END.get() == end {
-            allocate(bytes);
-        }
-    }
-}
-
 /// # Safety
 /// `block` came from [`malloc`].
 unsafe fn exponent(block: *mut u8) -> usize {

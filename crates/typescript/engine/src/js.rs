@@ -41,13 +41,10 @@ pub fn start() {
         JS_SetMaxStackSize(runtime, 0);
         JS_NewContext(runtime)
     });
+    // QuickJS frees an arena that is empty, and each crank would have to make it again.
+    (8..=128).step_by(8).for_each(|bytes| _ = quick!(js_malloc(bytes)));
     let plain = Js::object();
     PLAIN.set((plain.class(), plain.prototype()));
-}
-
-/// Takes a block from QuickJS for good.
-pub fn allocate(bytes: usize) {
-    quick!(js_malloc(bytes as _));
 }
 
 pub fn run_jobs() {

@@ -1,7 +1,9 @@
 //! QuickJS as a vat. The sandbox's first delivery is the program, and every later one begins with the memory that it left.
 //!
-//! What every crank needs is here, in Rust, since JavaScript costs a hundred times the fuel. The rest of the SDK is the
+//! What every crank needs is here, in Rust, since JavaScript takes far more fuel. The rest of the SDK is the
 //! npm package's source, which comes with the program.
+
+#![cfg(target_arch = "wasm32")]
 
 mod call;
 mod cbor;

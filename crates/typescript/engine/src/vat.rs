@@ -120,7 +120,6 @@ pub fn load(bytes: &[u8]) {
         check_top_level,
         then: Atom::new("then"),
     }))));
-    heap::abandon_holes(js::allocate);
     heap::reserve(HEADROOM_BYTES);
 }
 

@@ -148,9 +148,12 @@ export async function startWorld<Count extends number>(count: Count): Promise<Wo
   const folder = await mkdtemp(join(tmpdir(), "vatkeep-"));
   const remove = (): Promise<void> => rm(folder, { recursive: true });
   try {
-    const { child, lines, errors } = await launch("--json", "up", folder, "--kernels", String(count));
+    // `up` reserves the kernels' ports until its last kernel has ended, so it gets one that no test can crash.
+    const { child, lines, errors } = await launch("--json", "up", folder, "--kernels", String(count + 1));
     for await (const line of lines) {
-      const kernels = (JSON.parse(line) as { kernels: Listed[] }).kernels.map((listed) => new Kernel(listed));
+      const kernels = (JSON.parse(line) as { kernels: Listed[] }).kernels
+        .slice(0, count)
+        .map((listed) => new Kernel(listed));
       const stop = async (): Promise<void> => {
         kernels.forEach((kernel) => kernel.client.close());
         await end(child, "SIGTERM");

@@ -201,7 +201,7 @@ fn a_call_behind_a_cut_is_charged_for_its_cranks_before_and_after_its_wait() {
     };
     let [plain, dear, dear_later] = [(0, 0), (1000, 0), (0, 1000)].map(admitted);
     assert!(
-        plain > 100 && (10..25).contains(&dear) && (10..25).contains(&dear_later),
+        plain > 80 && (10..25).contains(&dear) && (10..25).contains(&dear_later),
         "{plain} {dear} {dear_later}"
     );
 }

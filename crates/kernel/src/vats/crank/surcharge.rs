@@ -15,11 +15,11 @@ use crate::{
 const PLAIN_FUEL: u64 = 20_000;
 const FUEL_PER_SEQUEL: u64 = 1500;
 const MOST_SEQUELS: u64 = 10;
-/// Past that, a call's own cranks are most of its cost. So much fuel takes about as long as an entry does.
+/// Fuel past that is also charged for itself. So much fuel takes about as long as an entry does.
 const FUEL_PER_ENTRY: u64 = 40_000;
 /// As for a timeout, the answers, and the answers to what follows from them.
 const WAKINGS: u64 = 3;
-const DEAR_FUEL: u64 = MOST_SEQUELS * FUEL_PER_ENTRY / WAKINGS;
+const DEAR_FUEL: u64 = 100_000;
 const MOST_DEAR_METHODS: usize = 64;
 
 /// The recent average fuel of a waking, for each method whose wakings are dear.
@@ -54,7 +54,8 @@ impl Wakings {
         let known = self.0.get(&vat).and_then(|methods| methods.iter().find(|(known, _)| known == label));
         let waking_fuel = fuel.max(known.map_or(0, |(_, fuel)| *fuel));
         let sequels = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_SEQUEL).min(MOST_SEQUELS);
-        if waking_fuel > DEAR_FUEL { waking_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY } else { sequels }
+        let uncharged_fuel = waking_fuel.saturating_sub(PLAIN_FUEL + MOST_SEQUELS * FUEL_PER_SEQUEL);
+        sequels + uncharged_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY
     }
 }
 
