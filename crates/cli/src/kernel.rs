@@ -144,6 +144,9 @@ fn bytes_in(path: &Path) -> u64 {
 #[derive(clap::Args)]
 pub struct Restore {
     backup: PathBuf,
+    /// Also run `incarnation new`, as a backup needs if the kernel has done anything since
+    #[arg(long)]
+    new_incarnation: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -173,16 +176,20 @@ impl Restore {
             }
             return Err(error);
         }
-        eprintln!(
-            "The kernel will answer no one until all its peers have confirmed the store. If one has seen later\n\
-             history, it is fenced: bring the newer store, or run `vatkeep incarnation new`."
-        );
         if operator.config.copies.is_some() {
             eprintln!(
                 "Restore only this copy. Start the other two with empty stores, and they are filled from it.\n\
                  To go back to one copy instead, delete `[copies]` and each `[[copies.member]]` from kernel.toml."
             );
         }
+        if self.new_incarnation {
+            eprintln!("Restored.");
+            return IncarnationVerb::New(self.consent).run(operator);
+        }
+        eprintln!(
+            "The kernel will answer no one until all its peers have confirmed the store. If one has seen later\n\
+             history, it is fenced: bring the newer store, or run `vatkeep incarnation new`."
+        );
         operator.output.done("Restored.")
     }
 }
