@@ -236,3 +236,6 @@ pub trait Vm {
     /// The kernel has undone the call that last ran, though it returned or waited, and has rejected it as not run.
     fn decline(&mut self) {}
 }
+
+/// The grant whose object is woken after a restore. No call reaches it.
+pub const RESTORE_GRANT: &str = "\0restore";

@@ -1,6 +1,6 @@
 //! Named grants: objects that are called by name, with no reference, and that learn who calls.
 
-use crate::{Object, Ref, crank, history};
+use crate::{Object, Ref, crank, history, vat::Methods};
 
 impl<T: Object> Ref<T> {
     /// Lets **every vat of every member** call this object of this vat by `name`, in place of any other of that name. Its
@@ -8,6 +8,16 @@ impl<T: Object> Ref<T> {
     pub fn grant_as(self, name: &str) {
         history::trace(|trail| _ = trail.handles(&[self.handle()]).bytes(name.as_bytes()));
         history::unit_step(|| crank::host(|host| host.grant(name, Some(self.handle()))));
+    }
+
+    /// Has this object's `#[on_group_end]` method run whenever the kernel starts on a backup or a copied store, and so
+    /// [`crate::incarnation`] changes. A vat has one such object, which no one can call for that.
+    pub fn wake_on_restore(self)
+    where
+        T: Methods,
+    {
+        const { assert!(T::GROUP_END.is_some(), "this object has no #[on_group_end] method") };
+        self.grant_as(vatkeep_abi::RESTORE_GRANT);
     }
 }
 

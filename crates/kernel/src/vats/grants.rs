@@ -4,7 +4,7 @@
 //! Nothing is stored for a caller, and nothing names an incarnation. Each call goes to the pair that its member has when
 //! it is sent, and is looked up as it arrives.
 
-use vatkeep_abi::{Code, Effect, Moment, Rejection};
+use vatkeep_abi::{Code, Effect, Moment, RESTORE_GRANT, Rejection};
 use vatkeep_wire::KernelId;
 
 use super::VatStep;
@@ -42,6 +42,22 @@ impl VatStep<'_> {
     pub(crate) fn find_grant(&mut self, vat: &str, name: &str) -> Result<ObjectId, Rejection> {
         let id =
             *self.vats.by_name.get(vat).ok_or_else(|| no_such_grant("its kernel has no vat of that name"))?;
+        if name == RESTORE_GRANT {
+            return Err(no_such_grant("its vat grants nothing by that name"));
+        }
+        self.grant_of(id, name)
+    }
+
+    /// The mark of the history has changed.
+    pub(crate) fn wake_after_a_restore(&mut self) {
+        for vat in Vec::from_iter(self.vats.by_name.values().copied()) {
+            if let Ok(object) = self.grant_of(vat, RESTORE_GRANT) {
+                self.enqueue(vat, Task::GroupEnd(object));
+            }
+        }
+    }
+
+    fn grant_of(&mut self, id: VatId, name: &str) -> Result<ObjectId, Rejection> {
         let held = self.db.maps.get(&grant_key(self.vats[id].row.root, name)).and_then(|it| it.slots.first());
         let Some(&Slot::Object(object)) = held else {
             return Err(no_such_grant("its vat grants nothing by that name"));

@@ -6,11 +6,15 @@ use vatkeep_testkit::World;
 vat!(Historian);
 
 #[object]
-pub struct Historian {}
+pub struct Historian {
+    woken_in: Vec<u64>,
+}
 
 impl Vat for Historian {
     fn start(_: Args) -> Result<Ref<Self>> {
-        Ok(Ref::new(Self {}))
+        let this = Ref::new(Self { woken_in: Vec::new() });
+        this.wake_on_restore();
+        Ok(this)
     }
 }
 
@@ -18,6 +22,19 @@ impl Vat for Historian {
 impl Historian {
     pub fn mark(&self) -> u64 {
         incarnation()
+    }
+
+    pub fn woken_in(&self) -> Vec<u64> {
+        self.woken_in.clone()
+    }
+
+    pub fn intrude(&self) -> Promise<u64> {
+        vatkeep_sdk::granted::<Self>(&vatkeep_sdk::address(), vatkeep_sdk::abi::RESTORE_GRANT).mark()
+    }
+
+    #[on_group_end]
+    fn wake(&mut self) {
+        self.woken_in.push(incarnation());
     }
 }
 
@@ -38,5 +55,7 @@ fn the_mark_outlasts_restarts_and_is_new_after_every_restore() {
         world.change_machine(kernel);
         world.restart(kernel);
         assert_eq!(historian.mark().wait().unwrap(), mark);
+        assert_eq!(historian.woken_in().wait().unwrap(), [mark]);
     }
+    assert_eq!(historian.intrude().wait().unwrap_err().code(), Some(Code::NoSuchObject));
 }
