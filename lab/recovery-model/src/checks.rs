@@ -20,9 +20,8 @@ impl Model<'_> {
         {
             let (escrow, ledgers) = (w.tries[t].escrow as usize, self.ledgers(t));
             let has = |party: usize, record: Record| w.slots[party].store.records[t] == record;
-            let holds = |it: usize| {
-                has(it, Held) && (self.amount(t, it) > 0 || w.slots[it].missing[escrow].is_empty())
-            };
+            let holds =
+                |it: usize| has(it, Held) && (self.amount(t, it) > 0 || w.slots[it].is_whole_for(escrow));
             let is_kept = |end: Record| {
                 (0..PARTIES).any(|party| has(party, end))
                     || end == Committed && request.mode == Mode::Early && ledgers.iter().all(holds)
@@ -62,8 +61,9 @@ impl Model<'_> {
                     (true, Refunded)
                         if !is_apart(party) && !is_refund_safe && self.keeps(Rule::RefundIsKeptElsewhere) => {
                     }
-                    (true, Refunded) if self.is_unsure(me, t) && self.keeps(Rule::UnsureConfirmsNoRefund) => {
-                    }
+                    (true, Refunded)
+                        if (self.is_unsure(w, me, t) || me.missing[escrow].meets(ledgers))
+                            && self.keeps(Rule::UnsureConfirmsNoRefund) => {}
                     (true, Refunded) if self.is_too_old(me.store, t) => {}
                     (false, Committed) if !ledgers.iter().all(is_apart) => {}
                     (true, Committed) if self.scenario.denier != Some(party) => ghost.said_committed.add(t),
@@ -130,8 +130,7 @@ impl Model<'_> {
             return Ok(());
         }
         let tries = 0..self.scenario.requests.len();
-        let is_whole =
-            |ledger: usize, t: usize| w.slots[ledger].missing[w.tries[t].escrow as usize].is_empty();
+        let is_whole = |ledger: usize, t: usize| w.slots[ledger].is_whole_for(w.tries[t].escrow as usize);
         for t in w.ghost.said_committed.iter() {
             let needs_it = |it: usize| {
                 is_whole(it, t) || w.slots[it].open && self.amount(t, it) < 0 && !w.ghost.hasty.has(it)
@@ -175,7 +174,8 @@ impl Model<'_> {
     fn while_down(&self, w: &World) -> Verdict {
         let up = Set::of((0..PARTIES).filter(|it| !self.scenario.absent.contains(it)));
         for (party, me) in up.iter().map(|it| (it, &w.slots[it])) {
-            let serves = w.ties[party].iter().all(|it| !up.has(it) || me.gave.has(it) && me.got.has(it));
+            let serves =
+                w.directory.ties[party].iter().all(|it| !up.has(it) || me.gave.has(it) && me.got.has(it));
             require(me.open && serves, "a party stays closed while another is down")?;
             for t in (0..TRIES).filter(|&t| up.has(w.tries[t].escrow as usize) && up.covers(self.ledgers(t)))
             {

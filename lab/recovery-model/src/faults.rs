@@ -37,6 +37,9 @@ pub enum Action {
         escrow: usize,
         ledger: usize,
     },
+    /// The process answers a restored directory.
+    Answer(usize),
+    LoseDirectory,
     /// The party comes back on any store that it ever had. The old process may run on.
     Lose {
         party: usize,
@@ -87,8 +90,8 @@ impl Model<'_> {
     /// Every party is open in epoch 1. Its oldest backup is an empty store.
     pub fn start(&self, backups: &mut Backups) -> World {
         let mut w = World::empty();
-        w.ties = self.first_ties();
-        for (party, all) in w.ties.into_iter().enumerate() {
+        (w.directory.ties, w.directory.epochs) = (self.first_ties(), [1; PARTIES]);
+        for (party, all) in w.directory.ties.into_iter().enumerate() {
             let known = std::array::from_fn(|it| all.has(it) as u8);
             let process = Process { name: party as u8, epoch: 1, known, open: true, ..Process::default() };
             w.slots[party] = Process { gave: all, got: all, ..process };
@@ -97,7 +100,7 @@ impl Model<'_> {
         w
     }
 
-    fn first_ties(&self) -> [Set; PARTIES] {
+    pub fn first_ties(&self) -> [Set; PARTIES] {
         let mut ties = [Set::default(); PARTIES];
         for &(escrow, ledger) in self.scenario.ties {
             ties[escrow].add(ledger);
@@ -120,9 +123,12 @@ impl Model<'_> {
                 let known = me.known[other.name as usize];
                 let is_due = known != 0 && other.epoch >= known && me.epoch > other.known[me.name as usize];
                 let stream = ([me.name, me.epoch], [other.name, other.epoch], true);
-                if is_due && !w.messages().iter().any(|it| it.stream() == stream) {
+                if is_due && !other.is_asking && !w.messages().iter().any(|it| it.stream() == stream) {
                     out.push(Action::Greet { slot, to });
                 }
+            }
+            if w.directory.unheard.has(me.name as usize) {
+                out.push(Action::Answer(slot));
             }
             if me.is_recovered() || !self.keeps(Rule::RecoveryStopsPruning) {
                 out.extend(
@@ -149,7 +155,8 @@ impl Model<'_> {
             out.push(Action::Deliver(queue[0].stream()));
         }
         for &(escrow, ledger) in self.scenario.later_ties {
-            if w.slots[escrow].known[ledger] == 0 {
+            if w.slots[escrow].known[ledger] == 0 && !w.slots[escrow].is_asking && !w.slots[ledger].is_asking
+            {
                 out.push(Action::Connect { escrow, ledger });
             }
         }
@@ -171,10 +178,15 @@ impl Model<'_> {
             let listed = out.split_off(first);
             out.extend(listed.into_iter().filter(can_be));
         }
+        let is_calm = w.slots[..PARTIES].iter().all(Process::is_recovered) && w.directory.unheard.is_empty();
+        let must_wait = self.scenario.in_turn && !is_calm;
+        if w.ghost.directory_losses < self.scenario.directory_losses && !must_wait {
+            out.push(Action::LoseDirectory);
+        }
         let victims = if let Some(ledger) = self.half_lost(w) {
             out.truncate(first);
             Set::of([ledger])
-        } else if self.scenario.in_turn && !w.slots[..PARTIES].iter().all(Process::is_recovered) {
+        } else if must_wait {
             Set::default()
         } else {
             Set::of(
@@ -214,10 +226,14 @@ impl Model<'_> {
                 self.advance(&mut w, slot);
             }
             Action::Connect { escrow, ledger } => {
-                w.ties[escrow].add(ledger);
-                w.ties[ledger].add(escrow);
-                w.slots[escrow].learn(ledger, before.slots[ledger].epoch);
+                for (slot, other) in [(escrow, ledger), (ledger, escrow)] {
+                    w.directory.ties[slot].add(other);
+                    w.slots[slot].learn(other, before.slots[other].epoch);
+                }
+                self.advance(&mut w, ledger);
             }
+            Action::Answer(slot) => self.answer_roll_call(&mut w, slot),
+            Action::LoseDirectory => self.lose_directory(&mut w),
             Action::Age(t) => self.age(&mut w, t, backups),
             Action::Prune { slot, t } => w.slots[slot].store.pruned.add(t),
             Action::Return => w.ghost.is_down = false,
@@ -262,7 +278,6 @@ impl Model<'_> {
         self.advance(w, to);
     }
 
-    /// Amendment 1. One call to the directory gives the epoch, the counterparties and their epochs.
     fn lose(&self, w: &mut World, party: usize, store: Store, runs_on: bool, backups: &mut Backups) {
         let old = w.slots[party];
         w.ghost.is_down |= w.ghost.losses == 0 && !self.scenario.absent.is_empty();
@@ -277,19 +292,9 @@ impl Model<'_> {
         if self.keeps(Rule::DirectoryHasBranches) {
             w.ghost.backups[party] = backups.only(w.ghost.backups[party], |it| it.precedes(store));
         }
-        let all = if self.keeps(Rule::DirectoryHasTies) { w.ties[party] } else { self.first_ties()[party] };
-        let mut me = Process { name: old.name, epoch: old.epoch + 1, store, ..Process::default() };
-        for other in all.iter() {
-            me.known[other] = if self.keeps(Rule::DirectoryHasEpochs) { w.slots[other].epoch } else { 1 };
-        }
-        if is_ledger(party) {
-            all.iter().for_each(|escrow| me.missing[escrow].add(escrow));
-        } else {
-            (me.open, me.awaits) = (true, all);
-            me.doubts = Set::of((0..TRIES).filter(|&t| store.records[t] == Held));
-        }
-        w.slots[party] = me;
-        self.advance(w, party);
+        w.slots[party] =
+            Process { name: old.name, epoch: old.epoch + 1, store, is_asking: true, ..Process::default() };
+        self.begin_epoch(w, party);
     }
 
     /// Discards what can have no effect any more.
@@ -321,6 +326,8 @@ impl Model<'_> {
             Action::Greet { slot, to } => format!("{} greets {}", who(slot), who(to)),
             Action::Age(t) => format!("a window passes since try {t} ended"),
             Action::Prune { slot, t } => format!("{} prunes try {t}", who(slot)),
+            Action::Answer(slot) => format!("{} answers the roll call", who(slot)),
+            Action::LoseDirectory => "the directory is lost, and comes back".into(),
             Action::Return => "the absent party returns".into(),
             Action::Connect { escrow, ledger } => format!("{} is connected to {}", who(escrow), who(ledger)),
             Action::Lose { party, store, runs_on } => {

@@ -6,6 +6,7 @@
 //!     cargo run --release -- limits                     shows what no rule prevents
 
 mod checks;
+mod directory;
 mod faults;
 mod protocol;
 mod scenarios;

@@ -20,13 +20,17 @@ pub enum Rule {
     DirectoryHasEpochs,
     DirectoryHasTies,
     DirectoryHasBranches,
+    RestoredDirectoryIsClosed,
+    RollCallFollowsTies,
+    RollCallHasOthersEpochs,
+    GapIsStored,
     EveryReport,
     AnyEndStands,
     LastingTryGoesOn,
     GoingOnNeedsEveryHold,
     GoingOnNeedsWholePayers,
     EndsAreFinal,
-    EveryDebtorsBook,
+    EveryBook,
     BookNamesAbsentees,
     BookHasHolds,
     AbsenteesAreRefused,
@@ -62,6 +66,10 @@ fn tries_of(w: &World, escrow: usize) -> Set {
 impl Process {
     pub fn is_recovered(&self) -> bool {
         self.open && self.awaits.is_empty() && self.missing.iter().all(|it| it.is_empty())
+    }
+
+    pub fn is_whole_for(&self, escrow: usize) -> bool {
+        !self.is_asking && self.missing[escrow].is_empty()
     }
 
     /// A later epoch voids what was exchanged with the earlier one.
@@ -108,9 +116,11 @@ impl Model<'_> {
         self.scenario.requests.iter().any(|it| it.at.contains(&escrow) && it.legs[ledger - A] < 0)
     }
 
-    /// Amendment 5. The try may repeat one of which only an absentee has a record.
-    pub fn is_unsure(&self, me: &Process, t: usize) -> bool {
-        (0..A).any(|it| self.may_debit(it, me.name as usize) && me.missing[it].meets(self.ledgers(t)))
+    /// Amendment 5. The try may repeat one of another escrow's, of which only an absentee has a record.
+    pub fn is_unsure(&self, w: &World, me: &Process, t: usize) -> bool {
+        let mut others = (0..A).filter(|&it| it != w.tries[t].escrow as usize);
+        let is_debit = self.amount(t, me.name as usize) < 0;
+        is_debit && others.any(|it| self.may_debit(it, me.name as usize) && !me.is_whole_for(it))
     }
 
     /// Amendment 7. Pruning a try raises the store's floor past its ID.
@@ -151,7 +161,7 @@ impl Model<'_> {
             Refunded => self.keeps(Rule::RefundUsesUpTheKey),
             Nothing | Dropped => false,
         };
-        let is_unsure = self.is_unsure(me, t) && self.keeps(Rule::AbsenteesAreRefused);
+        let is_unsure = self.is_unsure(w, me, t) && self.keeps(Rule::AbsenteesAreRefused);
         let is_too_old = self.is_too_old(me.store, t) && self.keeps(Rule::OldIdIsRefused);
         if !me.open || is_unsure || is_too_old || rivals.iter().any(blocks) {
             return Dropped;
@@ -248,12 +258,18 @@ impl Model<'_> {
                 }
             }
             Kind::Book | Kind::Heard => {
-                (0..TRIES).for_each(|t| self.merge(w, slot, t, message.records[t]));
+                let store = me.store;
+                for t in (0..TRIES).filter(|&t| store.asks_for(t, from) || message.records[t] == Refunded) {
+                    self.merge(w, slot, t, message.records[t]);
+                }
                 let me = &mut w.slots[slot];
                 me.got.add(from);
                 if !me.missing[from].is_empty() {
                     me.missing[from] =
                         if self.keeps(Rule::BookNamesAbsentees) { message.missing } else { Set::default() };
+                }
+                if me.missing[from].is_empty() {
+                    me.store.lacks_from[from] = 0;
                 }
             }
             Kind::Reserve => {
@@ -266,8 +282,10 @@ impl Model<'_> {
     }
 
     /// Amendment 3. Each try waits only for its own ledgers.
-    fn take_first_report(&self, w: &mut World, slot: usize, from: usize, report: Message) {
+    fn take_first_report(&self, w: &mut World, slot: usize, from: usize, mut report: Message) {
         let me = &mut w.slots[slot];
+        (0..TRIES).filter(|&t| !me.store.asks_for(t, from)).for_each(|t| report.records[t] = Nothing);
+        me.store.lacks_from[from] = 0;
         me.awaits.remove(from);
         me.reports[from] = report.records;
         if report.number == 1 {
@@ -344,16 +362,13 @@ impl Model<'_> {
             }
         }
         let me = &mut w.slots[slot];
-        let mut debtors = (0..A).filter(|&it| self.may_debit(it, ledger));
+        let debtors = (0..A).filter(|&it| self.may_debit(it, ledger));
         let is_whole = |escrow: usize| me.missing[escrow].is_empty();
-        let is_sure = if self.keeps(Rule::EveryDebtorsBook) {
-            debtors.clone().all(is_whole)
-        } else {
-            (0..A).any(is_whole)
-        };
-        let is_hasty = !is_sure && self.scenario.hasty && debtors.all(|it| !me.missing[it].has(it));
+        let is_sure = if self.keeps(Rule::EveryBook) { (0..A).all(is_whole) } else { (0..A).any(is_whole) };
+        let is_hasty = !is_sure && self.scenario.hasty && debtors.clone().all(|it| !me.missing[it].has(it));
+        let lacks_debits = !debtors.clone().all(is_whole);
         me.open |= is_sure || is_hasty;
-        if is_hasty {
+        if is_hasty && lacks_debits {
             w.ghost.hasty.add(ledger);
         }
     }

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub requests: Vec<Request>,
     /// Whom each loss in turn may strike.
     pub losses: Vec<&'static [usize]>,
+    /// How often the directory may be lost, at any step.
+    pub directory_losses: u8,
     /// How many replaced processes may run on.
     pub run_on: usize,
     /// Greetings are delayed as all other messages are.
@@ -100,6 +102,7 @@ fn new(
         opening: [2, 1, 0],
         requests,
         losses,
+        directory_losses: 0,
         run_on: 0,
         slow_greetings: false,
         denier: None,
@@ -132,6 +135,10 @@ fn mesh(scenario: Scenario) -> Scenario {
 
 fn hasty(scenario: Scenario) -> Scenario {
     Scenario { hasty: true, ..scenario }
+}
+
+fn lost_directory(scenario: Scenario) -> Scenario {
+    Scenario { directory_losses: 1, ..scenario }
 }
 
 /// Every state of these is visited.
@@ -175,6 +182,14 @@ pub fn exhaustive() -> Vec<Scenario> {
         Scenario { run_on: 2, ..in_turn(new("in-turn-3", ONE, &[PAY], &[THREE; 3])) },
         Scenario { prunes: true, ..new("prune-2", ONE, &[PAY, PAY], &[THREE; 2]) },
         Scenario { prunes: true, ..new("prune-repeat-1", TWO, &[PAY, REPEAT], &[FOUR]) },
+        // The directory's own loss.
+        lost_directory(late("directory-late", &[&[A]])),
+        lost_directory(late("directory-late-1", &[FOUR])),
+        lost_directory(new("directory-2", ONE, &[PAY], &[THREE; 2])),
+        Scenario {
+            run_on: 1,
+            ..lost_directory(in_turn(new("directory-run-on", ONE, &[PAY], &[&[E], &[A]])))
+        },
         // A mesh.
         in_turn(mesh(new("mesh-2", TWO, &[PAY, BACK], &[BOTH; 2]))),
         in_turn(mesh(new("mesh-when", HUB, &[WHEN, ASIDE], &[&[E]]))),
@@ -205,6 +220,8 @@ pub fn sampled() -> Vec<Scenario> {
             prunes: true,
             ..new("hasty-prune-8", FULL, &[JOINT, JOINT, WHEN], &[FIVE; 8])
         })),
+        Scenario { directory_losses: 3, ..new("directory-8", FULL, &[EARLY, JOINT, REPEAT], &[FIVE; 8]) },
+        wild(lost_directory(in_turn(new("directory-in-turn-6", TWO, &[WHEN, REPEAT, SPEND], &[FOUR; 6])))),
         wild(late("wild-late-8", &[FOUR; 8])),
         wild(in_turn(new("in-turn-8", FULL, &[EARLY, JOINT, ONWARD], &[FIVE; 8]))),
         wild(in_turn(mesh(new("mesh-in-turn-6", TWO, &[PAY, BACK, AGAIN], &[BOTH; 6])))),
@@ -219,6 +236,8 @@ pub fn limits() -> Vec<Scenario> {
     let down = |name, next| Scenario { absent: &[B], ..mesh(new(name, HUB, &[PAY, next], &[&[E]])) };
     vec![
         Scenario { excuses: false, ..new("no-excuse", ONE, &[PAY], &[THREE; 3]) },
+        lost_directory(late("unsure-opens-without-a-stranger", &[&[A], &[B]])),
+        Scenario { run_on: 1, ..lost_directory(new("all-forget-a-successor", ONE, &[PAY], &[&[E], &[A]])) },
         down("patience-waits", ASIDE),
         Scenario { excuses_haste: false, ..hasty(down("haste-overdraws", ASIDE)) },
         Scenario {
@@ -240,13 +259,17 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::DirectoryHasEpochs, "amendment 1", "in-turn-3"),
     (Rule::DirectoryHasTies, "amendment 1", "unknown-counterparty"),
     (Rule::DirectoryHasBranches, "amendment 1", "brought-back-4"),
+    (Rule::RestoredDirectoryIsClosed, "amendment 1", "directory-late"),
+    (Rule::RollCallFollowsTies, "amendment 1", "directory-late"),
+    (Rule::RollCallHasOthersEpochs, "amendment 1", "directory-run-on"),
+    (Rule::GapIsStored, "amendment 2", "repeats-6"),
     (Rule::EndsAreFinal, "amendment 2", "false-book"),
     (Rule::EveryReport, "amendment 3", "repeat-1"),
     (Rule::AnyEndStands, "amendment 3", "repeat-1"),
     (Rule::LastingTryGoesOn, "amendment 3", "early-1"),
     (Rule::GoingOnNeedsEveryHold, "amendment 3", "lasting-6"),
     (Rule::GoingOnNeedsWholePayers, "amendment 3", "mesh-when"),
-    (Rule::EveryDebtorsBook, "amendment 4", "repeat-1"),
+    (Rule::EveryBook, "amendment 4", "repeat-1"),
     (Rule::BookNamesAbsentees, "amendment 4", "mesh-when"),
     (Rule::BookHasHolds, "amendment 4", "when-1"),
     (Rule::AbsenteesAreRefused, "amendment 5", "mesh-down-repeat"),

@@ -25,7 +25,11 @@ impl Model<'_> {
         let is_optional = |it: &Action| {
             matches!(
                 it,
-                Action::Lose { .. } | Action::Submit { .. } | Action::Connect { .. } | Action::Return
+                Action::Lose { .. }
+                    | Action::LoseDirectory
+                    | Action::Submit { .. }
+                    | Action::Connect { .. }
+                    | Action::Return
             )
         };
         if next[from..].iter().all(is_optional) { self.at_rest(w) } else { Ok(()) }
@@ -77,8 +81,9 @@ impl Model<'_> {
                 if next.is_empty() {
                     break;
                 }
-                let (others, losses) =
-                    next.split_at(next.partition_point(|it| !matches!(it, Action::Lose { .. })));
+                let (others, losses) = next.split_at(
+                    next.partition_point(|it| !matches!(it, Action::Lose { .. } | Action::LoseDirectory)),
+                );
                 let odds = if matches!(steps.last(), Some(Action::Lose { .. })) { 2 } else { calm };
                 let pool =
                     if others.is_empty() || !losses.is_empty() && below(odds) == 0 { losses } else { others };

@@ -73,11 +73,18 @@ pub struct Store {
     /// Those of pruned tries stay here for the checker, and for the balance.
     pub records: Records,
     pub pruned: Set,
+    /// For each counterparty whose records it has yet to get, one more than the first try that it may lack.
+    pub lacks_from: [u8; PARTIES],
 }
 
 impl Store {
     pub fn get(self, t: usize) -> Record {
         if self.pruned.has(t) { Record::Nothing } else { self.records[t] }
+    }
+
+    /// A party fetches only the tries after its last, and the ends of those that it has open.
+    pub fn asks_for(self, t: usize, from: usize) -> bool {
+        self.records[t] == Record::Held || (1..=t as u8 + 1).contains(&self.lacks_from[from])
     }
 
     /// A record only ever goes from nothing, to held, to one end. So this orders the stores of one history.
@@ -99,7 +106,9 @@ pub struct Process {
     pub epoch: u8,
     pub store: Store,
     pub known: Epochs,
-    /// An escrow always is.
+    /// It has been restored, and the directory has not answered. Until then it greets no one.
+    pub is_asking: bool,
+    /// An escrow is once it has its epoch.
     pub open: bool,
     /// Whose present epoch has been sent our report or book, and whose we have.
     pub gave: Set,
@@ -159,6 +168,7 @@ pub type Stream = ([u8; 2], [u8; 2], bool);
 #[repr(C)]
 pub struct Ghost {
     pub losses: u8,
+    pub directory_losses: u8,
     /// The parties that have ever lost state.
     pub hit: Set,
     /// The ends that each try has ever been given.
@@ -192,13 +202,22 @@ pub struct Try {
     pub holds: [[u8; 2]; PARTIES],
 }
 
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Directory {
+    pub epochs: Epochs,
+    pub ties: [Set; PARTIES],
+    /// Who has yet to answer its roll call since its own loss, and who has.
+    pub unheard: Set,
+    pub heard: Set,
+}
+
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct World {
     pub slots: [Process; SLOTS],
     pub tries: [Try; TRIES],
-    /// The directory's record of each party's counterparties. Its record of epochs is those of the first slots.
-    pub ties: [Set; PARTIES],
+    pub directory: Directory,
     /// The tries whose ends all their parties had a whole window ago.
     pub aged: Set,
     pub ghost: Ghost,
@@ -209,8 +228,8 @@ pub struct World {
 
 impl World {
     pub fn empty() -> Self {
-        let (slots, tries, ties, aged, ghost) = Default::default();
-        Self { slots, tries, ties, aged, ghost, sent: 0, network: [Message::default(); IN_FLIGHT] }
+        let (slots, tries, directory, aged, ghost) = Default::default();
+        Self { slots, tries, directory, aged, ghost, sent: 0, network: [Message::default(); IN_FLIGHT] }
     }
 
     pub fn messages(&self) -> &[Message] {

@@ -7,10 +7,23 @@ fn holds(args: &[&str]) {
 
 #[test]
 fn the_small_scenarios_have_no_violation() {
-    holds(&["exhaust", "two-payers-0", "one-try-3", "forgotten-successor", "false-book", "mesh-when"]);
+    holds(&[
+        "exhaust",
+        "two-payers-0",
+        "one-try-3",
+        "forgotten-successor",
+        "false-book",
+        "mesh-when",
+        "directory-2",
+    ]);
 }
 
 #[test]
 fn each_rule_about_ids_is_needed() {
     holds(&["remove", "KeyIsThePayers", "RefundUsesUpTheKey", "RefundIsSaidByThePayer"]);
+}
+
+#[test]
+fn each_rule_for_a_lost_directory_is_needed() {
+    holds(&["remove", "RestoredDirectoryIsClosed", "RollCallFollowsTies", "RollCallHasOthersEpochs"]);
 }
