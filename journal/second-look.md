@@ -11,7 +11,7 @@ The same vat, built with SDK 0.5, was the control for the traps.
 | A stored `Euros(5)` was `Cents(5)` after an upgrade that swapped the variants of an enum that is no record. SDK 0.5 refused that vat. | Its search was deleted as replaced by reading back, which sees only one version of the code | The search is back. It now also refuses an untagged record within a type that is none, since the schema lacks that too. |
 | The Rust client read a `u128` of 5 as `None`, or as another variant | Serde's buffer gives no 128-bit integer, and drops the error | The reader notices that error, as it does for keys |
 | `apply` locked a member out unasked, and said that it had added all the others | With a mistake in the roster's file, it took the roster for empty | It compares with the saved history |
-| `apply` said "Revoked" of a dropped mandate that still worked | It had been revoked and renewed by hand, so the object that `apply` knew was dead | It says so. The renewed one is the operator's, and stays. |
+| `apply` said "Revoked" of a dropped mandate that still worked | It had been revoked and renewed by hand, so the object that `apply` knew was dead | It [revokes the renewed one](bugs/apply-left-a-renewed-mandate.md). |
 
 ## Open, each with an expected failure
 

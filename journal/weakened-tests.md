@@ -57,4 +57,3 @@ Independent readings found these, and they have not been tightened.
 | The witness, for a released settlement with no record | A hold that remains at the payer's ledger | Look for one |
 | `full_ledger` | A ledger that crawls and does not stall | Bound its work by counts |
 | `replay.rs` | Captured values that are swapped, and a step that pays for its arguments | Port both to real modules |
-| `reapply`, at an emptied kernel | A payment that is not refused | Make one |

@@ -160,7 +160,11 @@ impl Survey {
             }
         }
         for alarm in status.alarms.iter().take(NAMED) {
-            self.add(Severity::Critical, alarm.to_string());
+            // An address is a kernel's ID and a vat's name.
+            let name = |text: String, peer: &Peer| {
+                text.replace(&format!("{}/", peer.id), &format!("{}'s {}/", peer.name, peer.id))
+            };
+            self.add(Severity::Critical, self.peers.iter().fold(alarm.to_string(), name));
         }
         if let Some(more @ 1..) = status.alarms.len().checked_sub(NAMED) {
             self.add(

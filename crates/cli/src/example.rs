@@ -1,4 +1,4 @@
-//! The settlement example on a local network: an escrow on one kernel, and a ledger on each of two others.
+//! The settlement example on a local network: an escrow on one kernel, a ledger on each of two others, and their directory.
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -7,6 +7,8 @@ use vatkeep_local::Network;
 
 pub const ESCROW_KERNEL: usize = 0;
 pub const BANKS: [usize; 2] = [1, 2];
+/// Without one, the directory is beside the escrow.
+pub const DIRECTORY_KERNEL: usize = 3;
 /// Each ledger has accounts from 1 to this.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 1_000_000;
@@ -24,10 +26,15 @@ impl Example {
     /// Installing it again moves no money.
     pub async fn install(network: &Network) -> Result<Self> {
         ensure!(network.kernels() >= 3, "the example needs three kernels");
+        let home = if network.kernels() > DIRECTORY_KERNEL { DIRECTORY_KERNEL } else { ESCROW_KERNEL };
         let escrow = Ref(network.deploy(ESCROW_KERNEL, "escrow", vatkeep_vats::ESCROW, json!([])).await?);
+        network.deploy(home, "directory", vatkeep_vats::DIRECTORY, json!([])).await?;
+        let directory = &(format!("{}/directory", network.id(home)),);
+        network.client(ESCROW_KERNEL).call::<()>(escrow, "enrol", directory).await?;
         let bank = async |kernel: usize, name: &str| -> Result<(Ref, Ref)> {
             let ledger = Ref(network.deploy(kernel, "ledger", vatkeep_vats::LEDGER, json!([])).await?);
             let client = network.client(kernel);
+            client.call::<()>(ledger, "enrol", directory).await?;
             client.call::<u64>(ledger, "open_accounts", &(1, ACCOUNTS, OPENING_BALANCE)).await?;
             let terms = json!({ "debit": [[1, ACCOUNTS]], "limit": ACCOUNTS as i64 * OPENING_BALANCE });
             let mandate: Ref = client.call(ledger, "mandate", &("example", terms)).await?;

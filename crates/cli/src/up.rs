@@ -8,7 +8,7 @@ use serde_json::json;
 use vatkeep_client::Ref;
 use vatkeep_local::{Network, Options, Program, Slot};
 
-use crate::example::{BANKS, ESCROW_KERNEL, Example};
+use crate::example::{BANKS, DIRECTORY_KERNEL, ESCROW_KERNEL, Example};
 use crate::operator::Global;
 use crate::output::{cells, print_json, say, with_progress};
 use crate::{files, shutdown};
@@ -20,21 +20,24 @@ pub struct Up {
     /// Where the kernels' directories go. A network that is already there starts again with its state
     #[arg(default_value = "net", value_name = "DIRECTORY")]
     root: PathBuf,
-    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
-    kernels: u16,
+    /// Default: as many as are there, or else 3, and with --example 4
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    kernels: Option<u16>,
     /// Copies of each kernel: 1 or 3
     #[arg(long, default_value_t = 1, value_name = "N")]
     copies: usize,
-    /// Deploy an escrow on k0 and ledgers on k1 and k2, and write their URLs to DIRECTORY/example.env
+    /// Deploy an escrow on k0, ledgers on k1 and k2 and their directory on k3, and write their URLs to DIRECTORY/example.env
     #[arg(long)]
     example: bool,
 }
 
 impl Up {
     pub async fn run(self, global: &Global) -> Result<()> {
-        ensure!(!self.example || self.kernels >= 3, "--example needs three kernels");
+        let usual = DIRECTORY_KERNEL + usize::from(self.example);
+        let kernels = self.kernels.map(usize::from).or(Network::kernels_in(&self.root)?).unwrap_or(usual);
+        ensure!(!self.example || kernels >= 3, "--example needs three kernels");
         let stop = shutdown()?;
-        let options = Options::new(Program::this("run")?, self.kernels.into());
+        let options = Options::new(Program::this("run")?, kernels);
         let network =
             Network::create(Options { copies: self.copies, dir: Some(self.root.clone()), ..options })?;
         let serve = async {

@@ -57,7 +57,7 @@ pub enum VatVerb {
 #[derive(clap::Args)]
 pub struct Code {
     name: String,
-    /// A .wasm or .ts file, or example:escrow, example:ledger or example:questions
+    /// A .wasm or .ts file, or example:escrow, example:ledger, example:directory or example:questions
     module: String,
     #[command(flatten)]
     arguments: Arguments,
@@ -68,9 +68,10 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
     match source.strip_prefix("example:") {
         Some("escrow") => Ok(vatkeep_vats::ESCROW.to_vec()),
         Some("ledger") => Ok(vatkeep_vats::LEDGER.to_vec()),
+        Some("directory") => Ok(vatkeep_vats::DIRECTORY.to_vec()),
         Some("questions") => Ok(vatkeep_vats::QUESTIONS.to_vec()),
         Some(_) => bail!(
-            "there is no {source}; the examples are example:escrow, example:ledger and example:questions"
+            "there is no {source}; the examples are example:escrow, example:ledger, example:directory and example:questions"
         ),
         None if vatkeep_typescript::is_source(source.as_ref()) => {
             vatkeep_typescript::build(&base.join(source))

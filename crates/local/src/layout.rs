@@ -25,6 +25,7 @@ use crate::{Options, Placement, Ports, Slot, Spread};
 
 /// Making a directory is mostly waiting for syncs, which the disk merges.
 const WRITERS: usize = 16;
+const ROSTER: &str = "roster.toml";
 
 /// Where a slot listens. `client` is always on loopback.
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +128,7 @@ impl Layout {
     /// Keeps everything but the addresses, which someone else may have taken since.
     fn take_over(&mut self, options: &Options) -> Result<()> {
         let mut roster = Roster::load(&self.roster_path())?;
-        self.ids = (0..).map_while(|kernel| Some(roster.find(&name(kernel))?.id)).collect();
+        self.ids = ids(&roster);
         let copies = roster.find(&name(0)).map_or(0, |member| member.addresses.len());
         ensure!(
             (self.ids.len(), copies) == (options.kernels, options.copies),
@@ -190,7 +191,7 @@ impl Layout {
         let dir = Dir::new(self.dir(slot));
         let (own, peers): (Vec<_>, Vec<_>) = routes.iter().partition(|(to, _)| to.kernel == slot.kernel);
         if !peers.is_empty() {
-            self.roster_with(peers.iter().copied())?.save(&dir.path().join("roster.toml"))?;
+            self.roster_with(peers.iter().copied())?.save(&dir.path().join(ROSTER))?;
         }
         configure(&dir, |config| {
             if !peers.is_empty() {
@@ -274,4 +275,13 @@ pub fn configure(dir: &Dir, edit: impl FnOnce(&mut Config)) -> Result<()> {
     let mut config = before.clone();
     edit(&mut config);
     if config == before { Ok(()) } else { config.save(&dir.config_path()) }
+}
+
+fn ids(roster: &Roster) -> Vec<KernelId> {
+    (0..).map_while(|kernel| Some(roster.find(&name(kernel))?.id)).collect()
+}
+
+pub fn kernels_in(root: &std::path::Path) -> Result<Option<usize>> {
+    let path = root.join(ROSTER);
+    path.is_file().then(|| Ok(ids(&Roster::load(&path)?).len())).transpose()
 }

@@ -66,6 +66,11 @@ impl Network {
         Ok(network)
     }
 
+    /// How many kernels the network in a directory has, if one is there.
+    pub fn kernels_in(root: &Path) -> Result<Option<usize>> {
+        layout::kernels_in(root)
+    }
+
     pub fn root(&self) -> &Path {
         &self.layout.root
     }

@@ -5,6 +5,8 @@ pub mod template;
 
 /// The arbiter of `examples/arbiter`.
 pub const ARBITER: &[u8] = include_bytes!("../wasm/arbiter.wasm");
+/// The directory of `examples/settlement`.
+pub const DIRECTORY: &[u8] = include_bytes!("../wasm/directory.wasm");
 /// The escrow of `examples/settlement`.
 pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 /// The ledger of `examples/settlement`.

@@ -1,17 +1,22 @@
 //! Two vats that move money between kernels. A [`Ledger`] keeps accounts. An [`Escrow`] reserves every leg of a
-//! [`Settlement`] in its ledger, decides once, and then commits all the holds or releases them all.
+//! [`Settlement`] in its ledger, decides once, and then commits all the holds or releases them all. A [`Directory`] lets
+//! either recover from a lost disk.
 
 mod cause;
+pub mod directory;
 pub mod escrow;
 mod feed;
 mod id;
 pub mod ledger;
 mod packing;
+mod party;
+pub mod resync;
 mod retention;
 mod scope;
 pub mod wire;
 
 pub use cause::{Cause, Refusal};
+pub use directory::{Directory, DirectoryCalls};
 pub use escrow::{
     Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
     FileStatus, Filter, ItemOutcome, Label, Leg, LegResolution, Outcome, Payer, Payment, PaymentFile,
@@ -23,6 +28,7 @@ pub use ledger::{
     Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
     Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,
 };
+pub use party::{Awaited, Party, Recovery};
 pub use scope::Accounts;
 use vatkeep_sdk::prelude::*;
 pub use wire::Side;

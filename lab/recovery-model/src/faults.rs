@@ -228,6 +228,12 @@ impl Model<'_> {
             Action::Connect { escrow, ledger } => {
                 for (slot, other) in [(escrow, ledger), (ledger, escrow)] {
                     w.directory.ties[slot].add(other);
+                    if w.ghost.directory_losses > 0
+                        && !w.directory.heard.has(slot)
+                        && self.keeps(Rule::CallerJoinsRollCall)
+                    {
+                        w.directory.unheard.add(slot);
+                    }
                     w.slots[slot].learn(other, before.slots[other].epoch);
                 }
                 self.advance(&mut w, ledger);

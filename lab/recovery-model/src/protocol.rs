@@ -23,6 +23,7 @@ pub enum Rule {
     RestoredDirectoryIsClosed,
     RollCallFollowsTies,
     RollCallHasOthersEpochs,
+    CallerJoinsRollCall,
     GapIsStored,
     EveryReport,
     AnyEndStands,
@@ -36,7 +37,6 @@ pub enum Rule {
     AbsenteesAreRefused,
     UnsureConfirmsNoRefund,
     OldIdIsRefused,
-    OldTryIsIgnored,
     FloorCoversTheEscrow,
     RecoveryStopsPruning,
 }
@@ -129,7 +129,7 @@ impl Model<'_> {
     }
 
     fn ignores(&self, store: Store, t: usize) -> bool {
-        store.get(t) == Nothing && self.is_too_old(store, t) && self.keeps(Rule::OldTryIsIgnored)
+        store.get(t) == Nothing && self.is_too_old(store, t)
     }
 
     pub fn spendable(&self, process: &Process) -> i8 {
@@ -258,8 +258,10 @@ impl Model<'_> {
                 }
             }
             Kind::Book | Kind::Heard => {
-                let store = me.store;
-                for t in (0..TRIES).filter(|&t| store.asks_for(t, from) || message.records[t] == Refunded) {
+                let (store, is_false) = (me.store, self.scenario.rewriter == Some(from));
+                for t in (0..TRIES)
+                    .filter(|&t| is_false || store.asks_for(t, from) || message.records[t] == Refunded)
+                {
                     self.merge(w, slot, t, message.records[t]);
                 }
                 let me = &mut w.slots[slot];

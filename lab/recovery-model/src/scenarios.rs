@@ -262,6 +262,7 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::RestoredDirectoryIsClosed, "amendment 1", "directory-late"),
     (Rule::RollCallFollowsTies, "amendment 1", "directory-late"),
     (Rule::RollCallHasOthersEpochs, "amendment 1", "directory-run-on"),
+    (Rule::CallerJoinsRollCall, "amendment 1", "directory-late"),
     (Rule::GapIsStored, "amendment 2", "repeats-6"),
     (Rule::EndsAreFinal, "amendment 2", "false-book"),
     (Rule::EveryReport, "amendment 3", "repeat-1"),
@@ -277,7 +278,6 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::CommitIsSaidElsewhere, "amendment 6", "one-kernel"),
     (Rule::RefundIsKeptElsewhere, "amendment 6", "one-kernel"),
     (Rule::OldIdIsRefused, "amendment 7", "prune-repeat-1"),
-    (Rule::OldTryIsIgnored, "amendment 7", "prune-2"),
     (Rule::FloorCoversTheEscrow, "amendment 7", "prune-2"),
     (Rule::RecoveryStopsPruning, "amendment 7", "prune-repeat-1"),
 ];

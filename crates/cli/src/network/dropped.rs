@@ -86,6 +86,7 @@ impl Part<'_> {
 
     pub async fn take_back(&mut self, wanted: &Wanted<'_>) -> Result<()> {
         let ((names, open), vats) = (self.survey().await?, self.operator.admin.vats().await?);
+        let untraced = self.note_successors(wanted, &names, &vats).await?;
         self.given.save(self.operator).await?;
         for (object, gift) in self.given.gifts.clone() {
             let names = names.get(&object).map_or(&[][..], Vec::as_slice);
@@ -106,6 +107,9 @@ impl Part<'_> {
             };
             if self.apply.keep.contains(label) {
                 self.report.changed.push(format!("Left {label} in force, though {what}."));
+            } else if let Some(why) = untraced.get(&object) {
+                self.wait(format!("{what}, and {why}. Revoke that by hand, and apply with --keep {label}."));
+                continue;
             } else if !self.revoke(object, &gift, names, &vats, &what).await? {
                 continue;
             }
@@ -140,6 +144,38 @@ impl Part<'_> {
             self.given.references.insert(name, to);
         }
         self.given.save(self.operator).await
+    }
+
+    /// What was made by hand in a broken gift's place is a gift too. Returns why a vat cannot say, for each such gift.
+    async fn note_successors(
+        &mut self,
+        wanted: &Wanted<'_>,
+        names: &Names,
+        vats: &[VatInfo],
+    ) -> Result<BTreeMap<u64, String>> {
+        let mut untraced = BTreeMap::new();
+        for (object, gift) in self.given.gifts.clone() {
+            let is_wanted = names
+                .get(&object)
+                .is_some_and(|names| names.iter().any(|it| wanted.references.contains_key(it)));
+            let Some(vat) = vats.iter().find(|vat| Some(&vat.name) == gift.vat.as_ref()) else { continue };
+            if is_wanted || !self.is_broken(&gift).await? {
+                continue;
+            }
+            let root = self.operator.admin.root(&vat.name).await?;
+            match self.client.call::<Option<Ref>>(root, "successor_of", &(gift.url,)).await {
+                Ok(Some(url)) => {
+                    self.client.pin(url).await?;
+                    if let Some(successor) = given::identify(self.operator, url).await? {
+                        self.given.gifts.entry(successor.id).or_insert(Gift { url, ..gift });
+                    }
+                }
+                Err(error) if error.code == Code::Threw => _ = untraced.insert(object, error.message),
+                Err(error) if error.code != Code::NoSuchMethod => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(untraced)
     }
 
     async fn is_broken(&self, gift: &Gift) -> Result<bool> {
@@ -195,8 +231,10 @@ impl Part<'_> {
         }
         if self.is_broken(gift).await? {
             self.report.changed.push(if was_broken {
-format!("Forgot an object that had already ended: {what}. Any that was made in its place by hand still works.")
-} else { format!("Revoked an object: {what}.") });
+                format!("Forgot an object that had already ended: {what}.")
+            } else {
+                format!("Revoked an object: {what}.")
+            });
             return Ok(true);
         }
         for (name, origin) in origins {

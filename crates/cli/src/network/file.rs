@@ -54,6 +54,8 @@ pub struct Vat {
     pub module: String,
     #[serde(default)]
     pub args: Arguments,
+    /// `KERNEL/VAT`.
+    directory: Option<String>,
 }
 
 /// A vat's root, or what one of its methods returns, and the kernels that start with it.
@@ -90,6 +92,21 @@ impl NetworkFile {
             Place::new(&self.machines[machine], port).expect("hosts and ports are checked first")
         };
         kernel.machines.iter().enumerate().map(place).collect()
+    }
+
+    /// The address of the directory at which a vat is enrolled.
+    pub fn directory_of(&self, vat: &Vat) -> Option<String> {
+        let directory = self.directories_for(vat).next()?;
+        let kernel = self.kernels.iter().find(|kernel| kernel.name == directory.kernel)?;
+        Some(format!("{}/{}", kernel.id, directory.name))
+    }
+
+    fn directories_for<'a>(&'a self, vat: &'a Vat) -> impl Iterator<Item = &'a Vat> {
+        let is_party = matches!(&*vat.module, "example:escrow" | "example:ledger");
+        self.vats.iter().filter(move |it| match &vat.directory {
+            Some(named) => named.split_once('/') == Some((&it.kernel, &it.name)),
+            None => is_party && it.module == "example:directory",
+        })
     }
 
     pub fn spans_machines(&self) -> bool {
@@ -241,6 +258,15 @@ impl NetworkFile {
                 format!("vat.{index}.name"),
                 "its kernel has another vat of this name",
             )?;
+            let (key, directories) =
+                (|key: &str| format!("vat.{index}.{key}"), self.directories_for(vat).count());
+            require(
+                directories < 2,
+                key("name"),
+                "the file has several directories, so give this vat a `directory`",
+            )?;
+            let problem = "must be KERNEL/VAT, and name a vat of this file";
+            require(directories == 1 || vat.directory.is_none(), key("directory"), problem)?;
         }
         let mut names = BTreeSet::new();
         for (index, reference) in self.references.iter().enumerate() {

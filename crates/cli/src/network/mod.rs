@@ -6,6 +6,7 @@
 
 mod arguments;
 mod dropped;
+mod enrol;
 mod file;
 mod given;
 mod origin;
@@ -86,8 +87,10 @@ impl Apply {
         })?;
         let base = self.file.parent().unwrap_or(Path::new(""));
         let own_vats = file.vats.iter().filter(|it| it.kernel == kernel.name);
-        let modules =
+        let mut modules =
             own_vats.map(|it| Ok((it, vat::module(&it.module, base)?))).collect::<Result<Vec<_>>>()?;
+        // A directory comes before those that are enrolled at it.
+        modules.sort_by_key(|(vat, _)| file.directory_of(vat).is_some());
 
         let _one_at_a_time =
             vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;

@@ -116,9 +116,13 @@ impl<'a> Part<'a> {
                         deployed => deployed,
                     }
                 };
-                self.held.insert(name, root.with_context(|| format!("vat {name}"))?);
+                let root = root.with_context(|| format!("vat {name}"))?;
+                self.held.insert(name, root);
                 if existing.is_none() {
                     self.report.changed.push(deployed(name));
+                }
+                if let Some(directory) = file.directory_of(vat) {
+                    self.enrol(name, root, &directory).await.with_context(|| format!("vat {name}"))?;
                 }
             }
             for reference in file.references.iter().filter(|it| it.kernel == *kernel) {

@@ -255,7 +255,8 @@ async fn a_kernel_that_lost_all_three_disks_starts_again_from_a_backup() {
     let incarnation = world.network.status(2).await.unwrap().incarnation;
 
     world.network.kill(world.network.ready(2).await.unwrap());
-    assert_eq!(world.account(1).await, (5, 0));
+    world.insist("new", 100).await;
+    assert_eq!(world.account(1).await, (112, 0));
     assert_eq!(world.network.status(2).await.unwrap().incarnation, incarnation);
 }
 
@@ -277,8 +278,7 @@ async fn the_last_copy_alive_becomes_three_again_and_breaks_nothing() {
     }
     eventually("its process had ended", async || world.network.pid(survivor).is_none()).await;
     world.network.start_all().await.unwrap();
-    world.reopen(1).await;
-    world.settle("second", 7).await;
+    world.insist("second", 7).await;
     assert_eq!(world.account(1).await, (12, 0));
 }
 

@@ -8,8 +8,10 @@ use serde_json::Value;
 use crate::harness::{At, Workshop, World, committed, eventually};
 
 /// Leaves a settlement stuck: the first bank holds its 40, and the second, which is down, has not heard of it.
-async fn strand(world: &World) -> tokio::task::JoinHandle<Value> {
-    let stuck = world.submit("stranded", 40);
+async fn strand(world: &World) -> tokio::task::JoinHandle<Result<Value, vatkeep_client::Error>> {
+    let (client, escrow, terms) =
+        (world.network.client(0), world.example.escrow, (world.terms("stranded", 40),));
+    let stuck = tokio::spawn(async move { client.call(escrow, "settle", &terms).await });
     eventually("the money was on hold", async || world.account(0).await.1 == 40).await;
     stuck
 }
@@ -34,13 +36,13 @@ async fn an_empty_store_is_refused_until_the_operator_starts_a_new_incarnation()
     bank.ok("incarnation new --yes").await;
     world.restart(2).await;
 
-    assert_eq!(stuck.await.unwrap()["outcome"], "refunded");
+    assert!(stuck.await.unwrap().unwrap_err().message.contains("moved nothing, and may be repeated"));
     assert_eq!(world.account(0).await, (-5, 0));
     assert_eq!(bank.rows("vat list").await.len(), 0);
-    escrow.until("dead-letter list", "reserve").await;
+    escrow.until("dead-letter list", "exchange").await;
     let export = escrow.ok("dead-letter export").await;
     let letters: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    let reserve = letters.iter().find(|letter| letter["entry"]["method"] == "reserve").unwrap();
+    let reserve = letters.iter().find(|letter| letter["entry"]["method"] == "exchange").unwrap();
     assert_eq!(reserve["error"]["code"]["PeerRestarted"]["state_lost"], true);
     assert!(reserve["body"].is_string());
     escrow.until("broken list", "import").await;
@@ -88,8 +90,7 @@ async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
     bank.refuses(format_args!("call {} balance 1 --timeout 1", world.example.ledgers[1].0), "").await;
 
     world.restart(0).await;
-    world.reopen(1).await;
-    world.settle("after", 7).await;
+    world.insist("after", 7).await;
     assert_eq!(world.account(1).await, (12, 0));
     assert_eq!(world.at(0).rows("broken list").await.len(), 0);
 }
@@ -113,7 +114,7 @@ async fn an_old_backup_is_fenced_until_the_newer_store_is_brought_back() {
     fs::remove_dir_all(bank.0.join("store")).unwrap();
     fs::rename(bank.0.join("store.replaced-1"), bank.0.join("store")).unwrap();
     world.restart(2).await;
-    assert_eq!(stuck.await.unwrap(), committed("stranded"));
+    assert_eq!(stuck.await.unwrap(), Ok(committed("stranded")));
     assert_eq!(world.account(1).await, (45, 0));
 }
 
@@ -130,14 +131,13 @@ async fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
     bank.ok("restore old --yes").await;
     bank.ok("incarnation new --yes").await;
     world.restart(2).await;
-    assert_eq!(world.account(1).await, (5, 0));
     bank.until("broken list", "export").await;
     let ran = escrow.run(format_args!("call {old_ledger} summary")).await;
     assert!(ran.err.contains("PeerRestarted"), "{ran:?}");
 
-    // The escrow's record says what the ledger lost, and a fresh first reference joins the two again.
+    // The escrow gives the ledger what it lost, and a fresh first reference joins the two again.
     assert_eq!(escrow.call("escrow status '\"lost\"'").await, committed("lost"));
-    bank.ok("call ledger adjust '\"lost\"' 1 1 7 '\"lost with the disk\"'").await;
+    bank.until("call ledger recovery", r#""open":true"#).await;
     let ledger = escrow.ok(format_args!("ref import {}", bank.ok("ref share ledger").await)).await;
     assert_eq!(escrow.call(format_args!("{ledger} balance 1")).await["balance"], 1_000_012);
 }
@@ -178,7 +178,9 @@ async fn an_ended_incarnation_that_returns_is_refused() {
     let to_the_ended_one = strand(&world).await;
     bank.ok("incarnation new --yes").await;
     world.restart(2).await;
-    assert_eq!(to_the_ended_one.await.unwrap()["outcome"], "refunded");
+    assert!(
+        to_the_ended_one.await.unwrap().unwrap_err().message.contains("moved nothing, and may be repeated")
+    );
     let later = escrow.json("peer show k2").await["streams"]["incarnation"].clone();
 
     world.network.kill(2);

@@ -7,7 +7,7 @@ use vatkeep_client::Admin;
 use vatkeep_kernel::admin::Command;
 use vatkeep_node::Dir;
 
-use crate::harness::At;
+use crate::harness::{At, eventually};
 use crate::network_file::PARTS;
 use crate::reapply::{APPLY, MANDATE, Pair, TELLER};
 
@@ -19,12 +19,12 @@ async fn paying_pair() -> Pair {
     pair
 }
 
-async fn url(at: &At, reference: &str) -> String {
+pub async fn url(at: &At, reference: &str) -> String {
     let name = fs::read_to_string(at.0.join(format!("references/{reference}.ref"))).unwrap();
     at.ok(format_args!("ref import {name}")).await
 }
 
-async fn pays(at: &At, teller: &str) -> bool {
+pub async fn pays(at: &At, teller: &str) -> bool {
     let leg = |account, amount| json!({ "ledger": { "$ref": teller }, "account": account, "amount": amount });
     let terms = json!({ "id": vatkeep_client::new_key(), "legs": [leg(1, -1), leg(2, 1)] });
     let ran = at.run(format_args!("call escrow settle '{terms}'")).await;
@@ -112,7 +112,7 @@ async fn a_change_by_hand_is_shown_and_undone_once_the_operator_agrees() {
 }
 
 #[tokio::test]
-async fn a_restored_escrow_s_own_ledger_is_connected_again() {
+async fn a_restored_escrow_s_own_ledger_stays_connected() {
     let mut pair = Pair::new().await;
     let alpha = pair.alpha.clone();
     let mandate =
@@ -131,9 +131,11 @@ async fn a_restored_escrow_s_own_ledger_is_connected_again() {
         alpha.ok(line).await;
     }
     pair.running.push(pair.shop.run(&alpha).await);
-    assert!(alpha.ok(APPLY).await.contains("Called escrow.connect"));
-    alpha.ok("call ledger force_reopen").await;
-    assert!(pays(&alpha, &url(&alpha, "teller").await).await);
+    alpha.open("escrow").await;
+    alpha.open("ledger").await;
+    assert!(!alpha.ok(APPLY).await.contains("Called"));
+    let teller = url(&alpha, "teller").await;
+    eventually("it paid", async || pays(&alpha, &teller).await).await;
 }
 
 #[tokio::test]
@@ -234,13 +236,14 @@ async fn a_mistake_in_the_roster_s_file_does_not_spare_the_operator_s_word() {
 }
 
 #[tokio::test]
-async fn a_mandate_that_was_renewed_by_hand_is_not_said_to_be_revoked() {
+async fn a_mandate_that_was_renewed_by_hand_is_revoked_when_it_leaves_the_file() {
     let pair = Pair::new().await;
     pair.beta.ok(APPLY).await;
     for method in ["revoke_mandate", "renew_mandate"] {
         pair.beta.ok(format_args!(r#"call ledger {method} '"alpha"'"#)).await;
     }
     pair.beta.put("network.toml", without_references(&pair));
-    let said = pair.beta.ok(format_args!("{APPLY} --yes")).await;
-    assert!(said.contains("by hand still works") && !said.contains("Revoked"), "{said}");
+    waits(&pair.beta, "", "beta-mandate has left the file").await;
+    finishes(&pair.beta, "--yes").await;
+    assert_eq!(pair.mandate().await["revoked"], true);
 }

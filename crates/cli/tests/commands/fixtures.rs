@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use vatkeep_client::{Ref, kernel::Mode};
@@ -23,6 +24,11 @@ fn archives() -> Vec<(usize, PathBuf)> {
         all.map(|entry| entry.unwrap().path()).map(|path| (copies(&path).unwrap(), path)).collect();
     assert!(found.len() >= 2);
     found
+}
+
+async fn for_each_archive(test: impl AsyncFn((usize, PathBuf))) {
+    let at_once = std::thread::available_parallelism().unwrap().get().div_ceil(8);
+    futures::stream::iter(archives()).for_each_concurrent(at_once, |archive| test(archive)).await;
 }
 
 /// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore.
@@ -107,7 +113,7 @@ async fn connect(world: &mut World) {
 /// As after a move to other disks, with the manual's steps.
 #[tokio::test]
 async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
-    for (copies, archive) in archives() {
+    for_each_archive(async |(copies, archive)| {
         let (mut world, _scratch) = unpack_as_a_copy(&archive, copies);
         world.network.start_all().await.unwrap();
         await_confirmation(&world).await;
@@ -119,7 +125,9 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
         for id in ["checkpointed", "logged"] {
             assert_eq!(client.await_outcome::<Value>(escrow, id).await.unwrap(), committed(id));
         }
-        client.call::<Value>(escrow, "reconciled", &()).await.unwrap();
+        for (kernel, vat) in [(0, "escrow"), (1, "ledger"), (2, "ledger")] {
+            world.at(world.network.ready(kernel).await.unwrap()).open(vat).await;
+        }
         // The store has it undecided, and cannot tell that it stayed so.
         let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
         assert_eq!(stranded["in_doubt"], json!([0, 1]), "{}: {stranded}", archive.display());
@@ -135,17 +143,17 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
                     .unwrap();
                 client.call::<Value>(escrow, "resolve", &args).await.unwrap();
             }
-            world.reopen(leg).await;
         }
-        world.settle("new", 140).await;
+        world.insist("new", 140).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
         audit(&world).await;
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() {
-    for (copies, archive) in archives() {
+    for_each_archive(async |(copies, archive)| {
         let (world, _scratch) = unpack(&archive, copies);
         world.network.start_all().await.unwrap();
         let client = world.network.client(0);
@@ -156,7 +164,8 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
         world.settle("new", 100).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
         audit(&world).await;
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -201,7 +210,7 @@ async fn what_a_stored_vat_was_given_is_not_guessed_at() {
 /// The open settlement races the upgrades. The example's own tests hold one open through each order of upgrades.
 #[tokio::test]
 async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_settled() {
-    for (copies, archive) in archives() {
+    for_each_archive(async |(copies, archive)| {
         let (mut world, _scratch) = unpack(&archive, copies);
         world.network.start_all().await.unwrap();
         upgrade(&world, 1, "ledger").await;
@@ -209,30 +218,39 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         let (client, escrow) = (world.network.client(0), world.example.escrow);
         let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
         assert_eq!(stranded, committed("stranded"), "{}", archive.display());
-        // A ledger before version 0.5 is no partner, and before 0.4 there were no mandates.
+        // An earlier ledger is no partner, and before 0.4 there were no mandates.
+        client.call::<Value>(escrow, "settle", &(world.terms("mixed", 100),)).await.unwrap_err();
+        upgrade(&world, 2, "ledger").await;
         if archive.file_name().unwrap().to_str().unwrap() < "0.5" {
-            upgrade(&world, 2, "ledger").await;
             connect(&mut world).await;
         }
         world.settle("mixed", 100).await;
-        upgrade(&world, 2, "ledger").await;
         world.settle("new", 1000).await;
 
-        for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("mixed", 100)] {
-            world.settle(id, amount).await;
-            let again = (id, 1, 1, amount, "it is there already");
-            world.banks[1].call::<u64>(world.example.ledgers[1], "adjust", &again).await.unwrap();
+        // A spare has only the ledgers' word.
+        let spare = world.network.deploy(0, "spare", vatkeep_vats::ESCROW, json!([])).await.unwrap();
+        for next in [Ref(spare), escrow] {
+            for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("mixed", 100)] {
+                match client.call::<Value>(world.example.escrow, "settle", &(world.terms(id, amount),)).await
+                {
+                    Ok(status) => assert_eq!(status, committed(id)),
+                    Err(error) => assert!(next == escrow && error.message.contains("earlier try"), "{error}"),
+                }
+            }
+            world.example.escrow = next;
+            connect(&mut world).await;
         }
         assert_eq!((world.account(0).await, world.account(1).await), ((-1152, 0), (1152, 0)));
         let outcomes = async || client.call::<Value>(escrow, "outcomes", &()).await.unwrap()["rows"].take();
         eventually("every outcome was listed", async || outcomes().await.as_array().unwrap().len() == 5)
             .await;
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
-    for (copies, archive) in archives() {
+    for_each_archive(async |(copies, archive)| {
         let (world, _scratch) = unpack(&archive, copies);
         for slot in world.network.slots().into_iter().filter(|slot| slot.kernel == 1) {
             world.network.wipe(slot).unwrap();
@@ -251,7 +269,8 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
             upgrade(&world, 1, "ledger").await;
         }
         assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
-    }
+    })
+    .await;
 }
 
 /// Release 0.5.0 made these calls, in this order, at one kernel with the probe vat.

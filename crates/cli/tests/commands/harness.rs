@@ -80,6 +80,12 @@ impl At {
         }
     }
 
+    /// The operator's word for a restored escrow or ledger that has no directory. Returns once it has recovered.
+    pub async fn open(&self, vat: &str) {
+        self.ok(format_args!(r#"call {vat} open_without '"directory"'"#)).await;
+        self.until(format_args!("call {vat} recovery"), r#""waits_for":[]"#).await;
+    }
+
     /// Writes a file where commands can name it.
     pub fn put(&self, name: &str, text: impl AsRef<[u8]>) {
         std::fs::write(self.0.with_file_name(name), text).unwrap();
@@ -200,9 +206,23 @@ impl World {
         tokio::spawn(async move { client.call(escrow, "settle", &(terms,)).await.unwrap() })
     }
 
-    /// The operator's step after any restore of a ledger's kernel.
-    pub async fn reopen(&self, ledger: usize) {
-        self.banks[ledger].call::<Value>(self.example.ledgers[ledger], "reopen", &()).await.unwrap();
+    /// As a client does while a party recovers: it repeats a settlement that is refused for now.
+    pub async fn insist(&self, id: &str, amount: i64) {
+        let (client, terms) = (self.network.client(ESCROW_KERNEL), (self.terms(id, amount),));
+        let is_done = async || match client.call::<Value>(self.example.escrow, "settle", &terms).await {
+            Ok(status) => {
+                assert_ne!(status["outcome"], "refunded", "{status}");
+                status == committed(id)
+            }
+            Err(error) => {
+                assert!(
+                    ["has yet to recover", "may be repeated"].iter().any(|it| error.message.contains(it)),
+                    "{error}"
+                );
+                false
+            }
+        };
+        eventually("it was committed", is_done).await;
     }
 
     pub async fn settle(&self, id: &str, amount: i64) {

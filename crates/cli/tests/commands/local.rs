@@ -49,7 +49,7 @@ async fn ctrl_c_stops_the_whole_network_and_the_next_up_has_its_state() {
     let shop = Workshop::new();
     let bank = At(shop.dir.path().join("net/k1"));
     let (mut first, pids) = up(&shop, "first").await;
-    assert_eq!(pids.iter().filter(|pid| is_alive(pid)).count(), 3);
+    assert_eq!(pids.iter().filter(|pid| is_alive(pid)).count(), 4);
     bank.ok("call ledger open_accounts 77 1 123").await;
 
     first.signal(Signal::SIGINT);

@@ -17,6 +17,7 @@ mod money;
 mod network_file;
 mod operators;
 mod reapply;
+mod recovery;
 mod roster;
 mod roster_files;
 mod stuck;

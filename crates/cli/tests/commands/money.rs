@@ -83,12 +83,15 @@ async fn a_cursor_is_refused_after_a_restore_that_lost_only_local_changes() {
     let world = World::new().await;
     let bank = world.at(2);
     world.quiet().await;
+    world.network.kill(0);
     bank.ok("backup old").await;
     bank.ok("call ledger open_accounts 100 3 7").await;
     let cursor = bank.call("ledger statement").await["next"].take();
     world.network.kill(2);
     bank.ok("restore old --yes").await;
     world.restart(2).await;
+    world.restart(0).await;
+    bank.until("call ledger recovery", r#""open":true"#).await;
 
     // Before the numbers have been used again, and after.
     for first in [200, 300] {

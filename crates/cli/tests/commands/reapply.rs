@@ -8,6 +8,7 @@ use vatkeep_kernel::admin::Command;
 use vatkeep_local::Process;
 use vatkeep_node::Dir;
 
+use crate::dropped::{pays, url};
 use crate::harness::{At, Workshop};
 use crate::network_file::{PARTS, entry};
 
@@ -109,13 +110,13 @@ async fn a_new_incarnations_mandate_is_connected_and_a_revoked_one_is_never_rene
     pair.beta.ok("call ledger open_accounts 1 2 500").await;
     pair.renew_beta().await;
     pair.join().await;
-    pair.beta.ok("call ledger reopen").await;
+    pair.beta.open("ledger").await;
 
     let teller = fs::read_to_string(pair.alpha.0.join("references/beta-teller.ref")).unwrap();
     let teller = pair.alpha.ok(format_args!("ref import {teller}")).await;
     let leg = |account, amount| json!({ "ledger": { "$ref": teller }, "account": account, "amount": amount });
     let terms = json!({ "id": "after", "legs": [leg(1, -1), leg(2, 1)] });
-    assert_eq!(pair.alpha.call(format_args!("escrow settle '{terms}'")).await["outcome"], "committed");
+    pair.alpha.until(format_args!("call escrow settle '{terms}'"), "committed").await;
 
     pair.beta.call(r#"ledger revoke_mandate '"alpha"'"#).await;
     pair.renew_beta().await;
@@ -137,9 +138,19 @@ async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_
     pair.alpha.ok("incarnation new --yes").await;
     pair.running.push(pair.shop.run(&pair.alpha).await);
 
+    pair.alpha.refuses(APPLY, "another escrow had this address").await;
+    let lost = format!("{}/escrow", Dir::new(&pair.alpha.0).config().unwrap().id);
+    pair.beta.ok(format_args!(r#"call ledger gone '"{lost}"'"#)).await;
     pair.alpha.ok(APPLY).await;
     let alarms = pair.alpha.run("check").await.out;
-    assert!(alarms.contains("unreconciled") && alarms.contains("closed_ledger"), "{alarms}");
+    assert!(alarms.contains("closed_escrow") && alarms.contains("closed_ledger"), "{alarms}");
+
+    pair.beta.ok("call ledger open_accounts 1 2 500").await;
+    let teller = url(&pair.alpha, "beta-teller").await;
+    assert!(!pays(&pair.alpha, &teller).await);
+    assert_eq!(pair.beta.call("ledger balance 1").await["balance"], 500);
+    pair.alpha.open("escrow").await;
+    assert!(pays(&pair.alpha, &teller).await);
 }
 
 #[tokio::test]

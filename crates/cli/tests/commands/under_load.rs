@@ -83,6 +83,8 @@ async fn a_backup_fails_no_settlement_and_holds_a_whole_ledger() {
     world.at(0).ok("backup escrow.backup").await;
     load.finish(&world).await;
 
+    // With its escrow up, the ledger would get back the rest.
+    world.network.kill(0);
     world.network.kill(2);
     bank.ok("restore bank.backup --yes").await;
     bank.ok("incarnation new --yes").await;
@@ -91,5 +93,7 @@ async fn a_backup_fails_no_settlement_and_holds_a_whole_ledger() {
     assert!((before..=after).contains(&restored), "{restored} is not within {before}..={after}");
     // Each settlement is one unit and one line of the statement, after the ten opening lines.
     assert_eq!(bank.call("ledger summary").await["entries"], 10 + restored);
+    world.restart(0).await;
+    world.insist("after", 1).await;
     assert_eq!(bank.json("audit").await["difference_count"], 0);
 }

@@ -277,11 +277,14 @@ impl Try {
         };
     }
 
-    /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it.
+    /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it. Every ledger's hold
+    /// shows a restored escrow that an early one committed, but not that a `when` was fulfilled.
     pub fn proven_outcome(&self, is_confirmed: bool) -> Outcome {
         let mut parts = self.terms.parts.iter().zip(&self.progress);
         match (self.end, self.bar.as_deref()) {
-            (Some(End::Committed), _) if is_confirmed || self.terms.is_early || self.is_finished() => {
+            (Some(End::Committed), _)
+                if is_confirmed || self.terms.is_early && !self.terms.has_when || self.is_finished() =>
+            {
                 Outcome::Committed
             }
             (Some(End::Refunded), None)

@@ -30,7 +30,12 @@ impl Escrow {
                 call.args.take("answer")?
             }
             "run_errand" => {
-                Courier::spawn(this, call.args.take("task")?);
+                match call.args.take("task")? {
+                    Task::AwaitRepeat(number, ..) => {
+                        this.update(|escrow| escrow.refund_unless_repeated(this, number))
+                    }
+                    task => Courier::spawn(this, task),
+                }
                 None
             }
             _ => return Self::cancel_earlier(this, call),

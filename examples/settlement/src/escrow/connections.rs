@@ -5,17 +5,19 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Escrow, Teller,
+    Act, Escrow, Teller,
     courier::{Courier, Task},
     links::{Flow, Link},
 };
 use crate::{
     Drift, Mandate, MandateCalls, check_name,
     ledger::{Door, DoorCalls, Welcome},
+    party::{Party, Role, Tie, check_address, recorded},
     wire,
 };
 
 const MOST_AT_ONCE: usize = 1000;
+const DISCONNECTED: &str = "it has been disconnected";
 
 #[record(compact)]
 pub(super) struct Connected {
@@ -28,14 +30,6 @@ pub(super) struct Connected {
     /// Only version 0.5 read it, and it is kept for its place.
     #[serde(default)]
     counts_legs: bool,
-}
-
-/// The tries of one history. Its numbers are far from any that a lost one used.
-#[record(packed)]
-#[derive(Default)]
-pub(super) struct Epoch {
-    pub history: u64,
-    pub after: u64,
 }
 
 #[record]
@@ -81,30 +75,42 @@ async fn join_ledgers(
     let addresses: Vec<_> = this.read(|_| ledgers.iter().map(|(_, mandate)| mandate.address()).collect());
     wait(&addresses, patience).await;
     let joins: Vec<Result<(String, Promise<Welcome>), String>> = this.read(|escrow| {
+        let identity = escrow.party().read(Party::identity);
         let join = |((name, mandate), address): (&(String, _), &Promise<String>)| {
             let address = heard(*address)?;
-            if address.len() > vatkeep_sdk::abi::MAX_GRANT_BYTES {
-                return Err("that is no mandate".to_owned());
-            }
-            let welcome = granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name);
+            check_address(&address).map_err(|_| "that is no mandate")?;
+            let has_met = escrow.check_address(name, &address)?;
+            let welcome =
+                granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name, identity, has_met);
             Ok((address, welcome))
         };
         ledgers.iter().zip(&addresses).map(join).collect()
     });
     wait(&Vec::from_iter(joins.iter().flatten().map(|(_, welcome)| *welcome)), patience).await;
-    this.read(|_| {
+    let met: Vec<Met> = this.read(|_| {
         joins.iter().cloned().map(|join| join.and_then(|(address, it)| Ok((address, heard(it)?)))).collect()
-    })
+    });
+    wait(&Vec::from_iter(met.iter().flatten().filter_map(|(_, welcome)| welcome.receipt)), None).await;
+    let check = |met: Met| match met.as_ref().ok().and_then(|(_, welcome)| welcome.receipt?.settled()?.err())
+    {
+        Some(error) => Err(format!("the ledger's directory has not recorded this escrow: {error}")),
+        None => met,
+    };
+    this.read(|_| met.iter().cloned().map(check).collect())
 }
 
-/// Keeps those that accept, and returns the rest.
+/// Keeps those that accept, and returns the rest. Each takes tries once the directories of both sides know of it. One that
+/// `is_kept` was connected by a version before 0.6, and is left alone if it has been disconnected meanwhile.
 pub(super) async fn connect(
     this: Ref<Escrow>,
     ledgers: &[(String, Ref<Mandate>)],
     patience: Option<Duration>,
+    is_kept: bool,
 ) -> Result<Vec<Unconnected>> {
+    const RESTORED: &str = "the escrow was restored; `connect` again once it has heard from its directory";
     ensure!(ledgers.len() <= MOST_AT_ONCE, "connect at most {MOST_AT_ONCE} ledgers in one call");
-    this.read(|_| -> Result<()> {
+    this.read(|escrow| -> Result<()> {
+        ensure!(escrow.party().read(Party::has_log), "{RESTORED}");
         ledgers.iter().try_for_each(|(name, mandate)| {
             ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the mandate of `{name}`");
             check_name(name, "a ledger's")
@@ -112,106 +118,149 @@ pub(super) async fn connect(
     })?;
     let history = incarnation();
     let met = join_ledgers(this, ledgers, patience).await;
-    ensure!(incarnation() == history, "the escrow was restored meanwhile; `connect` again");
-    Ok(this.update(|escrow| {
-        let mut failures = Vec::new();
+    ensure!(incarnation() == history, "{RESTORED}");
+    let (added, failures) = this.update(|escrow| {
+        let (mut added, mut acts, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         for ((name, mandate), met) in ledgers.iter().zip(&met) {
-            if let Err(error) = met.clone().and_then(|met| escrow.add_ledger(this, name, *mandate, met)) {
-                failures.push(Unconnected { ledger: name.clone(), error });
+            match met.clone().and_then(|met| escrow.check_address(name, &met.0).map(|_| met)) {
+                Ok((address, welcome)) if !is_kept || escrow.ledgers.contains(name) => {
+                    let tie = (address, name.clone());
+                    escrow.add_ledger(&tie, *mandate, &welcome);
+                    added.push(name.clone());
+                    acts.push((tie, welcome.currency, welcome.predates_keys));
+                }
+                met => failures.push(Unconnected {
+                    ledger: name.clone(),
+                    error: met.err().unwrap_or(DISCONNECTED.into()),
+                }),
             }
         }
-        failures
-    }))
+        if !acts.is_empty() {
+            escrow.log(&Act::Connect(escrow.name.clone(), acts));
+        }
+        (added, failures)
+    });
+    if !added.is_empty() {
+        recorded(this).await.map_err(
+            |_| "the escrow's directory has not recorded this, so it takes no settlement; repeat it",
+        )?;
+        ensure!(incarnation() == history, "{RESTORED}");
+        this.update(|escrow| added.iter().for_each(|name| escrow.open_link(this, name)));
+    }
+    Ok(failures)
 }
 
 /// Joins a ledger that a version before 0.6 connected, for the settlements that wait for that.
 pub(super) async fn meet(this: Ref<Escrow>, ledger: &str) {
-    let met = match this.read(|escrow| escrow.ledgers.get(ledger).map(|it| it.mandate)) {
-        Some(mandate) => join_ledgers(this, &[(ledger.to_owned(), mandate)], None).await.remove(0),
-        None => Err("it has been disconnected".to_owned()),
+    let error = match this.read(|escrow| escrow.ledgers.get(ledger).map(|it| it.mandate)) {
+        Some(mandate) => match connect(this, &[(ledger.to_owned(), mandate)], None, true).await {
+            Ok(mut failures) => failures.pop().map(|failure| failure.error),
+            Err(error) => Some(error.to_string()),
+        },
+        None => Some(DISCONNECTED.to_owned()),
     };
-    this.update(|escrow| match (escrow.link(ledger), &met) {
-        (link @ Link { flow: Flow::Meeting, .. }, Ok((address, _))) => {
-            escrow
-                .keep_link(ledger, &Link { address: address.clone(), is_remote: is_remote(address), ..link });
-            escrow.resume(this, ledger);
-        }
-        (link @ Link { flow: Flow::Meeting, .. }, Err(error)) => {
+    this.update(|escrow| {
+        if let (link @ Link { flow: Flow::Meeting, .. }, Some(error)) = (escrow.link(ledger), &error) {
             warn!("the ledger `{ledger}` takes no settlement: {error}");
             escrow.keep_link(ledger, &Link { flow: Flow::Unmet, ..link });
             Courier::spawn(this, Task::Drain(ledger.to_owned()));
         }
-        _ => {}
     });
 }
 
-fn is_remote(address: &str) -> bool {
-    address.split('/').next() != vatkeep_sdk::address().split('/').next()
-}
-
 impl Escrow {
-    pub(super) fn begin_epoch(&mut self) {
-        if self.epoch.history != incarnation() {
-            if vatkeep_sdk::kernel_may_have_lost_state() {
-                self.counts.admitted = ((self.counts.admitted >> 48) + 1) << 48 | random() >> 17;
-            }
-            self.epoch = Epoch { history: incarnation(), after: self.counts.admitted };
-        }
-    }
-
     /// The link for a new try.
     pub(super) fn connected_link(&mut self, this: Ref<Self>, ledger: &str) -> Result<Link> {
-        if let Some(link) =
-            self.find_link(ledger).filter(|link| link.is_connected && link.flow != Flow::Unmet)
-        {
-            return Ok(link);
-        }
-        let Connected { currency, incarnation: met_in, .. } = self.connected(ledger)?;
-        let link = Link {
-            address: String::new(),
-            is_remote: false,
-            currency,
-            is_connected: true,
-            flow: Flow::Meeting,
-            met_in,
+        let link = match self.find_link(ledger) {
+            Some(link) if link.is_connected && link.flow != Flow::Unmet || link.standing.is_stranger => {
+                return Ok(link);
+            }
+            known => known.unwrap_or(Link::closed("", self.connected(ledger)?.currency)),
         };
+        let link = Link { is_connected: true, flow: Flow::Meeting, met_in: incarnation(), ..link };
         self.keep_link(ledger, &link);
         Courier::spawn(this, Task::Meet(ledger.to_owned()));
         Ok(link)
     }
 
-    fn add_ledger(
-        &mut self,
-        this: Ref<Self>,
-        name: &str,
-        mandate: Ref<Mandate>,
-        (address, Welcome { currency, predates_keys }): (String, Welcome),
-    ) -> Result<(), String> {
-        let earlier = self.find_link(name);
-        if let Some(other) = earlier.as_ref().filter(|it| !it.address.is_empty() && it.address != address) {
-            return Err(format!("the name `{name}` belongs to the ledger at {}", other.address));
+    /// After an upgrade, so that a ledger can recover though it has had no settlement since.
+    pub(super) fn meet_all(&mut self, this: Ref<Self>) {
+        let names =
+            self.ledgers.iter().map(|(name, _)| name).take(if self.is_open() { MOST_AT_ONCE } else { 0 });
+        Vec::from_iter(names).iter().for_each(|name| _ = self.connected_link(this, name));
+    }
+
+    /// A name keeps its address for ever, since tries and books go by it. Returns whether it has this one already.
+    fn check_address(&self, name: &str, address: &str) -> Result<bool, String> {
+        match self.find_link(name).map(|link| link.address).filter(|it| !it.is_empty()) {
+            Some(other) if other != address => {
+                Err(format!("the name `{name}` belongs to the ledger at {other}"))
+            }
+            known => Ok(known.is_some()),
         }
-        self.begin_epoch();
-        self.has_old_ledger |= predates_keys;
-        let (known, mandate) = (self.ledgers.get(name), mandate.object().unwrap_or(mandate));
-        if let Some(known) = &known {
-            self.unindex(name, known.mandate);
+    }
+
+    /// Does what of a `connect` the log has, and returns the link. A new one is closed.
+    fn note_connection(&mut self, (address, name): &Tie, currency: Option<&String>, is_old: bool) -> Link {
+        self.has_old_ledger |= is_old;
+        let known = self.ledgers.get(name).unwrap_or(Connected {
+            mandate: self.witness.cast(),
+            currency: None,
+            teller: self.witness.cast(),
+            incarnation: 0,
+            counts_legs: true,
+        });
+        self.ledgers.insert(name, &Connected { currency: currency.cloned(), ..known });
+        let mut link = Link { is_connected: true, ..Link::closed(address, currency.cloned()) };
+        if let Some(Link { flow, met_in, standing, .. }) = self.find_link(name) {
+            (link.flow, link.standing) = (flow, standing);
+            link.met_in = if matches!(flow, Flow::Meeting | Flow::Unmet) { link.met_in } else { met_in };
         }
+        if std::mem::take(&mut link.standing.is_stranger) {
+            self.party().update(|party| {
+                party.wait(&link.tie(name), "it is being connected", false);
+                party.end_wait(&(name.clone(), name.clone()));
+            });
+        }
+        link.standing.is_gone = false;
+        link
+    }
+
+    pub(super) fn reconnect(&mut self, tie: &Tie, currency: Option<&String>, is_old: bool) {
+        let is_new = self.check_address(&tie.1, &tie.0) == Ok(false);
+        let mut link = self.note_connection(tie, currency, is_old);
+        link.standing.gap = link.standing.gap.or(is_new.then_some(0));
+        self.keep_link(&tie.1, &link);
+    }
+
+    fn add_ledger(&mut self, tie @ (address, name): &Tie, mandate: Ref<Mandate>, welcome: &Welcome) {
+        let is_forgotten = welcome.has_tries && self.check_address(name, address) == Ok(false);
+        let mut link = self.note_connection(tie, welcome.currency.as_ref(), welcome.predates_keys);
+        link.standing.gap = link.standing.gap.or(is_forgotten.then_some(0));
+        self.keep_link(name, &link);
+        let (known, mandate) =
+            (self.ledgers.get(name).expect("it has been noted"), mandate.object().unwrap_or(mandate));
+        self.unindex(name, known.mandate);
         self.index(name, mandate);
-        self.names.insert(&mandate.fingerprint(), &name.to_owned());
-        let (teller, met_in) = (known.map_or(self.witness.cast(), |known| known.teller), incarnation());
-        let connected =
-            Connected { mandate, currency: currency.clone(), teller, incarnation: met_in, counts_legs: true };
-        self.ledgers.insert(name, &connected);
-        let is_remote = is_remote(&address);
-        self.keep_link(
-            name,
-            &Link { address, is_remote, currency, is_connected: true, flow: Flow::Open, met_in },
-        );
-        if earlier.is_some() {
-            self.resume(this, name);
+        self.names.insert(&mandate.fingerprint(), name);
+        self.ledgers.insert(name, &Connected { mandate, incarnation: incarnation(), ..known });
+    }
+
+    fn open_link(&mut self, this: Ref<Self>, name: &str) {
+        match self.link(name) {
+            link if link.standing.gap.is_some() || link.standing.has_session() => {
+                self.await_report(name, link)
+            }
+            Link { flow: Flow::Failing | Flow::Meeting | Flow::Unmet, .. } => self.resume(this, name),
+            _ => {}
         }
-        Ok(())
+    }
+
+    pub(super) fn end_connection(&mut self, name: &str) {
+        if self.ledgers.contains(name) || !self.party().read(Party::has_log) {
+            self.remove_ledger(name);
+            self.log(&Act::Disconnect(name.to_owned()));
+        }
     }
 
     pub(super) fn remove_ledger(&mut self, name: &str) {
@@ -251,8 +300,8 @@ impl Escrow {
     /// The one that may do all that the ledger's mandate allows.
     pub(super) fn full_teller(&mut self, this: Ref<Self>, name: &str) -> Result<Ref<Teller>> {
         let mut connected = self.connected(name)?;
-        if !connected.teller.is_own() {
-            connected.teller = Teller::create(this, name.to_owned(), None);
+        if !self.is_live(connected.teller) {
+            connected.teller = self.make_teller(this, name.to_owned(), None);
             self.ledgers.insert(name, &connected);
         }
         Ok(connected.teller)
@@ -262,11 +311,10 @@ impl Escrow {
         let Some(connected) = self.ledgers.get(name) else {
             return Some(Drift::Changed(format!("the ledger `{name}` has been disconnected")));
         };
-        if mandate.is_some_and(|mandate| mandate != connected.mandate) {
-            return Some(Drift::Changed(format!("the ledger `{name}` is connected with another mandate")));
-        }
-        let has_lapsed = connected.incarnation != incarnation();
-        has_lapsed.then(|| Drift::Lapsed(format!("the ledger `{name}` has not been connected again")))
+        let other = format!("the ledger `{name}` is connected with another mandate");
+        // The log gives a connection back without its reference.
+        let drift = if connected.mandate == self.witness.cast() { Drift::Lapsed } else { Drift::Changed };
+        mandate.is_some_and(|mandate| mandate != connected.mandate).then(|| drift(other))
     }
 
     /// The ledger whose `connect` returned this teller, which may have been revoked since.

@@ -2,7 +2,13 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, files::Step, flight::Flight, links::LONGEST_PAUSE_MS};
+use super::{
+    Escrow, Status,
+    files::Step,
+    flight::Flight,
+    links::LONGEST_PAUSE_MS,
+    recovery::{self, Session},
+};
 
 #[record]
 #[derive(Clone)]
@@ -14,6 +20,10 @@ pub(super) enum Task {
     Probe(String, u64),
     Drain(String),
     Meet(String),
+    Resync(Session),
+    EndStrays,
+    /// Refunds this deal then, unless a repeat has given it a `when`.
+    AwaitRepeat(u64, Promise<Status>, Moment),
     Pay(Step),
     /// Notes that this file is done.
     Shelve(String),
@@ -51,10 +61,23 @@ impl Task {
             Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
-                if this.read(|escrow| Escrow::probe(&escrow.link(&ledger), &ledger, None)).await.is_err() {
+                let refusal =
+                    this.read(|escrow| Escrow::probe(&escrow.link(&ledger), &ledger, None)).await.err();
+                if this.update(|escrow| escrow.note_probe(this, &ledger, refusal.as_ref())) {
                     tail!(Escrow::run_errand(this, Self::Probe(ledger, LONGEST_PAUSE_MS.min(2 * pause_ms))));
                 }
-                return this.update(|escrow| escrow.resume(this, &ledger));
+                return;
+            }
+            Self::Resync(session) => match session.step(this).await {
+                Some(session) => tail!(Escrow::run_errand(this, Self::Resync(session))),
+                None => return,
+            },
+            Self::EndStrays if recovery::end_a_stray(this).await => {
+                tail!(Escrow::run_errand(this, Self::EndStrays))
+            }
+            Self::EndStrays => return,
+            Self::AwaitRepeat(number, answer, until) => {
+                return recovery::await_repeat(this, number, answer, until).await;
             }
         };
         if let Some(flight) = flight {

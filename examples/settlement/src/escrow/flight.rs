@@ -10,7 +10,6 @@ use super::{
     Escrow, Status,
     attempt::Stage,
     courier::{Courier, Task},
-    links::Flow,
     round::{Round, find},
     settle::Next,
 };
@@ -185,9 +184,9 @@ impl Escrow {
             is_lost |= stage == Stage::Unknown;
         }
         if is_refused {
-            self.stall(this, &message.ledger, Flow::Stalled);
+            self.stall(this, &message.ledger);
         } else if is_lost {
-            self.resync(this, &message.ledger);
+            self.resync(&message.ledger);
         }
     }
 
@@ -208,7 +207,9 @@ impl Escrow {
     pub(super) fn land_alone(&mut self, this: Ref<Self>, number: u64, flight: &Flight) -> Next {
         let (mut round, mut aloft) = self.read_answers(this, flight, vec![number]);
         self.note_votes(&round);
-        aloft.sent = self.post(this, &mut round, None).0;
+        if self.may_decide(number) {
+            aloft.sent = self.post(this, &mut round, None).0;
+        }
         self.go_on_alone(this, number, round, aloft, true)
     }
 

@@ -7,7 +7,12 @@ use super::{
     Escrow, Outcome, Status,
     book::{Found, Kept},
 };
-use crate::{Cursor, Pruned, SLICE_ROWS, id::Id};
+use crate::{
+    Cursor, Pruned, SLICE_ROWS,
+    id::Id,
+    packing::unpack,
+    party::{Party, Role},
+};
 
 /// How much later a settlement that has yet to finish is looked at again.
 const RESPITE: Duration = Duration::from_secs(1);
@@ -23,6 +28,9 @@ impl Escrow {
 
     /// Returns whether no more is due.
     fn forget_slice(&mut self) -> bool {
+        if !self.party().read(Party::is_whole) {
+            return true;
+        }
         let (horizon, mut room) = (self.retention.horizon(), 4 * SLICE_ROWS);
         let due = self.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
         for key @ (_, number) in Vec::from_iter(due.take(2 * SLICE_ROWS + 1)) {
@@ -42,8 +50,9 @@ impl Escrow {
     }
 
     fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, .. }, .. }: Kept) {
-        if self.tries.remove(&number).is_none() {
-            self.records.remove(&number);
+        match self.tries.remove(&number) {
+            Some(row) => self.note_forgotten(number, &unpack(&row)),
+            None => _ = self.records.remove(&number),
         }
         let id = Id::of(&id);
         if self.retention.forget(&id) {

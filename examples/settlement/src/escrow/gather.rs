@@ -148,7 +148,7 @@ impl Escrow {
         mut round: Round,
         draining: Option<&str>,
     ) -> Option<Flight> {
-        round.retain(|it| it.attempt.end.is_some() || self.may_decide(it.number));
+        round.retain(|it| self.may_decide(it.number));
         self.advance(&mut round);
         let (sent, _) = self.post(this, &mut round, draining);
         self.put_down(&mut round);

@@ -11,6 +11,7 @@ use super::{
     courier::{Courier, Task},
     flight::Flight,
     gather::Load,
+    recovery::Standing,
 };
 use crate::{
     Cause,
@@ -45,11 +46,26 @@ pub(super) struct Link {
     pub currency: Option<String>,
     pub is_connected: bool,
     pub flow: Flow,
-    /// The history in which it was connected.
+    /// The history in which it was connected, or last agreed with its ledger.
     pub met_in: u64,
+    pub standing: Standing,
 }
 
 impl Link {
+    pub fn closed(address: &str, currency: Option<String>) -> Self {
+        let is_remote = address.split('/').next() != vatkeep_sdk::address().split('/').next();
+        let (address, standing) = (address.to_owned(), Standing::default());
+        Self {
+            address,
+            is_remote,
+            currency,
+            is_connected: false,
+            flow: Flow::Failing,
+            met_in: incarnation(),
+            standing,
+        }
+    }
+
     pub fn door(&self) -> Ref<Door> {
         granted(&self.address, wire::GRANT)
     }
@@ -79,27 +95,32 @@ impl Escrow {
         !matches!(link.flow, Flow::Failing | Flow::Unmet) && link.met_in == incarnation()
     }
 
-    /// A try that was undecided in a backup may have ended in the history that was lost.
-    pub(super) fn may_decide(&self, number: u64) -> bool {
-        number > self.epoch.after && self.epoch.history == incarnation()
-    }
-
-    /// For a ledger that may lack what it was sent.
-    pub(super) fn resync(&mut self, this: Ref<Self>, ledger: &str) {
-        self.stall(this, ledger, Flow::Failing);
-    }
-
-    pub(super) fn stall(&mut self, this: Ref<Self>, ledger: &str, flow: Flow) {
+    /// For a ledger that may lack what it was sent. It pauses first, since one that fails may go on failing.
+    pub(super) fn resync(&mut self, ledger: &str) {
         let link = self.link(ledger);
-        match link.flow {
-            Flow::Open | Flow::Draining => {
-                let pause_ms = if flow == Flow::Failing { LONGEST_PAUSE_MS } else { FIRST_PAUSE_MS };
-                Courier::spawn(this, Task::Probe(ledger.to_owned(), pause_ms));
-            }
-            Flow::Stalled => {}
-            Flow::Failing | Flow::Meeting | Flow::Unmet => return,
+        if self.is_ready(&link) && link.flow != Flow::Meeting {
+            self.begin_session(ledger, link, 3);
         }
-        self.keep_link(ledger, &Link { flow, ..link });
+    }
+
+    pub(super) fn stall(&mut self, this: Ref<Self>, ledger: &str) {
+        let link = self.link(ledger);
+        if matches!(link.flow, Flow::Open | Flow::Draining) {
+            Courier::spawn(this, Task::Probe(ledger.to_owned(), FIRST_PAUSE_MS));
+            self.keep_link(ledger, &Link { flow: Flow::Stalled, ..link });
+        }
+    }
+
+    /// Acts on the answer to a probe. Returns whether the link is still stalled.
+    pub(super) fn note_probe(&mut self, this: Ref<Self>, ledger: &str, refusal: Option<&Error>) -> bool {
+        let link = self.link(ledger);
+        match refusal {
+            _ if link.flow != Flow::Stalled || !self.is_ready(&link) => {}
+            Some(error) if error.is_backpressure() => return true,
+            Some(_) => self.resync(ledger),
+            None => self.resume(this, ledger),
+        }
+        false
     }
 
     pub(super) fn owe(&mut self, ledger: &str, number: u64) {

@@ -21,6 +21,7 @@ mod names;
 mod open;
 mod outcomes;
 mod post;
+mod recovery;
 mod round;
 mod routes;
 mod seal;
@@ -29,7 +30,7 @@ mod tellers;
 mod terms;
 mod when;
 
-use connections::{Connected, Epoch};
+use connections::Connected;
 pub use connections::{Connection, Unconnected};
 pub use courier::Courier;
 use courier::Task;
@@ -43,17 +44,23 @@ use gather::Gathering;
 use open::Newest;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use recovery::{Act, Epoch};
+pub use recovery::{EscrowAgent, EscrowAgentCalls};
 use routes::Split;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::{Eventual, prelude::*};
 
 use crate::{
-    Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, check_note, feed::Feed,
-    id::IdKey, is_default, retention::Retention,
+    Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, check_note,
+    feed::Feed,
+    id::IdKey,
+    is_default,
+    party::{self, Party, Recovery, Role, recorded},
+    retention::Retention,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Courier, Gate, File);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Courier, Gate, File, Party, EscrowAgent);
 
 /// How often to look again at records that calls of version 0.3 still use.
 const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
@@ -96,6 +103,21 @@ pub struct Escrow {
     owed: Map<(String, u64), ()>,
     #[map(name = "secrets")]
     secrets: Map<u8, Bytes>,
+    /// One row. Every crank reads the root, and few need these.
+    #[map(name = "helpers")]
+    helpers: Map<u8, (Ref<Party>, Ref<EscrowAgent>, Ref<Escrow>)>,
+    /// The tries that wait for their ledgers' reports, since a restore.
+    #[map(name = "unjudged")]
+    unjudged: Map<u64, ()>,
+    /// What ledgers have reported of tries whose terms have not come.
+    #[map(name = "strays")]
+    strays: Map<(u64, String), Bytes>,
+    /// The latest try at each ledger that has been pruned.
+    #[map(name = "forgotten")]
+    forgotten: Map<String, u64>,
+    /// The fingerprints of tellers that were revoked in a history that was lost.
+    #[map(name = "revoked_tellers")]
+    revoked_tellers: Map<u64, ()>,
     outcomes: Map<u64, Announcement>,
     /// The settlements whose outcome's row has been pruned, by when they were decided.
     #[map(name = "exported")]
@@ -160,7 +182,12 @@ fn new_name() -> String {
 
 #[methods]
 impl Escrow {
+    /// For a vat that has an escrow inside it, which takes no other's place.
     pub fn create() -> Ref<Self> {
+        Self::new(true)
+    }
+
+    fn new(lacks_nothing: bool) -> Ref<Self> {
         let this = Ref::new(Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
@@ -176,7 +203,13 @@ impl Escrow {
             links: Map::new(),
             owed: Map::new(),
             secrets: Map::new(),
+            helpers: Map::new(),
+            unjudged: Map::new(),
+            strays: Map::new(),
+            forgotten: Map::new(),
+            revoked_tellers: Map::new(),
             outcomes: Map::new(),
+
             exported: Map::new(),
             unusual: Map::new(),
             ledgers: Map::new(),
@@ -201,7 +234,7 @@ impl Escrow {
             has_old_ledger: false,
             has_splits: false,
         });
-        this.update(Self::draw_secret);
+        this.update(|escrow| escrow.become_party(this, lacks_nothing));
         this
     }
 
@@ -282,8 +315,10 @@ impl Escrow {
     }
 
     /// From now on, a leg at `ledger` goes to the last of these connected ledgers whose first account is not above its own.
-    pub fn split(&mut self, ledger: String, ranges: Vec<(u64, String)>) -> Result<()> {
-        self.split_ledger(&ledger, &ranges)
+    pub async fn split(this: Ref<Self>, ledger: String, ranges: Vec<(u64, String)>) -> Result<()> {
+        this.update(|escrow| escrow.split_ledger(&ledger, &ranges))?;
+        this.read(|escrow| escrow.log(&Act::Split(ledger.clone(), ranges.clone())));
+        recorded(this).await
     }
 
     /// What ledgers' statements call this escrow.
@@ -302,7 +337,9 @@ impl Escrow {
     /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
     /// name again makes all its tellers lead to the new mandate.
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
-        if let Some(failure) = connections::connect(this, &[(ledger.clone(), mandate)], None).await?.pop() {
+        if let Some(failure) =
+            connections::connect(this, &[(ledger.clone(), mandate)], None, false).await?.pop()
+        {
             bail!("{}", failure.error);
         }
         this.update(|escrow| escrow.full_teller(this, &ledger))
@@ -314,12 +351,37 @@ impl Escrow {
         this: Ref<Self>,
         ledgers: Vec<(String, Ref<Mandate>)>,
     ) -> Result<Vec<Unconnected>> {
-        connections::connect(this, &ledgers, Some(3 * PATIENCE)).await
+        connections::connect(this, &ledgers, Some(3 * PATIENCE), false).await
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
-    pub fn disconnect(&mut self, ledger: String) {
-        self.remove_ledger(&ledger);
+    pub async fn disconnect(this: Ref<Self>, ledger: String) -> Result<()> {
+        this.update(|escrow| escrow.end_connection(&ledger));
+        recorded(this).await
+    }
+
+    /// As [`Ledger::enrol`](crate::Ledger::enrol).
+    pub async fn enrol(this: Ref<Self>, directory: String, key: Option<String>) -> Result<()> {
+        party::enrol(this, &directory, key.as_deref()).await
+    }
+
+    /// Says that a ledger, by its name or its address, or the directory is gone for good.
+    pub fn gone(&mut self, party: String) -> Result<()> {
+        self.give_up(&party)
+    }
+
+    pub fn recovery(&self) -> Recovery {
+        self.party().read(|party| party.recovery(self.is_open()))
+    }
+
+    /// Stops waiting for the directory.
+    pub fn open_without(&mut self, party: String) -> Result<()> {
+        self.excuse(&party)
+    }
+
+    /// The secret with which it can be rebuilt if it has no backup. It opens the terms that ledgers keep.
+    pub fn recovery_key(&self) -> String {
+        self.party().read(Party::recovery_key)
     }
 
     /// For legs that code before version 0.6 recorded under a number. Says which connected ledger they are at, or with
@@ -337,18 +399,14 @@ impl Escrow {
     }
 
     /// A new teller for one client, which may debit only these accounts.
-    pub fn teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
+    pub fn teller(&mut self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
         self.new_teller(this, ledger, debit)
     }
 
     /// Breaks a teller, wherever its reference is. It may be repeated.
-    pub fn revoke_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
-        if let Some(ledger) = Self::name_of(this, teller) {
-            self.names.insert(&teller.fingerprint(), &ledger);
-        }
-        if teller.is_own() {
-            teller.revoke();
-        }
+    pub async fn revoke_teller(this: Ref<Self>, teller: Ref<Teller>) -> Result<()> {
+        this.update(|escrow| escrow.end_teller(this, teller));
+        recorded(this).await
     }
 
     /// For `vatkeep apply`: whether the ledger is connected otherwise, or not at all.
@@ -364,17 +422,18 @@ impl Escrow {
     }
 
     /// For `vatkeep apply`: revokes a desk, a reader or a teller. One that `connect` gave takes its connection with it.
-    pub fn revoke_given(&mut self, this: Ref<Self>, given: Ref) {
-        if let Some(ledger) = self.connected_for(this, given.cast()) {
-            self.disconnect(ledger);
-        }
-        self.revoke_teller(this, given.cast());
+    pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
+        this.update(|escrow| {
+            escrow.connected_for(this, given.cast()).inspect(|ledger| escrow.end_connection(ledger));
+            escrow.end_teller(this, given.cast());
+        });
         let (desk, reader) = (given.cast::<Desk>(), given.cast::<EscrowReader>());
         if desk.is_own() {
             desk.revoke();
         } else if reader.is_own() {
             reader.revoke();
         }
+        recorded(this).await
     }
 
     /// In the order in which they came, after any of version 0.3 that have not been taken over yet.
@@ -405,6 +464,7 @@ impl Escrow {
     /// Sets how long after its outcome `prune` keeps a settlement, and its ID if that is dated.
     pub fn keep_for(&mut self, ms: u64) {
         self.retention.keep_ms = Some(ms);
+        self.log(&Act::KeepFor(ms));
     }
 
     /// The escrow calls this itself, after an upgrade from version 0.3. Calling it again does no harm.
@@ -468,7 +528,7 @@ impl Vat for Escrow {
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
     fn start(args: Args) -> Result<Ref<Self>> {
-        args.finish().map(|()| Self::create())
+        args.finish().map(|()| Self::new(!vatkeep_sdk::kernel_may_have_lost_state()))
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {

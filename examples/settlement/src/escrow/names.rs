@@ -18,7 +18,7 @@ impl Escrow {
         teller.is_own().then(|| teller.read(name))?
     }
 
-    fn named(&self, label: Label) -> Label {
+    pub(super) fn named(&self, label: Label) -> Label {
         match label {
             Label::Direct(number) => self.names.get(&number).map_or(label, Label::Connected),
             label => label,

@@ -85,6 +85,8 @@ struct Batch {
     parts: Vec<(usize, usize)>,
     /// It is wanted until then, if all its items are reserves that time out.
     expires: Option<Moment>,
+    /// The first of its refunds that may find no hold.
+    late_refund: Option<u64>,
 }
 
 impl Escrow {
@@ -97,7 +99,9 @@ impl Escrow {
         draining: Option<&str>,
     ) -> (Vec<Sent>, Option<Error>) {
         let (mut sent, mut refusal, mut has_failed) = (Vec::new(), None, false);
-        for (ledger, Batch { link, is_due, bytes, parts, expires }) in self.batches(round, draining) {
+        for (ledger, Batch { link, is_due, bytes, parts, expires, late_refund }) in
+            self.batches(round, draining)
+        {
             if !self.is_ready(&link) {
                 has_failed = true;
                 parts
@@ -114,6 +118,7 @@ impl Escrow {
                     None => door.exchange(&ledger, bytes),
                 };
                 let Some(Err(error)) = answer.settled() else {
+                    late_refund.inspect(|number| self.note_late_refund(&ledger, *number));
                     let parts = parts
                         .into_iter()
                         .map(|(place, part)| (note_sent(&mut round[place], part), part))
@@ -121,7 +126,7 @@ impl Escrow {
                     sent.push((Message { ledger, is_remote: link.is_remote, parts }, answer));
                     continue;
                 };
-                self.stall(this, &ledger, Flow::Stalled);
+                self.stall(this, &ledger);
                 refusal = Some(error);
             }
             parts.iter().for_each(|&(place, _)| self.owe(&ledger, round[place].number));
@@ -156,8 +161,10 @@ impl Escrow {
                     let is_due =
                         link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
                     let (bytes, expires) = (Vec::with_capacity(512), Some(Moment(0)));
-                    batches
-                        .push((ledger.to_owned(), Batch { link, is_due, bytes, parts: Vec::new(), expires }));
+                    batches.push((
+                        ledger.to_owned(),
+                        Batch { link, is_due, bytes, parts: Vec::new(), expires, late_refund: None },
+                    ));
                     batches.len() - 1
                 });
                 let batch = &mut batches[nth].1;
@@ -176,6 +183,7 @@ impl Escrow {
                     Owed::End(end) => {
                         let may_lack_keys = progress.stage != Stage::Held && attempt.terms.parts[part].pays();
                         let share = (end == End::Refunded && may_lack_keys).then(share);
+                        batch.late_refund = batch.late_refund.or(share.as_ref().map(|_| number));
                         Item::End { number, end, tag: secret.tag(number, end), share, note: &attempt.note }
                     }
                     Owed::Recall => {

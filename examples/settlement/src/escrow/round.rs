@@ -81,6 +81,7 @@ impl Escrow {
 
     pub(super) fn put_down(&mut self, round: &mut Round) {
         self.announce(round);
+        self.epoch.changes += u64::from(self.epoch.history == incarnation());
         let mut finished = Vec::new();
         for InHand { number, attempt, .. } in round {
             let has_outcome = attempt.outcome != Outcome::Pending;

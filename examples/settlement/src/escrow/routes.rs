@@ -103,7 +103,7 @@ impl Escrow {
             }
             None => {
                 let link = self.connected_link(this, &ledger)?;
-                if !self.is_ready(&link) {
+                if !self.is_ready(&link) || self.epoch.open_in != link.met_in {
                     return Err(unavailable(&ledger));
                 }
                 routes.open(ledger, named, link)

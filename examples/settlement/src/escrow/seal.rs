@@ -39,7 +39,6 @@ impl Secret {
     }
 
     /// `None` unless this secret sealed it, for this try.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn unseal(&self, number: u64, id: &Id, sealed: &[u8]) -> Option<Terms> {
         let (sealed, salt) = sealed.split_last_chunk()?;
         let mut terms = sealed.to_vec();
@@ -62,12 +61,6 @@ impl Escrow {
                 .and_then(|secret| secret.as_slice().try_into().ok())
                 .expect("an escrow has a secret"),
         )
-    }
-
-    pub(super) fn draw_secret(&mut self) {
-        if !self.secrets.contains(&0) {
-            self.secrets.insert(&0, &[(); 6].map(|()| random().to_le_bytes()).concat().into());
-        }
     }
 }
 

@@ -72,6 +72,9 @@ impl Escrow {
     fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, is_operator: bool) -> Result<Next> {
         let id = Id::of(&settlement.id);
         if let Some(found) = self.find_by(&settlement.id, &id) {
+            if let Some(next) = self.take_when(this, &found, settlement, is_operator)? {
+                return Ok(next);
+            }
             return self.recognise(this, settlement, found).map(|known| Next::Known(known.into()));
         }
         settlement.check()?;

@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Leg};
-use crate::{Accounts, Cause, Mandate};
+use super::{Act, Escrow, Leg};
+use crate::{Accounts, Cause, Mandate, party::Role};
 
 const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
 const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
@@ -24,10 +24,6 @@ pub struct Teller {
 
 #[methods]
 impl Teller {
-    pub(super) fn create(escrow: Ref<Escrow>, ledger: String, debit: Option<Accounts>) -> Ref<Self> {
-        Ref::new(Self { escrow, ledger, debit })
-    }
-
     /// Returns its ledger's name.
     fn admit(&self, escrow: Ref<Escrow>, leg: &Leg) -> Result<String> {
         ensure!(self.escrow == escrow, "{NO_TELLER}");
@@ -42,15 +38,47 @@ impl Teller {
 }
 
 impl Escrow {
-    pub(super) fn new_teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
+    pub(super) fn new_teller(
+        &mut self,
+        this: Ref<Self>,
+        ledger: String,
+        debit: Accounts,
+    ) -> Result<Ref<Teller>> {
         debit.check()?;
         self.connected(&ledger)?;
-        Ok(Teller::create(this, ledger, Some(debit)))
+        Ok(self.make_teller(this, ledger, Some(debit)))
+    }
+
+    pub(super) fn make_teller(
+        &mut self,
+        escrow: Ref<Self>,
+        ledger: String,
+        debit: Option<Accounts>,
+    ) -> Ref<Teller> {
+        let teller = Ref::new(Teller { escrow, ledger, debit });
+        // A restore may give it the fingerprint of one that was lost.
+        self.revoked_tellers.remove(&teller.fingerprint());
+        teller
+    }
+
+    pub(super) fn is_live(&self, teller: Ref<Teller>) -> bool {
+        teller.is_own()
+            && !(self.epoch.has_revoked_tellers && self.revoked_tellers.contains(&teller.fingerprint()))
+    }
+
+    pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
+        if let Some(ledger) = Self::name_of(this, teller) {
+            self.names.insert(&teller.fingerprint(), &ledger);
+        }
+        if teller.is_own() {
+            self.log(&Act::RevokeTeller(teller.fingerprint()));
+            teller.revoke();
+        }
     }
 
     /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.
     pub(super) fn ledger_of(&self, this: Ref<Self>, leg: &Leg, is_operator: bool) -> Result<String> {
-        if leg.ledger.is_own() {
+        if self.is_live(leg.ledger) {
             leg.ledger.read(|teller| teller.admit(this, leg))
         } else if is_operator {
             self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())

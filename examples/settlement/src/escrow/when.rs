@@ -46,7 +46,7 @@ pub(super) async fn watch(this: Ref<Escrow>, number: u64, answer: Promise<Status
 
 impl Escrow {
     /// Acts on a condition that has settled. Returns when the try is due, if it still lacks a vote.
-    fn heed(&mut self, this: Ref<Self>, number: u64, when: Promise) -> Option<Moment> {
+    pub(super) fn heed(&mut self, this: Ref<Self>, number: u64, when: Promise) -> Option<Moment> {
         let verdict = verdict(when);
         if verdict.is_some() && !self.may_decide(number) {
             return None;

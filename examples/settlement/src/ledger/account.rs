@@ -56,6 +56,18 @@ impl Account {
         Ok(())
     }
 
+    /// As `reserve`, though that overdraws it.
+    pub fn force(&mut self, number: u64, amount: i64) -> Result<(), Reason> {
+        let unlimited = std::mem::replace(&mut self.unlimited, true);
+        let reserved = self.reserve(number, amount);
+        self.unlimited = unlimited;
+        reserved
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        self.balance < self.held && !self.unlimited
+    }
+
     /// Ends a reserved amount, and returns the balance.
     pub fn end(&mut self, amount: i64, decision: Decision) -> i64 {
         if amount < 0 {

@@ -4,26 +4,53 @@
 
 use vatkeep_sdk::{Eventual, caller, prelude::*};
 
-use super::{EscrowNo, Ledger, Mandate, closure::IS_CLOSED};
-use crate::{Cause, check_name, wire};
+use super::{
+    Act, EscrowNo, Ledger, Mandate,
+    recovery::{IS_CLOSED, Lack},
+};
+use crate::{
+    Cause, check_name, is_default,
+    party::{Role, Tie},
+    wire,
+};
 
 /// Connections are numbered from 1 as they come, and never forgotten.
 pub(super) type ConnectionNo = u32;
 
 #[record(compact)]
+#[derive(Default)]
 pub(super) struct Connection {
     pub number: ConnectionNo,
     pub escrow: EscrowNo,
     /// Its mandate's name and generation, unless it has shown the ledger's root.
     pub mandate: Option<(String, u32)>,
+    /// Tells the escrow from another that takes its address.
+    pub identity: u64,
+    /// The escrow's at its last greeting, and the least that the directory allows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub epoch: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub floor: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lack: Lack,
+    /// From the first greeting after a restore until the book is whole: the last try before those that it may lack.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap: Option<u64>,
 }
 
+/// An escrow's name in statements, its identity, and the mandate that it has shown.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Joiner(String, u64, Option<(String, u32)>);
+
 #[record]
-#[derive(Clone, PartialEq, Eq, Debug)]
+#[derive(Clone)]
 pub struct Welcome {
     pub currency: Option<String>,
     /// Whether a version before 0.6 has run the ledger.
     pub predates_keys: bool,
+    pub has_tries: bool,
+    /// The escrow must send no try until the ledger's directory knows of it.
+    pub receipt: Option<Promise<()>>,
 }
 
 #[object(name = "Door", compact)]
@@ -38,10 +65,23 @@ impl Door {
     }
 
     /// Lets the caller use `mandate` under `name`, in place of any that it had there. Statements call it `escrow`.
-    pub fn join(&self, mandate: Ref<Mandate>, name: String, escrow: String) -> Result<Welcome> {
+    /// It `has_met` the ledger if it has been connected to this address under this name.
+    pub fn join(
+        &self,
+        mandate: Ref<Mandate>,
+        name: String,
+        escrow: String,
+        identity: u64,
+        has_met: bool,
+    ) -> Result<Welcome> {
         check_name(&name, "a ledger's")?;
-        let key = (caller().ok_or(BY_GRANT)?, name);
-        self.ledger.update(|ledger| ledger.join(self.ledger, &key, mandate, &escrow))
+        let tie = (caller().ok_or(BY_GRANT)?, name);
+        self.ledger.update(|ledger| {
+            let mandate = (mandate != self.ledger.cast())
+                .then(|| ledger.recognise(self.ledger, mandate))
+                .transpose()?;
+            ledger.join(&tie, Joiner(escrow.clone(), identity, mandate), has_met)
+        })
     }
 
     /// Does a [batch](wire), and answers with its objections.
@@ -54,26 +94,82 @@ impl Door {
 const BY_GRANT: &str = "call this by its grant";
 
 impl Ledger {
-    fn join(
-        &mut self,
-        this: Ref<Self>,
-        key: &(String, String),
-        mandate: Ref<Mandate>,
-        escrow: &str,
-    ) -> Result<Welcome> {
-        let mandate = (mandate != this.cast()).then(|| self.recognise(this, mandate)).transpose()?;
-        let number = self.connections.get(key).map(|known| known.number).unwrap_or_else(|| {
-            self.connected += 1;
-            self.connection_names.insert(&self.connected, key);
-            self.connected
-        });
-        let escrow = self.meet_escrow(escrow)?;
-        self.connections.insert(key, &Connection { number, escrow, mandate });
-        Ok(Welcome { currency: self.currency.clone(), predates_keys: self.predates_keys() })
+    fn join(&mut self, tie: &Tie, joiner: Joiner, has_met: bool) -> Result<Welcome> {
+        let (epoch, excused) = self.party().read(|party| (party.epoch_if_listening(), party.excused()));
+        let (is_restored, address) = (epoch? > 0, &tie.0);
+        let known = self.connections.get(tie);
+        let is_same = known.as_ref().is_some_and(|it| it.identity == joiner.1);
+        let is_awaited_as =
+            |alias: &str| self.party().read(|party| party.waits_for(&(joiner.0.clone(), alias.to_owned())));
+        // A book can overdraw an account, so no escrow may bring one about at an open ledger.
+        let lacks_book = match known.as_ref().map(|it| it.lack) {
+            Some(Lack::Mandate) => true,
+            None if [&tie.1[..], ""].into_iter().any(is_awaited_as) => true,
+            Some(Lack::Escrow) | None if has_met || is_same => {
+                ensure!(
+                    is_restored || is_same,
+                    "the escrow knew another ledger at this address; to take its place, `enrol` with its recovery key"
+                );
+                ensure!(
+                    excused.contains(address) || !self.is_open() && !is_same,
+                    "the ledger has forgotten or given up this escrow; to take its book, call `open_without` with {address}"
+                );
+                is_restored
+            }
+            Some(Lack::Escrow) | None => false,
+            Some(_) => {
+                ensure!(
+                    is_same,
+                    "another escrow had this address; `enrol` with its recovery key, or have the ledger call it `gone`"
+                );
+                false
+            }
+        };
+        if known.is_none_or(|it| matches!(it.lack, Lack::Mandate | Lack::Escrow) || it.mandate != joiner.2) {
+            self.log(&Act::Join(tie.clone(), joiner.clone()));
+            self.admit(tie, joiner)?;
+        }
+        let connection = self.connections.get(tie).expect("it has been admitted");
+        let has_tries = self.last_try(connection.number) > 0;
+        if lacks_book {
+            self.ask_for_book(tie, connection);
+            self.review();
+        }
+        Ok(Welcome {
+            currency: self.currency.clone(),
+            predates_keys: self.predates_keys(),
+            has_tries,
+            receipt: Role::receipt(self),
+        })
     }
 
-    fn serves(&self, _connection: &Connection) -> bool {
-        self.is_open()
+    pub(super) fn admit(&mut self, tie: &Tie, Joiner(escrow, identity, mandate): Joiner) -> Result<()> {
+        let known =
+            self.connections.get(tie).filter(|it| it.identity == identity && it.lack != Lack::Mandate);
+        let known = known.unwrap_or_else(|| {
+            self.connected += 1;
+            self.connection_names.insert(&self.connected, tie);
+            Connection { number: self.connected, ..Connection::default() }
+        });
+        if let (Some((before, generation)), Some((name, _))) = (&known.mandate, &mandate) {
+            let terms =
+                self.terms_in_force(before, Some(*generation)).into_iter().chain(self.former_terms(before));
+            self.keep_former_terms(name, terms.collect());
+        }
+        let (escrow, lack) =
+            (self.meet_escrow(&escrow)?, if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack });
+        if known.lack == Lack::Escrow {
+            self.orphaned.remove(&known.number);
+            self.note_orphans(known.number);
+        }
+        self.forget_aliases(escrow, |alias| alias == tie.1 || alias.is_empty());
+        self.connections.insert(tie, &Connection { escrow, mandate, identity, lack, ..known });
+        Ok(())
+    }
+
+    fn serves(&self, connection: &Connection) -> bool {
+        matches!(connection.lack, Lack::Nothing | Lack::Absentees)
+            && (self.is_open() || self.listens_in == incarnation())
     }
 
     /// Returns the packed objections, if there are any.

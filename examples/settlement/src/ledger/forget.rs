@@ -6,6 +6,9 @@ use crate::{SLICE_ROWS, packing::unpack};
 impl Ledger {
     /// Goes on through the connections. Returns whether it has come to the end of them.
     pub(super) fn forget_slice(&mut self) -> bool {
+        if !self.is_whole() {
+            return true;
+        }
         let (horizon, mut room) = (self.retention.horizon(), 2 * SLICE_ROWS);
         while room > 0 {
             let Some((name, row)) = self.ended.iter_from(&(self.swept + 1, 0)).next() else {

@@ -55,10 +55,11 @@ impl Ledger {
     ) -> impl Iterator<Item = OpenHold> {
         let connection = self.connections.get(&self.connection_name(name.0));
         let escrow = connection.and_then(|it| self.escrow_name(it.escrow));
+        let escrow_lost = self.orphaned.contains(&name.0);
         let (id, legs) = (String::from(share.id), Some(share.leg_count));
         (first..).zip(share.moves).map(move |(hold, Move { leg, account, amount })| {
             let (id, escrow) = (id.clone(), escrow.clone());
-            OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost: false, legs }
+            OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost, legs }
         })
     }
 }

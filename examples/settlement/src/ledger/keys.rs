@@ -93,7 +93,21 @@ impl Ledger {
         }
     }
 
+    pub(super) fn refund_once_free(&mut self, id: &Id, account: u64) {
+        match self.key_of(id, account) {
+            None => self.take_key(id, account, Key::Refunded, false),
+            Some(Key::Try(name)) if self.held.contains(&name) => {
+                self.refunded_later.insert(&self.key_name(id, account), &())
+            }
+            Some(_) => {}
+        }
+    }
+
     pub(super) fn free_key(&mut self, id: &Id, account: u64) {
-        self.keys.remove(&self.key_name(id, account));
+        let name = self.key_name(id, account);
+        match self.refunded_later.remove(&name) {
+            Some(()) => self.take_key(id, account, Key::Refunded, false),
+            None => _ = self.keys.remove(&name),
+        }
     }
 }

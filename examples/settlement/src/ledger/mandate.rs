@@ -5,8 +5,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hold, Ledger, Recalled, Request};
-use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default};
+use super::{Act, Hold, Ledger, Recalled, Request};
+use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default, party::Role};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
@@ -54,6 +54,17 @@ pub(super) struct Grant {
     generation: u32,
 }
 
+/// A mandate, as the ledger's log has it.
+#[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+pub(crate) struct State {
+    debit: Accounts,
+    credit: Option<Accounts>,
+    limit: u64,
+    revoked: bool,
+    may_return: bool,
+    generation: u32,
+}
+
 /// Every leg changes these twice, so they are apart from the terms. A mandate has none until they first change.
 #[record(packed)]
 #[derive(Clone, Copy, Default)]
@@ -66,6 +77,12 @@ pub(super) struct Sums {
 impl Grant {
     pub fn new(terms: Terms) -> Self {
         Self { terms, revoked: false, mandate: None, may_return: false, generation: 0 }
+    }
+
+    fn state(&self) -> State {
+        let (Terms { debit, credit, limit }, Self { revoked, may_return, generation, .. }) =
+            (self.terms.clone(), self);
+        State { debit, credit, limit, revoked: *revoked, may_return: *may_return, generation: *generation }
     }
 }
 
@@ -103,6 +120,15 @@ impl Sums {
         Ok(())
     }
 
+    /// How far from zero its open holds could take it.
+    pub fn reach(self) -> i128 {
+        (self.held - self.net).max(self.net + self.incoming)
+    }
+
+    pub fn add(&mut self, amount: i64) {
+        *(if amount < 0 { &mut self.held } else { &mut self.incoming }) += i128::from(amount).abs();
+    }
+
     pub fn end(&mut self, amount: i64, decision: Decision) {
         let amount = i128::from(amount);
         *(if amount < 0 { &mut self.held } else { &mut self.incoming }) -= amount.abs();
@@ -113,7 +139,7 @@ impl Sums {
 }
 
 impl Ledger {
-    fn grant(&self, name: &str) -> Result<Grant> {
+    pub(super) fn grant(&self, name: &str) -> Result<Grant> {
         self.mandates.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
     }
 
@@ -171,25 +197,54 @@ impl Ledger {
         (grant.terms, grant.revoked, grant.may_return) = (terms, false, false);
         let new = || Ref::new(Mandate { ledger: this, name: Some(name.clone()) });
         let mandate = *grant.mandate.get_or_insert_with(new);
-        self.mandates.insert(&name, &grant);
+        self.change_mandate(&name, &grant);
         Ok(mandate)
+    }
+
+    fn change_mandate(&mut self, name: &str, grant: &Grant) {
+        if self.mandates.get(name).is_none_or(|before| before.state() != grant.state()) {
+            self.log(&Act::Mandate(name.to_owned(), grant.state()));
+        }
+        self.keep_mandate(name, grant);
+    }
+
+    fn keep_mandate(&mut self, name: &str, grant: &Grant) {
+        self.keep_former_terms(name, Vec::from_iter(self.terms_in_force(name, None)));
+        if let Some(earlier) =
+            self.mandates.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
+        {
+            self.revoked.insert(&earlier.cast::<Any>(), &Some(name.to_owned()));
+            earlier.revoke();
+        }
+        self.mandates.insert(name, grant);
+    }
+
+    /// From the log. What was given before a revocation had come back does not undo that.
+    pub(super) fn restore_mandate(&mut self, name: &str, state: State) {
+        let State { debit, credit, limit, revoked, may_return, generation } = state;
+        let (present, mandate) = self.mandates.get(name).map_or((0, None), |it| (it.generation, it.mandate));
+        if revoked || generation >= present {
+            let (terms, mandate) =
+                (Terms { debit, credit, limit }, mandate.filter(|_| !revoked && generation == present));
+            self.keep_mandate(
+                name,
+                &Grant { terms, revoked, mandate, may_return, generation: generation.max(present) },
+            );
+        }
     }
 
     pub(super) fn renew_grant(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
         ensure!(name != OLD_TELLERS, "the tellers of version 0.3 stay revoked");
-        let grant = Grant { revoked: false, ..self.grant(&name)? };
+        let grant = Grant { may_return: true, ..self.grant(&name)? };
         self.mandates.insert(&name, &grant);
         self.give_mandate(this, name, grant.terms)
     }
 
     pub(super) fn take_mandate(&mut self, name: &str, may_return: bool) -> Result<Position> {
-        let mut grant = self.grant(name)?;
-        (grant.revoked, grant.may_return) = (true, may_return);
-        if let Some(mandate) = grant.mandate.take() {
-            mandate.revoke();
-            grant.generation += 1;
-        }
-        self.mandates.insert(name, &grant);
+        let grant = self.grant(name)?;
+        let generation = grant.generation + u32::from(!grant.revoked);
+        let grant = Grant { revoked: true, mandate: None, may_return, generation, ..grant };
+        self.change_mandate(name, &grant);
         Ok(self.show_mandate(name, grant))
     }
 
@@ -206,11 +261,11 @@ impl Ledger {
         name.map_or(Ok(()), |name| self.take_mandate(&name, true).map(drop))
     }
 
-    pub(super) fn shift_net(&mut self, name: &str, amount: i64) -> Result<Position> {
-        let (grant, mut sums) = (self.grant(name)?, self.sums(name));
+    pub(super) fn shift_net(&mut self, id: &str, name: &str, amount: i64) {
+        let mut sums = self.sums(name);
         sums.net += i128::from(amount);
         self.positions.insert(name, &sums);
-        Ok(self.show_mandate(name, grant))
+        self.shifts.insert(id, &(name.to_owned(), amount));
     }
 }
 

@@ -4,7 +4,6 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
-mod closure;
 mod door;
 mod earlier;
 mod forget;
@@ -12,6 +11,7 @@ mod holds;
 mod keys;
 mod mandate;
 mod overdue;
+mod recovery;
 mod statement;
 mod tries;
 
@@ -26,6 +26,8 @@ use keys::KeyName;
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 use overdue::Group;
+use recovery::Act;
+pub use recovery::{LedgerAgent, LedgerAgentCalls};
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use tries::TryName;
@@ -36,10 +38,11 @@ use crate::{
     feed::Feed,
     id::{Id, check_id},
     is_default,
+    party::{self, Party, Recovery, Role, Tie, recorded},
     retention::Retention,
 };
 
-vat!(Ledger, Mandate, Hold, LedgerReader, Door);
+vat!(Ledger, Mandate, Hold, LedgerReader, Door, Party, LedgerAgent);
 
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
@@ -74,6 +77,30 @@ pub struct Ledger {
     /// The latest try of each connection whose end has been deleted.
     #[map(name = "forgotten")]
     forgotten: Map<ConnectionNo, u64>,
+    /// One row. Every crank reads the root, and few need these.
+    #[map(name = "helpers")]
+    helpers: Map<u8, (Ref<Party>, Ref<LedgerAgent>)>,
+    /// The connections whose book has yet to be asked for, and those that have had it without some ledgers' reports.
+    #[map(name = "unasked")]
+    unasked: Map<Tie, ()>,
+    #[map(name = "partial")]
+    partial: Map<Tie, EscrowNo>,
+    /// The connections whose escrow is gone for good.
+    #[map(name = "orphaned")]
+    orphaned: Map<ConnectionNo, EscrowNo>,
+    /// Keys that a book has refunded while a hold from the backup had them.
+    #[map(name = "refunded_later")]
+    refunded_later: Map<KeyName, ()>,
+    #[map(name = "former_terms")]
+    former_terms: Map<String, Vec<Terms>>,
+    #[map(name = "conflicts")]
+    conflicts: Map<String, ()>,
+    /// The mandate and the amount of each shift, by ID.
+    #[map(name = "shifts")]
+    shifts: Map<String, (String, i64)>,
+    /// Each reference that it has revoked, with its name if it was a mandate.
+    #[map(name = "revoked")]
+    revoked: Map<Ref, Option<String>>,
     marks: Map<MarkKey, Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
@@ -117,6 +144,12 @@ pub struct Ledger {
     /// The connections up to this one have nothing more to forget in the present pass.
     #[serde(default, skip_serializing_if = "is_default")]
     swept: ConnectionNo,
+    /// The history in which it is closed, but knows which connections lack a book.
+    #[serde(default, skip_serializing_if = "is_default")]
+    listens_in: u64,
+    /// While books lack a ledger's report, only their escrow knows which IDs that one may have. With several, it is no one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    only_debtor: Option<EscrowNo>,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -193,8 +226,8 @@ impl Ledger {
     fn open_in(currency: Option<String>, open_in: u64) -> Ref<Self> {
         let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
         let ledger = Self { counts, currency, keeps_keys: true, ..Self::default() };
-        ledger.set_closure_alarm();
         let this = Ref::new(ledger);
+        this.update(|ledger| ledger.become_party(this));
         Door::grant(this);
         this
     }
@@ -214,16 +247,25 @@ impl Ledger {
     ) -> Result<u64> {
         ensure!(count <= MAX_OPENED_AT_ONCE, "open at most {MAX_OPENED_AT_ONCE} accounts in one call");
         ensure!(balance >= 0, "an opening balance cannot be negative");
+        self.check_has_log()?;
         let end = first.checked_add(count).ok_or("account numbers must be below 2^64 - 1")?;
+        let opened = self.open_range(first..end, balance, unlimited == Some(true));
+        if opened > 0 {
+            self.log(&Act::Open(first, count, balance, unlimited == Some(true)));
+        }
+        Ok(opened)
+    }
+
+    fn open_range(&mut self, accounts: std::ops::Range<u64>, balance: i64, unlimited: bool) -> u64 {
         let before = self.counts.opened;
-        for account in first..end {
+        for account in accounts {
             if !self.accounts.contains(&account) {
-                self.accounts.insert(&account, &Account::open(balance, unlimited.unwrap_or(false)));
+                self.accounts.insert(&account, &Account::open(balance, unlimited));
                 self.enter(Change { account, amount: balance, balance, ..Change::default() });
                 self.counts.opened += 1;
             }
         }
-        Ok(self.counts.opened - before)
+        self.counts.opened - before
     }
 
     pub fn balance(&self, account: u64) -> Result<Balance> {
@@ -261,6 +303,7 @@ impl Ledger {
     /// Sets how long after a try's end `prune` keeps its terms, and its ID if that is dated.
     pub fn keep_for(&mut self, ms: u64) {
         self.retention.keep_ms = Some(ms);
+        self.log(&Act::KeepFor(ms));
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
@@ -268,13 +311,16 @@ impl Ledger {
     }
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
-    pub fn mandate(&mut self, this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
-        self.give_mandate(this, name, terms)
+    pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
+        let is_new = this.read(|ledger| !ledger.mandates.contains(&name));
+        let mandate = this.update(|ledger| ledger.give_mandate(this, name.clone(), terms.clone()))?;
+        if is_new { Ok(mandate) } else { recorded(this).await.map(|()| mandate) }
     }
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
-    pub fn revoke_mandate(&mut self, name: String) -> Result<Position> {
-        self.take_mandate(&name, false)
+    pub async fn revoke_mandate(this: Ref<Self>, name: String) -> Result<Position> {
+        let position = this.update(|ledger| ledger.take_mandate(&name, false))?;
+        recorded(this).await.map(|()| position)
     }
 
     /// For `vatkeep apply`: whether the mandate has other terms than these.
@@ -283,12 +329,24 @@ impl Ledger {
     }
 
     /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
-    pub fn revoke_given(&mut self, given: Ref) -> Result<()> {
-        let reader = given.cast::<LedgerReader>();
-        if reader.is_own() {
-            reader.revoke();
-        }
-        self.drop_mandate(given.cast())
+    pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
+        this.update(|ledger| {
+            let reader = given.cast::<LedgerReader>();
+            if reader.is_own() {
+                ledger.revoked.insert(&given, &None);
+                reader.revoke();
+            }
+            ledger.drop_mandate(given.cast())
+        })?;
+        recorded(this).await
+    }
+
+    /// For `vatkeep apply`: the mandate that is in force in the place of a reference that has been revoked.
+    pub fn successor_of(&mut self, this: Ref<Self>, given: Ref) -> Result<Option<Ref<Mandate>>> {
+        let unknown = "the ledger cannot tell whether a mandate was renewed in its place";
+        let name = self.revoked.get(&given).ok_or(unknown)?;
+        let in_force = name.and_then(|name| Some((self.terms_in_force(&name, None).ok()?, name)));
+        in_force.map(|(terms, name)| self.give_mandate(this, name, terms)).transpose()
     }
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.
@@ -297,8 +355,54 @@ impl Ledger {
     }
 
     /// Adds to a mandate's net position, as when its counterparty has settled up by other means.
-    pub fn shift_position(&mut self, name: String, amount: i64) -> Result<Position> {
-        self.shift_net(&name, amount)
+    /// With an `id`, it may be repeated.
+    pub fn shift_position(&mut self, name: String, amount: i64, id: Option<String>) -> Result<Position> {
+        self.check_has_log()?;
+        let (grant, id) = (self.grant(&name)?, id.unwrap_or_else(|| format!("{:016x}", random())));
+        check_id(&id)?;
+        match self.shifts.get(&id) {
+            Some(earlier) => {
+                ensure!(earlier == (name.clone(), amount), "the ID `{id}` was used for another shift")
+            }
+            None => {
+                self.shift_net(&id, &name, amount);
+                self.log(&Act::Shift(id, name.clone(), amount));
+            }
+        }
+        Ok(self.show_mandate(&name, grant))
+    }
+
+    /// Has the directory at this address keep what a restore would lose. With a lost ledger's `key`, this one takes its place.
+    pub async fn enrol(this: Ref<Self>, directory: String, key: Option<String>) -> Result<()> {
+        party::enrol(this, &directory, key.as_deref()).await
+    }
+
+    /// The secret with which it can be rebuilt if it has no backup.
+    pub fn recovery_key(&self) -> String {
+        self.party().read(Party::recovery_key)
+    }
+
+    pub fn recovery(&self) -> Recovery {
+        self.party().read(|party| party.recovery(self.is_open()))
+    }
+
+    /// Stops waiting for an escrow, an escrow's ledger or the directory, which may yet come back.
+    pub fn open_without(&mut self, party: String) -> Result<()> {
+        self.excuse(&party)
+    }
+
+    /// Says that an escrow, or the directory, is gone for good.
+    pub fn gone(&mut self, party: String) -> Result<()> {
+        self.give_up(&party)
+    }
+
+    pub fn conflicts(&self, after: Option<String>, limit: Option<usize>) -> Page<String, String> {
+        Page::of(self.conflicts.iter_after(after.as_ref()), limit, |conflict, ()| Some(conflict.clone()))
+    }
+
+    pub fn dismiss(&mut self, conflict: String) {
+        self.dismiss_conflict(&conflict);
+        self.review();
     }
 
     pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
@@ -397,9 +501,11 @@ impl Ledger {
         })
     }
 
-    /// Ends a hold from before version 0.6 by hand. Find out first what became of the settlement's other legs.
+    /// Ends a hold by hand, if its escrow is gone or it is from before version 0.6.
+    /// Find out first what became of the settlement's other legs.
     pub fn resolve(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
         check_note(&note)?;
+        self.resolve_orphan(hold, decision, &note);
         let Some(open) = self.holds.get(&hold) else {
             return self.resolved(hold, decision)?.ok_or_else(|| {
                 format!("hold {hold} is not open, or is one that only its escrow can end").into()

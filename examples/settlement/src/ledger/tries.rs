@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Change, Connection, ConnectionNo, Ledger, Terms, closure::IS_CLOSED, earlier::STILL_READING, keys::Key,
-    mandate::Sums,
+    Change, Connection, ConnectionNo, Ledger, Terms, earlier::STILL_READING, keys::Key, mandate::Sums,
+    recovery::IS_CLOSED,
 };
 use crate::{
     Cause, Decision, MAX_NAME_BYTES,
@@ -65,7 +65,7 @@ impl Session {
 }
 
 /// No honest escrow sends more, and a page of lines must fit in a message.
-fn check_size(share: &Share) -> Result<()> {
+pub(super) fn check_size(share: &Share) -> Result<()> {
     if let Id::Text(text) = &share.id {
         check_id(text)?;
     }
@@ -127,6 +127,11 @@ impl Ledger {
         }
         let mut verdict = Ok(());
         for &Move { leg, account, .. } in share.debits() {
+            if self.only_debtor.is_some_and(|escrow| escrow != session.connection.escrow) {
+                let why =
+                    "the ledger takes no payment through this escrow until an absent ledger has reported";
+                return Err(refused(leg, Reason::new(Cause::LedgerUnavailable, why)));
+            }
             if let Some((name, terms)) = session.scope().map_err(|reason| refused(leg, reason))? {
                 terms.check_debit(name, account).map_err(|reason| refused(leg, reason))?;
             }
@@ -240,7 +245,7 @@ impl Ledger {
         let name = (session.connection.number, number);
         if let Some(row) = self.held.remove(&name) {
             let held: Held = unpack(&row);
-            self.end_held(session, &held, end);
+            self.end_held(session, number, &held, end);
             self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: Some(tag), at: now() }));
             return Ok(());
         }
@@ -264,7 +269,13 @@ impl Ledger {
         }
     }
 
-    fn end_held(&mut self, session: &mut Session, Held { share, group, mandate, .. }: &Held, end: End) {
+    pub(super) fn end_held(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+        Held { share, group, mandate, .. }: &Held,
+        end: End,
+    ) {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
         for &Move { leg, account, amount } in &share.moves {
             let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision)) else {
@@ -293,6 +304,10 @@ impl Ledger {
                         ..Change::default()
                     });
                 }
+                // A book may have given the key to the try that had it next.
+                (_, ..0)
+                    if self.key_of(&share.id, account)
+                        != Some(Key::Try((session.connection.number, number))) => {}
                 (End::Refunded, ..0) => self.take_key(&share.id, account, Key::Refunded, false),
                 (End::Dropped, ..0) => self.free_key(&share.id, account),
                 _ => {}

@@ -229,7 +229,11 @@ fn a_number_is_refused_after_a_restore_to_before_the_first_row() {
     market.escrow = world.deploy::<Escrow>(market.hub, "second", escrow::run, ());
     let backup = world.backup(market.hub);
     let mut settle_and_follow = |ids: [&str; 2]| {
-        market.tellers = market.connect(market.escrow);
+        market.escrow.open_without("directory").wait().unwrap();
+        market.tellers = [0, 1].map(|side| {
+            let mandate = market.ledgers[side].mandate("hub", any_terms()).wait().unwrap();
+            market.escrow.connect(ids[side], mandate).wait().unwrap()
+        });
         _ = ids.map(|id| market.settle(id, 1).wait().unwrap());
         let page = market.escrow.outcomes(Some(Cursor::Number(1)), None, None).wait();
         world.restore(market.hub, &backup);

@@ -56,7 +56,7 @@ impl Conditions {
         let door = vatkeep_sdk::granted::<Door>(&address, wire::GRANT);
         shown.map_or_else(
             || door.exchange(&name, Bytes::new()).cast(),
-            |it| door.join(it, &name, "stranger").cast(),
+            |it| door.join(it, &name, "stranger", 1, false).cast(),
         )
     }
 

@@ -58,7 +58,7 @@ fn a_refund_is_answered_at_its_timeout_though_a_ledger_is_cut_off() {
 }
 
 #[test]
-fn a_leg_that_is_lost_after_the_answer_is_still_listed() {
+fn a_leg_that_is_lost_after_the_answer_is_given_back() {
     let world = World::new();
     let market = Market::native(&world);
     let before_the_reserve = world.backup(market.banks[1]);
@@ -66,7 +66,8 @@ fn a_leg_that_is_lost_after_the_answer_is_still_listed() {
     world.restore(market.banks[1], &before_the_reserve);
     world.heal();
     world.advance(Duration::from_secs(1));
-    assert_eq!(market.state("x"), (Outcome::Committed, false, vec![1]));
+    assert_eq!(market.state("x"), (Outcome::Committed, true, vec![]));
+    assert_eq!(market.balances().iter().sum::<i64>(), 2 * OPENING);
 }
 
 #[test]

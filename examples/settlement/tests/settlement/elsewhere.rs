@@ -69,7 +69,8 @@ fn so_does_one_that_is_restored_again_and_again() {
     world.crash(first.hub);
     for _ in 0..2 {
         world.restore(spare.hub, &backup);
-        spare.connect(spare.escrow);
+        spare.escrow.open_without("directory").wait().unwrap();
+        world.advance(recovery::A_WHILE);
         assert_eq!(
             ["x", "y"].map(|id| spare.settle(id, 250).wait().unwrap().outcome),
             [Outcome::Committed; 2]

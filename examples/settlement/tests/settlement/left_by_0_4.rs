@@ -50,6 +50,7 @@ fn half_of_an_exchange_of_0_4_does_not_pass_for_the_whole() {
     world.restore(market.hub, &backup);
     _ = [1, 2, 0].map(|part| market.upgrade(part));
     market.connect(market.escrow);
+    market.escrow.open_without("directory").wait().unwrap();
     for market in [market.spare(ESCROW), market] {
         assert!(market.exchange("x", &legs[..2]).wait().unwrap_err().message().contains("perhaps more"));
         assert_eq!((market.outcome("x"), market.balances()), (None, [995, 1005]));
@@ -64,6 +65,8 @@ fn a_new_deal_does_not_pass_for_an_old_one_at_arbiters_of_0_4_from_two_histories
     let [first, second] = [(); 2].map(|()| {
         world.restore(market.hub, &backup);
         market.tellers = market.connect(market.escrow);
+        market.escrow.open_without("directory").wait().unwrap();
+        world.advance(recovery::A_WHILE);
         let arbiter = market.arbiter("arbiter", arbiter_0_4());
         world.upgrade(market.hub, "arbiter", ARBITER, ()).unwrap();
         arbiter.call::<()>("exclude", (Vec::<String>::new(),)).wait().unwrap();

@@ -102,8 +102,9 @@ fn an_escrow_that_0_5_left_with_no_name_gets_one() {
     let mut market = Market::built(&world);
     market.settle("first", 1).wait().unwrap();
     world.wipe(market.hub);
-    market.escrow = world.deploy(market.hub, "escrow", ESCROW_0_5, ());
-    market.upgrade(0);
+    market.escrow = world.deploy(market.hub, "another", ESCROW_0_5, ());
+    world.upgrade(market.hub, "another", ESCROW, ()).unwrap();
+    market.escrow.open_without("directory").wait().unwrap();
     market.tellers = market.connect(market.escrow);
     assert_eq!(market.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
     market.assert_nothing_frozen();
@@ -178,6 +179,7 @@ fn an_arbiter_that_may_lack_a_deal_of_an_earlier_version_opens_none_until_those_
             market.upgrade(0);
             world.upgrade(market.hub, "arbiter", ARBITER, ()).unwrap();
             market.connect(market.escrow);
+            market.escrow.open_without("directory").wait().unwrap();
         }
         let exclude = |ids: Vec<String>, more| arbiter.call::<()>("exclude", (ids, more)).wait();
         let is_waiting = || market.pay_deal(arbiter, "x").unwrap_err().message().contains("`exclude`");
@@ -191,7 +193,7 @@ fn an_arbiter_that_may_lack_a_deal_of_an_earlier_version_opens_none_until_those_
         assert!(market.pay_deal(arbiter, "x").unwrap_err().message().contains("there has been a deal"));
         market.pay_deal(arbiter, "y").unwrap();
         assert_eq!(market.balances(), [250, 1750]);
-        assert!(market.alarms(market.hub).iter().all(|(name, _)| name == "unreconciled"));
+        assert_eq!(market.alarms(market.hub), []);
     }
 }
 

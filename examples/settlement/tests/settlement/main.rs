@@ -15,6 +15,8 @@ mod late;
 mod left_by_0_4;
 mod left_by_0_5;
 mod lines;
+mod losses;
+mod recovery;
 mod releases;
 mod room;
 mod settling;

@@ -210,6 +210,7 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
     world.restore(market.hub, &backup);
     market.upgrade(0);
     market.tellers = market.connect(market.escrow);
+    market.escrow.open_without("directory").wait().unwrap();
     let refusal = market.exchange("x", &[(1, 2, 250), (0, 1, -250)]).wait().unwrap_err();
     assert!(refusal.message().contains("which was committed"), "{refusal}");
     assert_eq!(market.balances(), [750, 1250]);
@@ -489,7 +490,7 @@ fn a_move_is_an_alarm_for_a_module_of_0_4_whichever_release_installed_it() {
         let alarms = || world.status(bank).alarms.into_iter().map(|alarm| alarm.name).collect::<Vec<_>>();
         assert!(alarms().is_empty());
         world.resume_from(bank, &world.backup(bank));
-        assert_eq!(alarms(), [alarm]);
+        assert_eq!(alarms(), [alarm, "waits_for"][..1 + usize::from(then == LEDGER)]);
     }
 }
 
@@ -501,7 +502,8 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
     [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.restore(kernel, &world.backup(kernel)));
     _ = [1, 2, 0].map(|part| market.upgrade(part));
     let alarms = [market.hub, market.banks[0], market.banks[1]].map(|kernel| market.alarms(kernel));
-    assert_eq!(alarms, [vec![], vec![("closed_ledger".to_owned(), 1)], vec![]]);
+    let closed = |name: &str| vec![("waits_for".to_owned(), 1), (name.to_owned(), 1)];
+    assert_eq!(alarms, [closed("closed_escrow"), closed("closed_ledger"), vec![]]);
 }
 
 #[test]

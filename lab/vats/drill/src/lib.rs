@@ -14,14 +14,15 @@ use vatkeep_holds::{LegHold, Party};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
     Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness,
-    escrow::{Closer, Courier, Gate, Lookout},
-    ledger::Door,
+    escrow::{Closer, Courier, EscrowAgent, Gate, Lookout},
+    ledger::{Door, LedgerAgent},
 };
 
 #[rustfmt::skip]
 vat!(
     Program, Origin, Station, Account, Step, Token, Party, LegHold,
-    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader, Courier, Door, Gate
+    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader, Courier, Door, Gate,
+    vatkeep_settlement::Party, EscrowAgent, LedgerAgent
 );
 export!(run);
 

@@ -15,10 +15,14 @@ impl Escrow {
             if !escrow.secrets.contains(&0) {
                 escrow.has_old_ledger = true;
                 escrow.index_once();
-                escrow.begin_epoch();
+                let known = [escrow.counts.born, escrow.restores.reconciled_in];
+                escrow.become_party(
+                    this,
+                    known.contains(&incarnation()) || !vatkeep_sdk::kernel_may_have_lost_state(),
+                );
+                escrow.meet_all(this);
                 Alarm::new("unreconciled", "").clear("escrow");
             }
-            escrow.draw_secret();
             if escrow.counts.salt != 0 {
                 // Version 0.5 left one that was deployed after a loss with no name.
                 if escrow.name.is_empty() {

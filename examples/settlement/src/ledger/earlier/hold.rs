@@ -8,7 +8,7 @@ use crate::{
     Decision,
     id::{Id, check_id},
     is_default,
-    ledger::{Change, EscrowNo, Ledger, OpenHold, closure::IS_CLOSED, keys::Key},
+    ledger::{Change, EscrowNo, Ledger, OpenHold, keys::Key, recovery::IS_CLOSED},
     wire::Objection,
 };
 

@@ -14,15 +14,15 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Reserved, for_now};
 use crate::{
-    Cause,
+    Cause, Decision,
     cause::Reason,
     id::{Id, IdKey},
     ledger::{
         Change, EscrowNo, Ledger,
         keys::Key,
-        tries::{other_legs, pruned, still_held},
+        tries::{Session, check_size, other_legs, pruned, still_held},
     },
-    wire::Objection,
+    wire::{End, Move, Objection, Share},
 };
 
 pub(in crate::ledger) const STILL_READING: &str =
@@ -242,6 +242,59 @@ impl Ledger {
         let named = key.and_then(|key| self.marks.get(&key)).into_iter().flatten().map(trace);
         traces.extend(named.map(|(leg, trace)| (leg, Trace { named: true, ..trace })));
         Ok(traces.into_values().collect())
+    }
+
+    /// What it has of a leg that an escrow's book offers.
+    pub(in crate::ledger) fn earlier_leg(&self, escrow: EscrowNo, id: &Id, leg: &Move) -> Option<Earlier> {
+        let is_it = |(its, trace): &(EscrowNo, Trace)| {
+            [escrow, UNNAMED].contains(its)
+                && trace.leg == leg.leg
+                && trace.terms.is_none_or(|terms| terms == (leg.account, leg.amount))
+        };
+        self.all_traces(id, None).find(is_it).map(|(_, trace)| trace.earlier)
+    }
+
+    /// Ends those of the share's legs that it holds, and applies the committed ones that it lacks. Returns whether there were any.
+    pub(in crate::ledger) fn put_back_earlier(
+        &mut self,
+        session: &mut Session,
+        share: &Share,
+        end: End,
+    ) -> Result<bool> {
+        self.check_marked().and_then(|()| check_size(share))?;
+        let (escrow, id, mut is_new) = (session.connection.escrow, &share.id, false);
+        let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
+        for it @ &Move { leg, account, amount } in &share.moves {
+            match (self.earlier_leg(escrow, id, it), decision) {
+                (Some(Earlier::Held(hold)), _) => {
+                    self.end_session(session);
+                    self.end_hold(hold, decision);
+                    session.sums = session.mandate().map(|name| self.sums(name)).unwrap_or_default();
+                }
+                (None, Decision::Commit) => {
+                    self.force_aside(session, &[*it])?;
+                    session.sums.end(amount, decision);
+                    let balance = self.end_funds(account, amount, decision);
+                    self.mark(LegName { escrow, id, leg }, None, Some(self.feed.last().cast_signed() + 1));
+                    self.unkeyed.get_or_insert(0);
+                    let (id, leg, legs) = (Some(id.clone()), Some(leg), Some(share.leg_count));
+                    self.enter(Change {
+                        account,
+                        amount,
+                        balance,
+                        id,
+                        leg,
+                        escrow,
+                        legs,
+                        ..Change::default()
+                    });
+                }
+                _ => continue,
+            }
+            is_new = true;
+            self.review_funds(&[*it]);
+        }
+        Ok(is_new)
     }
 
     /// Sets, replaces or removes a leg's mark.

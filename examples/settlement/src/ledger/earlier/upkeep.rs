@@ -7,9 +7,10 @@ use crate::{
     Accounts, Cursor, SLICE_ROWS, check_name,
     feed::Feed,
     ledger::{
-        Counts, Door, Ledger, LedgerCalls, LedgerReader, Terms,
+        Act, Counts, Door, Ledger, LedgerCalls, LedgerReader, Terms,
         mandate::{Grant, OLD_TELLERS},
     },
+    party::Role,
 };
 
 #[record]
@@ -41,15 +42,16 @@ impl Ledger {
             if ledger.counts.salt == 0 {
                 ledger.adopt();
             }
+            if !std::mem::replace(&mut ledger.keeps_keys, true) {
+                ledger.unkeyed = Some(ledger.feed.pruned());
+                Door::grant(this);
+                ledger.become_party(this);
+            }
             // Whoever has a teller of version 0.3 could otherwise move any money.
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
             }
-            if !std::mem::replace(&mut ledger.keeps_keys, true) {
-                ledger.unkeyed = Some(ledger.feed.pruned());
-                Door::grant(this);
-            }
-            ledger.set_closure_alarm();
+            currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
             ledger.begin_upkeep(this)
         })
     }

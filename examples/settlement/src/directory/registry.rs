@@ -1,0 +1,196 @@
+//! What parties ask of the directory. Any member's vat may call it, and can reach only the entry of its own address.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Directory, Entry};
+use crate::{SLICE_ROWS, party::next_epoch};
+
+const MOST_BRANCHES: usize = 4096;
+
+/// An epoch, and how far its store had come in the one before.
+#[record(compact)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Branch {
+    pub epoch: u64,
+    pub from: u64,
+}
+
+impl Branch {
+    pub(crate) fn last_epoch(branches: &[Self]) -> u64 {
+        branches.last().map_or(0, |branch| branch.epoch)
+    }
+}
+
+/// Which store a party has come back on.
+#[record]
+#[derive(Clone, Default)]
+pub struct Claim {
+    pub branches: Vec<Branch>,
+    /// Rises with every change to a try or to the log.
+    pub progress: u64,
+}
+
+#[record]
+pub struct Begun {
+    pub branches: Vec<Branch>,
+    pub acts: u64,
+    /// Whether those are all the acts that the party had recorded.
+    pub is_whole: bool,
+}
+
+#[record(compact)]
+#[derive(Clone)]
+pub struct LogPage {
+    pub first: u64,
+    pub count: u32,
+    pub sealed: Bytes,
+}
+
+impl LogPage {
+    pub(crate) fn end(&self) -> u64 {
+        self.first.saturating_add(self.count.into())
+    }
+}
+
+#[record]
+pub struct Upload {
+    pub identity: u64,
+    pub branches: Vec<Branch>,
+    pub page: LogPage,
+    /// Whether the page ends the log.
+    pub is_last: bool,
+    /// Its operator has opened it without the directory, so its log replaces any other.
+    pub insists: bool,
+}
+
+#[object]
+pub struct Registry {
+    pub(super) directory: Ref<Directory>,
+}
+
+#[methods]
+impl Registry {
+    /// The caller. One that a restore has made the directory forget joins the roll call.
+    fn party(&self) -> Result<String> {
+        let party = vatkeep_sdk::caller().ok_or("call the directory by its address")?;
+        if vatkeep_sdk::kernel_may_have_lost_state() {
+            self.directory.update(|directory| directory.summon(self.directory, &party, 0));
+        }
+        Ok(party)
+    }
+
+    /// Adds a page to the caller's log if it leaves no gap. Returns how many acts that then has, and an object whose
+    /// reference breaks if the directory loses its state.
+    pub fn record(&self, this: Ref<Self>, upload: Upload) -> Result<(u64, Ref<Self>)> {
+        let party = self.party()?;
+        Ok((self.directory.update(|directory| directory.record(&party, &upload))?, this))
+    }
+
+    /// Gives a restored caller an epoch after any that the directory knows, and after its own `latest`.
+    pub async fn begin(this: Ref<Self>, identity: u64, claim: Claim, latest: u64) -> Result<Begun> {
+        let (directory, party) = this.read(|registry| (registry.directory, registry.party()));
+        // A refusal must not take back the caller's place in the roll call.
+        sleep(Duration::ZERO).await;
+        let party = party?;
+        directory.update(|directory| directory.begin(&party, identity, claim.clone(), latest))
+    }
+
+    /// The page of the caller's log that begins at an act, or else its first.
+    pub fn log(&self, first: u64) -> Result<LogPage> {
+        let party = self.party()?;
+        self.directory.read(|directory| {
+            let page = |first: u64| directory.logs.get(&(party.clone(), first));
+            let has_it = directory.entries.get(&party).is_some_and(|entry| first < entry.acts);
+            page(first).or_else(|| page(0)).filter(|_| has_it).ok_or_else(|| "it has lost the log".into())
+        })
+    }
+
+    /// A page of those that said in a roll call that they had met the caller, with each connection's name.
+    pub fn ties(&self, after: (String, String)) -> Result<Vec<(String, String)>> {
+        let after = (self.party()?, after.0, after.1);
+        self.directory.read(|directory| {
+            directory.check_open()?;
+            let ties =
+                directory.ties.iter_after(Some(&after)).take_while(|((party, ..), ())| *party == after.0);
+            Ok(ties.take(SLICE_ROWS).map(|((_, other, name), ())| (other, name)).collect())
+        })
+    }
+
+    /// A process of one of these parties in an earlier epoch has been replaced.
+    pub fn epochs(&self, parties: Vec<String>) -> Result<Vec<u64>> {
+        ensure!(parties.len() <= SLICE_ROWS, "ask for at most {SLICE_ROWS} epochs");
+        self.directory.read(|directory| {
+            directory.check_open()?;
+            Ok(parties.iter().map(|party| directory.entries.get(party).map_or(0, |it| it.epoch)).collect())
+        })
+    }
+}
+
+const ANOTHER: &str =
+    "it has another party at this address; to rebuild that one, `enrol` with its recovery key";
+
+impl Directory {
+    fn record(&mut self, party: &str, upload: &Upload) -> Result<u64> {
+        let Upload { identity, branches, page, is_last, insists } = upload;
+        ensure!(branches.len() <= MOST_BRANCHES, "a party has at most {MOST_BRANCHES} epochs");
+        let (mut entry, epoch) = (self.entries.get(party).unwrap_or_default(), Branch::last_epoch(branches));
+        ensure!(*insists || entry.identity.is_none_or(|it| it == *identity), "{ANOTHER}");
+        ensure!(
+            *insists || epoch >= entry.epoch,
+            "it knows of a later restore, which has replaced this party"
+        );
+        if (entry.identity, &entry.branches) != (Some(*identity), branches) || page.first == 0 {
+            (entry.acts, entry.whole_in) = (0, 0);
+        }
+        (entry.identity, entry.branches, entry.epoch) = (Some(*identity), branches.clone(), epoch);
+        let key = (party.to_owned(), page.first);
+        if page.first < entry.acts && !self.logs.contains(&key) {
+            (entry.acts, entry.whole_in) = (0, 0);
+        } else if page.first <= entry.acts {
+            let later = self.logs.iter_from(&key).map(|(key, _)| key);
+            let replaced: Vec<_> =
+                later.take_while(|(its, first)| its == party && *first < page.end()).collect();
+            replaced.iter().for_each(|key| _ = self.logs.remove(key));
+            if page.count > 0 {
+                self.logs.insert(&key, page);
+            }
+            entry.acts = page.end();
+            if *is_last {
+                entry.whole_in = incarnation();
+            }
+        }
+        self.entries.insert(party, &entry);
+        Ok(entry.acts)
+    }
+
+    fn begin(&mut self, party: &str, identity: u64, claim: Claim, latest: u64) -> Result<Begun> {
+        self.check_open()?;
+        let mut entry = self.entries.get(party).unwrap_or_default();
+        ensure!(entry.identity.is_none_or(|it| it == identity) || entry.acts == 0, "{ANOTHER}");
+        let is_whole = entry.is_whole() && entry.identity == Some(identity);
+        let shared = match Branch::last_epoch(&claim.branches) {
+            0 => Some(0),
+            epoch => entry.branches.iter().position(|branch| branch.epoch == epoch).map(|place| place + 1),
+        };
+        let is_abandoned = match shared {
+            Some(shared) => entry.branches.get(shared).is_some_and(|next| claim.progress > next.from),
+            None => Branch::last_epoch(&claim.branches) < Branch::last_epoch(&entry.branches),
+        };
+        ensure!(
+            !is_abandoned,
+            "it refuses this store, which has work that an earlier restore gave up; restore that backup again, or one \
+             that was taken since"
+        );
+        match shared {
+            Some(shared) => entry.branches.truncate(shared),
+            // The party has been through a restore that the directory has not heard of, and may have another log.
+            None => entry = Entry { branches: claim.branches, acts: 0, ..entry },
+        }
+        let is_whole = is_whole && shared.is_some();
+        (entry.identity, entry.epoch) = (Some(identity), next_epoch(entry.epoch.max(latest), 1));
+        entry.whole_in = if is_whole { entry.whole_in } else { 0 };
+        entry.branches.push(Branch { epoch: entry.epoch, from: claim.progress });
+        self.entries.insert(party, &entry);
+        Ok(Begun { branches: entry.branches, acts: entry.acts, is_whole })
+    }
+}

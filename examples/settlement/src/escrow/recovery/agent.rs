@@ -1,0 +1,66 @@
+//! The object through which an escrow recovers, and is asked for a book. Any member's vat can call it.
+
+use vatkeep_sdk::{caller, prelude::*};
+
+use crate::{
+    escrow::Escrow,
+    party::{self, GRANT, Party, Role, Roll, Tie, Turn},
+};
+
+#[object(name = "EscrowAgent", compact)]
+pub struct EscrowAgent {
+    escrow: Ref<Escrow>,
+}
+
+#[methods]
+impl EscrowAgent {
+    pub(super) fn create(escrow: Ref<Escrow>) -> Ref<Self> {
+        let this = Ref::new(Self { escrow });
+        this.grant_as(GRANT);
+        this.wake_on_restore();
+        this
+    }
+
+    pub fn roll(&self, after: Option<Tie>) -> Roll {
+        party::roll(self.escrow, after.as_ref())
+    }
+
+    /// From the ledger of this name, which has been restored. One that has had a book without some reports `wants_all`.
+    /// Returns false if the escrow never finished connecting it.
+    pub fn send_book(&self, name: String, identity: u64, wants_all: bool) -> Result<bool> {
+        let ledger = caller();
+        self.escrow.update(|escrow| {
+            escrow.party().read(Party::epoch_if_listening)?;
+            ensure!(identity == escrow.party().read(Party::identity), "another escrow has taken its address");
+            let link = escrow.find_link(&name).filter(|it| Some(&it.address) == ledger.as_ref());
+            if link.is_none() && escrow.party().read(Party::is_whole) {
+                return Ok(false);
+            }
+            let link = link.filter(|it| !it.standing.is_stranger && !it.standing.is_gone);
+            let link = link.ok_or("it does not know this ledger; have it `connect` again")?;
+            if wants_all {
+                escrow.absentees(&[])?;
+            }
+            escrow.begin_session(&name, link, 0);
+            Ok(true)
+        })
+    }
+
+    #[on_broken]
+    fn directory_lost(&mut self, _directory: Ref, _error: Error) {
+        party::record_again(self.escrow);
+    }
+
+    #[on_group_end]
+    async fn wake(this: Ref<Self>) {
+        if let Some(turn) = party::take_turn(this.read(|agent| agent.escrow)) {
+            tail!(Self::consult(this, turn));
+        }
+    }
+
+    async fn consult(this: Ref<Self>, turn: Turn) {
+        if let Some(turn) = turn.step(this.read(|agent| agent.escrow)).await {
+            tail!(Self::consult(this, turn));
+        }
+    }
+}

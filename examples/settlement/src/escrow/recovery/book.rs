@@ -1,0 +1,173 @@
+//! The book that a restored ledger is given. It is read from the tries themselves, so a payment pays for no index, and its
+//! cost is that of all the escrow's tries since the ledger's last.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    Decision,
+    escrow::{
+        Escrow, Label, Posting,
+        attempt::{Stage, Try},
+    },
+    id::Id,
+    packing::{pack, unpack},
+    resync::{Booked, PAGE_BYTES, PAGE_LEGS},
+    wire::{End, Move, Share},
+};
+
+const TOO_OLD: &str = "it has pruned settlements that this ledger lacks; restore a newer backup";
+/// How many legs of any ledger's one crank looks at.
+const SCANNED_LEGS: usize = 2000;
+const MOST_SPANS: usize = 4;
+
+/// The settlement after which a book goes on, and the ledger's gap.
+#[record]
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    is_earlier: bool,
+    after: u64,
+    gap: u64,
+}
+
+fn page(entries: &[Booked]) -> Option<Bytes> {
+    (!entries.is_empty()).then(|| pack(&entries))
+}
+
+impl Try {
+    /// Whether the part's ledger is known to have held it, or used up its keys, and is not to free them.
+    fn is_booked(&self, part: usize) -> bool {
+        match (self.end, self.progress[part].stage) {
+            (Some(End::Committed), _) | (None | Some(End::Refunded), Stage::Held) => true,
+            (Some(End::Refunded), Stage::Done) => self.bar.is_none(),
+            _ => false,
+        }
+    }
+}
+
+impl Escrow {
+    /// A refund is being sent to a payer that may have no hold of it, and may have later tries.
+    pub(in crate::escrow) fn note_late_refund(&mut self, ledger: &str, mut number: u64) {
+        let mut link = self.link(ledger);
+        let spans = &mut link.standing.late_refunds;
+        while let Some((earlier, _)) = spans.pop_if(|(_, newest)| *newest >= number) {
+            number = number.min(earlier);
+        }
+        spans.push((number, self.counts.admitted));
+        if spans.len() > MOST_SPANS {
+            spans[0].0 = spans.remove(0).0;
+        }
+        self.keep_link(ledger, &link);
+    }
+
+    /// A ledger that lacks this try can no longer be given it.
+    pub(in crate::escrow) fn note_forgotten(&mut self, number: u64, attempt: &Try) {
+        for (place, part) in attempt.terms.parts.iter().enumerate() {
+            let matters = attempt.is_booked(place) && (attempt.end == Some(End::Committed) || part.pays());
+            if matters && self.forgotten.get(&part.ledger) < Some(number) {
+                self.forgotten.insert(&part.ledger, &number);
+            }
+        }
+    }
+
+    /// The ends of tries that the ledger holds. One that the escrow lacks was dropped, if the escrow `is_whole`.
+    pub(super) fn ends_of(&self, ledger: &str, holds: &[u64], is_whole: bool) -> Result<Option<Bytes>> {
+        ensure!(holds.len() <= PAGE_LEGS, "its list of holds is too long");
+        let (secret, mut ends) = (self.secret(), Vec::new());
+        for &number in holds {
+            let attempt = self.attempt(number);
+            ensure!(attempt.is_some() || self.forgotten.get(ledger) < Some(number), "{TOO_OLD}");
+            let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end);
+            ends.extend(end.map(|end| Booked::End { number, end, tag: secret.tag(number, end) }));
+        }
+        Ok(page(&ends))
+    }
+
+    pub(super) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
+        let late = self.link(ledger).standing.late_refunds.into_iter().find(|(_, newest)| *newest >= gap);
+        Place {
+            is_earlier,
+            after: if is_earlier { 0 } else { late.map_or(gap, |(first, _)| gap.min(first - 1)) },
+            gap,
+        }
+    }
+
+    pub(super) fn page_of_book(
+        &mut self,
+        ledger: &str,
+        place: Place,
+    ) -> Result<(Option<Bytes>, Option<Place>)> {
+        let passed = if place.is_earlier { place.gap } else { place.gap.max(place.after) };
+        ensure!(self.forgotten.get(ledger).is_none_or(|last| last <= passed), "{TOO_OLD}");
+        if place.is_earlier {
+            return self.page_of_earlier(ledger, place);
+        }
+        let (secret, mut entries, mut unread) = (self.secret(), Vec::new(), Vec::new());
+        let (mut scanned, mut legs, mut bytes, mut next) = (0, 0, 0, None);
+        for (number, row) in self.tries.iter_after(Some(&place.after)) {
+            let attempt: Try = unpack(&row);
+            match attempt.part_at(ledger) {
+                Some(part) if attempt.is_booked(part) => {
+                    let share = attempt.share(part, &attempt.outline(number, &secret));
+                    (legs, bytes) = (legs + share.moves.len(), bytes + share.sealed.len());
+                    let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
+                    let end = attempt.end.map(|end| (end, secret.tag(number, end)));
+                    entries.push(Booked::Try { number, share, timeout_ms, end });
+                }
+                Some(part) if attempt.progress[part].is_sent => {
+                    unread.push((number, attempt.terms.parts[part].pays()))
+                }
+                Some(part) if attempt.end == Some(End::Refunded) && attempt.bar.is_none() => {
+                    let share = attempt.share(part, &attempt.outline(number, &secret));
+                    legs += share.moves.len();
+                    entries.push(Booked::Keys(Share { sealed: Bytes::new(), ..share }));
+                }
+                _ => {}
+            }
+            scanned += attempt.terms.parts.iter().map(|part| part.moves.len()).sum::<usize>();
+            if scanned >= SCANNED_LEGS || legs >= PAGE_LEGS || bytes >= PAGE_BYTES {
+                next = Some(Place { after: number, ..place });
+                break;
+            }
+        }
+        // The ledger's answer may have come before it was lost, and be read only later.
+        for (number, pays) in unread {
+            self.revise(self.this(), number, |attempt| {
+                attempt.end_as(End::Dropped);
+                if pays {
+                    attempt.bar_refund();
+                }
+            });
+        }
+        Ok((page(&entries), next))
+    }
+
+    /// No number says which settlements from before version 0.6 a ledger has, so it is offered all that are kept.
+    fn page_of_earlier(&self, ledger: &str, place: Place) -> Result<(Option<Bytes>, Option<Place>)> {
+        let (label, mut entries, mut scanned) = (Label::Connected(ledger.to_owned()), Vec::new(), 0);
+        for (number, _) in self.records.iter_after(Some(&place.after)) {
+            let record = self.numbered(number).expect("it was just listed");
+            let (postings, decision, is_closed) = (record.postings(), record.decision(), record.closed);
+            let own = postings.iter().filter(|it| self.named(it.ledger.clone()) == label);
+            let moves = Vec::from_iter(own.map(|&Posting { leg, account, amount, .. }| Move {
+                leg,
+                account,
+                amount,
+            }));
+            let id = record.status().id;
+            ensure!(moves.is_empty() || decision.is_some() || is_closed, "it waits for `{id}` to be decided");
+            if let Some(decision) = decision.filter(|_| !moves.is_empty()) {
+                let (named, payer, payee, reference, sealed) = Default::default();
+                let leg_count = postings.len() as u32;
+                let share =
+                    Share { id: Id::of(&id), moves, leg_count, named, payer, payee, reference, sealed };
+                let end = if decision == Decision::Commit { End::Committed } else { End::Dropped };
+                entries.push(Booked::Earlier { share, end });
+            }
+            scanned += postings.len();
+            if scanned >= PAGE_LEGS {
+                return Ok((page(&entries), Some(Place { after: number, ..place })));
+            }
+        }
+        Ok((page(&entries), Some(self.start_of_book(ledger, place.gap, false))))
+    }
+}

@@ -1,0 +1,265 @@
+//! A restored escrow puts every open try in doubt, and rebuilds those that it has lost from its ledgers' [reports]. Each
+//! waits only for its own ledgers, and each ledger is served as soon as it has reported. A restored ledger is given its
+//! [book]. Both happen in a [session], which is also what follows any batch that a ledger may have lost.
+
+mod agent;
+mod book;
+mod deals;
+mod reports;
+mod session;
+
+pub use agent::{EscrowAgent, EscrowAgentCalls};
+pub(super) use deals::await_repeat;
+pub(super) use reports::end_a_stray;
+use serde::{Deserialize, Serialize};
+pub(super) use session::Session;
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, attempt::Stage, links::Link};
+use crate::{
+    SLICE_ROWS,
+    packing::{pack, unpack},
+    party::{self, DIRECTORY, Party, Role, SILENT, Tie},
+};
+
+const CLOSED: Alarm = Alarm::new(
+    "closed_escrow",
+    "The escrow started on a backup or a moved store, or may have taken another's place. It takes no new settlement until \
+     it has recovered.",
+);
+
+const STRANGER: &str = "this escrow has forgotten it; `connect` it again";
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Epoch {
+    /// The histories in which its open tries have been put in doubt, and in which it takes new ones.
+    pub history: u64,
+    pub open_in: u64,
+    /// No later try is in doubt.
+    pub after: u64,
+    /// How many cranks have changed a try.
+    pub changes: u64,
+    pub has_revoked_tellers: bool,
+}
+
+/// What recovery keeps of a link.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Standing {
+    /// The ledger's at its last greeting, and the least that the directory allows.
+    epoch: u64,
+    floor: u64,
+    /// Until the ledger has reported, the last try before those that the escrow may lack.
+    pub gap: Option<u64>,
+    /// Only the ledger, or another's report, says that it was connected.
+    pub is_stranger: bool,
+    pub is_gone: bool,
+    /// The only one that may go on.
+    session: u64,
+    /// Spans of numbers within which a refund has followed later tries: the refund's, and the newest at that time.
+    late_refunds: Vec<(u64, u64)>,
+}
+
+/// What an escrow's log has.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Act {
+    /// The escrow's own name, and each ledger's with its address, its currency and whether it predates keys.
+    Connect(String, Vec<(Tie, Option<String>, bool)>),
+    Disconnect(String),
+    Suspect(Tie),
+    Gone(String),
+    RevokeTeller(u64),
+    KeepFor(u64),
+    Split(String, Vec<(u64, String)>),
+}
+
+impl Standing {
+    pub fn has_session(&self) -> bool {
+        self.session != 0
+    }
+}
+
+impl Link {
+    /// A ledger whose address is unknown goes by its name.
+    pub fn tie(&self, name: &str) -> Tie {
+        (if self.address.is_empty() { name } else { &self.address }.to_owned(), name.to_owned())
+    }
+}
+
+impl Role for Escrow {
+    type Act = Act;
+
+    fn party(&self) -> Ref<Party> {
+        self.helpers().0
+    }
+
+    fn wake(&self) {
+        self.helpers().1.wake_at_group_end();
+    }
+
+    fn watch(&self, directory: Ref) {
+        directory.watch(self.helpers().1);
+    }
+
+    fn progress(&self) -> u64 {
+        self.epoch.changes
+    }
+
+    fn replay(&mut self, act: Act, _insists: bool) -> Result<usize> {
+        match act {
+            Act::Connect(name, ledgers) => {
+                self.name = name;
+                ledgers
+                    .iter()
+                    .for_each(|(tie, currency, is_old)| self.reconnect(tie, currency.as_ref(), *is_old));
+                return Ok(ledgers.len());
+            }
+            Act::Disconnect(ledger) => self.remove_ledger(&ledger),
+            Act::Suspect(tie) => self.suspect(&tie),
+            Act::Gone(ledger) => self.part_with(&ledger),
+            Act::RevokeTeller(fingerprint) => {
+                self.revoked_tellers.insert(&fingerprint, &());
+                self.epoch.has_revoked_tellers = true;
+            }
+            Act::Split(ledger, split) => {
+                self.splits.insert(&ledger, &split);
+                self.has_splits = true;
+            }
+            Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
+        }
+        Ok(1)
+    }
+
+    fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
+        let links =
+            self.links.iter_after(after.map(|tie| &tie.1)).map(|(name, row)| (name, unpack::<Link>(&row)));
+        let met = links.filter(|(_, link)| !link.address.is_empty() || link.standing.is_stranger);
+        let show = |(name, link): (String, Link)| match link.standing {
+            // No roll call waits for a name.
+            Standing { is_gone: true, .. } => ((name.clone(), name), 0),
+            Standing { epoch, floor, .. } => (link.tie(&name), epoch.max(floor)),
+        };
+        met.take(SLICE_ROWS).map(show).collect()
+    }
+
+    fn suspect(&mut self, (address, name): &Tie) {
+        if self.find_link(name).is_none_or(|link| link.address.is_empty()) {
+            self.party().update(|party| party.end_wait(&(name.clone(), name.clone())));
+            let standing = Standing { gap: Some(0), is_stranger: true, ..Standing::default() };
+            self.keep_link(name, &Link { standing, ..Link::closed(address, None) });
+            self.log(&Act::Suspect((address.clone(), name.clone())));
+        }
+    }
+
+    fn doubt_slice(&mut self, from: u64) -> Option<u64> {
+        let mut load = super::gather::Load::default();
+        let rest = self.open_tries(from).find(|number| !load.add(self.in_hand(*number)));
+        for it in &mut load.round {
+            for progress in &mut it.attempt.progress {
+                let is_over = matches!(progress.stage, Stage::Done | Stage::Recalled);
+                (progress.stage, progress.is_sent) =
+                    (if is_over { progress.stage } else { Stage::Unknown }, false);
+            }
+            self.put_in_doubt(it);
+            self.tries.insert(&it.number, &pack(&it.attempt));
+        }
+        rest
+    }
+
+    fn ask_for_tries(&mut self, (_, name): &Tie, floor: u64) {
+        let mut link = self.link(name);
+        link.standing.floor = floor;
+        if !link.standing.is_gone {
+            link.standing.gap.get_or_insert(self.counts.admitted);
+        }
+        self.await_report(name, link);
+    }
+
+    fn review(&mut self) {
+        let (epoch, is_sure, key) =
+            self.party().read(|party| (party.epoch_if_listening().ok(), party.is_sure(), party.key()));
+        self.secrets.insert(&0, &key);
+        if let Some(epoch) = epoch.filter(|_| self.epoch.history != incarnation()) {
+            // It has passed its epoch only if it has had a report from a history that no directory knew.
+            let is_past = epoch > 0 && epoch < self.counts.admitted;
+            self.skip_to(if is_past { party::next_epoch(self.counts.admitted, 1) } else { epoch });
+        }
+        self.epoch.history = epoch.map_or(0, |_| incarnation());
+        self.epoch.open_in = if is_sure { incarnation() } else { 0 };
+        if is_sure { CLOSED.raise_on_restore("escrow") } else { CLOSED.raise("escrow") }
+    }
+}
+
+impl Escrow {
+    /// The last is the escrow's own root.
+    fn helpers(&self) -> (Ref<Party>, Ref<EscrowAgent>, Ref<Self>) {
+        self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
+    }
+
+    fn this(&self) -> Ref<Self> {
+        self.helpers().2
+    }
+
+    pub(super) fn become_party(&mut self, this: Ref<Self>, lacks_nothing: bool) {
+        self.helpers.insert(&0, &(Party::create(lacks_nothing), EscrowAgent::create(this), this));
+        party::notice(self);
+        self.review();
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.epoch.open_in == incarnation()
+    }
+
+    /// A try that was open in a backup may have ended in the history that was lost.
+    pub(super) fn may_decide(&self, number: u64) -> bool {
+        self.epoch.history == incarnation() && (number > self.epoch.after || !self.unjudged.contains(&number))
+    }
+
+    fn skip_to(&mut self, number: u64) {
+        self.counts.admitted = self.counts.admitted.max(number);
+        self.epoch.after = self.counts.admitted;
+    }
+
+    pub(super) fn await_report(&mut self, name: &str, link: Link) {
+        if link.standing.gap.is_some() {
+            let why = if link.standing.is_stranger { STRANGER } else { SILENT };
+            self.party().update(|party| party.wait(&link.tie(name), why, false));
+        }
+        self.begin_session(name, link, 0);
+    }
+
+    pub(super) fn excuse(&mut self, party: &str) -> Result<()> {
+        ensure!(
+            party == DIRECTORY,
+            "an escrow serves the other ledgers while one is absent, so it can open only without \"{DIRECTORY}\""
+        );
+        party::trust_operator(self, false);
+        Ok(())
+    }
+
+    /// `party` is a ledger's name or its address.
+    pub(super) fn give_up(&mut self, party: &str) -> Result<()> {
+        party::notice(self);
+        if party == DIRECTORY {
+            party::trust_operator(self, true);
+            return Ok(());
+        }
+        let is_it = |(name, row): &(String, Bytes)| name == party || unpack::<Link>(row).address == party;
+        let names = Vec::from_iter(self.links.iter().filter(is_it).map(|(name, _)| name));
+        ensure!(!party.is_empty() && !names.is_empty(), "the escrow knows no ledger `{party}`");
+        for name in names {
+            self.part_with(&name);
+            self.begin_session(&name, self.link(&name), 0);
+            self.log(&Act::Gone(name));
+        }
+        Ok(())
+    }
+
+    fn part_with(&mut self, name: &str) {
+        self.remove_ledger(name);
+        if let Some(mut link) = self.find_link(name) {
+            (link.standing.is_gone, link.standing.gap) = (true, None);
+            self.keep_link(name, &link);
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Rebuilding tries from what their ledgers have, and judging each once all of them have reported.
+//!
+//! A ledger can forge neither terms nor an end, so it can only withhold. A try in doubt is `owed` to each of its ledgers,
+//! which is how a session finds those that wait for its own.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    Cause,
+    cause::Reason,
+    escrow::{
+        Courier, Escrow, Outcome, Task,
+        attempt::{Bar, Stage, Try},
+        gather::Load,
+        round::{InHand, Round},
+        seal::Secret,
+    },
+    ledger::DoorCalls,
+    packing::{pack, unpack},
+    party::{Party, Role, next_epoch, pause},
+    resync::{PAGE_LEGS, Reported, Said, read_page},
+    wire::{End, Item},
+};
+
+const INCOMPLETE: Alarm = Alarm::new(
+    "lost_terms",
+    "A ledger has committed a settlement whose terms were lost, with this escrow and both ledgers that kept them. Only its \
+     client knows its other legs.",
+);
+
+fn was_restored(end: End) -> Reason {
+    match end {
+        End::Refunded => {
+            Reason::new(Cause::RefundedBefore, "it was refunded, and the escrow has lost the reason")
+        }
+        _ => Reason::new(Cause::LedgerUnavailable, "the escrow or a ledger was restored"),
+    }
+}
+
+impl Try {
+    pub(super) fn part_at(&self, ledger: &str) -> Option<usize> {
+        self.terms.parts.iter().position(|part| part.ledger == ledger)
+    }
+
+    pub(super) fn end_as(&mut self, end: End) {
+        match end {
+            End::Committed => _ = self.end.get_or_insert(end),
+            _ => self.abort(end, was_restored(end)),
+        }
+    }
+
+    fn abandon(&mut self, part: usize) {
+        self.end_as(End::Dropped);
+        if self.progress[part].stage != Stage::Done {
+            let stage = if self.end == Some(End::Committed) { Stage::Unknown } else { Stage::Done };
+            (self.progress[part].stage, self.progress[part].is_sent) = (stage, false);
+            if self.terms.parts[part].pays() {
+                self.bar_refund();
+            }
+        }
+        // It can no longer say what another escrow had paid.
+        if self.outcome == Outcome::Pending && self.owner().is_some() {
+            self.bar = Some(Bar::Refused(was_restored(End::Dropped)).into());
+        }
+    }
+
+    /// It will never be called refunded.
+    pub(super) fn bar_refund(&mut self) {
+        if self.end == Some(End::Refunded) && self.outcome == Outcome::Pending {
+            self.bar.get_or_insert_with(|| Bar::Refused(was_restored(End::Dropped)).into());
+        }
+    }
+}
+
+impl InHand {
+    /// A payer that is not whole may have given the money or the key to another try since it made the hold.
+    fn hear_report(&mut self, part: usize, said: Said, is_whole: bool, secret: &Secret) {
+        let attempt = &mut self.attempt;
+        attempt.progress[part].stage = match said {
+            _ if attempt.progress[part].stage == Stage::Recalled => return,
+            Said::Held if is_whole || !attempt.terms.parts[part].pays() => Stage::Held,
+            Said::Ended(end, tag)
+                if tag == secret.tag(self.number, end) && attempt.end.is_none_or(|it| it == end) =>
+            {
+                attempt.end_as(end);
+                Stage::Done
+            }
+            Said::Declined => Stage::Absent,
+            Said::Held | Said::Ended(..) => Stage::Unknown,
+        };
+    }
+}
+
+impl Escrow {
+    pub(super) fn put_in_doubt(&mut self, InHand { number, attempt, .. }: &InHand) {
+        self.unjudged.insert(number, &());
+        attempt.terms.parts.iter().for_each(|part| self.owe(&part.ledger, *number));
+    }
+
+    fn owed_after(&self, ledger: &str, after: u64) -> impl Iterator<Item = u64> {
+        let owed = self.owed.iter_after(Some(&(ledger.to_owned(), after)));
+        owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
+    }
+
+    /// A page of the undecided tries before the ledger's gap, and the last number that was looked at.
+    pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Option<u64>) {
+        let (gap, mut load) = (self.link(ledger).standing.gap, Load::default());
+        let before_gap = self.owed_after(ledger, after).take_while(|number| Some(*number) <= gap);
+        let last = before_gap.take(PAGE_LEGS).take_while(|number| load.add(self.in_hand(*number))).last();
+        (load.round.iter().filter(|it| it.attempt.end.is_none()).map(|it| it.number).collect(), last)
+    }
+
+    /// Returns the page's last number.
+    pub(super) fn take_report(&mut self, ledger: &str, page: &[u8], is_whole: bool) -> Result<Option<u64>> {
+        let rows: Vec<Reported> = read_page(page)?;
+        let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
+        ensure!(is_sound, "its report is too long, or out of order");
+        let (link, secret, last) = (self.link(ledger), self.secret(), rows.last().map(|it| it.number));
+        if let Some(refund) = rows.iter().find(|it| matches!(it.said, Said::Ended(End::Refunded, _))) {
+            self.note_late_refund(ledger, refund.number.max(1));
+        }
+        let (mut round, mut fetched) = (Round::new(), 0);
+        for row in rows {
+            let (number, said) = (row.number, row.said);
+            let found = match self.attempt(number) {
+                Some(attempt) => {
+                    self.unjudged.contains(&number).then_some(InHand { number, attempt, is_confirmed: false })
+                }
+                None => self.rebuild(ledger, row, is_whole, &secret).inspect(|_| fetched += 1),
+            };
+            let Some((part, mut it)) = found.and_then(|it| Some((it.attempt.part_at(ledger)?, it))) else {
+                continue;
+            };
+            it.hear_report(part, said, is_whole, &secret);
+            it.is_confirmed = link.is_remote && it.attempt.progress[part].stage == Stage::Done;
+            if it.attempt.outcome == Outcome::Pending {
+                self.claim_id(&it);
+            }
+            if it.attempt.is_finished() {
+                self.judge(&mut it);
+                it.attempt
+                    .terms
+                    .parts
+                    .iter()
+                    .for_each(|part| _ = self.owed.remove(&(part.ledger.clone(), number)));
+            }
+            round.push(it);
+        }
+        self.put_down(&mut round);
+        self.party().update(|party| {
+            party.count_fetched(fetched);
+            party.explain(&link.tie(ledger), "its report is coming");
+        });
+        Ok(last)
+    }
+
+    /// A ledger that has no terms is noted, until one that has them reports.
+    fn rebuild(&mut self, ledger: &str, row: Reported, is_whole: bool, secret: &Secret) -> Option<InHand> {
+        let Reported { number, said, id, sealed } = row;
+        let Some(terms) = secret.unseal(number, &id, &sealed) else {
+            let whole_in = is_whole.then(incarnation);
+            self.strays.insert(&(number, ledger.to_owned()), &pack(&(said, whole_in)));
+            return None;
+        };
+        if self.forgotten.get(ledger) >= Some(number) {
+            return None;
+        }
+        let mut it = InHand { number, attempt: Try::new(id, terms), is_confirmed: false };
+        it.attempt.part_at(ledger)?;
+        it.attempt.progress.iter_mut().for_each(|progress| progress.stage = Stage::Unknown);
+        it.attempt.when = it.attempt.terms.has_when.then_some(super::deals::LOST_WHEN);
+        if number > self.epoch.after {
+            self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
+        }
+        for part in 0..it.attempt.progress.len() {
+            let other = it.attempt.terms.parts[part].ledger.clone();
+            if other != ledger
+                && self.find_link(&other).is_none_or(|it| it.address.is_empty() && !it.standing.is_stranger)
+            {
+                self.suspect(&(String::new(), other.clone()));
+                self.await_report(&other, self.link(&other));
+            }
+            if !it.attempt.terms.parts[part].keeps_terms
+                && let Some(stray) = self.strays.remove(&(number, other))
+            {
+                let (said, whole_in): Stray = unpack(&stray);
+                it.hear_report(part, said, whole_in == Some(incarnation()), secret);
+            }
+        }
+        self.note_open(number);
+        self.put_in_doubt(&it);
+        Some(it)
+    }
+
+    /// An ID leads to its committed try, or else to its latest.
+    fn claim_id(&mut self, InHand { number, attempt, .. }: &InHand) {
+        let key = attempt.id.key(self.counts.salt);
+        let gives_way = |other: u64| {
+            let is_undecided = |it: Try| it.outcome == Outcome::Pending && it.end != Some(End::Committed);
+            attempt.end == Some(End::Committed)
+                || other < *number && self.attempt(other).is_some_and(is_undecided)
+        };
+        if attempt.end != Some(End::Dropped)
+            && self.numbers.get(&key).is_none_or(|it| it != *number && gives_way(it))
+        {
+            self.numbers.insert(&key, number);
+        }
+    }
+
+    /// For a try of which every ledger has reported. An end stands. With none, only a try whose client may have been
+    /// answered goes on, and only if every ledger holds it.
+    fn judge(&mut self, it: &mut InHand) {
+        self.unjudged.remove(&it.number);
+        let stages = || it.attempt.progress.iter().map(|progress| progress.stage);
+        let (is_held, is_declined) =
+            (stages().all(|it| it == Stage::Held), stages().any(|it| it == Stage::Absent));
+        match &it.attempt.terms {
+            _ if is_declined => it.attempt.end_as(End::Refunded),
+            terms if is_held && terms.has_when => {}
+            terms if is_held && terms.is_early => it.attempt.end_as(End::Committed),
+            _ => it.attempt.end_as(End::Dropped),
+        }
+        let declined = it.attempt.progress.iter_mut().filter(|progress| progress.stage == Stage::Absent);
+        declined.for_each(|progress| progress.stage = Stage::Unknown);
+        if it.attempt.outcome == Outcome::Pending {
+            self.claim_id(it);
+            if self.numbers.get(&it.attempt.id.key(self.counts.salt)) != Some(it.number) {
+                it.attempt.bar_refund();
+            }
+        }
+    }
+
+    fn judge_all(&mut self, mut round: Round) {
+        let this = self.this();
+        let has_reported = |ledger: &str| self.link(ledger).standing.gap.is_none();
+        round.retain(|it| {
+            self.unjudged.contains(&it.number)
+                && it.attempt.terms.parts.iter().all(|part| has_reported(&part.ledger))
+        });
+        for it in &mut round {
+            self.judge(it);
+            for part in 0..it.attempt.progress.len() {
+                if self.link(&it.attempt.terms.parts[part].ledger).standing.is_gone {
+                    it.attempt.abandon(part);
+                }
+            }
+        }
+        self.advance(&mut round);
+        self.gather(this, &round);
+        self.put_down(&mut round);
+        round.iter().filter(|it| it.attempt.end.is_none()).for_each(|it| self.go_on_funded(it.number));
+    }
+
+    /// For a ledger that has reported. Returns where to go on from.
+    pub(super) fn judge_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
+        let (mut link, mut load) = (self.link(ledger), Load::default());
+        link.standing.gap = None;
+        self.keep_link(ledger, &link);
+        let last = self.owed_after(ledger, after).take_while(|number| load.add(self.in_hand(*number))).last();
+        self.judge_all(load.round);
+        last.or_else(|| self.end_wait(ledger))
+    }
+
+    /// The same for one that is gone for good. What it had yet to vote on or to free is dropped, and its commits stay listed.
+    pub(super) fn abandon_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
+        let mut load = Load::default();
+        let last = self.open_tries(after + 1).take_while(|number| load.add(self.in_hand(*number))).last();
+        let parts =
+            Vec::from_iter(load.round.iter().filter_map(|it| Some((it.number, it.attempt.part_at(ledger)?))));
+        self.judge_all(load.round);
+        for (number, part) in parts {
+            if self.may_decide(number) {
+                self.revise(self.this(), number, |attempt| attempt.abandon(part));
+            }
+        }
+        last.or_else(|| self.end_wait(ledger))
+    }
+
+    fn end_wait(&mut self, ledger: &str) -> Option<u64> {
+        let tie = self.link(ledger).tie(ledger);
+        self.party().update(|party| party.end_wait(&tie));
+        if self.party().read(Party::is_whole) && self.strays.iter().next().is_some() {
+            Courier::spawn(self.this(), Task::EndStrays);
+        }
+        None
+    }
+}
+
+/// What a ledger said, and the history in which it did if it was whole.
+type Stray = (Said, Option<u64>);
+
+/// Frees a hold whose terms no ledger has, as when the escrow was lost between its reserves. Returns whether to go on.
+pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
+    let next = this.read(|escrow| {
+        let ((number, ledger), row) =
+            escrow.strays.iter().next().filter(|_| escrow.party().read(Party::is_whole))?;
+        let (link, secret) = (escrow.link(&ledger), escrow.secret());
+        let sent = match unpack::<Stray>(&row).0 {
+            Said::Held if !link.standing.is_gone && escrow.attempt(number).is_none() => {
+                let (end, tag) = (End::Dropped, secret.tag(number, End::Dropped));
+                Some(
+                    link.door()
+                        .exchange(&ledger, pack(&Item::End { number, end, tag, share: None, note: &[] })),
+                )
+            }
+            Said::Ended(End::Committed, tag) if tag == secret.tag(number, End::Committed) => {
+                escrow.attempt(number).is_none().then(|| INCOMPLETE.raise(&ledger)).and(None)
+            }
+            _ => None,
+        };
+        Some(((number, ledger), sent))
+    });
+    let Some((key, sent)) = next else { return false };
+    let history = incarnation();
+    match sent {
+        Some(sent) if sent.await.is_err() => pause(u32::BITS).await,
+        _ if history != incarnation() => {}
+        _ => {
+            this.update(|escrow| _ = escrow.strays.remove(&key));
+            sleep(Duration::ZERO).await;
+        }
+    }
+    true
+}

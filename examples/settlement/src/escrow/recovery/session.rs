@@ -1,0 +1,225 @@
+//! One call that brings an escrow and a ledger back into agreement. Their link takes no batch until it has ended. Every step
+//! may be repeated, so after any failure it begins again, and a later session simply takes its place.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::book::Place;
+use crate::{
+    escrow::{
+        Courier, Escrow, Task,
+        links::{Flow, Link},
+    },
+    ledger::{LedgerAgent, LedgerAgentCalls},
+    party::{DIRECTORY, GRANT, Party, Role, pause},
+    resync::{Greeting, Question},
+};
+
+const IN_DOUBT: Alarm = Alarm::new(
+    "leg_in_doubt",
+    "A ledger has lost its state, or fails, and has not confirmed what it was sent. `unfinished` lists that. It is given its \
+     legs when it has recovered. If it is gone for good, call `gone`.",
+);
+
+#[record]
+#[derive(Clone)]
+pub(in crate::escrow) struct Session {
+    ledger: String,
+    mark: u64,
+    history: u64,
+    failures: u32,
+    /// From the ledger's greeting.
+    epoch: u64,
+    gap: Option<u64>,
+    lacks_earlier: bool,
+    step: Step,
+}
+
+/// Each number is the last try that has been dealt with.
+#[record]
+#[derive(Clone)]
+enum Step {
+    Greet,
+    /// The report on tries that are in doubt, and then on the gap.
+    Ask(u64),
+    Fetch(u64),
+    Judge(u64),
+    /// The book, with the ledgers whose reports it lacks. It begins with the ends of what the ledger holds.
+    Holds(u64, Vec<String>),
+    Book(Place, Vec<String>),
+    /// For a ledger that is gone for good.
+    Abandon(u64),
+}
+
+impl Escrow {
+    pub(in crate::escrow) fn begin_session(&mut self, ledger: &str, mut link: Link, failures: u32) {
+        let (mark, history) = (random(), incarnation());
+        (link.flow, link.standing.session) = (Flow::Failing, mark);
+        self.keep_link(ledger, &link);
+        if failures > 0 {
+            IN_DOUBT.raise(ledger);
+        }
+        let step = if link.standing.is_gone { Step::Abandon(0) } else { Step::Greet };
+        if link.standing.is_gone || !link.standing.is_stranger {
+            let session = Session {
+                ledger: ledger.to_owned(),
+                mark,
+                history,
+                failures,
+                epoch: 0,
+                gap: None,
+                lacks_earlier: false,
+                step,
+            };
+            Courier::spawn(self.this(), Task::Resync(session));
+        }
+    }
+
+    /// The ledgers that have yet to report. It fails unless all are excused, since a book would lack what only they have.
+    pub(super) fn absentees(&self, excused: &[String]) -> Result<Vec<String>> {
+        self.party().read(|party| {
+            ensure!(party.is_sure(), "it was restored too, and waits for its directory or its operator");
+            let awaited = || party.awaited().map(|(party, _)| party).filter(|party| party != DIRECTORY);
+            let named = Vec::from_iter(awaited().filter(|it| !excused.contains(it)).take(3));
+            ensure!(named.is_empty(), "it was restored too, and waits for {}", named.join(", "));
+            Ok(awaited().collect())
+        })
+    }
+
+    fn after_greeting(&mut self, ledger: &str, greeting: &Greeting) -> Result<Option<Step>> {
+        let mut link = self.link(ledger);
+        ensure!(
+            greeting.epoch >= link.standing.floor,
+            "a process that a later restore has replaced answers for it"
+        );
+        link.standing.epoch = greeting.epoch;
+        self.keep_link(ledger, &link);
+        if self.party().read(|party| party.waits_for(&link.tie(ledger))) {
+            return Ok(Some(if link.standing.gap.is_some() { Step::Ask(0) } else { Step::Judge(0) }));
+        }
+        greeting.gap.map(|_| Ok(Step::Holds(0, self.absentees(&greeting.excused)?))).transpose()
+    }
+
+    fn end_session(&mut self, ledger: &str) {
+        IN_DOUBT.clear(ledger);
+        let mut link = self.link(ledger);
+        if !link.standing.is_gone {
+            (link.met_in, link.standing.session, link.standing.floor) = (incarnation(), 0, 0);
+            self.keep_link(ledger, &link);
+            self.resume(self.this(), ledger);
+        }
+    }
+}
+
+impl Session {
+    /// Returns what is left to do.
+    pub async fn step(mut self, this: Ref<Escrow>) -> Option<Self> {
+        if self.failures > 0 {
+            pause(self.failures).await;
+        }
+        self.act(this, |_| Ok(())).ok()?;
+        let ledger = granted::<LedgerAgent>(&this.read(|escrow| escrow.link(&self.ledger).address), GRANT);
+        match self.take(this, ledger).await {
+            Ok(Some(step)) => Some(Self { step, failures: 0, ..self }),
+            Ok(None) => {
+                _ = self.act(this, |escrow| {
+                    escrow.end_session(&self.ledger);
+                    Ok(())
+                });
+                None
+            }
+            Err(error) => {
+                let is_gone = self.act(this, |escrow| {
+                    let link = escrow.link(&self.ledger);
+                    escrow.party().update(|party| party.explain(&link.tie(&self.ledger), error.message()));
+                    Ok(link.standing.is_gone)
+                });
+                let step = if is_gone.ok()? { Step::Abandon(0) } else { Step::Greet };
+                if error.code().is_none() && self.gap.is_some() {
+                    _ = ledger.explain(&self.ledger, error.message());
+                }
+                // One that comes far and then fails, as for a backup that is too old, would otherwise never slow down.
+                let failures = if matches!(self.step, Step::Greet) { self.failures + 1 } else { u32::BITS };
+                Some(Self { step, failures, ..self })
+            }
+        }
+    }
+
+    /// Fails if another session has taken this one's place.
+    fn act<R: vatkeep_sdk::Data>(
+        &self,
+        this: Ref<Escrow>,
+        act: impl Fn(&mut Escrow) -> Result<R> + Sync,
+    ) -> Result<R> {
+        this.update(|escrow| {
+            let is_current =
+                self.history == incarnation() && escrow.link(&self.ledger).standing.session == self.mark;
+            ensure!(is_current, "another session has begun");
+            act(escrow)
+        })
+    }
+
+    async fn take(&mut self, this: Ref<Escrow>, ledger: Ref<LedgerAgent>) -> Result<Option<Step>> {
+        let (name, epoch, is_whole) = (&self.ledger.clone(), self.epoch, self.gap.is_none());
+        let own_epoch = this.read(|escrow| escrow.party().read(Party::epoch_if_listening))?;
+        Ok(Some(match self.step.clone() {
+            Step::Greet => {
+                let greeting = ledger.greet(name, own_epoch).await?;
+                (self.epoch, self.gap, self.lacks_earlier) =
+                    (greeting.epoch, greeting.gap, greeting.lacks_earlier);
+                return self.act(this, |escrow| escrow.after_greeting(name, &greeting));
+            }
+            Step::Ask(after) => {
+                let (numbers, last) = this.read(|escrow| escrow.undecided_at(name, after));
+                let Some(last) = last else {
+                    return Ok(Some(Step::Fetch(
+                        this.read(|escrow| escrow.link(name).standing.gap.unwrap_or(0)),
+                    )));
+                };
+                let page = ledger.report(name, epoch, Question::About(numbers)).await?;
+                self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                Step::Ask(last)
+            }
+            Step::Fetch(after) => {
+                let page = ledger.report(name, epoch, Question::After(after)).await?;
+                let last = self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                last.filter(|last| *last > after).map_or(Step::Judge(0), Step::Fetch)
+            }
+            Step::Judge(after) => {
+                sleep(Duration::ZERO).await;
+                self.act(this, |escrow| Ok(escrow.judge_slice(name, after)))?.map_or(Step::Greet, Step::Judge)
+            }
+            Step::Holds(after, absentees) => {
+                let holds = ledger.holds(name, epoch, after).await?;
+                let Some(&last) = holds.last() else {
+                    let start = this
+                        .read(|escrow| escrow.start_of_book(name, self.gap.unwrap_or(0), self.lacks_earlier));
+                    return Ok(Some(Step::Book(start, absentees)));
+                };
+                let page = self.act(this, |escrow| escrow.ends_of(name, &holds, absentees.is_empty()))?;
+                self.give(ledger, page).await?;
+                Step::Holds(last, absentees)
+            }
+            Step::Book(place, absentees) => {
+                let (page, next) = self.act(this, |escrow| escrow.page_of_book(name, place))?;
+                self.give(ledger, page).await?;
+                let Some(next) = next else {
+                    self.act(this, |_| Ok(()))?;
+                    return ledger.close_book(name, epoch, absentees).await.map(|()| None);
+                };
+                Step::Book(next, absentees)
+            }
+            Step::Abandon(after) => {
+                sleep(Duration::ZERO).await;
+                return self.act(this, |escrow| Ok(escrow.abandon_slice(name, after).map(Step::Abandon)));
+            }
+        }))
+    }
+
+    async fn give(&self, ledger: Ref<LedgerAgent>, page: Option<Bytes>) -> Result<()> {
+        let Some(page) = page else {
+            sleep(Duration::ZERO).await;
+            return Ok(());
+        };
+        ledger.put_back(&self.ledger, self.epoch, page).await?.map_or(Ok(()), |lack| Err(lack.into()))
+    }
+}

@@ -1,0 +1,114 @@
+//! What a ledger's log has: all that changes it, but for tries.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    Decision,
+    ledger::{
+        Connection, ConnectionNo, HoldResolution, Ledger, Terms, TryName, door::Joiner, mandate::State,
+        tries::Held,
+    },
+    packing::unpack,
+    party::{Role, Tie},
+    wire::{End, Move},
+};
+
+const ORPHANED: Alarm = Alarm::new(
+    "orphaned_holds",
+    "An escrow that is gone for good has left money on hold. `holds` lists it. Find out what became of each settlement's \
+     other legs, and then `resolve` it.",
+);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Act {
+    /// A version before 0.6 had opened this many accounts, which are in no log.
+    Upgraded(u64),
+    Currency(String),
+    KeepFor(u64),
+    Open(u64, u64, i64, bool),
+    Mandate(String, State),
+    /// Its ID, the mandate and the amount.
+    Shift(String, String, i64),
+    Join(Tie, Joiner),
+    Suspect(Tie),
+    /// An escrow, and its last try here.
+    Gone(String, u64),
+    Resolve(TryName, Decision, String),
+}
+
+impl Ledger {
+    pub(super) fn redo(&mut self, act: Act, insists: bool) -> Result<usize> {
+        match act {
+            Act::Upgraded(accounts) => ensure!(
+                insists || self.counts.opened >= accounts,
+                "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
+            ),
+            Act::Currency(currency) => self.currency = Some(currency),
+            Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
+            Act::Open(first, count, balance, unlimited) => {
+                self.open_range(first..first + count, balance, unlimited);
+                return Ok(count as usize);
+            }
+            Act::Mandate(name, state) => self.restore_mandate(&name, state),
+            Act::Shift(id, name, amount) if !self.shifts.contains(&id) => self.shift_net(&id, &name, amount),
+            Act::Shift(..) => {}
+            Act::Join(tie, joiner) => self.admit(&tie, joiner)?,
+            Act::Suspect(tie) => self.suspect(&tie),
+            Act::Gone(party, last) => {
+                ensure!(
+                    insists || self.last_try_of(&party) >= last,
+                    "its log shows that this store lacks settlements of {party}, which is gone; restore a newer backup"
+                );
+                self.part_with(&party);
+            }
+            Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
+        }
+        Ok(1)
+    }
+
+    /// Terms that a mandate has had since the backup, within which a book may have tries.
+    pub(in crate::ledger) fn former_terms(&self, mandate: &str) -> Vec<Terms> {
+        self.former_terms.get(mandate).unwrap_or_default()
+    }
+
+    pub(in crate::ledger) fn keep_former_terms(&mut self, mandate: &str, more: Vec<Terms>) {
+        if !more.is_empty() && !self.is_whole() {
+            let mut all = self.former_terms(mandate);
+            all.retain(|terms| !more.contains(terms));
+            self.former_terms.insert(mandate, &[all, more].concat());
+        }
+    }
+
+    pub(in crate::ledger) fn note_orphans(&self, connection: ConnectionNo) {
+        if self.orphaned.contains(&connection) && self.holds_of(connection, 0).next().is_some() {
+            ORPHANED.raise(connection)
+        } else {
+            ORPHANED.clear(connection)
+        }
+    }
+
+    /// Ends a try of an escrow that is gone for good, with all its holds here, if this hold is of one.
+    pub(in crate::ledger) fn resolve_orphan(&mut self, hold: u64, decision: Decision, note: &str) {
+        let has_it = |Held { first, share, .. }| (first..first + share.moves.len() as u64).contains(&hold);
+        let find = |(connection, _)| self.holds_of(connection, 0).find(|(_, row)| has_it(unpack(row)));
+        if let Some((name, _)) = self.orphaned.iter().find_map(find) {
+            self.end_orphan(name, decision, note);
+            self.log(&Act::Resolve(name, decision, note.to_owned()));
+        }
+    }
+
+    fn end_orphan(&mut self, name: TryName, decision: Decision, note: &str) {
+        let (Some(row), Some(escrow)) = (self.held.get(&name), self.orphaned.get(&name.0)) else { return };
+        let Held { share, first, .. } = unpack(&row);
+        for (hold, &Move { leg, account, amount }) in (first..).zip(&share.moves) {
+            let (id, note) = (share.id.to_string(), note.to_owned());
+            self.resolutions
+                .insert(&hold, &HoldResolution { hold, id, leg, account, amount, decision, note, at: now() });
+        }
+        let mut session = self.begin_session(Connection { number: name.0, escrow, ..Connection::default() });
+        let end = if decision == Decision::Commit { End::Committed } else { End::Refunded };
+        _ = self.end_try(&mut session, name.1, end, [0; 8], None);
+        self.note_orphans(name.0);
+    }
+}

@@ -1,0 +1,161 @@
+//! The object through which a ledger recovers, and helps others to. Any member's vat can call it, and is known by its address.
+
+use vatkeep_sdk::{caller, granted, prelude::*};
+
+use super::Lack;
+use crate::{
+    escrow::{EscrowAgent, EscrowAgentCalls},
+    ledger::{Connection, Ledger},
+    party::{self, GRANT, Party, Role, Roll, Tie, Turn, pause},
+    resync::{Greeting, Question},
+};
+
+#[object(name = "LedgerAgent", compact)]
+pub struct LedgerAgent {
+    ledger: Ref<Ledger>,
+}
+
+#[methods]
+impl LedgerAgent {
+    pub(super) fn create(ledger: Ref<Ledger>) -> Ref<Self> {
+        let this = Ref::new(Self { ledger });
+        this.grant_as(GRANT);
+        this.wake_on_restore();
+        this
+    }
+
+    pub fn roll(&self, after: Option<Tie>) -> Roll {
+        party::roll(self.ledger, after.as_ref())
+    }
+
+    /// Begins a resync with the calling escrow, which is in this epoch.
+    pub fn greet(&self, name: String, epoch: u64) -> Result<Greeting> {
+        self.serve(name, None, |ledger, tie, connection| ledger.greeted(tie, connection, epoch))
+    }
+
+    /// This and the rest are refused unless the ledger is still in the `epoch` of its greeting.
+    pub fn report(&self, name: String, epoch: u64, question: Question) -> Result<Bytes> {
+        self.serve(name, Some(epoch), |ledger, _, connection| ledger.report(connection.number, &question))
+    }
+
+    /// A page of the tries that it holds.
+    pub fn holds(&self, name: String, epoch: u64, after: u64) -> Result<Vec<u64>> {
+        self.serve(name, Some(epoch), |ledger, _, connection| {
+            let holds = ledger.holds_of(connection.number, after.saturating_add(1));
+            Ok(holds.take(crate::resync::PAGE_LEGS).map(|((_, number), _)| number).collect())
+        })
+    }
+
+    /// Takes a page of the book. Returns why it could not take it all.
+    pub fn put_back(&self, name: String, epoch: u64, page: Bytes) -> Result<Option<String>> {
+        self.serve(name, Some(epoch), |ledger, tie, connection| ledger.take_page(tie, connection, &page))
+    }
+
+    pub fn close_book(&self, name: String, epoch: u64, absentees: Vec<String>) -> Result<()> {
+        self.serve(name, Some(epoch), |ledger, tie, connection| {
+            ledger.close_book(tie, connection, &absentees)
+        })
+    }
+
+    /// Says why the book has not come, for the ledger's operator.
+    pub fn explain(&self, name: String, why: String) -> Result<()> {
+        self.serve(name, None, |ledger, tie, _| {
+            ledger.party().update(|party| party.explain(tie, &why));
+            Ok(())
+        })
+    }
+
+    fn serve<R: vatkeep_sdk::Data>(
+        &self,
+        name: String,
+        epoch: Option<u64>,
+        act: impl Fn(&mut Ledger, &Tie, Connection) -> Result<R> + Sync,
+    ) -> Result<R> {
+        let tie = (caller().ok_or("call this by its grant")?, name);
+        self.ledger.update(|ledger| {
+            let own = ledger.party().read(Party::epoch_if_listening)?;
+            ensure!(epoch.is_none_or(|it| it == own), "it has been restored meanwhile");
+            let connection =
+                ledger.connections.get(&tie).filter(|it| !matches!(it.lack, Lack::Mandate | Lack::Escrow));
+            act(ledger, &tie, connection.ok_or("it does not know this escrow; `connect` it again")?)
+        })
+    }
+
+    #[on_broken]
+    fn directory_lost(&mut self, _directory: Ref, _error: Error) {
+        party::record_again(self.ledger);
+    }
+
+    #[on_group_end]
+    async fn wake(this: Ref<Self>) {
+        let ledger = this.read(|agent| agent.ledger);
+        if let Some(turn) = party::take_turn(ledger) {
+            this.wake_at_group_end();
+            tail!(Self::consult(this, turn));
+        }
+        let Some(tie) = ledger.read(|ledger| Some(ledger.unasked.iter().next()?.0)) else { return };
+        ledger.update(|ledger| _ = ledger.unasked.remove(&tie));
+        this.wake_at_group_end();
+        tail!(Self::ask(this, tie, incarnation(), 0))
+    }
+
+    async fn consult(this: Ref<Self>, turn: Turn) {
+        if let Some(turn) = turn.step(this.read(|agent| agent.ledger)).await {
+            tail!(Self::consult(this, turn));
+        }
+    }
+
+    /// Asks an escrow for its book, until that has begun to come.
+    async fn ask(this: Ref<Self>, tie: Tie, history: u64, failures: u32) {
+        let ledger = this.read(|agent| agent.ledger);
+        let Some(Connection { lack, identity, .. }) = ledger.read(|ledger| ledger.connections.get(&tie))
+        else {
+            return;
+        };
+        if history != incarnation() || !matches!(lack, Lack::Book | Lack::Absentees) {
+            return;
+        }
+        let asked = match granted::<EscrowAgent>(&tie.0, GRANT)
+            .send_book(&tie.1, identity, lack == Lack::Absentees)
+            .await
+        {
+            _ if history != incarnation() => return,
+            Ok(false) => ledger.update(|ledger| ledger.take_empty_book(&tie)),
+            answer => answer.map(drop),
+        };
+        if let Err(error) = asked {
+            ledger.read(|ledger| ledger.party().update(|party| party.explain(&tie, error.message())));
+            pause(failures).await;
+            tail!(Self::ask(this, tie, history, failures + 1));
+        }
+    }
+}
+
+impl Ledger {
+    fn take_empty_book(&mut self, tie: &Tie) -> Result<()> {
+        let Some(connection) = self.connections.get(tie).filter(|it| it.lack == Lack::Book) else {
+            return Ok(());
+        };
+        ensure!(
+            self.last_try(connection.number) == 0,
+            "it has forgotten this ledger; have it `connect` again"
+        );
+        self.close_book(tie, Connection { gap: Some(0), ..connection }, &[])
+    }
+
+    fn greeted(&mut self, tie: &Tie, mut connection: Connection, epoch: u64) -> Result<Greeting> {
+        ensure!(epoch >= connection.floor, "it knows of a later restore, which has replaced this escrow");
+        if connection.lack == Lack::Book {
+            connection.gap.get_or_insert_with(|| self.last_try(connection.number));
+        }
+        let gap = connection.gap;
+        let lacks_earlier = gap == Some(0) || self.holds.iter().next().is_some();
+        self.connections.insert(tie, &Connection { epoch, ..connection });
+        Ok(self.party().read(|party| Greeting {
+            epoch: party.epoch(),
+            gap,
+            lacks_earlier,
+            excused: party.excused(),
+        }))
+    }
+}

@@ -1,0 +1,280 @@
+//! Putting back the tries that a ledger has lost.
+//!
+//! Each was checked when it was first held, and books come in any order, so none is refused for its funds or its key. What
+//! is left overdrawn or paid twice is listed. That takes an escrow that lies, or a ledger that was opened without one.
+
+use vatkeep_sdk::prelude::*;
+
+use super::Lack;
+use crate::{
+    ledger::{
+        Connection, Ledger, Terms, TryName,
+        keys::Key,
+        mandate::Sums,
+        tries::{Ended, Held, Session, check_size},
+    },
+    packing::{pack, unpack},
+    party::{Role, Tie},
+    resync::{Booked, read_page},
+    wire::{End, Move, Share},
+};
+
+const OVER_LIMIT: &str = "a book has passed the limit";
+
+const CONFLICT: Alarm = Alarm::new(
+    "conflict",
+    "What the ledger was given back does not fit what it has. `conflicts` lists each case. Settle it with the account's \
+     owner, and then `dismiss` it.",
+);
+
+/// `None` is the scope of the ledger's root.
+fn allows(scope: Option<&[Terms]>, &Move { account, amount, .. }: &Move) -> bool {
+    let allows = |Terms { debit, credit, .. }: &Terms| match amount {
+        ..0 => debit.contains(account),
+        _ => credit.as_ref().is_none_or(|credit| credit.contains(account)),
+    };
+    scope.is_none_or(|all| all.iter().any(allows))
+}
+
+impl Ledger {
+    pub(super) fn take_page(
+        &mut self,
+        tie: &Tie,
+        connection: Connection,
+        page: &[u8],
+    ) -> Result<Option<String>> {
+        let gap = connection.gap.ok_or("it has asked for no book")?;
+        let scope = connection.mandate.as_ref().map(|(name, generation)| {
+            let present = self.terms_in_force(name, Some(*generation));
+            Vec::from_iter(present.into_iter().chain(self.former_terms(name)))
+        });
+        let (mut session, mut fetched, mut lack) = (self.begin_session(connection), 0, None);
+        let before = session.sums;
+        for entry in read_page(page)? {
+            if !self.lacks(&session.connection, gap, &entry) {
+                continue;
+            }
+            if let Booked::Try { share, end: None | Some((End::Committed, _)), .. }
+            | Booked::Earlier { share, end: End::Committed } = &entry
+            {
+                lack = self.objection(share, scope.as_deref(), &entry, &session);
+            }
+            if lack.is_some() {
+                break;
+            }
+            fetched += u64::from(self.put_back(&mut session, entry, scope.as_deref())?);
+        }
+        self.end_session(&session);
+        session.mandate().zip(scope).inspect(|(mandate, scope)| self.review_limit(mandate, scope, before));
+        self.party().update(|party| {
+            party.count_fetched(fetched);
+            party.explain(tie, lack.as_deref().unwrap_or("its book is coming"));
+        });
+        Ok(lack)
+    }
+
+    fn lacks(&self, connection: &Connection, gap: u64, entry: &Booked) -> bool {
+        match *entry {
+            Booked::End { number, .. } => self.held.contains(&(connection.number, number)),
+            // A refund that had no hold may have come after later tries.
+            Booked::Try { number, end, .. } => {
+                let is_late = || number > self.forgotten.get(&connection.number).unwrap_or(0);
+                (number > gap || matches!(end, Some((End::Refunded, _))) && is_late())
+                    && !self.ended.contains(&(connection.number, number))
+            }
+            Booked::Keys(_) | Booked::Earlier { .. } => true,
+        }
+    }
+
+    fn objection(
+        &self,
+        share: &Share,
+        scope: Option<&[Terms]>,
+        entry: &Booked,
+        session: &Session,
+    ) -> Option<String> {
+        let is_new = |it: &&Move| {
+            !matches!(entry, Booked::Earlier { .. })
+                || self.earlier_leg(session.connection.escrow, &share.id, it).is_none()
+        };
+        share.moves.iter().filter(is_new).find_map(|it| {
+            match (self.accounts.contains(&it.account), allows(scope, it)) {
+                (false, _) => {
+                    Some(format!("its book needs account {}; open it again as it was opened", it.account))
+                }
+                (_, false) => Some(format!(
+                    "its book has `{}` at account {}, outside its mandate",
+                    share.id, it.account
+                )),
+                _ => None,
+            }
+        })
+    }
+
+    /// Returns whether it was new.
+    fn put_back(&mut self, session: &mut Session, entry: Booked, scope: Option<&[Terms]>) -> Result<bool> {
+        let name = |number: u64| (session.connection.number, number);
+        let (number, share, timeout_ms, end) = match entry {
+            Booked::End { number, end, tag } | Booked::Try { number, end: Some((end, tag)), .. }
+                if let Some(row) = self.held.get(&name(number)) =>
+            {
+                let Held { share, .. } = unpack(&row);
+                if end == End::Committed {
+                    self.claim_keys(name(number), &share, false);
+                }
+                _ = self.end_try(session, number, end, tag, None);
+                self.review_funds(&share.moves);
+                return Ok(true);
+            }
+            Booked::Try { number, share, timeout_ms, end } if !self.held.contains(&name(number)) => {
+                (number, share, timeout_ms, end)
+            }
+            Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
+            Booked::Keys(share) if share.debits().all(|it| allows(scope, it)) => {
+                check_size(&share)?;
+                share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
+                return Ok(false);
+            }
+            _ => return Ok(false),
+        };
+        check_size(&share)?;
+        let (name, moves) = (name(number), share.moves.clone());
+        let Some((end, tag)) = end else {
+            self.force_aside(session, &moves)?;
+            let (id, used) = (share.id.clone(), self.claim_keys(name, &share, false));
+            self.keep_hold(session, number, share, timeout_ms);
+            used.into_iter().for_each(|(account, key)| self.take_key(&id, account, key, false));
+            self.review_funds(&moves);
+            return Ok(true);
+        };
+        match end {
+            End::Committed => _ = self.claim_keys(name, &share, timeout_ms.is_none()),
+            End::Refunded if share.debits().all(|it| allows(scope, it)) => {
+                share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
+            }
+            _ => {}
+        }
+        let held = Held {
+            share,
+            since: now(),
+            first: 0,
+            group: None,
+            mandate: session.mandate().map(str::to_owned),
+        };
+        if end == End::Committed {
+            self.force_aside(session, &moves)?;
+            self.counts.reserved += moves.len() as u64;
+            self.end_held(session, number, &held, end);
+            self.review_funds(&moves);
+        }
+        self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since }));
+        Ok(true)
+    }
+
+    pub(in crate::ledger) fn force_aside(&mut self, session: &mut Session, moves: &[Move]) -> Result<()> {
+        for &Move { account, amount, .. } in moves {
+            self.accounts.update(&account, |funds| funds.force(account, amount)).transpose()?;
+            session.sums.add(amount);
+        }
+        Ok(())
+    }
+
+    /// For a try that holds or has committed. A hold that has one of its keys is from the backup, and another book will drop
+    /// it. Returns the keys that have paid already.
+    fn claim_keys(&mut self, name: TryName, share: &Share, is_deal: bool) -> Vec<(u64, Key)> {
+        let mut paid = Vec::new();
+        for &Move { account, .. } in share.debits() {
+            let key = self.key_of(&share.id, account);
+            let earlier = match key {
+                Some(Key::Try(other)) if other != name && !self.held.contains(&other) => Some("paid"),
+                Some(Key::Hold(_, hold)) if !self.holds.contains(&hold) => Some("paid"),
+                Some(Key::Refunded) if self.is_open() => Some("refunded"),
+                _ => None,
+            };
+            self.take_key(&share.id, account, Key::Try(name), is_deal);
+            if let Some(earlier) = earlier {
+                let id = &share.id;
+                self.list_conflict(&format!(
+                    "account {account} pays `{id}`, which was also {earlier} by another try"
+                ));
+                paid.extend(key.filter(|key| *key != Key::Refunded).map(|key| (account, key)));
+            }
+        }
+        paid
+    }
+
+    /// A book may take a position past its limit on the way, if several escrows share the mandate.
+    fn review_limit(&mut self, mandate: &str, scope: &[Terms], before: Sums) {
+        let limit = scope.iter().map(|terms| terms.limit).max().unwrap_or(0).into();
+        let (conflict, reach) = (format!("{OVER_LIMIT} of `{mandate}`"), self.sums(mandate).reach());
+        if reach <= limit {
+            self.dismiss_conflict(&conflict);
+        } else if reach > before.reach() {
+            self.list_conflict(&conflict);
+        }
+    }
+
+    /// Such money may have been made up, so the ledger does not open on it.
+    pub(super) fn is_over_a_limit(&self) -> bool {
+        self.conflicts
+            .iter_from(&OVER_LIMIT.to_owned())
+            .next()
+            .is_some_and(|(it, ())| it.starts_with(OVER_LIMIT))
+    }
+
+    pub(in crate::ledger) fn review_funds(&mut self, moves: &[Move]) {
+        let has_conflicts = self.conflicts.iter().next().is_some();
+        for Move { account, .. } in moves {
+            let conflict = || format!("account {account} is overdrawn");
+            if self.accounts.get(account).is_some_and(|funds| funds.is_overdrawn()) {
+                self.list_conflict(&conflict());
+            } else if has_conflicts {
+                self.dismiss_conflict(&conflict());
+            }
+        }
+    }
+
+    fn list_conflict(&mut self, conflict: &str) {
+        self.conflicts.insert(conflict, &());
+        CONFLICT.raise(conflict);
+    }
+
+    pub(in crate::ledger) fn dismiss_conflict(&mut self, conflict: &str) {
+        if self.conflicts.remove(conflict).is_some() {
+            CONFLICT.clear(conflict);
+        }
+    }
+
+    pub(super) fn close_book(
+        &mut self,
+        tie: &Tie,
+        connection: Connection,
+        absentees: &[String],
+    ) -> Result<()> {
+        ensure!(connection.gap.is_some(), "it has asked for no book");
+        if absentees.is_empty() {
+            self.connections
+                .insert(tie, &Connection { lack: Lack::Nothing, gap: None, floor: 0, ..connection });
+            self.partial.remove(tie);
+            self.party().update(|party| party.end_wait(tie));
+        } else {
+            let excused = self.party().read(|party| party.excused());
+            ensure!(absentees.iter().all(|it| excused.contains(it)), "it does not open without those");
+            if connection.lack == Lack::Book {
+                self.unasked.insert(tie, &());
+                self.wake();
+            }
+            self.partial.insert(tie, &connection.escrow);
+            self.connections.insert(tie, &Connection { lack: Lack::Absentees, ..connection });
+            self.party()
+                .update(|party| party.wait(tie, "its book lacks an absent ledger's settlements", true));
+        }
+        if self.is_whole() {
+            Vec::from_iter(self.former_terms.iter())
+                .iter()
+                .for_each(|(name, _)| _ = self.former_terms.remove(name));
+        }
+        self.review();
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! A ledger is closed from a restore until it has every escrow's [book], since money that a lost leg spent could be spent
+//! again, and its ID paid again.
+
+mod acts;
+mod agent;
+mod book;
+mod report;
+
+pub(crate) use acts::Act;
+pub use agent::{LedgerAgent, LedgerAgentCalls};
+use vatkeep_sdk::prelude::*;
+
+use super::{Connection, Ledger};
+use crate::{
+    SLICE_ROWS,
+    party::{self, DIRECTORY, Party, Role, SILENT, Tie},
+};
+
+const CLOSED: Alarm = Alarm::new(
+    "closed_ledger",
+    "The ledger started on a backup or a moved store, or may have taken another's place. It takes no new leg until it has \
+     recovered.",
+);
+
+pub(super) const IS_CLOSED: &str = "the ledger was restored or replaced, and is still closed";
+const STRANGER: &str = "this ledger has forgotten it; give it a mandate, and have it `connect` again";
+const EARLIER: &str = "it has not called since version 0.5; upgrade it, and have it `connect` again";
+
+/// How far a connection is from having all its tries.
+#[record]
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Lack {
+    #[default]
+    Nothing,
+    /// It takes no batch until it has a book.
+    Book,
+    /// It has had a book without some ledgers' reports.
+    Absentees,
+    /// Only the escrow says that it was made.
+    Mandate,
+    /// The escrow is gone for good.
+    Escrow,
+}
+
+impl Role for Ledger {
+    type Act = Act;
+
+    fn party(&self) -> Ref<Party> {
+        self.helpers().0
+    }
+
+    fn wake(&self) {
+        self.helpers().1.wake_at_group_end();
+    }
+
+    fn watch(&self, directory: Ref) {
+        directory.watch(self.helpers().1);
+    }
+
+    fn progress(&self) -> u64 {
+        self.counts.reserved + self.counts.ended
+    }
+
+    fn replay(&mut self, act: Act, insists: bool) -> Result<usize> {
+        self.redo(act, insists)
+    }
+
+    fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
+        let living = self.connections.iter_after(after).filter(|(_, it)| it.lack != Lack::Escrow);
+        living.take(SLICE_ROWS).map(|(tie, it)| (tie, it.epoch.max(it.floor))).collect()
+    }
+
+    fn suspect(&mut self, tie: &Tie) {
+        if !self.connections.contains(tie) {
+            self.connections.insert(tie, &Connection { lack: Lack::Mandate, ..Connection::default() });
+            self.log(&Act::Suspect(tie.clone()));
+        }
+    }
+
+    /// An escrow of version 0.5 has no address, and gives no book. Its holds are listed until one ends them.
+    fn doubt_slice(&mut self, from: u64) -> Option<u64> {
+        let holds = Vec::from_iter(self.holds.iter_after(Some(&from)).take(SLICE_ROWS));
+        holds.iter().for_each(|(number, _)| _ = self.holds.update(number, |hold| hold.is_orphan = true));
+        if let Some((last, _)) = holds.last() {
+            return Some(*last);
+        }
+        for ((escrow, alias), ()) in self.aliases.iter() {
+            let tie = (self.escrow_name(escrow).unwrap_or_default(), alias);
+            self.party().update(|party| party.wait_for(&tie, EARLIER));
+        }
+        None
+    }
+
+    fn ask_for_tries(&mut self, tie: &Tie, floor: u64) {
+        let Some(connection) = self.connections.get(tie).filter(|it| it.lack != Lack::Escrow) else { return };
+        if connection.lack == Lack::Mandate {
+            self.party().update(|party| party.wait_for(tie, STRANGER));
+        } else {
+            self.ask_for_book(tie, Connection { floor, ..connection });
+        }
+    }
+
+    fn review(&mut self) {
+        let (is_listening, is_held_up, excused) =
+            self.party().read(|party| (party.is_listening(), party.is_held_up(), party.excused()));
+        let is_held_up = is_held_up || !self.is_open() && self.is_over_a_limit();
+        self.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
+        self.counts.open_in = if is_held_up { 0 } else { incarnation() };
+        let mut partial = self.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
+        self.only_debtor = partial.next().map(|first| if partial.all(|it| it == first) { first } else { 0 });
+        if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
+    }
+}
+
+impl Ledger {
+    /// For a ledger that has kept no note of its history: a new one, or one of version 0.3.
+    pub(super) fn first_open_in() -> u64 {
+        if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.counts.open_in == incarnation()
+    }
+
+    /// Whether it may lack nothing.
+    pub(super) fn is_whole(&self) -> bool {
+        self.party().read(Party::is_whole)
+    }
+
+    /// An account or a shift that the log has yet to give back could otherwise be made twice, or in another way.
+    pub(super) fn check_has_log(&self) -> Result<()> {
+        ensure!(
+            self.party().read(Party::has_log),
+            "the ledger was restored, and is waiting for its directory; see `recovery`"
+        );
+        Ok(())
+    }
+
+    fn helpers(&self) -> (Ref<Party>, Ref<LedgerAgent>) {
+        self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
+    }
+
+    pub(super) fn become_party(&mut self, this: Ref<Self>) {
+        self.helpers.insert(&0, &(Party::create(self.is_open()), LedgerAgent::create(this)));
+        party::notice(self);
+        self.review();
+        if self.predates_keys() {
+            self.log(&Act::Upgraded(self.counts.opened));
+        }
+    }
+
+    pub(super) fn ask_for_book(&mut self, tie: &Tie, connection: Connection) {
+        self.connections.insert(tie, &Connection { lack: Lack::Book, ..connection });
+        self.partial.remove(tie);
+        self.party().update(|party| party.wait_for(tie, SILENT));
+        self.unasked.insert(tie, &());
+        self.wake();
+    }
+
+    pub(super) fn excuse(&mut self, party: &str) -> Result<()> {
+        party::notice(self);
+        if party == DIRECTORY {
+            party::trust_operator(self, false);
+            return Ok(());
+        }
+        self.party().update(|own| own.excuse(party)).map(|()| self.review())
+    }
+
+    pub(super) fn give_up(&mut self, party: &str) -> Result<()> {
+        party::notice(self);
+        if party == DIRECTORY {
+            party::trust_operator(self, true);
+            return Ok(());
+        }
+        let last = self.last_try_of(party);
+        ensure!(
+            self.part_with(party),
+            "the ledger knows no escrow `{party}`; `recovery` lists those that it waits for"
+        );
+        self.log(&Act::Gone(party.to_owned(), last));
+        self.review();
+        Ok(())
+    }
+
+    fn connections_of(&self, address: &str) -> Vec<(Tie, Connection)> {
+        let all = self.connections.iter_from(&(address.to_owned(), String::new()));
+        all.take_while(|((its, _), _)| its == address).collect()
+    }
+
+    fn last_try_of(&self, address: &str) -> u64 {
+        self.connections_of(address).iter().map(|(_, it)| self.last_try(it.number)).max().unwrap_or(0)
+    }
+
+    /// `party` is an address, or the name of an escrow of version 0.5. Returns whether the ledger knows it.
+    fn part_with(&mut self, party: &str) -> bool {
+        let (connections, earlier) = (self.connections_of(party), self.escrow_numbers.get(party));
+        let is_known = !connections.is_empty() || earlier.is_some();
+        for (tie, connection) in connections {
+            self.orphaned.insert(&connection.number, &connection.escrow);
+            self.note_orphans(connection.number);
+            self.connections.insert(&tie, &Connection { lack: Lack::Escrow, ..connection });
+            self.partial.remove(&tie);
+            self.party().update(|party| party.end_wait(&tie));
+        }
+        earlier.inspect(|&escrow| self.forget_aliases(escrow, |_| true));
+        is_known
+    }
+
+    pub(super) fn forget_aliases(&mut self, escrow: super::EscrowNo, is_over: impl Fn(&str) -> bool) {
+        let aliases = self.aliases.iter_from(&(escrow, String::new())).map(|(key, ())| key);
+        for key in Vec::from_iter(aliases.take_while(|key| key.0 == escrow).filter(|key| is_over(&key.1))) {
+            self.aliases.remove(&key);
+            let tie = (self.escrow_name(escrow).unwrap_or_default(), key.1);
+            self.party().update(|party| party.end_wait(&tie));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a ledger has of one escrow's tries.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    ledger::{
+        ConnectionNo, Ledger, TryName,
+        tries::{Ended, Held},
+    },
+    packing::{pack, unpack},
+    resync::{PAGE_BYTES, PAGE_LEGS, Question, Reported, Said},
+};
+
+const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
+
+type Rows = Map<TryName, Bytes>;
+
+fn rows_of(rows: &Rows, connection: ConnectionNo, from: u64) -> impl Iterator<Item = (TryName, Bytes)> {
+    rows.iter_from(&(connection, from)).take_while(move |(name, _)| name.0 == connection)
+}
+
+fn held(((_, number), row): (TryName, Bytes)) -> Reported {
+    let Held { share, .. } = unpack(&row);
+    Reported { number, said: Said::Held, id: share.id, sealed: share.sealed }
+}
+
+fn ended(((_, number), row): (TryName, Bytes)) -> Reported {
+    let Ended { share, end, tag, .. } = unpack(&row);
+    let said = tag.map_or(Said::Declined, |tag| Said::Ended(end, tag));
+    Reported { number, said, id: share.id, sealed: share.sealed }
+}
+
+impl Ledger {
+    pub(super) fn holds_of(
+        &self,
+        connection: ConnectionNo,
+        from: u64,
+    ) -> impl Iterator<Item = (TryName, Bytes)> {
+        rows_of(&self.held, connection, from)
+    }
+
+    /// A map is read only forwards, and to store this would cost every batch a write. So it is found by halving.
+    pub(in crate::ledger) fn last_try(&self, connection: ConnectionNo) -> u64 {
+        let mut last = self.forgotten.get(&connection).unwrap_or(0);
+        for rows in [&self.ended, &self.held] {
+            let (mut from, mut most) = (last.saturating_add(1), u64::MAX);
+            while last < most {
+                match rows_of(rows, connection, from).next() {
+                    Some(((_, number), _)) => last = number,
+                    None => most = from - 1,
+                }
+                from = most - (most - last) / 2;
+            }
+        }
+        last
+    }
+
+    /// Returns a packed page. One that ends for its size has at least one try.
+    pub(super) fn report(&self, connection: ConnectionNo, question: &Question) -> Result<Bytes> {
+        let forgotten = self.forgotten.get(&connection).unwrap_or(0);
+        let page: Vec<_> = match question {
+            Question::About(numbers) => {
+                ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
+                let find = |&number: &u64| {
+                    let row =
+                        |rows: &Rows| rows.get(&(connection, number)).map(|row| ((connection, number), row));
+                    match row(&self.held).map(held).or_else(|| row(&self.ended).map(ended)) {
+                        Some(found) => Some(Ok(Reported { sealed: Bytes::new(), ..found })),
+                        None => (number <= forgotten).then_some(Err(TOO_OLD)),
+                    }
+                };
+                numbers.iter().filter_map(find).collect::<Result<_, _>>()?
+            }
+            &Question::After(after) => {
+                ensure!(forgotten <= after, "{TOO_OLD}");
+                let (from, mut bytes) = (after.saturating_add(1), 0);
+                let mut holds = self.holds_of(connection, from).peekable();
+                let mut ends = rows_of(&self.ended, connection, from).peekable();
+                let next = || {
+                    let hold = holds.next_if(|(name, _)| ends.peek().is_none_or(|(next, _)| name < next));
+                    let found =
+                        hold.map(held).or_else(|| ends.next().map(ended)).filter(|_| bytes < PAGE_BYTES);
+                    found.inspect(|it| bytes += it.sealed.len())
+                };
+                std::iter::from_fn(next).take(PAGE_LEGS).collect()
+            }
+        };
+        Ok(pack(&page))
+    }
+}

@@ -1,0 +1,375 @@
+//! A party's dealings with its directory. One call at a time has the *turn*, and takes one step in each round trip.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{
+    DIRECTORY, Party, Role, Roll, SILENT, Tie, check_address,
+    log::{Counts, decode},
+    next_epoch, pause, recorded, waits,
+};
+use crate::{
+    SLICE_ROWS,
+    directory::{self, Begun, Branch, Claim, Registry, RegistryCalls},
+};
+
+/// An epoch that no directory gave leaves room for this many that the party may have forgotten.
+const BLIND_STEP: u64 = 16;
+
+const REPEAT: &str = "repeat any revocation since the backup, `connect` any newer counterparty again, and call \
+                      `open_without` with \"directory\"";
+
+#[record]
+#[derive(Clone, Default, PartialEq)]
+pub(super) enum Stage {
+    /// For an epoch.
+    Asking,
+    /// The log, from this act up to that one.
+    Fetching(u64, u64),
+    /// The acts that it fetched, and then the late ones from this one on.
+    Replaying(u64),
+    /// The ties that others have told the directory of, after this one.
+    Meeting(Tie),
+    /// What it had open, from this place on.
+    Doubting(u64),
+    /// Its ties, after this one.
+    Resuming(Option<Tie>),
+    /// It has all that it can get, and needs its operator's word.
+    Unsure,
+    #[default]
+    Sure,
+}
+
+/// Begins to recover, if the kernel has been restored since the party last looked.
+pub(crate) fn notice<R: Role>(role: &mut R) {
+    if role.party().read(|party| party.history != incarnation()) {
+        let progress = role.progress();
+        role.party().update(|party| {
+            party.claim = Claim { branches: party.branches.clone(), progress: progress + party.counts.acts };
+            party.history = incarnation();
+            party.excused.clear();
+            party.ask_again();
+        });
+        role.review();
+        role.wake();
+    }
+}
+
+/// Has a directory keep the party's log. With a `key`, the party takes the place of the lost one that had it.
+pub(crate) async fn enrol<R: Role>(this: Ref<R>, directory: &str, key: Option<&str>) -> Result<()> {
+    check_address(directory)?;
+    let is_sure = this.update(|role| -> Result<bool> {
+        notice(role);
+        let is_unused = role.ties(None).is_empty();
+        role.party().update(|party| party.enrol(directory, key, is_unused))?;
+        role.review();
+        role.wake();
+        Ok(role.party().read(Party::is_sure))
+    })?;
+    if is_sure { recorded(this).await } else { Ok(()) }
+}
+
+/// The operator's word that the party is to go on with the acts that it has. `is_gone` also forgets the directory.
+pub(crate) fn trust_operator<R: Role>(role: &mut R, is_gone: bool) {
+    notice(role);
+    role.party().update(|party| {
+        if is_gone {
+            party.directory = None;
+            party.clear_unrecorded();
+        } else if !party.waits_for(&waits::directory()) {
+            return;
+        }
+        (party.is_alone, party.turn, party.counts.recorded) = (true, None, 0);
+        if party.is_listening() {
+            party.become_sure();
+        }
+    });
+    role.review();
+    role.wake();
+}
+
+/// Answers a roll call. Any directory but its own learns nothing.
+pub(crate) fn roll<R: Role>(this: Ref<R>, after: Option<&Tie>) -> Roll {
+    let (party, caller) = (this.read(R::party), vatkeep_sdk::caller());
+    if caller.is_none() || party.read(|party| party.directory != caller) {
+        return Roll::default();
+    }
+    record_again(this);
+    Roll { epoch: party.read(Party::epoch), ties: this.read(|role| role.ties(after)) }
+}
+
+/// For a directory that has lost state.
+pub(crate) fn record_again<R: Role>(this: Ref<R>) {
+    this.read(R::party).update(Party::note_unrecorded);
+    this.read(R::wake);
+}
+
+/// Returns a turn if there is something to do, and no call is doing it.
+pub(crate) fn take_turn<R: Role>(this: Ref<R>) -> Option<Turn> {
+    this.update(notice);
+    this.read(R::party).update(|party| {
+        let is_due = party.turn.is_none() && party.has_work();
+        is_due.then(|| Turn { mark: *party.turn.insert(random()), failures: 0 })
+    })
+}
+
+impl Party {
+    /// Whether it has its operator's acts, or the operator's word.
+    pub(crate) fn is_sure(&self) -> bool {
+        self.history == incarnation() && self.stage == Stage::Sure
+    }
+
+    /// Whether it has its epoch, and knows whom it waits for.
+    pub(crate) fn is_listening(&self) -> bool {
+        self.history == incarnation() && matches!(self.stage, Stage::Unsure | Stage::Sure)
+    }
+
+    pub(crate) fn has_log(&self) -> bool {
+        self.directory.is_none() || self.is_listening()
+    }
+
+    pub(crate) fn epoch_if_listening(&self) -> Result<u64> {
+        ensure!(self.is_listening(), "it was restored, and waits for its directory");
+        Ok(self.epoch())
+    }
+
+    /// Whether it lacks no try that a counterparty has.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.is_sure() && self.awaited().all(|(party, _)| party == DIRECTORY)
+    }
+
+    fn ask_again(&mut self) {
+        (self.stage, self.turn, self.is_vouched_for, self.is_alone) = (Stage::Asking, None, false, false);
+        self.set_fetched(0);
+        self.wait(&waits::directory(), SILENT, false);
+    }
+
+    fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<()> {
+        let is_same = self.directory.as_deref() == Some(directory);
+        if let Some(own) = self.directory.as_ref().filter(|_| !is_same && self.counts.recorded > 0) {
+            bail!(
+                "it is enrolled at {own}; if that one is gone for good, call `gone` with \"{DIRECTORY}\" first"
+            );
+        }
+        let is_heir = key.is_some_and(|key| key.trim() != self.recovery_key());
+        if let Some(key) = key.filter(|_| is_heir) {
+            ensure!(
+                is_unused && self.counts.acts == 0,
+                "only a vat that has done nothing yet can take a lost one's place; terminate this one, and deploy it again"
+            );
+            self.set_recovery_key(key)?;
+            self.counts = Counts { late_acts: self.counts.late_acts, ..Counts::default() };
+            self.claim = Claim::default();
+        }
+        if is_heir || !is_same {
+            (self.directory, self.turn) = (Some(directory.to_owned()), None);
+            self.note_unrecorded();
+            if is_heir || !self.is_sure() {
+                self.ask_again();
+            }
+        }
+        Ok(())
+    }
+
+    fn become_sure(&mut self) {
+        self.stage = Stage::Sure;
+        self.end_wait(&waits::directory());
+        self.note_unrecorded();
+        self.append_late_acts();
+    }
+
+    fn has_work(&self) -> bool {
+        !self.is_listening() || self.is_sure() && self.has_unrecorded()
+    }
+
+    fn is_turn(&self, turn: Turn) -> bool {
+        self.history == incarnation() && self.turn == Some(turn.mark)
+    }
+
+    /// The stage, and the directory if it is to be asked.
+    fn next_step(&mut self, turn: Turn) -> Option<(Stage, Option<String>)> {
+        if self.is_turn(turn) && !self.has_work() {
+            self.turn = None;
+            self.clear_unrecorded();
+        }
+        let directory = self.directory.clone().filter(|_| !self.is_alone || self.is_sure());
+        self.is_turn(turn).then(|| (self.stage.clone(), directory))
+    }
+
+    fn begin(&mut self, begun: Option<&Begun>) {
+        let Some(Begun { branches, acts, is_whole }) = begun else {
+            let epoch = next_epoch(self.epoch(), BLIND_STEP);
+            self.branches.push(Branch { epoch, from: self.claim.progress });
+            return self.stage = Stage::Fetching(0, 0);
+        };
+        (self.branches, self.is_vouched_for) = (branches.clone(), *is_whole);
+        let first = if *acts > self.counts.acts { self.counts.recorded } else { *acts };
+        (self.stage, self.counts.recorded) = (Stage::Fetching(first, *acts), first);
+    }
+
+    fn end_resuming(&mut self) {
+        if self.is_vouched_for || self.is_alone {
+            return self.become_sure();
+        }
+        let lack = if self.directory.is_some() { "it cannot vouch for this vat" } else { "there is none" };
+        self.stage = Stage::Unsure;
+        self.wait(&waits::directory(), &format!("{lack}; {REPEAT}"), false);
+    }
+}
+
+#[record]
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    mark: u64,
+    failures: u32,
+}
+
+impl Turn {
+    /// Returns the turn, unless it is over.
+    pub async fn step<R: Role>(self, this: Ref<R>) -> Option<Self> {
+        let party = this.read(R::party);
+        let (stage, directory) = party.update(|party| party.next_step(self))?;
+        let registry = directory.map(|address| granted::<Registry>(&address, directory::GRANT));
+        let Err(error) = self.take(this, party, stage, registry).await else {
+            return Some(Self { failures: 0, ..self });
+        };
+        self.check(party).ok()?;
+        party.update(|party| party.wait(&waits::directory(), error.message(), false));
+        pause(self.failures).await;
+        Some(Self { failures: self.failures + 1, ..self })
+    }
+
+    fn check(self, party: Ref<Party>) -> Result<()> {
+        ensure!(party.read(|party| party.is_turn(self)), "another call has the turn");
+        Ok(())
+    }
+
+    async fn take<R: Role>(
+        self,
+        this: Ref<R>,
+        party: Ref<Party>,
+        stage: Stage,
+        registry: Option<Ref<Registry>>,
+    ) -> Result<()> {
+        match (stage, registry) {
+            (Stage::Asking, None) => party.update(|party| party.begin(None)),
+            (Stage::Asking, Some(registry)) => {
+                let (identity, claim, latest) =
+                    party.read(|party| (party.identity, party.claim.clone(), party.epoch()));
+                let begun = registry.begin(identity, claim, latest).await?;
+                self.check(party)?;
+                party.update(|party| party.begin(Some(&begun)));
+            }
+            (Stage::Fetching(first, end), Some(registry)) if first < end => {
+                let page = registry.log(first).await;
+                self.check(party)?;
+                party.update(|party| {
+                    let next = page.clone().and_then(|page| party.download(&page).map(|()| page.end()));
+                    // The directory may have been restored meanwhile.
+                    party.stage = next.as_ref().map_or(Stage::Asking, |&next| Stage::Fetching(next, end));
+                    next.map(|next| party.counts.recorded = next)
+                })?;
+            }
+            (Stage::Fetching(..), _) => party.update(|party| party.stage = Stage::Replaying(0)),
+            (Stage::Replaying(late), _) => {
+                this.update(|role| replay_slice(role, late))?;
+                sleep(Duration::ZERO).await;
+            }
+            (Stage::Meeting(after), Some(registry)) if !party.read(|party| party.is_vouched_for) => {
+                let mut ties = registry.ties(after).await?;
+                self.check(party)?;
+                this.update(|role| ties.iter().for_each(|tie| role.suspect(tie)));
+                let next = ties.pop().map_or(Stage::Doubting(0), Stage::Meeting);
+                party.update(|party| party.stage = next.clone());
+            }
+            (Stage::Meeting(_), _) => party.update(|party| party.stage = Stage::Doubting(0)),
+            (Stage::Doubting(from), _) => {
+                let next = this.update(|role| role.doubt_slice(from));
+                party.update(|party| party.stage = next.map_or(Stage::Resuming(None), Stage::Doubting));
+                sleep(Duration::ZERO).await;
+            }
+            (Stage::Resuming(after), registry) => self.resume(this, party, after, registry).await?,
+            (Stage::Sure, Some(registry)) => self.record(this, party, registry).await?,
+            (Stage::Sure | Stage::Unsure, _) => unreachable!("it has no work then"),
+        }
+        Ok(())
+    }
+
+    async fn resume<R: Role>(
+        self,
+        this: Ref<R>,
+        party: Ref<Party>,
+        after: Option<Tie>,
+        registry: Option<Ref<Registry>>,
+    ) -> Result<()> {
+        let ties: Vec<Tie> = this.read(|role| role.ties(after.as_ref()).into_iter().map(|it| it.0).collect());
+        if ties.is_empty() {
+            party.update(Party::end_resuming);
+            this.update(R::review);
+            return Ok(());
+        }
+        let epochs = match registry {
+            Some(registry) => registry.epochs(Vec::from_iter(ties.iter().map(|tie| tie.0.clone()))).await?,
+            None => {
+                sleep(Duration::ZERO).await;
+                vec![0; ties.len()]
+            }
+        };
+        self.check(party)?;
+        ensure!(epochs.len() == ties.len(), "its answer is too short");
+        this.update(|role| ties.iter().zip(&epochs).for_each(|(tie, epoch)| role.ask_for_tries(tie, *epoch)));
+        party.update(|party| party.stage = Stage::Resuming(ties.last().cloned()));
+        Ok(())
+    }
+
+    async fn record<R: Role>(self, this: Ref<R>, party: Ref<Party>, registry: Ref<Registry>) -> Result<()> {
+        let (upload, waiting) = party.update(Party::upload);
+        let (end, is_last) = (upload.page.end(), upload.is_last);
+        let answer = registry.record(upload).await;
+        let (acts, witness) = match self.check(party).and(answer) {
+            Ok(answer) => answer,
+            Err(error) => {
+                waiting.inspect(|waiting| _ = waiting.reject(error.message()));
+                party.update(|party| party.must_record = party.directory.is_some());
+                return Err(error);
+            }
+        };
+        let witness = witness.cast();
+        if party.update(|party| party.witness.replace(witness)) != Some(witness) {
+            this.read(|role| role.watch(witness));
+        }
+        party.update(|party| {
+            party.counts.recorded = acts.min(end);
+            party.is_alone &= !is_last || acts != end;
+            party.end_wait(&waits::directory());
+            if let Some(waiting) = waiting {
+                match (acts != end).then(|| party.receipt()).flatten() {
+                    Some(later) => waiting.follow(later),
+                    None => waiting.fulfil(()),
+                };
+            }
+        });
+        Ok(())
+    }
+}
+
+/// Late acts have been done, but a fetched one may have undone them.
+fn replay_slice<R: Role>(role: &mut R, mut late: u64) -> Result<()> {
+    let (party, mut rows) = (role.party(), 0);
+    while rows < SLICE_ROWS {
+        let (act, is_late) = party.read(|party| match party.counts {
+            Counts { done, acts, .. } if done < acts => (party.acts.get(&done), false),
+            _ => (party.late_acts.get(&late), true),
+        });
+        let Some(act) = act else {
+            party.update(|party| party.stage = Stage::Meeting(Tie::default()));
+            return Ok(());
+        };
+        rows += role.replay(decode(&act)?, party.read(|party| party.is_alone))?;
+        late += u64::from(is_late);
+        party.update(|party| {
+            party.counts.done += u64::from(!is_late);
+            party.stage = Stage::Replaying(late);
+        });
+    }
+    Ok(())
+}

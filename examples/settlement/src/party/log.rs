@@ -1,0 +1,156 @@
+//! A party's log of its operator's acts. The directory keeps a copy, sealed under the party's key.
+
+use chacha20poly1305::{
+    ChaCha20Poly1305, KeyInit,
+    aead::{Aead, Payload},
+};
+use vatkeep_sdk::{prelude::*, serde::de::DeserializeOwned};
+
+use super::{Party, Role, consult::Stage};
+use crate::directory::{LogPage, Upload};
+
+const PAGE_BYTES: usize = 32 << 10;
+const NONCE_BYTES: usize = 12;
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(30);
+
+const UNRECORDED: Alarm = Alarm::new(
+    "unrecorded",
+    "The directory lacks some of what this vat's operator has done, so a restore would undo that. It is sent as soon as the \
+     directory answers; `recovery` says why it has not.",
+);
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Counts {
+    pub acts: u64,
+    pub late_acts: u64,
+    /// How many of `acts` have been done here, and how many the directory has.
+    pub done: u64,
+    pub recorded: u64,
+}
+
+pub(super) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    postcard::from_bytes(body)
+        .map_err(|error| format!("this code cannot read the log ({error}); upgrade the vat").into())
+}
+
+/// Waits until no restore can undo the acts so far without the operator's word. They stand even if this fails.
+pub(crate) async fn recorded<R: Role>(this: Ref<R>) -> Result<()> {
+    let receipt = this.read(R::receipt);
+    let Some(receipt) = receipt else { return Ok(()) };
+    receipt.await.map_err(|error| {
+        let why = if error.code() == Some(Code::Overdue) { super::SILENT } else { error.message() };
+        format!(
+            "this is in force, but a restore would undo it, since the directory lacks it ({why}); repeat it"
+        )
+        .into()
+    })
+}
+
+impl Party {
+    /// Returns whether there is something to send.
+    pub(super) fn append(&mut self, act: &Bytes) -> bool {
+        if !self.is_sure() {
+            self.late_acts.insert(&self.counts.late_acts, act);
+            self.counts.late_acts += 1;
+            return false;
+        }
+        self.note_unrecorded();
+        self.acts.insert(&self.counts.acts, act);
+        self.counts.acts += 1;
+        self.counts.done = self.counts.acts;
+        self.directory.is_some()
+    }
+
+    pub(super) fn append_late_acts(&mut self) {
+        for number in 0..std::mem::take(&mut self.counts.late_acts) {
+            let act = self.late_acts.remove(&number).expect("acts have no gaps");
+            self.append(&act);
+        }
+    }
+
+    pub(super) fn has_unrecorded(&self) -> bool {
+        self.directory.is_some()
+            && (self.must_record || self.counts.recorded < self.counts.acts || self.receipt.is_some())
+    }
+
+    pub(crate) fn note_unrecorded(&mut self) {
+        if self.directory.is_some() && !self.must_record {
+            UNRECORDED.raise_after(crate::PATIENCE, "log");
+            self.must_record = true;
+        }
+    }
+
+    pub(super) fn clear_unrecorded(&mut self) {
+        UNRECORDED.clear("log");
+        self.must_record = false;
+    }
+
+    pub(super) fn receipt(&mut self) -> Option<Promise<()>> {
+        if self.directory.is_none() || self.history == incarnation() && self.stage == Stage::Unsure {
+            return None;
+        }
+        self.receipt.take_if(|(promise, _)| promise.settled().is_some());
+        (self.has_unrecorded() || !self.is_sure() || self.turn.is_some())
+            .then(|| self.receipt.get_or_insert_with(|| Promise::open_for(RECEIPT_PATIENCE)).0)
+    }
+
+    fn cipher(&self) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new_from_slice(&self.key[..32]).expect("a key's length is checked")
+    }
+
+    /// The next page for the directory, and whom to tell once it has that.
+    pub(super) fn upload(&mut self) -> (Upload, Option<Resolver<()>>) {
+        let (first, mut bytes) = (self.counts.recorded, 0);
+        let rest = self.acts.iter_from(&first).take_while(|(number, _)| *number < self.counts.acts);
+        let fits = |act: &Bytes| {
+            let has_room = bytes < PAGE_BYTES;
+            bytes += act.len();
+            has_room
+        };
+        let acts: Vec<_> = rest.map(|(_, act)| act).take_while(fits).collect();
+        let nonce: [u8; NONCE_BYTES] =
+            *[random(), random()].map(u64::to_le_bytes).as_flattened().first_chunk().expect("it is longer");
+        let payload = Payload { msg: &crate::packing::pack(&acts), aad: &page_label(first) };
+        let sealed = self.cipher().encrypt(&nonce.into(), payload).expect("a page is short");
+        let page = LogPage { first, count: acts.len() as u32, sealed: [&nonce[..], &sealed].concat().into() };
+        let is_last = page.end() == self.counts.acts;
+        self.must_record &= !is_last;
+        let (identity, branches, insists) = (self.identity, self.branches.clone(), self.is_alone);
+        let waiting = self.receipt.take_if(|_| is_last).map(|(_, resolver)| resolver);
+        (Upload { identity, branches, page, is_last, insists }, waiting)
+    }
+
+    /// Keeps those of a page's acts that it lacks.
+    pub(super) fn download(&mut self, page: &LogPage) -> Result<()> {
+        let open = |(nonce, msg): (&[u8; NONCE_BYTES], &[u8])| {
+            self.cipher().decrypt(nonce.into(), Payload { msg, aad: &page_label(page.first) }).ok()
+        };
+        let body = page.sealed.split_first_chunk().and_then(open);
+        let acts: Vec<Bytes> = decode(&body.ok_or("its log does not open with this recovery key")?)?;
+        ensure!(page.first <= self.counts.acts && acts.len() == page.count as usize, "its log has a gap");
+        for act in acts.iter().skip((self.counts.acts - page.first) as usize) {
+            self.acts.insert(&self.counts.acts, act);
+            self.counts.acts += 1;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn recovery_key(&self) -> String {
+        hex::encode([&self.identity.to_be_bytes()[..], &self.key].concat())
+    }
+
+    pub(super) fn set_recovery_key(&mut self, text: &str) -> Result<()> {
+        let bytes = hex::decode(text.trim()).unwrap_or_default();
+        let parts = bytes.split_first_chunk().filter(|(_, key)| key.len() == self.key.len());
+        let (identity, key) =
+            parts.ok_or("a recovery key is the 112 hexadecimal digits that `recovery_key` gave")?;
+        (self.identity, self.key) = (u64::from_be_bytes(*identity), key.to_vec().into());
+        Ok(())
+    }
+}
+
+/// Ties a page to its place, and tells it from all else that is sealed under the key.
+fn page_label(first: u64) -> Vec<u8> {
+    [&b"acts"[..], &first.to_le_bytes()].concat()
+}

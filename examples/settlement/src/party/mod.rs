@@ -1,0 +1,171 @@
+//! What an escrow and a ledger have in common as they recover.
+//!
+//! A *party* is either. Each restore begins a higher *epoch*, closed. The party first [consults](consult) its directory,
+//! for that epoch and for the [acts](log) of its operator that it has lost. It then knows its *ties*, which are the
+//! connections between it and parties of the other kind, and [waits](waits) for each to give back the tries that it lacks.
+//! If no directory can vouch for its acts, it also waits for its operator's word.
+
+mod consult;
+mod log;
+mod waits;
+
+pub(crate) use consult::{Turn, enrol, notice, record_again, roll, take_turn, trust_operator};
+pub(crate) use log::recorded;
+use vatkeep_sdk::{
+    Object,
+    prelude::*,
+    serde::{Serialize, de::DeserializeOwned},
+};
+pub use waits::{Awaited, Recovery};
+pub(crate) use waits::{DIRECTORY, SILENT};
+
+use crate::{
+    MAX_NAME_BYTES, SLICE_ROWS,
+    directory::{Branch, Claim},
+};
+
+/// The grant by which the directory and counterparties call a party about recovery.
+pub(crate) const GRANT: &str = "party";
+const MAX_ADDRESS_BYTES: usize = 128;
+
+/// The counterparty's address, and the name that the escrow has for the ledger.
+pub(crate) type Tie = (String, String);
+
+/// The root of an escrow or a ledger.
+pub(crate) trait Role: Object {
+    type Act: Serialize + DeserializeOwned;
+
+    fn party(&self) -> Ref<Party>;
+    /// Has [`take_turn`] called in a crank of its own.
+    fn wake(&self);
+    /// Has [`record_again`] called if the directory's object breaks.
+    fn watch(&self, directory: Ref);
+    /// Rises with every change to a try.
+    fn progress(&self) -> u64;
+    /// Does an act again, which must do no harm if it has been done. Returns about how many rows that took. It fails if the
+    /// act shows that something is lost for good, unless the operator `insists`.
+    fn replay(&mut self, act: Self::Act, insists: bool) -> Result<usize>;
+    /// A slice of them, each with the counterparty's last known epoch.
+    fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)>;
+    /// Another party says that it has this tie, which may have been forgotten here.
+    fn suspect(&mut self, tie: &Tie);
+    /// Distrusts what it had open, from this place on. Returns where to go on from.
+    fn doubt_slice(&mut self, from: u64) -> Option<u64>;
+    /// Begins to fetch what it lacks from a counterparty, which must be in this epoch or a later one.
+    fn ask_for_tries(&mut self, tie: &Tie, epoch: u64);
+    /// The party's stage has changed.
+    fn review(&mut self);
+
+    /// What to wait for until the directory has the log as it is now.
+    fn receipt(&self) -> Option<Promise<()>> {
+        self.party().update(Party::receipt).inspect(|_| self.wake())
+    }
+
+    /// Adds to the log what its operator has just done.
+    fn log(&self, act: &Self::Act) {
+        let act = crate::packing::pack(act);
+        if self.party().update(|party| party.append(&act)) {
+            self.wake();
+        }
+    }
+}
+
+#[object(name = "SettlementParty")]
+#[derive(Default)]
+pub struct Party {
+    /// The log, from 0.
+    acts: Map<u64, Bytes>,
+    /// Acts since a restore, which must come after those that are yet to be fetched.
+    late_acts: Map<u64, Bytes>,
+    waits: Map<Tie, waits::Wait>,
+    directory: Option<String>,
+    /// An object of the directory's, which is watched for as long as it is held.
+    witness: Option<Ref>,
+    identity: u64,
+    key: Bytes,
+    branches: Vec<Branch>,
+    counts: log::Counts,
+    /// The history that all the rest is about.
+    history: u64,
+    stage: consult::Stage,
+    claim: Claim,
+    /// The directory has vouched for the log, and the operator has said to go on without that.
+    is_vouched_for: bool,
+    is_alone: bool,
+    /// The call that consults the directory.
+    turn: Option<u64>,
+    /// The directory may lack something, whatever the counts say.
+    must_record: bool,
+    /// For those who wait until the log as it is now has been recorded.
+    receipt: Option<(Promise<()>, Resolver<()>)>,
+    /// Whom the operator has said not to wait for, since the last restore.
+    excused: Vec<String>,
+    fetched: u64,
+}
+
+#[methods]
+impl Party {
+    /// One that may be taking another's place begins as if it had been restored.
+    pub(crate) fn create(lacks_nothing: bool) -> Ref<Self> {
+        let key = [(); 6].map(|()| random().to_le_bytes()).concat().into();
+        let history = if lacks_nothing { incarnation() } else { 0 };
+        Ref::new(Self { identity: random(), key, history, ..Self::default() })
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        Branch::last_epoch(&self.branches)
+    }
+
+    pub(crate) fn identity(&self) -> u64 {
+        self.identity
+    }
+
+    /// One for seals, and then one for tags.
+    pub(crate) fn key(&self) -> Bytes {
+        self.key.clone()
+    }
+}
+
+/// An epoch is also the number of its escrow's last try before it. Its random bits keep apart two that were chosen with no
+/// knowledge of each other.
+pub(crate) fn next_epoch(after: u64, step: u64) -> u64 {
+    const TRY_BITS: u32 = 48;
+    ((after >> TRY_BITS) + step).min(u64::MAX >> TRY_BITS) << TRY_BITS
+        | random() >> (u64::BITS - TRY_BITS + 1)
+}
+
+/// Waits before something that has failed this often is tried again.
+pub(crate) async fn pause(failures: u32) {
+    sleep(Duration::from_millis(50 << failures.min(6))).await;
+}
+
+/// A page of a party's answer to a restored directory. The last is empty.
+#[record]
+#[derive(Default)]
+pub struct Roll {
+    pub epoch: u64,
+    pub ties: Vec<((String, String), u64)>,
+}
+
+impl Roll {
+    pub(crate) fn checked(self) -> Result<Self> {
+        ensure!(self.ties.len() <= SLICE_ROWS, "its answer is too long");
+        for ((address, name), _) in &self.ties {
+            ensure!(
+                name.len() <= MAX_NAME_BYTES && address.len() <= MAX_ADDRESS_BYTES,
+                "its answer has a name that is too long"
+            );
+        }
+        Ok(self)
+    }
+}
+
+pub(crate) fn check_address(address: &str) -> Result<()> {
+    let is_kernel = |id: &str| id.len() == 16 && id.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+    let has_form = address.split_once('/').is_some_and(|(id, vat)| is_kernel(id) && !vat.is_empty());
+    ensure!(
+        has_form && address.len() <= MAX_ADDRESS_BYTES,
+        "an address is a kernel's ID and a vat's name, such as 3f9c2a7d41b0e865/directory"
+    );
+    Ok(())
+}

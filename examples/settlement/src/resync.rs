@@ -1,0 +1,79 @@
+//! What an escrow and a ledger say to each other after either has lost state. The escrow leads, and sends no batch meanwhile.
+//!
+//! Each has a *gap*: the tries after the last that it had when it was restored. It also lacks the ends of those that it had
+//! open. A ledger gives an escrow those in its *report*, and an escrow gives a ledger them in its *book*.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    id::Id,
+    wire::{End, Share},
+};
+
+/// What a page has at most, unless it is one try. It takes either side a few milliseconds.
+pub const PAGE_LEGS: usize = 250;
+pub const PAGE_BYTES: usize = 128 << 10;
+
+#[record]
+#[derive(Clone)]
+pub struct Greeting {
+    pub epoch: u64,
+    /// The last try before its gap, if it has one.
+    pub gap: Option<u64>,
+    /// Whether it may also lack settlements from before version 0.6.
+    pub lacks_earlier: bool,
+    /// The ledgers without whose reports its operator will take a book.
+    pub excused: Vec<String>,
+}
+
+#[record]
+pub enum Question {
+    About(Vec<u64>),
+    After(u64),
+}
+
+/// What a ledger has of a try.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Said {
+    Held,
+    Declined,
+    Ended(End, [u8; 8]),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reported {
+    pub number: u64,
+    pub said: Said,
+    #[serde(with = "crate::id::Packed")]
+    pub id: Id,
+    pub sealed: Bytes,
+}
+
+/// An entry of a book. A ledger only adds to what it has, so each may be repeated.
+#[derive(Serialize, Deserialize)]
+pub enum Booked {
+    /// The end of a try that the ledger holds.
+    End {
+        number: u64,
+        end: End,
+        tag: [u8; 8],
+    },
+    Try {
+        number: u64,
+        share: Share,
+        timeout_ms: Option<u64>,
+        end: Option<(End, [u8; 8])>,
+    },
+    /// A refund that the ledger may have confirmed in a history that both have lost. It only uses up keys that are free.
+    Keys(Share),
+    /// A settlement from before version 0.6.
+    Earlier {
+        share: Share,
+        end: End,
+    },
+}
+
+pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<Vec<T>> {
+    postcard::from_bytes(page).map_err(|error| format!("a page cannot be read: {error}").into())
+}

@@ -1,0 +1,258 @@
+//! Random runs in which kernels lose their disks at any step, while clients repeat IDs at any escrow.
+//!
+//! `SEEDS=FIRST..END` runs others.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use fastrand::Rng;
+use vatkeep_settlement::escrow::WaitUntil;
+use vatkeep_testkit::Backup;
+
+use crate::{recovery::*, *};
+
+const IDS: usize = 24;
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+enum Losses {
+    /// Each waits until all have recovered. Every answer stands, no account is overdrawn, and no operator acts.
+    InTurn,
+    /// Any overlap, but the first ledger is never lost or cut off, and has a leg of everything.
+    /// Every answer that says `applied` stands.
+    SparingOne,
+    /// A settlement that all its parties forget is undone, but everywhere.
+    Any,
+}
+
+struct Run<'w> {
+    world: &'w World,
+    rng: Rng,
+    losses: Losses,
+    /// The directory's is the first, and then come the ledgers'.
+    kernels: Vec<Kernel>,
+    backups: Vec<Vec<Backup>>,
+    ledgers: Vec<Remote<'w, Ledger>>,
+    /// Each with the place of its kernel, and its tellers.
+    escrows: Vec<(Remote<'w, Escrow>, usize, Vec<Ref<Teller>>)>,
+    /// The ledger and the amount of each ID's legs.
+    terms: Vec<Vec<(usize, i64)>>,
+    calls: Vec<(usize, Pending<'w, Status>)>,
+    answers: Vec<Status>,
+}
+
+impl<'w> Run<'w> {
+    fn new(world: &'w World, seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let losses = [Losses::InTurn, Losses::SparingOne, Losses::Any][seed as usize % 3];
+        // Only two of so many keep the terms.
+        let count = if losses == Losses::InTurn && rng.bool() { 5 } else { 3 };
+        let mut kernels = Vec::from_iter((0..=count).map(|_| world.kernels::<1>()[0]));
+        let directory =
+            world.deploy::<Directory>(kernels[0], "directory", directory::run, ()).address().wait().unwrap();
+        let ledgers = Vec::from_iter(kernels[1..].iter().map(|&kernel| {
+            let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+            ledger.enrol(&directory, None).wait().unwrap();
+            ledger.open_accounts(1, 1, OPENING, None).wait().map(|_| ledger).unwrap()
+        }));
+        let is_mesh = rng.bool();
+        let escrows = Vec::from_iter((2..4).map(|beside| {
+            kernels.extend((!is_mesh).then(|| world.kernels::<1>()[0]));
+            let place = if is_mesh { beside } else { kernels.len() - 1 };
+            let escrow = world.deploy::<Escrow>(kernels[place], "escrow", escrow::run, ());
+            escrow.enrol(&directory, None).wait().unwrap();
+            let connect = |(name, ledger): (usize, &Remote<'w, Ledger>)| {
+                escrow
+                    .connect(name.to_string(), ledger.mandate("all", any_terms()).wait().unwrap())
+                    .wait()
+                    .unwrap()
+            };
+            (escrow, place, ledgers.iter().enumerate().map(connect).collect())
+        }));
+        let terms = Vec::from_iter((0..IDS).map(|_| {
+            let mut places = Vec::from_iter(0..count);
+            rng.shuffle(&mut places[usize::from(losses == Losses::SparingOne)..]);
+            let mut legs = Vec::from_iter(places[..rng.usize(2..=count)].iter().map(|&place| (place, 0)));
+            let amount = rng.i64(1..500) * if rng.bool() { 1 } else { -1 };
+            legs.iter_mut().for_each(|leg| leg.1 = amount);
+            legs[0].1 *= 1 - legs.len() as i64;
+            legs
+        }));
+        let backups = kernels.iter().map(|&kernel| vec![world.backup(kernel)]).collect();
+        Self {
+            world,
+            rng,
+            losses,
+            kernels,
+            backups,
+            ledgers,
+            escrows,
+            terms,
+            calls: Vec::new(),
+            answers: Vec::new(),
+        }
+    }
+
+    fn submit(&mut self, id: usize) {
+        let (escrow, place, tellers) = &self.escrows[self.rng.usize(..2)];
+        let legs = self.terms[id].iter().map(|&(ledger, amount)| Leg::new(tellers[ledger], 1, amount));
+        let mut settlement = Settlement::new(id.to_string(), legs.collect());
+        settlement.timeout_ms = Some(if self.rng.bool() { 100 } else { 5000 });
+        if self.rng.u8(..3) == 0 && *place > self.ledgers.len() {
+            settlement.wait_until = WaitUntil::Decided;
+        }
+        self.calls.push((*place, escrow.settle(settlement)));
+    }
+
+    fn collect(&mut self) {
+        self.calls.retain(|(_, call)| call.poll().map(|answer| self.answers.extend(answer)).is_none());
+    }
+
+    /// A backup that is newer than the one restored is of a history that has been given up.
+    fn lose(&mut self, place: usize) {
+        self.collect();
+        self.calls.retain(|(its, _)| *its != place);
+        let backups = &mut self.backups[place];
+        backups.truncate(self.rng.usize(1..=backups.len()));
+        self.world.restore(self.kernels[place], backups.last().unwrap());
+    }
+
+    fn parties(&self) -> Vec<Remote<'w, Ledger>> {
+        let escrows = self.escrows.iter().map(|(escrow, ..)| self.world.remote(escrow.reference().cast()));
+        escrows.chain(self.ledgers.iter().copied()).collect()
+    }
+
+    /// For those that were lost together with the directory.
+    fn give_words(&self) {
+        for party in self.parties().into_iter().filter(|_| self.losses != Losses::InTurn) {
+            if recovery(party)
+                .waits_for
+                .iter()
+                .any(|it| it.party == "directory" && it.why.contains("cannot vouch"))
+            {
+                party.open_without("directory").wait().unwrap();
+            }
+        }
+    }
+
+    fn come_to_rest(&self) {
+        self.world.heal();
+        self.world.advance(A_WHILE);
+        self.give_words();
+        self.world.advance(A_WHILE);
+        for party in self.parties().into_iter().map(recovery) {
+            assert!(party.open && party.waits_for.is_empty(), "{party:?}");
+        }
+    }
+
+    fn act(&mut self) {
+        let place = self.rng.usize(..self.kernels.len());
+        match self.rng.u8(..100) {
+            0..25 => {
+                let id = self.rng.usize(..IDS);
+                self.submit(id);
+            }
+            25..40 => self.backups[place].push(self.world.backup(self.kernels[place])),
+            40..43 if self.losses == Losses::InTurn => {
+                self.lose(place);
+                (0..20).for_each(|_| self.stir());
+                self.come_to_rest();
+            }
+            40..46 if self.losses == Losses::Any || self.losses == Losses::SparingOne && place != 1 => {
+                self.lose(place)
+            }
+            46..48 if place > 1 => {
+                let other = self.rng.usize(..place);
+                if other != 1 || self.losses != Losses::SparingOne {
+                    self.world.cut(self.kernels[place], self.kernels[other]);
+                }
+            }
+            48..52 => self.world.heal(),
+            52..54 => self.world.crash_and_restart(self.kernels[place]),
+            54..57 => self.give_words(),
+            57..67 => self.world.advance(Duration::from_millis(1 << self.rng.u8(..13))),
+            _ => (0..self.rng.u8(1..12)).for_each(|_| _ = self.world.step()),
+        }
+    }
+
+    fn stir(&mut self) {
+        let id = self.rng.usize(..3 * IDS);
+        (id < IDS).then(|| self.submit(id));
+        (0..self.rng.u8(..6)).for_each(|_| _ = self.world.step());
+    }
+
+    /// Returns the IDs that have been paid.
+    fn check_books(&self) -> Vec<String> {
+        let mut paid = BTreeMap::<_, Vec<_>>::new();
+        for (place, &ledger) in self.ledgers.iter().enumerate() {
+            let entries = statement(ledger);
+            let (funds, sum) = (ledger.balance(1).wait().unwrap(), entries.iter().map(|it| it.amount).sum());
+            assert_eq!((funds.balance, funds.held, funds.incoming), (sum, 0, 0));
+            let position = ledger.mandates(None, None).wait().unwrap().rows.remove(0);
+            assert_eq!((position.net, position.held, position.incoming), ((sum - OPENING).into(), 0, 0));
+            for entry in entries {
+                entry.id.into_iter().for_each(|id| paid.entry(id).or_default().push((place, entry.amount)));
+            }
+            for conflict in ledger.conflicts(None, None).wait().unwrap().rows {
+                assert!(self.losses != Losses::InTurn && conflict.contains("overdrawn"), "{conflict}");
+                ledger.dismiss(conflict).wait().unwrap();
+            }
+            assert!(sum >= 0 || self.losses != Losses::InTurn);
+        }
+        for (id, legs) in &paid {
+            let mut terms = self.terms[id.parse::<usize>().unwrap()].clone();
+            terms.sort_unstable();
+            assert_eq!(*legs, terms, "{id} is not paid once and whole");
+        }
+        for &kernel in &self.kernels {
+            assert_eq!(
+                (self.world.status(kernel).alarms, self.world.suspended_calls(kernel)),
+                (vec![], vec![])
+            );
+        }
+        for (escrow, ..) in &self.escrows {
+            assert_eq!(escrow.unfinished(None, None).wait().unwrap().rows, []);
+        }
+        paid.into_keys().collect()
+    }
+
+    fn check_answers(&mut self, stands: impl Fn(&Status) -> bool) {
+        self.come_to_rest();
+        self.collect();
+        let paid = self.check_books();
+        assert!(self.calls.is_empty());
+        // An escrow that has only answered a repeat is no party to a payment, and does not hear that all those forgot it.
+        let outcomes =
+            self.escrows.iter().flat_map(|it| it.0.outcomes(None, None, None).wait().unwrap().rows);
+        let is_undone =
+            |it: &Decided| self.losses == Losses::Any && it.settled_by.is_some() && !paid.contains(&it.id);
+        let undone = Vec::from_iter(outcomes.filter(is_undone).map(|it| it.id));
+        for answer in self.answers.iter().filter(|it| it.outcome != Outcome::Pending && stands(it)) {
+            let is_true = (answer.outcome == Outcome::Committed) == paid.contains(&answer.id);
+            assert!(is_true || undone.contains(&answer.id), "{answer:?}");
+        }
+        self.answers.retain(stands);
+    }
+}
+
+fn run(seed: u64) {
+    println!("seed {seed}");
+    let world = World::new();
+    let mut run = Run::new(&world, seed);
+    (0..200).for_each(|_| run.act());
+    let losses = run.losses;
+    run.check_answers(|answer| losses == Losses::InTurn || losses == Losses::SparingOne && answer.applied);
+
+    let before = run.answers.len();
+    for id in (0..IDS).chain(0..IDS) {
+        run.submit(id);
+        world.run();
+    }
+    run.check_answers(|_| true);
+    assert_eq!(run.answers[before..].iter().filter(|it| it.outcome != Outcome::Pending).count(), 2 * IDS);
+}
+
+#[test]
+fn any_parties_are_lost_at_any_step_and_each_id_is_paid_whole_and_at_most_once() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..30".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(run);
+}
