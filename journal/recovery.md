@@ -41,5 +41,5 @@ Only the chosen ones were built.
 - A `connect` that failed after the ledger had recorded it left that ledger waiting, at its next restore, for an escrow that did not know it.
 - A try that was judged after its other ledger had been called gone never finished.
 - Random runs: an escrow and a payer both lost a refund that the payee still had. The payer was closed when it was asked to confirm it, so the key stayed free and a repeat
-  committed. A book now uses up such keys without confirming the refund.
+  committed. A book now uses up such keys without confirming the refund, and the escrow keeps asking: one that gave up forgot it before the next loss.
 - Random runs: a directory that had missed a restore kept only the party's last epoch, and then refused an older backup of the same history.

@@ -246,9 +246,10 @@ async fn a_hold_whose_escrow_lost_its_disk_is_listed_and_can_be_released() {
     world.at(0).ok("incarnation new --yes").await;
     world.restart(0).await;
 
-    bank.until("call ledger in_doubt", "stranded").await;
-    let hold = bank.call("ledger in_doubt").await["rows"][0].take();
-    assert_eq!(hold["amount"], -40);
+    bank.ok(format_args!(r#"call ledger gone '"{}/escrow"'"#, world.network.id(0))).await;
+    bank.until("check", "orphaned_holds").await;
+    let hold = bank.call("ledger holds").await["rows"][0].take();
+    assert!(hold["amount"] == -40 && hold["escrow_lost"] == true, "{hold}");
     bank.ok(format_args!(
         "call ledger resolve {} '\"release\"' '\"the escrow never decided\"'",
         hold["hold"]
@@ -294,7 +295,7 @@ async fn retiring_a_peer_shows_the_cost_first_and_then_frees_the_money_held_else
     assert_eq!(escrow.json("peer show k2").await["state"], "away");
     escrow.ok("peer retire k2 --yes").await;
 
-    assert_eq!(stuck.await.unwrap()["outcome"], "refunded");
+    assert!(stuck.await.unwrap().unwrap_err().message.contains("moved nothing"));
     assert_eq!(world.account(0).await, (-5, 0));
     assert!(escrow.ok("dead-letter list").await.contains("PeerRetired"));
     assert!(escrow.ok("action export").await.to_lowercase().contains("retire"));

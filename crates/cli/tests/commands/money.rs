@@ -49,6 +49,7 @@ async fn export(client: &Client, root: Ref, listing: &str, stop: &Cell<bool>) ->
 async fn everything_is_exported_once_and_pruned_under_load_and_a_failover() {
     let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
     let (hub, escrow, stop) = (world.network.client(0), world.example.escrow, Cell::new(false));
+    hub.call::<()>(escrow, "keep_for", &(0,)).await.unwrap();
     let settle = async {
         let load = world.load(world.network.client(0));
         for kernel in [2, 0] {

@@ -105,7 +105,7 @@ pub struct Escrow {
     secrets: Map<u8, Bytes>,
     /// One row. Every crank reads the root, and few need these.
     #[map(name = "helpers")]
-    helpers: Map<u8, (Ref<Party>, Ref<EscrowAgent>, Ref<Escrow>)>,
+    helpers: Map<u8, recovery::Helpers>,
     /// The tries that wait for their ledgers' reports, since a restore.
     #[map(name = "unjudged")]
     unjudged: Map<u64, ()>,

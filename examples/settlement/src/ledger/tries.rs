@@ -251,6 +251,8 @@ impl Ledger {
         }
         let earlier = self.ended.get(&name).map(|row| unpack::<Ended>(&row).end);
         match (earlier, end, share) {
+            // It may have confirmed this before its restore, so the escrow is to ask again.
+            (None, End::Refunded, Some(_)) if !self.is_open() => Err(Objection::Lost),
             (None, End::Refunded, Some(share)) => match self.check_keys(session, &share, false) {
                 Ok(()) | Err(Objection::Declined(_)) => {
                     if session.scope().is_ok() {

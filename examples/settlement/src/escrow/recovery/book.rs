@@ -113,9 +113,7 @@ impl Escrow {
                     let end = attempt.end.map(|end| (end, secret.tag(number, end)));
                     entries.push(Booked::Try { number, share, timeout_ms, end });
                 }
-                Some(part) if attempt.progress[part].is_sent => {
-                    unread.push((number, attempt.terms.parts[part].pays()))
-                }
+                Some(part) if attempt.end.is_none() && attempt.progress[part].is_sent => unread.push(number),
                 Some(part) if attempt.end == Some(End::Refunded) && attempt.bar.is_none() => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
                     legs += share.moves.len();
@@ -129,15 +127,10 @@ impl Escrow {
                 break;
             }
         }
-        // The ledger's answer may have come before it was lost, and be read only later.
-        for (number, pays) in unread {
-            self.revise(self.this(), number, |attempt| {
-                attempt.end_as(End::Dropped);
-                if pays {
-                    attempt.bar_refund();
-                }
-            });
-        }
+        // The ledger's vote may have come before it was lost, and be read only later.
+        unread
+            .into_iter()
+            .for_each(|number| _ = self.revise(self.this(), number, |it| it.end_as(End::Dropped)));
         Ok((page(&entries), next))
     }
 

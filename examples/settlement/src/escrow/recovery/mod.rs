@@ -30,6 +30,9 @@ const CLOSED: Alarm = Alarm::new(
 
 const STRANGER: &str = "this escrow has forgotten it; `connect` it again";
 
+/// The last is the escrow's own root.
+pub(super) type Helpers = (Ref<Party>, Ref<EscrowAgent>, Ref<Escrow>);
+
 #[record(packed)]
 #[derive(Default)]
 pub(super) struct Epoch {
@@ -191,8 +194,7 @@ impl Role for Escrow {
 }
 
 impl Escrow {
-    /// The last is the escrow's own root.
-    fn helpers(&self) -> (Ref<Party>, Ref<EscrowAgent>, Ref<Self>) {
+    fn helpers(&self) -> Helpers {
         self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
     }
 

@@ -65,7 +65,7 @@ impl Try {
     }
 
     /// It will never be called refunded.
-    pub(super) fn bar_refund(&mut self) {
+    fn bar_refund(&mut self) {
         if self.end == Some(End::Refunded) && self.outcome == Outcome::Pending {
             self.bar.get_or_insert_with(|| Bar::Refused(was_restored(End::Dropped)).into());
         }
