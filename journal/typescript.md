@@ -58,6 +58,7 @@ be in the first run and not in its replays.
 The surcharge stopped at 35,000 fuel, so 510,041 payments of 710,000 fuel each were admitted. They drained in 91 and 127 s, at a time when six million plain
 calls would have taken about 100. The first fix, the greater of that charge and one by fuel, changed nothing for them: their first crank is cheap, and their wakings are not.
 The two are now added, and the kernel also keeps the average fuel of each dear method's wakings. A method that has never woken since a boot is still judged by its first crank.
+That admits 340,710, which took 96 s on a less optimised kernel and the same busy machine. So the 60 s is not yet shown.
 
 ## Wrong guesses
 
