@@ -150,6 +150,11 @@ pub trait Host {
     fn caller(&mut self) -> Result<Option<&str>, Fault>;
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
+    /// Says that the crank will read this entry. If that is not in memory, the crank may end at its next [`Host::map_get`],
+    /// to be run again.
+    fn map_prefetch(&mut self, _map: MapId, _key: Key<'_>) -> Result<(), Fault> {
+        Ok(())
+    }
     /// Sets an entry, or with `None` removes it.
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault>;
     /// The first entry at `from` or, unless `inclusive`, strictly after it.

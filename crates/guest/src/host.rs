@@ -64,29 +64,33 @@ fn report_panic(info: &PanicHookInfo<'_>) {
 pub struct WasmHost {
     reply: Inbox,
     rejection: Option<Rejection>,
+    /// These are fixed for a crank, so each is asked once.
+    now: Option<u64>,
+    moment: Option<u64>,
+    incarnation: Option<u64>,
 }
 
 impl WasmHost {
     #[inline(always)]
     fn new() -> Self {
-        Self { reply: Inbox::new(), rejection: None }
+        Self { reply: Inbox::new(), rejection: None, now: None, moment: None, incarnation: None }
     }
 }
 
 impl Host for WasmHost {
     #[inline]
     fn now(&mut self) -> Time {
-        Time(imports::now())
+        Time(*self.now.get_or_insert_with(|| imports::now()))
     }
 
     #[inline]
     fn moment(&mut self) -> Moment {
-        Moment(imports::moment())
+        Moment(*self.moment.get_or_insert_with(|| imports::moment()))
     }
 
     #[inline]
     fn incarnation(&mut self) -> u64 {
-        imports::incarnation()
+        *self.incarnation.get_or_insert_with(|| imports::incarnation())
     }
 
     #[inline]
@@ -164,9 +168,7 @@ impl Host for WasmHost {
 
     #[inline]
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
-        // SAFETY: `ask` lends a buffer of that size.
-        let reply = self.reply.ask(|at, room| unsafe { imports::read(object, at, room) });
-        Ok(reply.expect("a read always has a reply").value())
+        Ok(self.reply.record(object))
     }
 
     #[inline]
@@ -195,9 +197,13 @@ impl Host for WasmHost {
 
     #[inline]
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
-        // SAFETY: `ask` lends a buffer of that size.
-        let reply = self.reply.ask(|at, room| unsafe { imports::map_get(&raw_key(map, key), at, room) });
-        Ok(reply.map(|mut reply| reply.value()))
+        Ok(self.reply.entry(map, key))
+    }
+
+    #[inline]
+    fn map_prefetch(&mut self, map: MapId, key: Key<'_>) -> Result<(), Fault> {
+        imports::map_prefetch(&raw_key(map, key));
+        Ok(())
     }
 
     #[inline]
@@ -274,6 +280,6 @@ impl Host for WasmHost {
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = self.reply.ask(|at, room| unsafe { imports::outcome(promise, at, room) });
-        Ok(reply.map(|reply| reply.settled(&mut self.rejection)))
+        Ok(reply.map(|reply| crate::seal::unowned(|| reply.settled(&mut self.rejection))))
     }
 }

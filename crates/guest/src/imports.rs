@@ -73,6 +73,7 @@ unsafe extern "C" {
     pub unsafe fn caller(reply: *mut u32, room_bytes: usize) -> usize;
 
     pub unsafe fn map_get(key: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
+    pub safe fn map_prefetch(key: &RawKey<'_>);
     pub safe fn map_set(key: &RawKey<'_>, value: &RawValue<'_>);
     pub safe fn map_remove(key: &RawKey<'_>);
     pub unsafe fn map_next(from: &RawKey<'_>, inclusive: u32, reply: *mut u32, room_bytes: usize) -> usize;

@@ -2,7 +2,9 @@
 
 use std::{mem::MaybeUninit, slice};
 
-use crate::{imports, layout::Reader};
+use vatkeep_abi::{Handle, Key, MapId, Value};
+
+use crate::{imports, layout::Reader, seal};
 
 /// Most fit in this, and so need no allocation. A reply that fits needs no second call either.
 const ROOM_WORDS: usize = 128;
@@ -31,7 +33,7 @@ impl Inbox {
     #[cold]
     #[inline(never)]
     fn enlarge(&mut self, bytes: usize) -> *mut u32 {
-        self.larger = Vec::with_capacity(bytes / 4);
+        self.larger = seal::unowned(|| Vec::with_capacity(bytes / 4));
         self.larger.as_mut_ptr()
     }
 
@@ -45,6 +47,20 @@ impl Inbox {
             imports::take(at);
             Reader(slice::from_raw_parts(at, bytes / 4))
         }
+    }
+
+    #[inline(always)]
+    pub fn record(&mut self, object: Handle) -> Value<'_> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.ask(|at, room| unsafe { imports::read(object, at, room) });
+        reply.expect("a read always has a reply").value()
+    }
+
+    #[inline(always)]
+    pub fn entry(&mut self, map: MapId, key: Key<'_>) -> Option<Value<'_>> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.ask(|at, room| unsafe { imports::map_get(&imports::raw_key(map, key), at, room) });
+        reply.map(|mut reply| reply.value())
     }
 
     /// Reads the reply of an import that is given a buffer and its size in bytes.

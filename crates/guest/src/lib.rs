@@ -14,12 +14,14 @@ mod host;
 mod imports;
 #[cfg(target_arch = "wasm32")]
 mod inbox;
+mod landing;
 pub mod layout;
 pub mod seal;
 
 #[cfg(target_arch = "wasm32")]
 pub use {heap::Allocator, host::WasmHost, host::run};
 
+pub use landing::Landing;
 use vatkeep_abi::{Delivery, End, Host};
 
 /// The host of a crank. A module has only the one, and so calls it directly.

@@ -68,6 +68,14 @@ fn kept(host: &mut dyn Host, root: Handle, name: &str) -> Result<Handle, Fault> 
     Ok(host.map_get(MapId { owner: root, number: 0 }, key)?.expect("it was kept").refs[0])
 }
 
+fn key(bytes: &[u8]) -> Key<'_> {
+    Key { object: None, bytes }
+}
+
+fn accounts(root: Handle) -> impl Iterator<Item = (MapId, [u8; 2])> {
+    (0..400_u16).map(move |number| (MapId { owner: root, number: 1 }, number.to_be_bytes()))
+}
+
 fn set_alarm(host: &mut dyn Host, name: &str, when: Raise) -> Result<(), Fault> {
     host.set_alarm(AlarmId { name, subject: "" }, "Look.", when)
 }
@@ -77,6 +85,11 @@ fn perform(host: &mut dyn Host, root: Handle, method: &str) -> Result<(), Fault>
         "long" | "longer" | "short" => Ok(()),
         "fill" => host.write(root, Value { body: &[0; EPOCH_BYTES / 2], refs: &[] }),
         "look" => (0..100).try_for_each(|_| host.class_of(root).map(drop)),
+        "open" => accounts(root).try_for_each(|(map, bytes)| host.map_set(map, key(&bytes), Some(NULL))),
+        "batch" | "endless batch" => {
+            accounts(root).try_for_each(|(map, bytes)| host.map_prefetch(map, key(&bytes)))?;
+            accounts(root).try_for_each(|(map, bytes)| host.map_get(map, key(&bytes)).map(drop))
+        }
         "overwrite" => keep(host, root, FRAGILE, root),
         "arm" => set_alarm(host, "late", Raise::AfterMs(1000)),
         "disarm" => set_alarm(host, "late", Raise::Never),
@@ -127,10 +140,15 @@ impl Vm for Dawdler {
             return (End::Return(ValueBuf::reference(host.create(0, NULL).unwrap())), 1);
         };
         let end = end_of(perform(host, target, method));
-        if method == "longer" && fuel < 10 * LONG_FUEL {
+        let needed = match method {
+            "longer" | "endless batch" => 10 * LONG_FUEL,
+            "batch" => LONG_FUEL,
+            _ => 0,
+        };
+        if fuel < needed {
             return (End::OutOfFuel, fuel);
         }
-        (end, if method == "long" { LONG_FUEL } else { 1 })
+        (end, if matches!(method, "long" | "batch") { LONG_FUEL } else { 1 })
     }
 
     fn run_aside(
@@ -298,4 +316,25 @@ fn a_short_crank_that_waits_long_for_a_core_brings_its_method_back() {
     scene.end_aside(call);
     scene.call("long");
     assert_eq!(scene.leader.kernel.status().counters.cranks_run_aside, 1);
+}
+
+#[test]
+fn a_batch_stays_on_the_kernels_thread_unless_it_is_endless() {
+    let mut scene = Scene::new("long");
+    for (method, asides) in [("open", 0), ("batch", 0), ("batch", 0), ("endless batch", 1)] {
+        scene.call(method);
+        assert_eq!(scene.leader.kernel.status().counters.cranks_run_aside, asides, "{method}");
+    }
+}
+
+#[test]
+fn the_cold_rows_of_a_batch_are_fetched_together() {
+    let mut scene = Scene::new("long");
+    scene.call("open");
+    scene.evict_all();
+    let before = scene.leader.kernel.status().counters.steps_put_off;
+    scene.call("batch");
+    assert!(scene.pages.lock().unwrap().fetched.len() >= 400);
+    let tries = scene.leader.kernel.status().counters.steps_put_off - before;
+    assert!(tries < 8, "{tries}");
 }

@@ -339,6 +339,10 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
             let (map, key) = args.key(key)?;
             or_absent(host.map_get(map, key))
         }).and_then(pay_for_reading);
+        map_prefetch(key: u32) => act(|args, host| {
+            let (map, key) = args.key(key)?;
+            host.map_prefetch(map, key)
+        });
         map_set(key: u32, value: u32) => act(|args, host| {
             let (map, key) = args.key(key)?;
             host.map_set(map, key, Some(args.value(value)?))

@@ -221,8 +221,9 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
             #(self.#maps.bind(_owner, #numbers);)*
         }
 
-        fn assert_bound(&self, _is_right: impl ::core::ops::Fn(::core::option::Option<::vatkeep_sdk::abi::Handle>) -> bool) {
-            #(self.#maps.assert_bound(&_is_right, #numbers, #names);)*
+        #[inline(always)]
+        fn assert_bound(&self, _owner: ::vatkeep_sdk::__private::Owner) {
+            #(self.#maps.assert_bound(_owner, #numbers, #names);)*
         }
     };
     let (stored, imports) = (stored(&options, &item, &binding)?, shape::imports());

@@ -133,7 +133,9 @@ pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R 
             host.as_mut().expect("the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
         // SAFETY: `enter` is further up this thread's stack with the exclusive borrow, and the cell lends it once.
         let host = unsafe { host.as_mut() };
-        seal::unowned(|| act(host)).unwrap_or_else(|fault| trap(fault))
+        // A module's host seldom allocates, and sees to that itself.
+        let acted = if cfg!(target_arch = "wasm32") { act(host) } else { seal::unowned(|| act(host)) };
+        acted.unwrap_or_else(|fault| trap(fault))
     })
 }
 

@@ -179,6 +179,7 @@ impl History {
     pub fn stop(&mut self, stop: Stop) {
         assert!(self.stop.is_none(), "a method can wait for one thing at a time; use the SDK's joins");
         self.stop = Some((stop, self.steps.body.len()));
+        seal::rest();
     }
 
     pub fn take_stop(&mut self) -> Stop {
@@ -352,19 +353,19 @@ enum Begin {
     Record,
 }
 
-#[inline]
+#[inline(always)]
 fn begin(kind: u8) -> Begin {
-    crank::with(|crank| {
-        if !crank.is_recording() {
-            Begin::Direct
-        } else if crank.history.borrow_mut().replays(kind) {
-            Begin::Replay
-        } else {
-            crank.set_recording(false);
-            crank.history.borrow_mut().tables.look();
-            Begin::Record
-        }
-    })
+    if crank::with(|crank| crank.is_recording()) { begin_recorded(kind) } else { Begin::Direct }
+}
+
+#[inline(never)]
+fn begin_recorded(kind: u8) -> Begin {
+    if with(|history| history.replays(kind)) {
+        return Begin::Replay;
+    }
+    crank::with(|crank| crank.set_recording(false));
+    with(|history| history.tables.look());
+    Begin::Record
 }
 
 #[inline(always)]

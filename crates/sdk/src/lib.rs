@@ -102,6 +102,7 @@ pub mod __private {
         captures::{Capture, TraceCapture},
         crank::log,
         data::{Claim, Codec, Judge, Judged, Unread, assert_claim},
+        map::Owner,
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},

@@ -6,6 +6,7 @@
 use std::{borrow::Borrow, marker::PhantomData};
 
 use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
+use vatkeep_guest::Landing;
 
 use crate::{
     KeyBuf, KeyPart, KeyReader, MapKey, Stored,
@@ -19,11 +20,28 @@ use crate::{
 const SAMPLED_ENTRIES: usize = 16;
 const SAMPLED_BYTES: usize = 16 << 10;
 
+const UNBOUND: u64 = u64::MAX;
+
 /// A field of an `#[object]` whose entries are stored one by one. It is known by its field's name, so a
 /// crank that assigns, takes or swaps it traps.
 pub struct Map<K, V> {
-    id: Option<MapId>,
+    /// Its owner and its number as one word, since every crank sets and checks those of each of an object's maps.
+    id: u64,
     types: PhantomData<fn() -> (K, V)>,
+}
+
+#[inline(always)]
+fn bound(owner: Handle, number: u32) -> u64 {
+    u64::from(number) << 32 | u64::from(owner.0)
+}
+
+/// Whose a record's maps must be.
+#[derive(Clone, Copy)]
+pub enum Owner {
+    Nobody,
+    Object(Handle),
+    /// Any object, or none.
+    Anyone,
 }
 
 /// Only old code needs to see an entry before it replaces or removes it.
@@ -38,25 +56,40 @@ fn seen_by_old_code(map: MapId, key: Key<'_>) -> Option<ValueBuf> {
 impl<K, V> Map<K, V> {
     /// A map for a new object. It can be used once [`crate::Ref::new`] has made that object.
     pub const fn new() -> Self {
-        Self { id: None, types: PhantomData }
-    }
-
-    #[doc(hidden)]
-    pub fn bind(&mut self, owner: Handle, number: u32) {
-        self.id = Some(MapId { owner, number });
+        Self { id: UNBOUND, types: PhantomData }
     }
 
     #[doc(hidden)]
     #[inline(always)]
-    pub fn assert_bound(&self, is_right: impl Fn(Option<Handle>) -> bool, number: u32, name: &str) {
-        assert!(
-            is_right(self.id.map(|id| id.owner)) && self.id.is_none_or(|id| id.number == number),
-            "the map `{name}` was moved or replaced; move or remove its entries instead"
-        );
+    pub fn bind(&mut self, owner: Handle, number: u32) {
+        self.id = bound(owner, number);
     }
 
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn assert_bound(&self, owner: Owner, number: u32, name: &'static str) {
+        #[cold]
+        #[inline(never)]
+        fn moved(name: &str) -> ! {
+            panic!("the map `{name}` was moved or replaced; move or remove its entries instead")
+        }
+        let is_right = match owner {
+            Owner::Nobody => self.id == UNBOUND,
+            Owner::Object(owner) => self.id == bound(owner, number),
+            Owner::Anyone => self.id == UNBOUND || self.id().number == number,
+        };
+        if !is_right {
+            moved(name);
+        }
+    }
+
+    #[inline(always)]
     fn id(&self) -> MapId {
-        self.id.expect("a map can be used only as a field of an object that `Ref::new` has made")
+        assert!(
+            self.id != UNBOUND,
+            "a map can be used only as a field of an object that `Ref::new` has made"
+        );
+        MapId { owner: Handle(self.id as u32), number: (self.id >> 32) as u32 }
     }
 }
 
@@ -76,10 +109,8 @@ impl<K: MapKey, V: Stored> Map<K, V> {
 
     fn fetch(&self, key: Key<'_>) -> Option<V> {
         // A default or a migration may use the host.
-        let mut room = Room::new();
-        let mut record = Draft::within(&mut room);
-        crank::host(|host| Ok(host.map_get(self.id(), key)?.map(|value| record.extend(value))))?;
-        Some(stored::load(record.as_value()))
+        let mut landing = Landing::empty();
+        crank::host(|host| landing.map_get(host, self.id(), key)).map(stored::load)
     }
 
     fn set(&mut self, key: Key<'_>, value: &V) {
@@ -98,7 +129,9 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     /// Says that the crank will read these entries, so that those which are not in memory are fetched together. Otherwise a
     /// batch that gives up at an absent entry is run again for each that is on the disk.
     pub fn prefetch(&self, keys: impl IntoIterator<Item = impl Borrow<K>>) {
-        keys.into_iter().for_each(|key| _ = self.contains::<K>(key.borrow()));
+        for key in keys {
+            with_key(key.borrow(), |key| crank::host(|host| host.map_prefetch(self.id(), key)));
+        }
     }
 
     pub fn insert<Q: KeyPart + ?Sized>(&mut self, key: &Q, value: &V)

@@ -132,7 +132,7 @@ impl<T: Object> Ref<T> {
     pub fn new(state: T) -> Self {
         let listed = crank::host(|_| Ok(crate::vat::find(T::CLASS).is_some()));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
-        state.assert_bound(|owner| owner.is_none());
+        state.assert_bound(crate::map::Owner::Nobody);
         history::trace(|trail| {
             cbor::with_encoded(Form::Plain, &state, |state| _ = trail.number(T::CLASS.into()).value(state));
         });

@@ -10,10 +10,11 @@ use std::{
 };
 
 use vatkeep_abi::{Handle, Value, ValueBuf};
+use vatkeep_guest::Landing;
 
 use crate::{
     Bytes, Moment, Time,
-    buffer::{Draft, Room},
+    buffer::Room,
     cbor::{
         self, Decoder, Encoder, Form,
         merge::{self, Original},
@@ -21,6 +22,7 @@ use crate::{
     crank,
     data::{Claim, Data},
     lending::lend,
+    map::Owner,
     schema::{Described, MapField},
 };
 
@@ -36,7 +38,7 @@ pub trait Stored: Data {
 
     /// Traps unless each map is in the field that `bind` found it in, and has the right owner, which a new one lacks.
     #[doc(hidden)]
-    fn assert_bound(&self, _is_right: impl Fn(Option<Handle>) -> bool) {}
+    fn assert_bound(&self, _owner: Owner) {}
 
     /// Reads a record of any other version.
     #[doc(hidden)]
@@ -93,7 +95,7 @@ pub fn migrate<Old: Stored + Into<New>, New: Stored>(version: u8, record: Value<
     let mut old = Old::load(version, record);
     old.bind(NO_OBJECT);
     let new: New = old.into();
-    new.assert_bound(|_| true);
+    new.assert_bound(Owner::Anyone);
     new
 }
 
@@ -225,19 +227,10 @@ pub(crate) fn not_own(name: &str, at: &Location<'_>) -> ! {
 #[inline(always)]
 pub(crate) fn fetch<T: Object, R>(object: Handle, at: &Location<'_>, look: impl FnOnce(Value<'_>) -> R) -> R {
     #[inline(never)]
-    fn copy(object: Handle, class: u32, record: &mut Draft<'_>) -> bool {
-        let is_own = is_own(object, class);
-        if is_own {
-            crank::host(|host| host.read(object).map(|value| record.extend(value)));
-        }
-        is_own
+    fn copy(object: Handle, class: u32, landing: &mut Landing) -> Option<Value<'_>> {
+        is_own(object, class).then(|| crank::host(|host| landing.read(host, object)))
     }
-    let mut room = Room::new();
-    let mut record = Draft::within(&mut room);
-    if !copy(object, T::CLASS, &mut record) {
-        not_own(T::NAME, at);
-    }
-    look(record.as_value())
+    look(copy(object, T::CLASS, &mut Landing::empty()).unwrap_or_else(|| not_own(T::NAME, at)))
 }
 
 #[inline(always)]
@@ -249,7 +242,7 @@ fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
 
 #[inline(never)]
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
-    state.assert_bound(|owner| owner == Some(object));
+    state.assert_bound(Owner::Object(object));
     store(state, Some(record), |changed| {
         if changed != record {
             crank::host(|host| host.write(object, changed));

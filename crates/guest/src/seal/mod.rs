@@ -83,6 +83,11 @@ pub fn end() {
     with_blocks(Blocks::clear);
 }
 
+/// The method will take no more steps, so its blocks need not be followed as they are freed.
+pub fn rest() {
+    with_blocks(Blocks::clear);
+}
+
 /// Says whether new blocks are the method's. Returns whether they were.
 #[inline(always)]
 pub fn own(is_owning: bool) -> bool {
@@ -131,16 +136,18 @@ pub fn sealed<R>(kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
 /// An allocator that knows which blocks are a method's. Without it, only the method's frames are compared.
 pub struct Tracking<A>(pub A);
 
-#[inline(never)]
-fn add(block: *mut u8, bytes: usize) {
-    if !block.is_null() {
-        with_blocks(|blocks| blocks.add(Extent(block.expose_provenance(), bytes)));
+impl<A: GlobalAlloc> Tracking<A> {
+    /// # Safety
+    /// As for `alloc`.
+    #[inline(never)]
+    unsafe fn alloc_owned(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as promised.
+        let block = unsafe { self.0.alloc(layout) };
+        if is_tracking() && !block.is_null() {
+            memory::add(Extent(block.expose_provenance(), layout.size()));
+        }
+        block
     }
-}
-
-#[inline(never)]
-fn remove(block: *mut u8, bytes: usize) -> bool {
-    with_blocks(|blocks| blocks.remove(Extent(block.addr(), bytes)))
 }
 
 // SAFETY: every block comes from the inner allocator and goes back to it, with the caller's layout.
@@ -148,18 +155,15 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Tracking<A> {
     // Inlined, these two make a module an eighth larger and hardly faster.
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let is_owning = METHOD.with(|method| method.is_owning.get());
         // SAFETY: see above.
-        let block = unsafe { self.0.alloc(layout) };
-        if METHOD.with(|method| method.is_owning.get() && method.is_tracking.get()) {
-            add(block, layout.size());
-        }
-        block
+        unsafe { if is_owning { self.alloc_owned(layout) } else { self.0.alloc(layout) } }
     }
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if is_tracking() {
-            remove(block, layout.size());
+            memory::remove(Extent(block.addr(), layout.size()));
         }
         // SAFETY: see above.
         unsafe { self.0.dealloc(block, layout) }
@@ -169,8 +173,8 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Tracking<A> {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: see above.
         let moved = unsafe { self.0.realloc(block, layout, new_size) };
-        if is_tracking() && !moved.is_null() && remove(block, layout.size()) {
-            add(moved, new_size);
+        if is_tracking() && !moved.is_null() && memory::remove(Extent(block.addr(), layout.size())) {
+            memory::add(Extent(moved.expose_provenance(), new_size));
         }
         moved
     }

@@ -32,37 +32,56 @@ impl Blocks {
 
     #[inline(always)]
     fn flip(&mut self, (mut first, mut count): (usize, usize)) {
-        while count != 0 {
+        while count != 0
+            && let Some(word) = self.bits.get_mut(first / 64)
+        {
             let bits = count.min(64 - first % 64);
-            self.bits[first / 64] ^= u64::MAX.wrapping_shr((bits as u32).wrapping_neg()) << (first % 64);
+            *word ^= u64::MAX.wrapping_shr((bits as u32).wrapping_neg()) << (first % 64);
             (first, count) = (first.wrapping_add(bits), count.wrapping_sub(bits));
         }
-    }
-
-    #[inline(always)]
-    pub fn add(&mut self, block: Extent) {
-        let (first, count) = grains(block);
-        let last_word = first.wrapping_add(count) / 64;
-        if last_word >= self.bits.len() {
-            self.bits.resize(last_word + 2, 0);
-        }
-        self.flip((first, count));
-    }
-
-    #[inline(always)]
-    pub fn remove(&mut self, block: Extent) -> bool {
-        let (first, count) = grains(block);
-        let is_owned = self.bits.get(first / 64).is_some_and(|word| word >> (first % 64) & 1 == 1);
-        if is_owned {
-            self.freed = self.freed.wrapping_add(1);
-            self.flip((first, count));
-        }
-        is_owned
     }
 
     pub fn clear(&mut self) {
         self.bits.clear();
     }
+}
+
+/// Like [`with_blocks`], for the allocator while it is tracking. `act` must not allocate.
+#[inline(always)]
+fn quickly<R>(act: impl FnOnce(&mut Blocks) -> R) -> R {
+    // SAFETY: they are borrowed only while nothing is tracked.
+    act(unsafe { &mut *METHOD.with(|method| method.blocks.as_ptr()) })
+}
+
+#[inline(always)]
+pub fn add(block: Extent) {
+    #[cold]
+    #[inline(never)]
+    fn lengthen(words: usize) {
+        with_blocks(|blocks| blocks.bits.resize(words, 0));
+    }
+    let (first, count) = grains(block);
+    let last_word = first.wrapping_add(count) / 64;
+    if last_word >= quickly(|blocks| blocks.bits.len()) {
+        lengthen(last_word + 2);
+    }
+    quickly(|blocks| blocks.flip((first, count)));
+}
+
+#[inline(always)]
+pub fn remove(block: Extent) -> bool {
+    let (first, count) = grains(block);
+    quickly(
+        #[inline(always)]
+        |blocks| {
+            let is_owned = blocks.bits.get(first / 64).is_some_and(|word| word >> (first % 64) & 1 == 1);
+            if is_owned {
+                blocks.freed = blocks.freed.wrapping_add(1);
+                blocks.flip((first, count));
+            }
+            is_owned
+        },
+    )
 }
 
 fn seal(frames: &[Extent; 3], bits: &[u64]) {

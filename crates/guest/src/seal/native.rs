@@ -10,14 +10,6 @@ pub struct Blocks(BTreeMap<usize, usize>);
 impl Blocks {
     pub const NONE: Self = Self(BTreeMap::new());
 
-    pub fn add(&mut self, Extent(at, bytes): Extent) {
-        self.0.insert(at, bytes);
-    }
-
-    pub fn remove(&mut self, Extent(at, _): Extent) -> bool {
-        self.0.remove(&at).is_some()
-    }
-
     pub fn clear(&mut self) {
         self.0.clear();
     }
@@ -35,6 +27,14 @@ impl Blocks {
         }
         (extents, copy)
     }
+}
+
+pub fn add(Extent(at, bytes): Extent) {
+    with_blocks(|blocks| blocks.0.insert(at, bytes));
+}
+
+pub fn remove(Extent(at, _): Extent) -> bool {
+    with_blocks(|blocks| blocks.0.remove(&at).is_some())
 }
 
 pub fn begin(_is_first: bool, _kept: Extent) {}

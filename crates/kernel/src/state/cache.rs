@@ -28,7 +28,7 @@ const RING_PER_PLACE: usize = 4;
 const MAX_RING: usize = if cfg!(test) { 512 } else { 1 << 18 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
-pub(super) struct Place(u32);
+pub(crate) struct Place(u32);
 
 /// A row's hash and place.
 type Entry = (NonZeroU32, Place);
@@ -143,7 +143,7 @@ impl<K: Key, R> Cache<K, R> {
     }
 
     #[inline]
-    fn holds(&self, place: Place, key: &K) -> bool {
+    pub fn holds(&self, place: Place, key: &K) -> bool {
         self.at(place).is_some_and(|(held, _)| held == key)
     }
 

@@ -29,6 +29,7 @@ use vatkeep_wire::{Export, KernelId, Question, Token};
 
 use crate::admin::Action;
 
+pub(crate) use cache::Place;
 pub(crate) use chunk::Chunk;
 pub(crate) use footprints::{Footprints, Print};
 pub(crate) use found::Found;

@@ -335,17 +335,25 @@ impl<K: Key, V: Row> Table<K, V> {
         None
     }
 
-    /// Puts or removes a row, and returns the old one. The caller knows whether there is one, which saves a read.
+    /// The row, and where [`Self::set`] will probably find it.
     #[inline]
-    pub fn set(&mut self, is_stored: bool, key: K, value: Option<V>) -> Option<V> {
-        match (is_stored, value) {
-            (true, Some(value)) => self.put(key, value),
-            (true, None) => self.remove(&key),
-            (false, Some(value)) => {
+    pub fn get_with_place(&mut self, key: &K) -> Option<(&V, Place)> {
+        self.locate(key).map(|place| (&self.cache.row(place).value, place))
+    }
+
+    /// Puts or removes a row, and returns the old one. The caller has `found` it or knows that there is none, which saves a search.
+    #[inline(always)]
+    pub fn set(&mut self, found: Option<Place>, key: K, value: Option<V>) -> Option<V> {
+        let place = found
+            .and_then(|place| if self.cache.holds(place, &key) { Some(place) } else { self.locate(&key) });
+        match (place, value) {
+            (Some(place), Some(value)) => Some(std::mem::replace(self.change(place), value)),
+            (Some(place), None) => Some(self.remove_at(place, &key)),
+            (None, Some(value)) => {
                 self.create_absent(key, value);
                 None
             }
-            (false, None) => None,
+            (None, None) => None,
         }
     }
 

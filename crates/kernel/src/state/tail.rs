@@ -24,11 +24,20 @@ impl PartialOrd for Tail {
 }
 
 impl Hash for Tail {
-    #[inline]
+    #[inline(always)]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        if let Some((last, others)) = self.split_last() {
-            state.write(others);
-            state.write_u8(last / 8);
+        match self {
+            // Numbers, and most other keys, fit in two words.
+            Self::Short(len @ 1..=16, bytes) => {
+                let words = u128::from_le_bytes(*bytes.first_chunk().expect("it has room for more"));
+                state.write_u128(words & !(7 << (8 * (len - 1))));
+                state.write_u8(*len);
+            }
+            _ if let Some((last, others)) = self.split_last() => {
+                state.write(others);
+                state.write_u8(last / 8);
+            }
+            _ => {}
         }
     }
 }

@@ -111,7 +111,8 @@ fn a_table_always_reads_like_a_plain_map() {
                 50..53 => (key..key + 12)
                     .for_each(|key| assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}")),
                 53..56 => {
-                    let (found, value) = (model.contains_key(&key), random.bool().then_some(value));
+                    let (found, value) =
+                        (model.contains_key(&key).then(Default::default), random.bool().then_some(value));
                     let old = value.and_then(|value| model.insert(key, value));
                     let old = if value.is_some() { old } else { model.remove(&key) };
                     assert_eq!(rig.table.set(found, key, value), old, "seed {seed}");

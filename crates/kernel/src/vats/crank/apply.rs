@@ -46,7 +46,7 @@ impl VatStep<'_> {
                 .drain(..)
                 .for_each(|(name, value)| draft.maps.set(grant_key(root, &name), value));
         }
-        draft.maps.all.drain(..).for_each(|write| self.write_map_entry(write));
+        self.write_maps(draft);
         if let Some(mut kinds) = draft.alarm_kinds.take() {
             // A timer may have raised an alarm since a crank that ran aside copied these.
             for (kind, stored) in
@@ -181,7 +181,21 @@ impl VatStep<'_> {
         revoked
     }
 
-    fn write_map_entry(&mut self, MapWrite { key, value, is_stored }: MapWrite) {
+    fn write_maps(&mut self, draft: &mut Draft) {
+        let mut has_maps = None;
+        for write in draft.maps.all.drain(..) {
+            let is_plain = has_maps == Some(write.key.0) && !write.has_references;
+            if is_plain {
+                self.db.maps.set(write.stored, write.key, write.value);
+            } else {
+                has_maps = (write.value.is_some() || write.stored.is_some()).then_some(write.key.0);
+                self.write_map_entry(write);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn write_map_entry(&mut self, MapWrite { key, value, stored, .. }: MapWrite) {
         let (owner, key_slot) = (key.0, key_slot(&key));
         let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
         let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
@@ -196,7 +210,7 @@ impl VatStep<'_> {
                 slots.extend_from_slice(&value.slots);
             }
         }
-        let old = self.db.maps.set(is_stored, key, value);
+        let old = self.db.maps.set(stored, key, value);
         match (key_slot, old.is_some(), is_put) {
             (Some(slot), false, true) => self.graph.hold(slot, by),
             (Some(slot), true, false) => self.graph.release(slot, by),

@@ -7,6 +7,8 @@
 //! may settle, though. If the crank saw that one pending, it is dropped. So each crank is still as if it had run in the
 //! step that commits it. A run that takes too many turns is dropped too. Either way the crank is then run on the
 //! kernel's thread, where nothing can come between.
+//!
+//! A *batch* asks the host so often that it would spend its time aside waiting for answers. It gets more fuel on the thread first.
 
 use smol_str::SmolStr;
 use vatkeep_abi::{CodeId, End, Progress};
@@ -22,6 +24,9 @@ use crate::{
 /// A crank is long if it burns this much fuel, besides what it takes to read its delivery.
 const LONG_FUEL: u64 = 2_000_000;
 const FUEL_PER_DELIVERED_BYTE: u64 = 16;
+/// A batch burns less than this for each question, which is about what one takes aside on a busy machine.
+const FUEL_PER_QUESTION: u64 = 32_000;
+const BATCH_FUEL: u64 = 40_000_000;
 /// Each time that a long crank burns this much, one more of its method's runs aside. A short crank takes about as long
 /// there, so a method that is seldom long loses no more than its long cranks cost.
 const FUEL_PER_CRANK_ASIDE: u64 = 500_000;
@@ -49,15 +54,35 @@ const IDLE_US: u64 = 2000;
 pub(super) enum Venue {
     /// On the kernel's thread, unless it turns out to be long.
     Trial,
+    /// The same, with the fuel for a batch.
+    Batch,
     /// There to its end. So do its method's next, until this `steady_us` at least.
     Here { until_us: u64 },
     /// So do this many of its method's.
     Aside { cranks: u64 },
 }
 
-/// The most that a trial may burn.
-pub(super) fn trial_fuel(delivered_bytes: u64) -> u64 {
-    LONG_FUEL + FUEL_PER_DELIVERED_BYTE * delivered_bytes
+impl Venue {
+    /// The most that a crank may burn there, if it is on trial.
+    pub fn trial_fuel(self, delivered_bytes: u64) -> Option<u64> {
+        let fuel = match self {
+            Self::Trial => LONG_FUEL,
+            Self::Batch => BATCH_FUEL,
+            Self::Here { .. } | Self::Aside { .. } => return None,
+        };
+        Some(fuel + FUEL_PER_DELIVERED_BYTE * delivered_bytes)
+    }
+}
+
+/// How a run ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Commits,
+    Fails,
+    /// It failed, perhaps only because a row looked absent.
+    Cold,
+    /// Its trial had too little fuel.
+    NeedsMore,
 }
 
 struct Run {
@@ -211,7 +236,7 @@ impl VatStep<'_> {
 
     /// Decides where the method's next cranks run.
     #[inline]
-    pub(super) fn note_fuel(&mut self, draft: &Draft, cause: Cause<'_>, fuel: u64, commits: bool) {
+    pub(super) fn note_fuel(&mut self, draft: &Draft, cause: Cause<'_>, fuel: u64, verdict: Verdict) {
         let fuel = fuel.saturating_sub(FUEL_PER_DELIVERED_BYTE * draft.delivered_bytes);
         if fuel < LONG_FUEL && !draft.is_aside {
             self.runner.asides.idle_from_us = self.clock.now.steady_us + IDLE_US;
@@ -219,10 +244,13 @@ impl VatStep<'_> {
         }
         let changes =
             draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
+        let commits = verdict == Verdict::Commits;
+        let is_batch = verdict != Verdict::Fails && fuel < FUEL_PER_QUESTION * draft.questions as u64;
         let is_chatty = commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS);
         let is_starved = commits && draft.questions > SOME_QUESTIONS && draft.starved_us > STARVED_US;
         let (asides, now_us) = (&mut self.runner.asides, self.clock.now.steady_us);
-        let (left, until_us) = match asides.forget(draft.vat, cause.method()) {
+        let earlier = asides.forget(draft.vat, cause.method());
+        let (left, until_us) = match earlier {
             _ if is_starved => (0, now_us + STARVED_STAY_US),
             Some(Venue::Aside { cranks }) if draft.starved_us < SLOW_SHORT_US => (cranks, 0),
             Some(Venue::Here { until_us }) if commits => (0, until_us),
@@ -234,6 +262,13 @@ impl VatStep<'_> {
             left.max(fuel / FUEL_PER_CRANK_ASIDE)
         } {
             _ if is_chatty || until_us > now_us => Venue::Here { until_us },
+            _ if is_batch
+                && verdict == Verdict::Cold
+                && let Some(here @ Venue::Here { .. }) = earlier =>
+            {
+                here
+            }
+            _ if is_batch && (LONG_FUEL..BATCH_FUEL).contains(&fuel) => Venue::Batch,
             0 => return,
             cranks => Venue::Aside { cranks },
         };

@@ -121,6 +121,8 @@ pub(super) struct Draft {
     pub seen_pending: Vec<PromiseId>,
     /// And how much longer it took than its own work explains, unless it waited for rows.
     pub starved_us: u64,
+    /// A row that it said it would read is cold, so it will be dropped, and would find little more by going on.
+    pub is_doomed: bool,
     pub delivered_bytes: u64,
     pub fuel_per_lent_byte: u64,
     /// The result of the call that this crank begins, if it begins one.
@@ -164,10 +166,10 @@ impl Draft {
 
     pub fn clear(&mut self) {
         // One large crank must not leave every later one with large tables to clear.
-        if self.handles.len().max(self.acts.len()).max(self.maps.len()) > 1024 {
+        if self.handles.len().max(self.acts.len()).max(self.maps.len() / 4) > 1024 {
             *self = Self::default();
         }
-        (self.is_aside, self.starved_us) = (false, 0);
+        (self.is_aside, self.is_doomed, self.starved_us) = (false, false, 0);
         self.seen_pending.clear();
         self.first_grants.clear();
         self.log_lines.clear();
@@ -235,7 +237,7 @@ impl Draft {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn message(&mut self, value: Value<'_>) -> Result<Message, Fault> {
         self.message_within(value, MAX_BODY_BYTES, MAX_REFS)
     }
@@ -249,11 +251,9 @@ impl Draft {
     ) -> Result<Message, Fault> {
         let (bytes, refs) = (value.body.len(), value.refs.len());
         if bytes > max_bytes || refs > max_refs {
-            return Err(Fault(format!(
-                "a value has {bytes} bytes and {refs} references; the limits are {max_bytes} and {max_refs}"
-            )));
+            return Err(too_large(bytes, refs, max_bytes, max_refs));
         }
-        let mut slots = SmallVec::with_capacity(refs);
+        let mut slots = if refs > 1 { SmallVec::with_capacity(refs) } else { SmallVec::new() };
         for handle in value.refs {
             slots.push(self.slot(*handle)?);
         }
@@ -304,6 +304,14 @@ impl Draft {
         }
         Err(Fault("a vat's first crank must return the root object that it created".to_owned()))
     }
+}
+
+#[cold]
+#[inline(never)]
+fn too_large(bytes: usize, refs: usize, max_bytes: usize, max_refs: usize) -> Fault {
+    Fault(format!(
+        "a value has {bytes} bytes and {refs} references; the limits are {max_bytes} and {max_refs}"
+    ))
 }
 
 pub(super) fn too_many_bytes(limit: usize) -> Fault {

@@ -3,8 +3,6 @@
 //! A vat names things only by handles, and a handle exists only if the kernel gave it in this crank. That is the
 //! whole of a vat's authority.
 
-use std::ops::Bound;
-
 use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
     MAX_ENCODED_KEY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise,
@@ -105,10 +103,8 @@ impl Crank<'_, '_> {
 
     /// The first key at or after `from` in the same map.
     fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Option<MapKey> {
-        let in_map = |key: &MapKey| (key.0, key.1) == (from.0, from.1);
-        let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
         let mut skipped = 0;
-        let writes = self.draft.maps.starting_at(start).take_while(|write| in_map(&write.key));
+        let writes = self.draft.maps.starting_at(from, inclusive);
         let mut next = writes
             .inspect(|_| skipped += 1)
             .find(|write| write.value.is_some())
@@ -465,8 +461,19 @@ impl Host for Crank<'_, '_> {
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         self.draft.questions += 1;
+        if self.draft.is_doomed {
+            return fault("its rows are being fetched");
+        }
         let key = self.map_key(map, key)?;
         self.map_value(&key)
+    }
+
+    fn map_prefetch(&mut self, map: MapId, key: Key<'_>) -> Result<(), Fault> {
+        self.draft.questions += 1;
+        let key = self.map_key(map, key)?;
+        let is_cold = key.0.0 < self.draft.first_new_id && self.step.db.maps.read(&key).is_err();
+        self.draft.is_doomed |= is_cold && !self.draft.is_aside;
+        Ok(())
     }
 
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {

@@ -67,8 +67,8 @@ impl VatStep<'_> {
         let mut removes = changes().any(|change| matches!(change, Change::Revoked))
             || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
         for write in &draft.maps.all {
-            adds |= write.value.is_some() && !write.is_stored;
-            removes |= write.value.is_none() && write.is_stored;
+            adds |= write.value.is_some() && write.stored.is_none();
+            removes |= write.value.is_none() && write.stored.is_some();
         }
         let (added_bytes, freed_bytes) = self.row_bytes(draft, cause, ending);
         let sent = |act: &Act| if let Act::Send { call, .. } = act { call.args.size_bytes() } else { 0 };
@@ -123,7 +123,7 @@ impl VatStep<'_> {
         for write in &draft.maps.all {
             let entry_bytes = |value: &Message| write.key.3.len() as u64 + value.size_bytes();
             added += write.value.as_ref().map_or(0, entry_bytes);
-            if write.is_stored {
+            if write.stored.is_some() {
                 freed += self.db.maps.get(&write.key).map_or(0, entry_bytes);
             }
         }

@@ -1,25 +1,36 @@
 //! What a running crank has written to maps, in the order of each key's first write.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Bound};
 
-use crate::state::{MapKey, Message};
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+
+use crate::state::{Key, MapKey, Message, Place};
 
 /// Up to this many are searched in place.
-const SEARCHED_WRITES: usize = 16;
+const SEARCHED_WRITES: usize = 8;
+const BINS: usize = 16;
 
 pub(super) struct MapWrite {
     pub key: MapKey,
     /// `None` deletes.
     pub value: Option<Message>,
-    /// Whether it replaces an entry. That is looked up once the crank has ended.
-    pub is_stored: bool,
+    /// The entry that it replaces. That is looked up once the crank has ended.
+    pub stored: Option<Place>,
+    /// Whether it or that entry may have any.
+    pub has_references: bool,
 }
 
 #[derive(Default)]
 pub(super) struct MapWrites {
     pub all: Vec<MapWrite>,
-    /// The places of the first so many. It is brought up to date when it is needed, which for most cranks is never.
-    index: BTreeMap<MapKey, usize>,
+    pub hasher: FixedState,
+    /// The hash and place of each, once there are many.
+    index: HashTable<(u64, usize)>,
+    /// A walk sorts only the writes to its own map, and to any whose number falls in the same bin.
+    sorted: BTreeMap<MapKey, usize>,
+    /// For each bin, how many writes have been looked at for that.
+    sifted: [u32; BINS],
 }
 
 impl MapWrites {
@@ -34,34 +45,65 @@ impl MapWrites {
     pub fn clear(&mut self) {
         self.all.clear();
         self.index.clear();
+        if !self.sorted.is_empty() {
+            self.sorted.clear();
+        }
+        self.sifted = [0; BINS];
     }
 
-    fn update_index(&mut self) {
-        let unindexed = self.all.iter().enumerate().skip(self.index.len());
-        self.index.extend(unindexed.map(|(place, write)| (write.key.clone(), place)));
+    #[inline]
+    fn hash(&self, key: &MapKey) -> u64 {
+        // A key's own hash leaves out which of its siblings it is.
+        self.hasher.hash_one((key, key.sibling()))
+    }
+
+    /// The key's place or, if there is an index, its hash.
+    #[inline]
+    fn search(&self, key: &MapKey) -> Result<usize, Option<u64>> {
+        if self.index.is_empty() {
+            return self.all.iter().position(|write| write.key.1 == key.1 && write.key == *key).ok_or(None);
+        }
+        let hash = self.hash(key);
+        let found = self.index.find(hash, |&(its, place)| its == hash && self.all[place].key == *key);
+        found.map(|&(_, place)| place).ok_or(Some(hash))
     }
 
     /// The key's place among [`Self::all`].
     #[inline]
-    pub fn find(&mut self, key: &MapKey) -> Option<usize> {
-        if self.all.len() <= SEARCHED_WRITES {
-            return self.all.iter().position(|write| write.key == *key);
-        }
-        self.update_index();
-        self.index.get(key).copied()
+    pub fn find(&self, key: &MapKey) -> Option<usize> {
+        self.search(key).ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, key: MapKey, value: Option<Message>) {
-        match self.find(&key) {
-            Some(place) => self.all[place].value = value,
-            None => self.all.push(MapWrite { key, value, is_stored: false }),
+        match self.search(&key) {
+            Ok(place) => self.all[place].value = value,
+            Err(hash) => {
+                self.all.push(MapWrite { key, value, stored: None, has_references: true });
+                if self.all.len() > SEARCHED_WRITES {
+                    self.add_to_index(hash);
+                }
+            }
         }
     }
 
-    /// In key order.
-    pub fn starting_at(&mut self, start: Bound<&MapKey>) -> impl Iterator<Item = &MapWrite> {
-        self.update_index();
-        self.index.range((start, Bound::Unbounded)).map(|(_, place)| &self.all[*place])
+    /// With no hash of the last write, the index is new.
+    fn add_to_index(&mut self, hash: Option<u64>) {
+        for place in self.index.len()..self.all.len() {
+            let hash = hash.unwrap_or_else(|| self.hash(&self.all[place].key));
+            self.index.insert_unique(hash, (hash, place), |&(hash, _)| hash);
+        }
+    }
+
+    /// The writes to the map of `from`, in key order.
+    pub fn starting_at(&mut self, from: &MapKey, inclusive: bool) -> impl Iterator<Item = &MapWrite> {
+        let bin = |key: &MapKey| key.1 as usize % BINS;
+        let sifted = std::mem::replace(&mut self.sifted[bin(from)], self.all.len() as u32) as usize;
+        let unsorted =
+            self.all.iter().enumerate().skip(sifted).filter(|(_, write)| bin(&write.key) == bin(from));
+        self.sorted.extend(unsorted.map(|(place, write)| (write.key.clone(), place)));
+        let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
+        let writes = self.sorted.range((start, Bound::Unbounded)).map(|(_, place)| &self.all[*place]);
+        writes.take_while(|write| (write.key.0, write.key.1) == (from.0, from.1))
     }
 }

@@ -23,7 +23,7 @@ use vatkeep_abi::{
 };
 
 use self::{
-    aside::{Venue, trial_fuel},
+    aside::{Venue, Verdict},
     draft::{Draft, too_many_bytes},
     host::Crank,
     parking::Parking,
@@ -92,8 +92,7 @@ impl Runner {
 
 #[derive(Clone, Copy)]
 enum How {
-    Now,
-    Trial,
+    Here(Venue),
     Rehearsal,
     Aside,
 }
@@ -276,8 +275,7 @@ impl VatStep<'_> {
         } else {
             self.abandon_aside(vat);
             let mut draft = self.new_draft(vat, cause, reply);
-            let how = if venue == Venue::Trial { How::Trial } else { How::Now };
-            let (end, fuel) = self.run_here(&mut draft, id, cause, how);
+            let (end, fuel) = self.run_here(&mut draft, id, cause, How::Here(venue));
             (draft, end, fuel, 0)
         };
         let cost_ns = self.stopwatch.lap_ns().max(aside_ns);
@@ -294,12 +292,15 @@ impl VatStep<'_> {
             )),
             _ => concluded,
         };
-        let trial_fuel = trial_fuel(draft.delivered_bytes);
-        let needs_more = venue == Venue::Trial
-            && end == End::OutOfFuel
-            && trial_fuel < self.fuel_for(draft.delivered_bytes);
-        self.note_fuel(&draft, cause, if needs_more { trial_fuel } else { fuel }, concluded.is_ok());
-        let is_cold = self.waits.misses().any();
+        let used_up = self.trial_fuel(venue, draft.delivered_bytes).filter(|_| end == End::OutOfFuel);
+        let (needs_more, is_cold) = (used_up.is_some(), self.waits.misses().any());
+        let verdict = match concluded {
+            Ok(_) => Verdict::Commits,
+            Err(_) if needs_more => Verdict::NeedsMore,
+            Err(_) if is_cold => Verdict::Cold,
+            Err(_) => Verdict::Fails,
+        };
+        self.note_fuel(&draft, cause, used_up.unwrap_or(fuel), verdict);
         let is_judged = !is_cold && (unsendable.is_some() || self.policy().is_short_of_room());
         let bulk = concluded
             .as_ref()
@@ -379,6 +380,7 @@ impl VatStep<'_> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.ids.last() + 1);
         draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
+        draft.maps.hasher = self.log.backing().hasher.clone();
         draft.caller =
             if let Cause::Call { caller, .. } = cause { Some(caller.map(Box::from)) } else { None };
         draft.new_result = match (cause, reply) {
@@ -408,6 +410,11 @@ impl VatStep<'_> {
 
     fn fuel_for(&self, delivered_bytes: u64) -> u64 {
         self.limits.crank_fuel.saturating_add(delivered_bytes.saturating_mul(self.limits.fuel_per_byte))
+    }
+
+    /// The fuel of a trial, if that is less than the crank's own.
+    fn trial_fuel(&self, venue: Venue, delivered_bytes: u64) -> Option<u64> {
+        venue.trial_fuel(delivered_bytes).filter(|fuel| *fuel < self.fuel_for(delivered_bytes))
     }
 
     fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {
@@ -459,10 +466,11 @@ impl VatStep<'_> {
             },
         };
         (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
-        let fuel = self.fuel_for(bytes);
+        let trial_fuel = if let How::Here(venue) = how { self.trial_fuel(venue, bytes) } else { None };
+        let fuel = trial_fuel.unwrap_or_else(|| self.fuel_for(bytes));
         draft.fuel_per_lent_byte = match (how, delivery) {
             (How::Rehearsal, _) => 0,
-            (How::Trial, _) if trial_fuel(bytes) < fuel => 0,
+            _ if trial_fuel.is_some() => 0,
             (_, Delivery::Resume { old_code: true, .. } | Delivery::Upgrade { .. }) => {
                 self.limits.fuel_per_byte.saturating_mul(COMPARING_FACTOR)
             }
@@ -472,8 +480,7 @@ impl VatStep<'_> {
         let ran = self.probe(|step| {
             let (vat, host) = (draft.vat, &mut Crank { step, draft });
             let (end, fuel) = match how {
-                How::Now => vm.run(code, fuel, delivery, host),
-                How::Trial => vm.run(code, fuel.min(trial_fuel(bytes)), delivery, host),
+                How::Here(_) => vm.run(code, fuel, delivery, host),
                 How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
                 How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
             };

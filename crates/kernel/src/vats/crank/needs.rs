@@ -72,11 +72,17 @@ impl VatStep<'_> {
     fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
         let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
         if write.key.0.0 < draft.first_new_id {
-            let stored = self.db.maps.get(&write.key);
-            write.is_stored = stored.is_some();
-            if let Some(stored) = stored.filter(|stored| !stored.slots.is_empty()) {
+            let stored = self.db.maps.get_with_place(&write.key);
+            write.stored = stored.map(|(_, place)| place);
+            if let Some((stored, _)) = stored.filter(|(stored, _)| !stored.slots.is_empty()) {
                 old.extend_from_slice(&stored.slots);
             }
+        }
+        write.has_references = !old.is_empty()
+            || key_slot(&write.key).is_some()
+            || write.value.as_ref().is_some_and(|value| !value.slots.is_empty());
+        if !write.has_references {
+            return;
         }
         draft.bytes += REF_BYTES * old.len();
         let write = &draft.maps.all[place];
