@@ -3,7 +3,7 @@
 import rig
 from rig import *
 
-OLD = os.environ.get("VATKEEP_0_4")
+OLD = os.environ.get("VATKEEP_0_5")
 FILE = pathlib.Path("network.toml")
 TERMS = {"debit": [[1, 100]], "limit": 10**9}
 
@@ -108,7 +108,6 @@ def teller(hub, name):
 
 
 def connect(hub, member):
-    """Step 1 of the manual, by hand."""
     mandate = member.call(member.root("ledger"), "mandate", "m", TERMS)
     if member is not hub:
         shared = member.cli("ref", "share", "-", stdin=mandate["$ref"])
