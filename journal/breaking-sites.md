@@ -9,7 +9,7 @@ A second reading of these changes, with trials on real processes in a network na
 | [One stretch of zeros](bugs/zeros-over-the-echoes.md) lost confirmed groups unnoticed | Fixed. The other cases in which one sync is weaker need two separate damages, or a file that has gone back in time. 0.5.0 promised neither. |
 | A copy of 0.5 won an election and exited | Fixed, as below. |
 | `mixed-versions.toml` failed 6,432 of 17,773 operations | The drill had left out a step of the upgrade: an escrow of 0.5 must connect a ledger of 0.6. With three copies it now passes. |
-| With one copy, 332 of its timeouts still end in an error | Open: money/824. |
+| With one copy, 332 of its timeouts still end in an error | Ledgers are now [upgraded first](exact-books.md). |
 | Up to 276 of its operations never got an outcome, also with 0.6 alone | It looked like a hang, and was the drill's client. After a lost try it gave up only if a look-up found no key, and not if that found a refusal. |
 | The witness's `upgrade` failed one claim, about 100 times a run | A ledger of 0.5 cannot confirm a refund, so a later escrow gives an error, as the manual says. The judge now excuses that one error, in an upgrade alone. |
 | A seeded test had a failover of 184 ms | The leader was ready in 80, and the model kernel then drew no write for 100. 12 seeds in 2,000 were over the limit. It now writes at once, and the limit is 100 ms in place of 130. |

@@ -19,6 +19,8 @@ Each was read again by someone who had written none of them. [An earlier pass](b
 
 From outside, a sleeping call looks like a queued one. So the last check says little at limits under about 100.
 
+[Recovery](exact-books.md) let the drill and the witness drop most of their excuses for a lost disk.
+
 ## Excuses that stay
 
 | Judge | Excuse | Why the contract allows it |
@@ -32,7 +34,6 @@ From outside, a sleeping call looks like a queued one. So the last check says li
 | Simulator | One unknown URL for each lost answer to an import | A pinned URL is a root, so its object is not garbage. |
 | Drill | A message that may have run in a lost history | The record of its arrival went with the disk, and its sender was rightly told nothing. |
 | Drill | Probes in outboxes, and kernels that are not quiet at one instant | Tables must match and garbage must go, and both are checked. The collector need not rest. |
-| Drill | A leg that is meant to throw does so in its `adjust`, if it ends after a disk was lost | The ledger asks for a repeat while it goes through a lost escrow's holds. The leg had to fail, and must still leave nothing. Every ledger must have caught up by the audit. |
 | Drill | The audit asks again if the lead has moved | A failover is a restart, and every answer is still checked. |
 | Witness | A send with an expiry is refused | Promise 9 refuses it behind a late outbox. Clients cannot see that lateness, so the overload scenarios check it. |
 | Witness | A client's call that was open in a moved or restored store is in doubt | [Its kernel cannot know](bugs/restored-key-said-did-not-run.md) that no other history ran it. It must pass every check of a call that did not run. |
@@ -52,8 +53,4 @@ Independent readings found these, and they have not been tightened.
 
 | Check | What it lets pass | The cure |
 |---|---|---|
-| The witness's `put_right` | It forces a `reopen` though the escrow that it names is alive | Connect every living escrow, and force only for a wiped one |
-| The witness's excuse for money/824 | Any run with an upgrade, whichever ledger pays | Tie it to a payer whose ledger is still of 0.5 |
-| The witness, for a released settlement with no record | A hold that remains at the payer's ledger | Look for one |
-| `full_ledger` | A ledger that crawls and does not stall | Bound its work by counts |
 | `replay.rs` | Captured values that are swapped, and a step that pays for its arguments | Port both to real modules |

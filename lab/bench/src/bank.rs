@@ -1,9 +1,11 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
 mod elsewhere;
+mod file;
 mod protocols;
 mod stranded;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -30,6 +32,10 @@ pub struct Deal {
     escrow: usize,
     legs: Vec<(usize, u64, i64)>,
 }
+
+pub type Draw = fn(&Bank, &mut SmallRng) -> Deal;
+
+pub const ANY_SWAP: Draw = |bank, rng| bank.draw(rng, 1);
 
 /// What to do when the kernel is busy.
 #[derive(Clone, Copy, PartialEq)]
@@ -108,14 +114,19 @@ impl Bank {
     /// A settlement of `pairs` payments between two ledgers. With one pair it is a swap.
     pub fn draw(&self, rng: &mut SmallRng, pairs: usize) -> Deal {
         let escrow = rng.random_range(0..self.escrows.len());
-        let choices = self.escrows[escrow].ledgers.len();
+        self.draw_among(rng, pairs, escrow, 0..self.escrows[escrow].ledgers.len())
+    }
+
+    /// The same at one escrow, and between two of these of its ledgers.
+    pub fn draw_among(&self, rng: &mut SmallRng, pairs: usize, escrow: usize, ledgers: Range<usize>) -> Deal {
+        let choices = ledgers.len();
         let payer = rng.random_range(0..choices);
         let payee = (payer + rng.random_range(1..choices)) % choices;
         let mut legs = Vec::with_capacity(2 * pairs);
         for _ in 0..pairs {
             let amount = rng.random_range(1..=1000);
             for (ledger, amount) in [(payer, -amount), (payee, amount)] {
-                legs.push((ledger, rng.sample(self.accounts) as u64 - 1, amount));
+                legs.push((ledgers.start + ledger, rng.sample(self.accounts) as u64 - 1, amount));
             }
         }
         Deal { escrow, legs }
@@ -131,11 +142,15 @@ impl Bank {
 
     /// Commits `count` swaps, `window` at a time.
     pub async fn settle_many(self: &Arc<Self>, count: u64, window: u64) -> Result<()> {
+        self.settle_drawn(count, window, ANY_SWAP).await
+    }
+
+    pub async fn settle_drawn(self: &Arc<Self>, count: u64, window: u64, draw: Draw) -> Result<()> {
         let clients = pieces(count, count.div_ceil(window)).map(|(first, count)| {
             let (bank, mut rng) = (self.clone(), SmallRng::seed_from_u64(self.swaps() + first));
             async move {
                 for _ in 0..count {
-                    ensure!(bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await?, "a kernel stayed busy");
+                    ensure!(bank.settle(&draw(&bank, &mut rng), Busy::Retry).await?, "a kernel stayed busy");
                 }
                 Ok(())
             }
@@ -150,6 +165,11 @@ impl Bank {
 
     pub fn first_escrow(&self) -> &Object {
         &self.escrows[0].object
+    }
+
+    /// The escrows, and then the ledgers.
+    pub fn parties(&self) -> impl Iterator<Item = &Object> {
+        self.escrows.iter().map(|it| &it.object).chain(self.ledgers.iter().map(|it| &it.object))
     }
 
     /// Counts a deal as committed.
@@ -202,7 +222,7 @@ impl Bank {
     /// Swaps that arrive at random, `per_s` a second, whatever became of earlier ones.
     pub fn arrivals(self: &Arc<Self>, per_s: f64, busy: Busy) -> Result<Arrivals> {
         let bank = self.clone();
-        self.arrivals_by(per_s, move |deal| {
+        self.arrivals_by(per_s, ANY_SWAP, move |deal| {
             let bank = bank.clone();
             async move { bank.settle(&deal, busy).await }
         })
@@ -212,6 +232,7 @@ impl Bank {
     pub fn arrivals_by<F: Future<Output = Result<bool>> + Send + 'static>(
         self: &Arc<Self>,
         per_s: f64,
+        draw: Draw,
         settle: impl Fn(Deal) -> F + Send + 'static,
     ) -> Result<Arrivals> {
         let (gaps, bank, runtime) = (Exp::new(per_s)?, self.clone(), tokio::runtime::Handle::current());
@@ -222,7 +243,7 @@ impl Bank {
         std::thread::spawn(move || {
             let (mut rng, mut due) = (SmallRng::seed_from_u64(per_s.to_bits()), Instant::now());
             while !stop.load(Relaxed) && !results.is_closed() {
-                let (settling, results) = (settle(bank.draw(&mut rng, 1)), results.clone());
+                let (settling, results) = (settle(draw(&bank, &mut rng)), results.clone());
                 due += Duration::from_secs_f64(rng.sample(gaps));
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
                 runtime.spawn(async move {

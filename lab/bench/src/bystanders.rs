@@ -8,7 +8,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use vatkeep_rig::probe::Beside;
 
-use crate::bank::{Arrivals, Bank, Busy};
+use crate::bank::{ANY_SWAP, Arrivals, Bank, Busy, Draw};
 use crate::report::Report;
 use crate::rig::Rig;
 use crate::waits::{Waits, seconds};
@@ -43,7 +43,16 @@ impl Bystanders {
     pub async fn start(args: &Args, rig: &Rig) -> Result<Self> {
         let kernels = rig.network.kernels();
         let bank = Bank::open(rig, 0..1, kernels - KERNELS..kernels, 10_000, 0).await?;
-        let arrivals = bank.arrivals(args.bystanders.into(), Busy::Retry)?;
+        Self::start_at(args, rig, bank, ANY_SWAP).await
+    }
+
+    /// The same, on vats that others use too.
+    pub async fn start_at(args: &Args, rig: &Rig, bank: Arc<Bank>, draw: Draw) -> Result<Self> {
+        let shared = bank.clone();
+        let arrivals = bank.arrivals_by(args.bystanders.into(), draw, move |deal| {
+            let bank = shared.clone();
+            async move { bank.settle(&deal, Busy::Retry).await }
+        })?;
         let probe = args.probe.then(|| Beside::start(rig.network.root())).transpose()?;
         sleep(args.calm_s / 5).await;
         let start = Instant::now();

@@ -13,12 +13,14 @@ mod cycles;
 mod drops;
 mod failover;
 mod features;
+mod file;
 mod flow;
 mod hog;
 mod hub;
 mod pair;
 mod plant;
 mod protocols;
+mod recover;
 mod report;
 mod rig;
 mod rounds;
@@ -72,6 +74,10 @@ enum Benchmark {
     Hub(hub::Args),
     /// The longest waits when a busy leader is killed, silenced or loses its disk.
     Failover(failover::Args),
+    /// A ledger and then an escrow lose their last settlements, and get them back beside bystanders.
+    Recover(recover::Args),
+    /// A file of payments, beside instant ones.
+    File(file::Args),
     /// Garbage cycles across kernels, beside live ones.
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
@@ -104,6 +110,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             // A drill has runtimes of its own.
             Benchmark::Hub(args) => tokio::task::block_in_place(|| hub::run(args, rig, out)),
             Benchmark::Failover(args) => failover::run(args, rig, out).await,
+            Benchmark::Recover(args) => recover::run(args, rig, out).await,
+            Benchmark::File(args) => file::run(args, rig, out).await,
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,
             Benchmark::Hog(args) => hog::run(args, rig, out).await,

@@ -60,7 +60,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
         let lone = summarise(waits, cpu_s);
 
         let (protocols, cpu_s) = (protocols.clone(), rig.cpu_s(0..3));
-        let arrivals = bank.arrivals_by(args.per_s, move |deal| {
+        let arrivals = bank.arrivals_by(args.per_s, crate::bank::ANY_SWAP, move |deal| {
             let protocols = protocols.clone();
             async move { protocols.settle(&deal, protocol).await.map(|()| true) }
         })?;

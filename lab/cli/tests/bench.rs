@@ -81,10 +81,7 @@ fn a_backlog_of_the_shipped_vats_ends_with_every_balance_right() {
     for load in ["refunds --timeout-s 1", "commits", "payments"] {
         let args = format!("backlog --load {load} --calls 4000 --cuts 1 --new-per-s 200 {BYSTANDERS}");
         let figures = bench(&args, "settle_s wire_ratio");
-        assert!(
-            figures["entries"].as_u64() >= Some(4000 - figures["refused"].as_u64().unwrap()),
-            "{figures}"
-        );
+        assert_eq!(figures["calls"].as_u64(), Some(4000 - figures["refused"].as_u64().unwrap()), "{figures}");
         assert_eq!(figures["reserves_answered_s"].is_number(), load == "commits");
     }
 }
@@ -119,13 +116,29 @@ fn a_hub_is_timed_with_full_and_small_tables_and_collects_a_cycle() {
 }
 
 #[test]
-fn played_members_give_a_hub_the_cranks_that_real_ones_do() {
-    let args =
-        "hub --hold-swaps --peers 2 --references 400 --from 100 --to 100 --step-s 1 --no-ratio --collect-s 0";
-    let [real, played] = ["--real-members", ""]
-        .map(|members| bench(&format!("{args} {members}"), "p99_ms")["cranks_per_swap"].as_f64().unwrap());
-    // A drill also closes its stations, and its clients look up old IDs.
-    assert!((0.9..=1.0).contains(&(played / real)), "{played} against {real}");
+fn played_members_give_a_hub_the_entries_that_real_ones_do() {
+    let args = "hub --peers 2 --references 400 --from 100 --to 100 --step-s 1 --no-ratio --collect-s 0";
+    for protocol in ["", "--hold-swaps"] {
+        let entries = |members| {
+            bench(&format!("{args} {protocol} {members}"), "")["entries_per_swap"].as_f64().unwrap()
+        };
+        let [real, played] = ["--real-members", ""].map(entries);
+        // Real members also trace cycles, and may put two tries in one message.
+        assert!((0.8..1.25).contains(&(played / real)), "{played} against {real}");
+    }
+}
+
+#[test]
+fn a_ledger_and_then_an_escrow_get_back_what_they_lost_while_others_settle() {
+    bench(
+        &format!("recover --settlements 1000 {BYSTANDERS}"),
+        "ledger_reopened_s escrow_reopened_s reopened_s",
+    );
+}
+
+#[test]
+fn each_item_of_a_file_is_paid_once_beside_instant_payments() {
+    bench(&format!("file --items 2500 --part-items 1000 {BYSTANDERS}"), "items_per_s");
 }
 
 #[test]

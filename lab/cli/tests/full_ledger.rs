@@ -12,7 +12,7 @@ const ESCROW: usize = 0;
 const FULL: usize = 1;
 const SLOW: usize = 2;
 const BEGUN: usize = 300;
-/// Only ever waited out by a test that is failing.
+const FLOOD: u64 = 60_000;
 /// How long it may go with no answer to the flood. The whole flood takes as long as the machine needs.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -74,12 +74,19 @@ async fn story(answered: &Cell<u32>) {
     let disk = Control::new(network.dir(FULL));
     disk.set_room(Some(0)).await.unwrap();
     // Even declining these takes far more log than the store has.
-    let answers: Vec<_> = stream::iter(0..60_000)
+    let answers: Vec<_> = stream::iter(0..FLOOD)
         .map(|_| settle(ESCROW))
         .buffer_unordered(64)
         .inspect(|_| answered.update(|count| count + 1))
         .collect()
         .await;
+    // A ledger that crawls does its work again and again, or keeps trying its disk.
+    let counted = network.status(FULL).await.unwrap().counters;
+    let (messages, failed_writes) = (counted.entries_received, disk.counts().await.unwrap().failed_writes);
+    assert!(messages <= 2 * (FLOOD + BEGUN as u64), "{counted:?}");
+    assert!(counted.cranks <= 2 * messages, "{counted:?}");
+    assert!(counted.record_bytes <= 1000 * FLOOD, "{counted:?}");
+    assert!(failed_writes <= 2 * counted.records, "{failed_writes} failed writes, with {counted:?}");
     let (committed, declined): (Vec<_>, Vec<_>) = answers
         .into_iter()
         .partition(|answer| answer.as_ref().is_ok_and(|status| status["outcome"] == "committed"));

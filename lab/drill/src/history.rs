@@ -23,9 +23,7 @@ use crate::{
     workload::FaultKind,
 };
 
-pub const VERSION: u32 = 1;
-/// What a ledger says to some calls while it goes through a lost escrow's holds.
-pub const STILL_READING: &str = "still reading its statement and holds";
+pub const VERSION: u32 = 2;
 pub const FAULTS: &str = "faults";
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -172,6 +170,8 @@ pub struct Start {
     /// Swaps ran on the test vat, which sends a receipt for each committed leg.
     #[serde(default)]
     pub hold_swaps: bool,
+    /// The kernel that has the directory. There is none with the test vat or another release's.
+    pub directory: Option<usize>,
     /// Tells one run's histories from another's.
     pub run: u64,
 }
@@ -247,6 +247,16 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// What it promises of a settlement.
+    pub fn decision(&self) -> Option<Decision> {
+        match self {
+            Self::Committed => Some(Decision::Committed),
+            Self::Refunded(_) => Some(Decision::Refunded),
+            Self::InDoubt { decision, .. } => Some(*decision).filter(|it| *it != Decision::Pending),
+            _ => None,
+        }
+    }
+
     pub fn is_outcome(&self) -> bool {
         !matches!(self, Self::Pending | Self::Unknown | Self::Refused(_) | Self::Lost(_))
     }
@@ -283,7 +293,10 @@ pub struct EscrowRecord {
     pub committed: Vec<u64>,
     pub refunded: Vec<u64>,
     pub pending: Vec<u64>,
-    pub in_doubt: Vec<Entry>,
+    /// Those that some ledger has yet to confirm.
+    pub unapplied: Vec<u64>,
+    /// What it says of its recovery, unless that is over.
+    pub unrecovered: Option<String>,
     pub failed_sends: Vec<FailedSend>,
     /// Only a crank that then throws sends these.
     pub notices: Vec<Notice>,
@@ -302,11 +315,9 @@ pub struct LedgerRecord {
     pub entries: Vec<Entry>,
     pub receipts: u64,
     pub holds: Vec<Entry>,
-    pub in_doubt: Vec<Entry>,
     pub notices: Vec<Notice>,
-    /// It still answered with [`STILL_READING`].
-    #[serde(default)]
-    pub is_behind: bool,
+    pub unrecovered: Option<String>,
+    pub conflicts: Vec<String>,
 }
 
 /// A kernel's listing of its tables after the drain.

@@ -13,7 +13,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 pub use check::{Checker, Report, Timeline};
-pub use drive::{Machines, Options};
+pub use drive::{Machines, Options, ledger_name};
 use history::{Event, Outage, Phase};
 use vatkeep_local::Network;
 use vatkeep_rig::Programs;

@@ -43,6 +43,8 @@ pub struct Status {
     pub id: String,
     pub outcome: Decision,
     pub applied: bool,
+    #[serde(default)]
+    pub funded: bool,
     pub reason: Option<String>,
     #[serde(default)]
     pub in_doubt: Vec<usize>,
@@ -70,6 +72,42 @@ pub struct Summary {
     pub total: i128,
     pub open_holds: u64,
     pub receipts: u64,
+}
+
+/// The data of an error after which a settlement has moved nothing.
+#[derive(Debug, Deserialize)]
+pub struct Refusal {
+    pub code: String,
+    pub repeat: bool,
+}
+
+/// An escrow's or a ledger's `recovery`.
+#[derive(Debug, Deserialize)]
+pub struct Recovery {
+    pub open: bool,
+    pub fetched: u64,
+    pub waits_for: Vec<Awaited>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Awaited {
+    pub party: String,
+    pub why: String,
+}
+
+impl Recovery {
+    pub async fn of(client: &Client, party: Ref) -> Result<Self> {
+        read(client, party, "recovery", &()).await
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.open && self.waits_for.is_empty()
+    }
+
+    /// Whether its operator may open accounts and make connections.
+    pub fn has_its_log(&self) -> bool {
+        self.waits_for.iter().all(|it| it.party != "directory")
+    }
 }
 
 /// Opens accounts `0..count`. Those that are open already stay as they are.

@@ -48,6 +48,26 @@ impl Programs {
         self.modules.is_some() && self.chooses(kernel)
     }
 
+    pub fn has_other_escrows(&self) -> bool {
+        self.modules.is_some()
+    }
+
+    /// Whether every escrow and ledger is this release's own, and so can use a directory.
+    pub fn are_all_shipped(&self) -> bool {
+        self.modules.is_none() && !self.hold_swaps
+    }
+
+    /// A drill's `escrow` or `ledger`. Escrows are upgraded last, so each is of the other release if any ledger is.
+    pub fn drill_module(
+        &self,
+        kernel: usize,
+        role: &str,
+        built_in: &'static [u8],
+    ) -> Result<Cow<'static, [u8]>> {
+        let chosen = self.only.first().filter(|_| role == "escrow");
+        self.module(chosen.map_or(kernel, |kernels| *kernels.start()), "drill", built_in)
+    }
+
     /// The first argument of a drill's `escrow` or `ledger`.
     pub fn drill_role(&self, role: &str) -> String {
         format!("{role}{}", if self.hold_swaps { " with holds" } else { "" })

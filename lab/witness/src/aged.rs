@@ -23,7 +23,7 @@ use crate::{
     Verdict,
     ids::shaped,
     record::{Answer, Balance, Entry, random_id},
-    site::{Runner, Site, Url, until},
+    site::{Runner, Site, Url},
     storm::{Upgrade, lose_power, until_whole, upgrade_examples},
 };
 
@@ -135,7 +135,8 @@ impl Books {
 
     async fn migrate(&self, program: &Path) -> Result<()> {
         let (site, network) = (&self.site, &self.site.network);
-        for kernel in 0..3 {
+        // Ledgers first.
+        for kernel in (0..3).rev() {
             for slot in site.slots(kernel) {
                 network.kill(slot);
                 network.set_program(slot, Program::new(program, &["kernel"]));
@@ -179,14 +180,6 @@ impl Books {
                 balances[ledger][account as usize] += amount;
                 legs.insert((id.clone(), place), leg);
             }
-        }
-        let name: Value = site.get(&self.escrow, "name", json!([])).await?;
-        for ((id, place), (ledger, account, amount)) in legs.iter().step_by(499) {
-            let args = json!([id, place, account, amount, "needless", name]);
-            let adjust = || async {
-                site.call(&self.ledgers[*ledger].0, "adjust", args.clone()).await.ok()?.result().map(drop)
-            };
-            until("`adjust` to be taken", adjust).await?;
         }
         for (ledger, (home, _)) in self.ledgers.iter().enumerate() {
             let shown: Vec<Balance> = site.listing(home, "balances").await?;

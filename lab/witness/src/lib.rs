@@ -5,6 +5,7 @@
 //! calls, so a mistake that those share with the kernel does not hide here.
 
 pub mod aged;
+mod directory;
 mod follower;
 mod ids;
 pub mod judge;

@@ -8,10 +8,8 @@ use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
-pub const VERSION: u32 = 3;
-/// The note with which a storm's operator releases a leg.
-pub const BY_HAND: &str = "undecided at a restore";
-/// Life `n` has the accounts from `n` times this, so a leg's account says which incarnation it was meant for.
+pub const VERSION: u32 = 4;
+/// Kernel `n` has the accounts from `n` times this.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
 
@@ -49,7 +47,7 @@ pub struct Fault {
     /// A moment at which no copy of the kernel was alive.
     pub dead_ms: Option<u64>,
     pub until_ms: u64,
-    /// When the operator had taken the manual's steps after a wipe, or a start on a backup or a copy.
+    /// When its escrow and ledger served again after a wipe, or a start on a backup or a copy.
     #[serde(default)]
     pub put_right_ms: Option<u64>,
 }
@@ -121,6 +119,12 @@ pub enum Ask {
 pub struct Leg {
     pub account: u64,
     pub amount: i64,
+}
+
+impl Leg {
+    pub fn kernel(&self) -> usize {
+        (self.account / ACCOUNTS) as usize
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -235,7 +239,7 @@ pub struct Life {
     pub statement: Vec<Entry>,
     pub balances: Vec<Balance>,
     pub holds: Vec<Hold>,
-    pub holds_in_doubt: Vec<Hold>,
+    pub conflicts: Vec<String>,
     /// By the kernel that it was given to.
     pub mandates: Vec<Position>,
     /// The plans among its dead letters, and what each letter says became of the call.
@@ -313,16 +317,21 @@ pub struct Tables {
     pub differences_found: u64,
     /// How many objects its vats keep for good.
     pub standing_objects: u64,
+    pub standing_imports: u64,
+    pub standing_exports: u64,
 }
 
 impl Tables {
-    /// Once shelves are cleared, a kernel imports only each peer's actor, mandate and escrow.
-    pub fn is_tidy(&self, kernels: usize, after_losses: bool) -> bool {
-        let (rows, shared) = (&self.rows, 3 * (kernels as u64 - 1));
+    /// Once shelves are cleared.
+    pub fn is_tidy(&self, after_losses: bool) -> bool {
+        let rows = &self.rows;
         let open = rows.open_promises + rows.suspended_calls + rows.trapped_calls + rows.in_flight;
-        // Broken references stay while URLs and lists of doubts hold them.
+        // Broken references stay while URLs hold them.
         let nothing_else =
             after_losses || (rows.objects <= self.standing_objects + rows.imports && rows.promises == 0);
-        open == 0 && rows.imports <= shared && rows.exports <= shared && nothing_else
+        open == 0
+            && rows.imports <= self.standing_imports
+            && rows.exports <= self.standing_exports
+            && nothing_else
     }
 }

@@ -100,6 +100,11 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let full = tallies(&piles).await?;
     let waiting: u64 = full.iter().map(Tally::waiting).sum();
     let entries = if args.load == Load::Echo { waiting } else { backlog.outbox_entries().await? };
+    report.count("calls", waiting * each);
+    if matches!(args.load, Load::Refunds | Load::Commits) {
+        report.count("settlements", waiting);
+    }
+    // One may carry the reserves of many settlements.
     report.count("entries", entries);
     report.count("refused", full.iter().map(|tally| tally.refused * each).sum());
     ensure!(full.iter().all(|tally| tally.answered == 0), "a call was answered across the cut");
@@ -108,7 +113,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     bystanders.gap().await;
     // The bystanders' own records are in this figure too.
     let disk_full_mib = disk_mib()?;
-    let entry_bytes = (disk_full_mib - disk_before_mib) * MIB / entries as f64;
+    let entry_bytes = (disk_full_mib - disk_before_mib) * MIB / (waiting * each) as f64;
     match args.load {
         Load::Echo => report.at_most("disk_bytes_per_entry", entry_bytes, f64::from(args.bytes) + 384.0),
         // Settlements' own records are in it too.
@@ -280,8 +285,9 @@ impl Backlog<'_> {
             }
             // Asking many piles at every poll would be a load of its own.
             sleep(Duration::from_millis(piles.len() as u64)).await;
-            // A tally of settlements is a sample, so the kernels must agree that no crowd of calls still waits.
+            // A tally of settlements is a sample, so the ledgers and the kernels must agree that nothing still waits.
             Ok(left == 0
+                && all_released(piles).await?
                 && (matches!(self.args.load, Load::Echo | Load::Payments) || self.has_caught_up().await?))
         })
         .await?;
@@ -316,6 +322,17 @@ async fn tallies(piles: &[Pile]) -> Result<Vec<Tally>> {
 async fn all_decided(piles: &[Pile]) -> Result<bool> {
     let asks = piles.iter().cloned().map(|pile| async move { pile.is_decided().await });
     Ok(together(64, asks).await?.into_iter().all(|decided| decided))
+}
+
+async fn all_released(piles: &[Pile]) -> Result<bool> {
+    for pile in piles {
+        if let Pile::Settlements(stranded) = pile
+            && stranded.open_holds(0).await? + stranded.open_holds(1).await? > 0
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn keep_calling(pile: Pile, per_s: u64, stop: Arc<AtomicBool>) -> Result<()> {

@@ -87,7 +87,11 @@ impl Stranded {
         for _ in 0..count {
             let id = self.bank.ids.draw();
             let mut rng = SmallRng::seed_from_u64(u64::from_str_radix(&id[..8], 16)?);
-            let deal = self.bank.draw(&mut rng, 1);
+            let mut deal = self.bank.draw(&mut rng, 1);
+            if self.timeout.is_some() {
+                // A refund waits only for its payer's ledger.
+                (deal.legs[0].0, deal.legs[1].0) = (0, 1);
+            }
             swaps.push((self.bank.request(&deal, &id, Some(self.timeout.unwrap_or(A_DAY)))?, deal, id));
         }
         while let Some((.., last)) = swaps.last() {
@@ -135,7 +139,11 @@ impl Stranded {
     pub async fn has_timed_out(&self) -> Result<bool> {
         let Some((newest, timeout)) = self.book().newest.zip(self.timeout) else { return Ok(true) };
         let is_due = newest.elapsed() >= timeout;
-        Ok(is_due && self.bank.ledgers[1].object.ask::<Summary>("summary", ()).await?.open_holds == 0)
+        Ok(is_due && self.open_holds(1).await? == 0)
+    }
+
+    pub async fn open_holds(&self, ledger: usize) -> Result<u64> {
+        Ok(self.bank.ledgers[ledger].object.ask::<Summary>("summary", ()).await?.open_holds)
     }
 
     /// Settlements end roughly in order, so a few of them show how many have.

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use foldhash::HashMap;
 use serde::de::IgnoredAny;
-use vatkeep_wire::{Reference, Target};
+use vatkeep_wire::{Export, Reference, Target};
 
 use super::member::{FIRST_REF, Member, Objects, Pair, Value, own};
 use super::played::{Books, Ended, FIRST_ESCROW, FIRST_LEDGER, HubLeg, Protocol};
@@ -41,6 +41,10 @@ impl Objects for Holds {
 impl Protocol for Holds {
     fn books(&self) -> &Books {
         &self.books
+    }
+
+    async fn connect(_: &Member<Self>, _: usize, _: usize, _: Export) -> Result<()> {
+        Ok(())
     }
 
     async fn settle(member: &Member<Self>, leg: HubLeg<'_>) -> Result<Ended> {

@@ -78,10 +78,15 @@ pub type Outcome = Result<Value, Rejection>;
 /// Answers the hub's calls. An error is a call that the hub should not have made.
 pub trait Objects: Send + 'static {
     fn serve(&mut self, pair: &mut Pair, object: u64, method: &str, args: Value) -> Result<Value>;
+
+    fn serve_grant(&mut self, from: &str, vat: &str, method: &str, _args: Value) -> Result<Value> {
+        bail!("the hub's {from} called `{method}` on a grant of {vat}")
+    }
 }
 
 #[derive(Default)]
 pub struct Pair {
+    pub id: KernelId,
     pub stream: Stream,
     /// How often each is held. Standing references are only in the digests.
     imports: HashMap<Export, u64>,
@@ -113,12 +118,28 @@ impl Pair {
         method: &str,
         args: Value,
     ) -> (Target, oneshot::Receiver<Outcome>) {
-        self.calls_made += 1;
-        let (result, (caller, outcome)) = (self.calls_made, oneshot::channel());
-        self.callers.insert(result, caller);
+        let (result, outcome) = self.await_result();
         let args = self.export(&args);
         self.stream.send(&Entry::Call { target, method, args, reply: ReplyTo::Result(result), hops: 0 });
         (Target::Promise(Question::Result(result)), outcome)
+    }
+
+    pub fn call_grant(
+        &mut self,
+        [from, vat, grant]: [&str; 3],
+        method: &str,
+        args: Value,
+    ) -> oneshot::Receiver<Outcome> {
+        let ((result, outcome), args) = (self.await_result(), self.export(&args));
+        self.stream.send(&Entry::CallGrant { from, vat, grant, method, args, result });
+        outcome
+    }
+
+    fn await_result(&mut self) -> (u64, oneshot::Receiver<Outcome>) {
+        let (caller, outcome) = oneshot::channel();
+        self.calls_made += 1;
+        self.callers.insert(self.calls_made, caller);
+        (self.calls_made, outcome)
     }
 
     /// Holds an object whose name the hub's operator has given.
@@ -186,6 +207,10 @@ impl Pair {
                 let value = object.map(serve).transpose()?;
                 self.answer(result, value.ok_or(Code::BadTarget));
             }
+            Entry::CallGrant { from, vat, method, args, result, .. } => {
+                let value = objects.serve_grant(from, vat, method, self.import(args))?;
+                self.answer(result, Ok(value));
+            }
             Entry::Expired { result, refs } => {
                 self.import(Payload { body: &[], refs });
                 self.answer(result, Err(Code::Overdue));
@@ -247,8 +272,8 @@ pub struct Member<O> {
 }
 
 impl<O: Objects> Member<O> {
-    pub fn new(round_trip: Duration, objects: O) -> Self {
-        let pair = Pair { stream: Stream::new(round_trip), ..Pair::default() };
+    pub fn new(id: KernelId, round_trip: Duration, objects: O) -> Self {
+        let pair = Pair { id, stream: Stream::new(round_trip), ..Pair::default() };
         Self { state: Mutex::new((pair, objects)), has_news: Notify::new() }
     }
 
@@ -267,10 +292,14 @@ impl<O: Objects> Member<O> {
 
     /// Calls again after backpressure. Any other rejection is an error.
     pub async fn insist(&self, object: Export, method: &str, args: impl Fn() -> Value) -> Result<Value> {
+        self.insist_on(|pair| pair.call(Target::Object(object), method, args()).1).await
+    }
+
+    pub async fn insist_on(&self, call: impl Fn(&mut Pair) -> oneshot::Receiver<Outcome>) -> Result<Value> {
         loop {
-            match self.call(object, method, args()).await? {
+            match self.crank(|pair, _| call(pair)).await? {
                 Err(refusal) if refusal.code.is_backpressure() => sleep(POLL).await,
-                outcome => return outcome.with_context(|| format!("`{method}` at the hub")),
+                outcome => return Ok(outcome?),
             }
         }
     }

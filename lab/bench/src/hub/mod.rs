@@ -1,6 +1,7 @@
 //! The hub of `workloads/hub.toml` with no fault, under a rate that rises in steps until it falls behind: once with
 //! its full tables and once with small ones. Its members are [played], or are the real kernels of a drill.
 
+mod batches;
 mod holds;
 mod member;
 mod played;
@@ -14,7 +15,7 @@ use toml::{Table, Value};
 use vatkeep_client::Ref;
 use vatkeep_drill::history::Phase;
 use vatkeep_drill::workload::Workload;
-use vatkeep_drill::{Options, Timeline};
+use vatkeep_drill::{Options, Timeline, ledger_name};
 use vatkeep_local::{Network, Object, Slot, Usage};
 
 use crate::report::{MIB, Report};
@@ -154,15 +155,18 @@ fn climb(
     let workload = Workload::parse(&text, Some(rig.seed), Some(rig.copies))?;
     let keep = rig.keep.as_ref().map(|dir| dir.join(format!("{references}-references")));
     let mut late_p99_ms = f64::NAN;
-    let Climb { timeline, lateness, load_s } = if args.real_members || !rig.programs.hold_swaps {
+    let Climb { timeline, lateness, load_s } = if args.real_members {
         let options =
             Options { programs: rig.programs.clone(), keep, stop_when_behind: true, ..Options::default() };
         let drill = vatkeep_drill::judged(&workload, &options, watch)?;
         ensure!(drill.violations.is_empty(), "{}", drill.violations.join("; "));
         late_p99_ms = drill.generator_late_p99_ms.0.unwrap_or(f64::NAN);
         Climb { timeline: drill.timeline, lateness: None, load_s: drill.load_s }
-    } else {
+    } else if rig.programs.hold_swaps {
         played::run::<holds::Holds>(&workload, &rig::Args { keep, ..rig.clone() }, watch)?
+    } else {
+        ensure!(rig.programs.are_all_shipped(), "--modules needs --real-members");
+        played::run::<batches::Batches>(&workload, &rig::Args { keep, ..rig.clone() }, watch)?
     };
 
     eprintln!("With {references} references a peer:\n offered  swaps/s    p50 ms    p99 ms");

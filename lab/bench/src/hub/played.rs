@@ -39,6 +39,13 @@ const BEHIND_S: f64 = 2.0;
 
 pub trait Protocol: Objects + Default {
     fn books(&self) -> &Books;
+    /// Connects one of the member's escrows to the hub's ledger at this place.
+    fn connect(
+        member: &Member<Self>,
+        escrow: usize,
+        place: usize,
+        root: Export,
+    ) -> impl Future<Output = Result<()>> + Send;
     /// Does an escrow's part, as far as the hub can see it.
     fn settle(member: &Member<Self>, leg: HubLeg<'_>) -> impl Future<Output = Result<Ended>> + Send;
 }

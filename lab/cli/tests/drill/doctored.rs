@@ -61,6 +61,15 @@ impl Doctor {
         self
     }
 
+    /// As if these kernels had been wiped as the load ended.
+    fn wipe(&mut self, kernels: &[usize]) {
+        let Event::Start(start) = &mut self.0[0] else { panic!("a history begins with its start") };
+        start.workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
+        start.workload.extend(kernels.iter().map(|kernel| fault(3.0, "wipe_disk", *kernel, "for_s = 0.1")));
+        let hit = |(fault, &kernel)| Hit { fault, kind: FaultKind::WipeDisk, kernel, copies: vec![0] };
+        self.0.extend((1..).zip(kernels).map(hit).map(|hit| Event::Fault { t: 3_000_000, hit }));
+    }
+
     fn tables(&mut self, kernel: usize) -> &mut Tables {
         let records =
             self.0.iter_mut().filter_map(|event| if let Event::Tables(it) = event { Some(it) } else { None });
@@ -199,31 +208,37 @@ fn a_rejection_with_no_cause_is_caught() {
 }
 
 #[test]
-fn a_ledger_may_be_reading_its_holds_only_after_a_loss_and_not_for_good() {
-    // The throw is refused at 2.5 s, and the one fault becomes a loss at `lost_at`.
-    let is_faulted = |lost_at: i64| {
-        let report = judge(Kind::Throw, |it, op| {
-            it.answer(op, Answer::Refunded(format!("leg 1: the ledger is {}", history::STILL_READING)));
-            for event in &mut it.0 {
-                match event {
-                    Event::Start(start) => {
-                        let workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
-                        start.workload =
-                            workload.replace("slow_disk", "restore_old_disk").replace("sync_ms = 0\n", "")
-                                + &fault(0.1, "backup", 3, "");
-                    }
-                    Event::Fault { t, hit } => (*t, hit.kind) = (lost_at, FaultKind::RestoreOldDisk),
-                    Event::Reply { t, id, .. } if *id == op.id => *t = 2_500_000,
-                    _ => {}
-                }
-            }
-            let hit = Hit { fault: 1, kind: FaultKind::Backup, kernel: 3, copies: vec![0] };
-            it.0.push(Event::Fault { t: 100_000, hit });
-        });
-        report.violations.iter().any(|found| found.contains("still reading"))
+fn a_lost_disk_excuses_no_wrong_book() {
+    let after_losses = |violation, edit: fn(&mut Doctor, &Operation)| {
+        catches(violation, Kind::Swap, |it, op| {
+            it.wipe(&[op.origin, op.legs[0].kernel]);
+            edit(it, op);
+        })
     };
-    assert_eq!([2_000_000, 2_900_000].map(is_faulted), [false, true]);
-    catches("4: a ledger never finished reading", Kind::Throw, |it, op| it.ledger(op, 1).is_behind = true);
+    let forget = |it: &mut Doctor, op: &Operation| {
+        (0..2).for_each(|leg| it.apply(op, leg, 0));
+        it.escrow(op).committed.retain(|id| *id != op.id);
+    };
+    after_losses("1: the escrow's record differs", forget);
+    after_losses("1: the escrow's record differs", |it, op| {
+        it.answer_later(op, Answer::Refunded(String::new()))
+    });
+    after_losses("1: a committed settlement is half applied", |it, op| it.apply(op, 0, 0));
+    after_losses("1: a settlement was never finished", |it, op| it.escrow(op).unapplied.push(op.id));
+    after_losses("2: money was not conserved", |it, op| it.ledger(op, 0).balances[0] += 1);
+    after_losses("2: a hold remains", |it, op| it.ledger(op, 0).holds.push(entry(op, 0)));
+    after_losses("2: a ledger lists the wrong conflicts", |it, op| {
+        it.ledger(op, 0).conflicts.push("twice".into())
+    });
+    after_losses("4: a ledger never recovered", |it, op| {
+        it.ledger(op, 0).unrecovered = Some("closed".into())
+    });
+    after_losses("4: an escrow never recovered", |it, op| it.escrow(op).unrecovered = Some("closed".into()));
+    let lost_by_all = judge(Kind::Swap, |it, op| {
+        it.wipe(&Vec::from_iter(op.kernels()));
+        forget(it, op);
+    });
+    assert_eq!(lost_by_all.violations, [""; 0]);
 }
 
 #[test]
@@ -340,6 +355,22 @@ fn look_ups_that_fall_behind_void_the_run() {
     assert!(!with_look_ups_late_by(4000).void && with_look_ups_late_by(6000).void);
     let none = judge(Kind::Swap, |it, _| it.0.retain(|event| !matches!(event, Event::Ask { .. })));
     assert!(is_missed(&none, "look_up_late_p99_ms"), "{none}");
+}
+
+#[test]
+fn a_look_up_waits_from_its_scheduled_time_and_for_ever_if_it_has_no_answer() {
+    let p99_ms = |doctor: fn(&mut i64, &mut i64)| {
+        let report = judge(Kind::Swap, |it, _| {
+            for event in &mut it.0 {
+                if let Event::Ask { t, due: Some(due), .. } = event {
+                    doctor(t, due);
+                }
+            }
+        });
+        report.look_up_p99_ms.0.unwrap()
+    };
+    assert_eq!((p99_ms(|_, due| *due -= 7_000_000) - p99_ms(|_, _| ())).round(), 7000.0);
+    assert_eq!(p99_ms(|t, _| *t += 1), f64::INFINITY);
 }
 
 #[test]

@@ -153,7 +153,7 @@ fn full_outboxes_refuse_new_work_and_lose_nothing() {
 }
 
 #[test]
-fn what_wiped_and_restored_disks_leave_open_is_listed_as_in_doubt() {
+fn wiped_and_restored_disks_are_recovered_with_exact_books() {
     let faults = [
         fault(0.7, "wipe_disk", 0, "for_s = 0.2"),
         fault(1.5, "backup", 1, ""),
@@ -166,7 +166,7 @@ fn what_wiped_and_restored_disks_leave_open_is_listed_as_in_doubt() {
 fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
     let report =
         drill_in(TempDir::new().unwrap().path(), &workload("", &fault(2.0, "wipe_disk", 0, "for_s = 0.2")));
-    assert!(report["violations"].to_string().contains("half applied"), "{report:#}");
+    assert!(report["violations"].to_string().contains("with no disk lost"), "{report:#}");
 }
 
 #[test]
@@ -196,6 +196,13 @@ fn the_restart_of_one_copy_is_timed() {
     let crash = fault(1.0, "crash", 0, "for_s = 0.2");
     let report = sound_drill(&workload("copies = 3\npass = { restart_s = 0.000001 }", &crash));
     assert!(report["restart_s"].is_f64() && report["missed_limits"].to_string().contains("restart_s"));
+}
+
+#[test]
+fn changes_of_members_and_keys_break_no_invariant() {
+    let faults = [fault(0.5, "leave", 1, "for_s = 2.5"), fault(0.5, "new_key", 2, "for_s = 0.5")];
+    let report = sound_drill(&workload("", &faults.concat()));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 2);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Sets the escrows' and ledgers' own records against each other and against what clients were told.
+//!
+//! A lost disk excuses nothing here unless every party that could give a settlement back has lost it too.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::{Findings, Run, Track};
 use crate::{
@@ -15,9 +17,11 @@ struct Seen {
     legs_applied: Vec<u8>,
 }
 
+type Credits = HashMap<(usize, usize, u64), i128>;
+
 pub fn check(run: &Run, findings: &mut Findings) {
     let mut seen = vec![Seen::default(); run.tracks.len()];
-    let mut listed_in_doubt = HashSet::default();
+    let is_any_gone = (0..run.workload.kernels).any(|kernel| run.faults.is_gone(kernel));
     for kernel in 0..run.workload.kernels {
         let escrows = (0..run.workload.escrows()).all(|escrow| run.escrows.contains_key(&(kernel, escrow)));
         let ledgers = (0..run.workload.ledgers()).all(|ledger| run.ledgers.contains_key(&(kernel, ledger)));
@@ -46,22 +50,35 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 None => findings.add(1, "an escrow has a settlement that no one gave it", example),
             }
         }
-        for entry in &record.in_doubt {
-            let excused = leg_of(run, entry).is_some_and(|place| run.faults.excuses_any(&run.tracks[place]));
-            findings.require(excused, 1, "an escrow lists a wrong leg as in doubt", || format!("{entry:?}"));
-            listed_in_doubt.insert((entry.0, entry.1));
+        for id in &record.unapplied {
+            let excused =
+                run.track(*id).is_some_and(|track| track.op.kernels().any(|it| run.faults.is_gone(it)));
+            findings.require(excused, 1, "a settlement was never finished", || format!("operation {id}"));
         }
+        let example = || format!("escrow {:?}: {:?}", (record.kernel, record.escrow), record.unrecovered);
+        findings.require(
+            record.unrecovered.is_none() || is_any_gone,
+            4,
+            "an escrow never recovered",
+            example,
+        );
+    }
+    // By account, what a settlement that every party may have lost would have brought it.
+    let mut forgotten = Credits::default();
+    for leg in run.tracks.iter().filter(|track| run.faults.may_be_forgotten(track)).flat_map(|it| &it.op.legs)
+    {
+        *forgotten.entry((leg.kernel, leg.ledger, leg.account)).or_default() += i128::from(leg.amount.max(0));
     }
     for record in run.ledgers.values() {
-        statement(run, record, &mut seen, findings);
+        statement(run, record, &mut seen, &forgotten, findings);
         holds(run, record, findings);
-        let example = || format!("ledger {:?}", (record.kernel, record.ledger));
-        findings.require(!record.is_behind, 4, "a ledger never finished reading its holds", example);
+        let example = || format!("ledger {:?}: {:?}", (record.kernel, record.ledger), record.unrecovered);
+        findings.require(record.unrecovered.is_none() || is_any_gone, 4, "a ledger never recovered", example);
     }
     // For each ledger, the receipts that must have come.
     let mut receipts = HashMap::<_, u64>::default();
     for (track, seen) in run.tracks.iter().zip(&seen).filter(|(track, _)| track.op.kind.is_settlement()) {
-        settlement(run, track, seen, &listed_in_doubt, findings);
+        settlement(run, track, seen, findings);
         if run.has_receipts
             && seen.decision == Some(Decision::Committed)
             && !track.op.kernels().any(|kernel| run.faults.excuses_message(track, kernel))
@@ -75,12 +92,18 @@ pub fn check(run: &Run, findings: &mut Findings) {
         findings.require(got >= due, 3, "a receipt was lost", example);
         findings.require(got <= record.entries.len() as u64, 3, "a receipt came twice", example);
     }
-    if !run.faults.any_may_differ() {
+    if !is_any_gone && !run.tracks.iter().any(|track| may_break(run, track)) {
         let balances = run.ledgers.values().flat_map(|record| &record.balances);
         let gain: i128 =
             balances.map(|balance| i128::from(*balance) - i128::from(run.workload.opening_balance)).sum();
         findings.require(gain == 0, 2, "money was not conserved", || format!("the total changed by {gain}"));
     }
+}
+
+/// Only two of a settlement's ledgers keep its terms. If they and its escrow lose it, a third keeps its leg.
+fn may_break(run: &Run, track: &Track) -> bool {
+    run.faults.may_be_forgotten(track) && track.op.legs.len() > 2
+        || track.op.kernels().any(|it| run.faults.is_gone(it))
 }
 
 /// The place of the operation that has exactly this leg.
@@ -92,9 +115,16 @@ fn leg_of(run: &Run, Entry(id, leg, account, amount): &Entry) -> Option<usize> {
     })
 }
 
-fn statement(run: &Run, record: &LedgerRecord, seen: &mut [Seen], findings: &mut Findings) {
+fn statement(
+    run: &Run,
+    record: &LedgerRecord,
+    seen: &mut [Seen],
+    forgotten: &Credits,
+    findings: &mut Findings,
+) {
     let (workload, here) = (&run.workload, (record.kernel, record.ledger));
     let mut balances = vec![i128::from(workload.opening_balance); workload.accounts_per_ledger as usize];
+    let is_unlimited = |account: u64| workload.has_hot_account() && (record.ledger, account) == (0, 0);
     for entry @ Entry(_, leg, account, amount) in &record.entries {
         let example = || format!("{entry:?} in ledger {here:?}");
         let belongs_here = |place: &usize| {
@@ -110,10 +140,22 @@ fn statement(run: &Run, record: &LedgerRecord, seen: &mut [Seen], findings: &mut
         }
         if let Some(balance) = balances.get_mut(*account as usize) {
             *balance += i128::from(*amount);
-            let unlimited = workload.has_hot_account() && (record.ledger, *account) == (0, 0);
-            findings.require(*balance >= 0 || unlimited, 2, "an account was overdrawn", example);
+            // A ledger is given its lost lines back escrow by escrow, so only its last balances count.
+            let is_fine = *balance >= 0 || is_unlimited(*account) || run.faults.may_differ(record.kernel);
+            findings.require(is_fine, 2, "an account was overdrawn", example);
         }
     }
+    let mut overdrafts = Vec::new();
+    for (account, balance) in (0..).zip(&balances).filter(|(account, it)| **it < 0 && !is_unlimited(*account))
+    {
+        let credit = forgotten.get(&(record.kernel, record.ledger, account)).unwrap_or(&0);
+        let example = || format!("account {account} in ledger {here:?} has {balance}");
+        findings.require(balance + credit >= 0, 2, "an account was overdrawn", example);
+        overdrafts.push(format!("account {account} is overdrawn"));
+    }
+    overdrafts.sort_unstable();
+    let example = || format!("ledger {here:?} lists {:?}, and not {overdrafts:?}", record.conflicts);
+    findings.require(record.conflicts == overdrafts, 2, "a ledger lists the wrong conflicts", example);
     let adds_up = record.balances.iter().map(|balance| i128::from(*balance)).eq(balances);
     findings.require(adds_up, 2, "balances differ from the statement", || format!("ledger {here:?}"));
 }
@@ -122,11 +164,7 @@ fn holds(run: &Run, record: &LedgerRecord, findings: &mut Findings) {
     let example = |entry: &Entry| format!("{entry:?} in ledger {:?}", (record.kernel, record.ledger));
     for hold in &record.holds {
         match leg_of(run, hold).map(|place| &run.tracks[place]) {
-            Some(track) if run.faults.excuses(track, record.kernel) => {}
-            Some(track) if run.faults.excuses(track, track.op.origin) => {
-                let listed = record.in_doubt.contains(hold);
-                findings.require(listed, 2, "a hold whose escrow was lost is not listed", || example(hold));
-            }
+            Some(track) if track.op.kernels().any(|kernel| run.faults.is_gone(kernel)) => {}
             Some(track) if track.op.kind == Kind::Throw && hold.1 == 1 => {
                 findings.add(6, "a crank that threw left a hold", || example(hold));
             }
@@ -140,13 +178,7 @@ fn holds(run: &Run, record: &LedgerRecord, findings: &mut Findings) {
     findings.require(held == record.held, 2, "money is frozen with no hold", example);
 }
 
-fn settlement(
-    run: &Run,
-    track: &Track,
-    seen: &Seen,
-    listed: &HashSet<(u64, usize)>,
-    findings: &mut Findings,
-) {
+fn settlement(run: &Run, track: &Track, seen: &Seen, findings: &mut Findings) {
     let op = &track.op;
     let example = || {
         let (answer, applied) = (track.answer(), &seen.legs_applied);
@@ -161,29 +193,40 @@ fn settlement(
         "a leg was applied twice",
         example,
     );
-    if run.faults.excuses(track, op.origin) || !run.escrows.contains_key(&(op.origin, op.escrow)) {
+    if may_break(run, track) || !run.escrows.contains_key(&(op.origin, op.escrow)) {
         return;
     }
-    let (told, doubted) = match track.answer() {
-        Some(Answer::Committed) => (Some(Decision::Committed), &[][..]),
-        Some(Answer::Refunded(_)) => (Some(Decision::Refunded), &[][..]),
-        Some(Answer::InDoubt { decision, legs }) => (Some(*decision), &legs[..]),
-        _ => (None, &[][..]),
-    };
     findings.require(seen.decision != Some(Decision::Pending), 1, "a settlement was never decided", example);
-    if track.gave_up.is_some() {
-        findings.require(seen.decision.is_none(), 3, "a refused operation ran", example);
-    } else if track.outcome.is_some() {
-        findings.require(seen.decision == told, 1, "the escrow's record differs from its answer", example);
+    let has_lost = |kernel| run.faults.excuses(track, kernel);
+    for called in track.called.into_iter().flatten() {
+        // Only the payer's ledger need have had a refund, so a repeat may commit.
+        let may_be_forgotten = run.faults.may_be_forgotten(track)
+            || called == Decision::Refunded
+                && track.answer() != Some(&Answer::Committed)
+                && has_lost(op.origin)
+                && has_lost(op.legs[0].kernel);
+        let stands = seen.decision == Some(called) || may_be_forgotten;
+        findings.require(stands, 1, "the escrow's record differs from its answer", example);
     }
-    let all_listed = doubted.iter().all(|leg| listed.contains(&(op.id, *leg)));
-    findings.require(all_listed, 1, "a leg in doubt is not listed by its escrow", example);
+    // A kernel that has lost a call's key refuses or fails its repeat, whatever became of the call.
+    match track.answer().filter(|_| track.gave_up.is_none()) {
+        _ if has_lost(op.origin) => {}
+        None if track.gave_up.is_some() => {
+            findings.require(seen.decision.is_none(), 3, "a refused operation ran", example)
+        }
+        Some(Answer::Rejected { .. } | Answer::Value(_)) => findings.require(
+            seen.decision.is_none(),
+            1,
+            "the escrow's record differs from its answer",
+            example,
+        ),
+        _ => {}
+    }
     for (place, leg) in op.legs.iter().enumerate() {
         let applied = seen.legs_applied.get(place).is_some_and(|times| *times > 0);
         if seen.decision == Some(Decision::Committed) {
             let unread = !run.ledgers.contains_key(&(leg.kernel, leg.ledger));
-            let fine = applied || unread || run.faults.excuses(track, leg.kernel);
-            findings.require(fine, 1, "a committed settlement is half applied", example);
+            findings.require(applied || unread, 1, "a committed settlement is half applied", example);
         } else if op.kind == Kind::Throw {
             findings.require(!applied, 6, "a crank that threw changed a balance", example);
         } else {

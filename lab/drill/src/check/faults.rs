@@ -142,10 +142,21 @@ impl Faults {
         faults
     }
 
-    /// Whether `peer` was wiped, and `kernel` went back to before it was linked to it again.
-    pub fn undid_relinking(&self, kernel: usize, peer: usize) -> bool {
-        let losses = self.lost.get(&kernel).zip(self.lost.get(&peer)).filter(|_| kernel != peer);
-        losses.is_some_and(|(own, its)| (own.intact_until..NEVER).contains(&its.whole_from))
+    /// Whether `peer` was wiped, and the operation's kernel had by its end gone back to before it was linked to it again.
+    pub fn undid_relinking(&self, track: &Track, peer: usize) -> bool {
+        self.lost.get(&track.op.origin).zip(self.lost.get(&peer)).is_some_and(|(own, its)| {
+            own.intact_until > -NEVER
+                && track.ended() >= Some(own.began)
+                && (own.intact_until..NEVER).contains(&its.whole_from)
+        })
+    }
+
+    /// Whether `peer` was wiped before the operation ended, and linked again only after it began.
+    pub fn was_wiped_by(&self, track: &Track, peer: usize) -> bool {
+        let overlaps = |loss: &Loss| {
+            track.ended() >= Some(loss.began) && (track.op.at..NEVER).contains(&loss.whole_from)
+        };
+        self.lost.get(&peer).is_some_and(overlaps)
     }
 
     fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {
@@ -194,9 +205,16 @@ impl Faults {
         self.state_loss && !self.lost.is_empty()
     }
 
-    /// Whether some kernel had begun to lose its state by `t`, in a workload that allows that.
-    pub fn any_lost_by(&self, t: Micros) -> bool {
-        self.state_loss && self.lost.values().any(|loss| loss.began <= t)
+    /// Whether the kernel's only copy went with its machine, in a workload that allows that.
+    pub fn is_gone(&self, kernel: usize) -> bool {
+        self.state_loss && self.lost.get(&kernel).is_some_and(|loss| loss.gone_by == NEVER)
+    }
+
+    /// Whether no one may be able to recover the settlement: its escrow and both ledgers that keep its terms lost it.
+    pub fn may_be_forgotten(&self, track: &Track) -> bool {
+        let lost_ledgers = track.op.legs.iter().filter(|leg| self.excuses(track, leg.kernel)).count();
+        self.excuses(track, track.op.origin) && lost_ledgers >= 2
+            || track.op.kernels().any(|it| self.is_gone(it))
     }
 
     /// Whether `kernel` may have lost its part of this operation, in a workload that allows that.

@@ -35,10 +35,9 @@ fn messages(run: &Run, op: &Operation) -> (u64, u64) {
     match op.kind {
         Kind::Swap | Kind::MultiParty => ((2 + u64::from(run.has_receipts)) * legs, 2 * legs),
         Kind::Pipelined => (4 + count, 4 + count),
-        Kind::LongHold => (5, 5),
+        Kind::LongHold | Kind::Throw => (5, 5),
         Kind::Handoff => (8, 8),
         Kind::Refund | Kind::Churn => (3, 3),
-        Kind::Throw => (4, 4),
         Kind::OpenPromise => (1, 1),
         Kind::Notice => (1, 0),
     }
@@ -164,7 +163,8 @@ fn waits(run: &Run, report: &mut Report) -> Vec<StreamWaits> {
     report.touched_p99_ms = Figure::at(&touched, 99.0);
     report.refused_pct = Figure(percent(refused, refusable));
     report.generator_late_p99_ms = Figure::at(&Waits::from_iter(lateness), 99.0);
-    report.look_up_late_p99_ms = Figure::at(&run.look_ups.iter().copied().collect(), 99.0);
+    report.look_up_late_p99_ms = Figure::at(&run.look_ups.iter().map(|it| it.late_ms).collect(), 99.0);
+    report.look_up_p99_ms = Figure::at(&run.look_ups.iter().map(|it| it.wait_ms).collect(), 99.0);
     report.look_ups_per_s = Figure(Some(run.look_ups.len() as f64 / run.load_s));
     let worst_calm_ms =
         workload.pass.bystander_p99_ms.map_or(f64::INFINITY, |stated| stated + slow_disk_ms(report));
@@ -240,6 +240,7 @@ fn limits(run: &Run, report: &mut Report, streams: Vec<StreamWaits>, rss: &[Opti
         limit(&name("max_refused_pct"), refused_pct, own.max_refused_pct, 0.0);
     }
     limit("bystander_p999_ms", report.bystander_p999_ms, pass.bystander_p999_ms, slow_disk_ms);
+    limit("look_up_p99_ms", report.look_up_p99_ms, pass.look_up_p99_ms, slow_disk_ms);
     limit("recovery_s", report.recovery_s, pass.recovery_s, 0.0);
     limit("calm_after_s", report.calm_after_s, pass.calm_after_s, 0.0);
     limit("commits_after_s", report.commits_after_s, pass.commits_after_s, 0.0);

@@ -24,7 +24,7 @@ pub use timeline::Timeline;
 use vatkeep_local::Placement;
 
 use crate::{
-    history::{Answer, EscrowRecord, Event, LedgerRecord, Start, Tables},
+    history::{Answer, Decision, EscrowRecord, Event, LedgerRecord, Start, Tables},
     plan::{Micros, Operation, Plan, seconds},
     workload::Workload,
 };
@@ -39,12 +39,22 @@ struct Track {
     /// When a kernel first showed that it knew the ID.
     accepted: Option<Micros>,
     outcome: Option<(Micros, Answer)>,
+    /// Every outcome that any answer gave its settlement.
+    called: [Option<Decision>; 2],
     gave_up: Option<Micros>,
 }
 
 impl Track {
     fn new(op: Operation, sent: Option<Micros>) -> Self {
-        Self { op, sent, client_down: sent.is_none(), accepted: None, outcome: None, gave_up: None }
+        Self {
+            op,
+            sent,
+            client_down: sent.is_none(),
+            accepted: None,
+            outcome: None,
+            called: [None; 2],
+            gave_up: None,
+        }
     }
 
     fn answer(&self) -> Option<&Answer> {
@@ -81,6 +91,13 @@ impl Findings {
     }
 }
 
+/// Of a finished ID. Both count from its scheduled time.
+struct LookUp {
+    late_ms: f64,
+    /// Until it gave the outcome, if it did.
+    wait_ms: f64,
+}
+
 /// Gathers the events of every machine of one run.
 #[derive(Default)]
 pub struct Checker {
@@ -91,8 +108,8 @@ pub struct Checker {
     escrows: BTreeMap<(usize, usize), EscrowRecord>,
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
-    /// How late each look-up of a finished ID went out, in milliseconds.
-    look_ups: Vec<f64>,
+    /// By operation, and the time of sending.
+    look_ups: HashMap<(u64, Micros), LookUp>,
     finished_machines: BTreeSet<usize>,
     /// The events that are few.
     others: Vec<Event>,
@@ -107,9 +124,18 @@ impl Extend<Event> for Checker {
                 Event::Request { t, op, late } => {
                     self.tracks.entry(op.id).or_insert_with(|| Track::new(op, Some(t))).client_down |= late;
                 }
-                Event::Ask { t, due, .. } => self.look_ups.extend(due.map(|due| seconds(t - due) * 1e3)),
-                Event::Retry { .. } => {}
-                Event::Reply { t, id, sent, answer } => self.hear(t, id, sent, answer),
+                Event::Ask { t, id, due: Some(due) } => {
+                    self.look_ups
+                        .insert((id, t), LookUp { late_ms: seconds(t - due) * 1e3, wait_ms: f64::INFINITY });
+                }
+                Event::Ask { .. } | Event::Retry { .. } => {}
+                Event::Reply { t, id, sent, answer } => {
+                    if let Some(look_up) = self.look_ups.get_mut(&(id, sent)).filter(|_| answer.is_outcome())
+                    {
+                        look_up.wait_ms = look_up.late_ms + seconds(t - sent) * 1e3;
+                    }
+                    self.hear(t, id, sent, answer)
+                }
                 Event::GaveUp { t, id } => {
                     self.tracks.get_mut(&id).into_iter().for_each(|it| it.gave_up = Some(t))
                 }
@@ -127,6 +153,7 @@ impl Extend<Event> for Checker {
 /// A whole history, ready to be judged.
 struct Run {
     has_receipts: bool,
+    directory: Option<usize>,
     workload: Workload,
     /// By ID.
     tracks: Vec<Track>,
@@ -134,7 +161,7 @@ struct Run {
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
     others: Vec<Event>,
-    look_ups: Vec<f64>,
+    look_ups: Vec<LookUp>,
     load_s: f64,
     faults: faults::Faults,
     /// Machines whose history has no end.
@@ -188,6 +215,9 @@ impl Checker {
         // A call that was waiting for its vat can still be refused, and a refusal is not recorded.
         if matches!(answer, Answer::Refused(_)) && track.outcome.is_none() {
             track.accepted = None;
+        }
+        if let Some(decision) = answer.decision() {
+            track.called[usize::from(decision == Decision::Committed)] = Some(decision);
         }
         if answer.is_outcome() {
             track.outcome.get_or_insert((t, answer));
@@ -243,6 +273,7 @@ impl Checker {
         let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
         let run = Run {
             has_receipts: start.hold_swaps,
+            directory: start.directory,
             load_s: stopped.map_or(workload.time.load_s, seconds),
             workload,
             tracks,
@@ -250,7 +281,7 @@ impl Checker {
             ledgers,
             tables,
             others,
-            look_ups: self.look_ups,
+            look_ups: self.look_ups.into_values().collect(),
             faults,
             vanished,
         };

@@ -6,7 +6,7 @@ pub use vatkeep_rig::examples::is_backpressure;
 
 use super::{Findings, Run, Track};
 use crate::{
-    history::{Answer, Event, STILL_READING},
+    history::{Answer, Event},
     plan::{Micros, micros},
     workload::{FaultKind, Kind},
 };
@@ -16,8 +16,8 @@ pub const OVERDUE: Micros = 30_000_000;
 /// Vats' clocks count milliseconds, and machines' clocks differ.
 const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
-/// An escrow refuses a leg with this once its ledger's reference has broken for lost state.
-const CONNECTION_LOST: &str = "the escrow or the ledger was restored or lost";
+/// What the kernel and the examples say of lost state.
+const LOSS_REPORTS: [&str; 3] = ["PeerRestarted", "ledger_unavailable: ", "was restored"];
 const NOT_CONNECTED: &str = "is no mandate or ledger that the escrow has connected";
 
 pub fn check(run: &Run, findings: &mut Findings) {
@@ -95,11 +95,7 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
         op.release.unwrap_or(op.at) + micros(run.workload.streams[op.stream].get_ref().deadline_s());
     let called_for = match op.kind {
         Kind::Refund => reason.contains("no account"),
-        // Its thrower's own `adjust` throws first while the ledger goes through a lost escrow's holds.
-        Kind::Throw => {
-            reason.contains("thrown on purpose")
-                || run.faults.any_lost_by(ended + CLOCK_SLACK) && reason.contains(STILL_READING)
-        }
+        Kind::Throw => reason.contains("thrown on purpose"),
         _ => false,
     };
     let fine = called_for || ended + CLOCK_SLACK >= deadline || reason.contains(NO_FUNDS);
@@ -113,11 +109,13 @@ fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str
     } else if !run.faults.excuses_any(track) {
         Some((4, "an operation failed with no disk lost"))
     } else {
-        // A ledger that replaced a wiped one may have been connected after the escrow's backup.
-        let is_forgotten = error.contains(NOT_CONNECTED)
-            && run.faults.excuses(track, track.op.origin)
-            && track.op.legs.iter().any(|leg| run.faults.undid_relinking(track.op.origin, leg.kernel));
-        (!error.contains("PeerRestarted") && !error.contains(CONNECTION_LOST) && !is_forgotten)
+        // A URL of a wiped ledger names nothing once its successor is connected. Nor does the successor's, at an escrow
+        // whose backup is from before that.
+        let is_stale =
+            |kernel| run.faults.was_wiped_by(track, kernel) || run.faults.undid_relinking(track, kernel);
+        let has_stale_url =
+            error.contains(NOT_CONNECTED) && track.op.legs.iter().any(|leg| is_stale(leg.kernel));
+        (!LOSS_REPORTS.iter().any(|report| error.contains(report)) && !has_stale_url)
             .then_some((4, "lost state was not reported as such"))
     }
 }

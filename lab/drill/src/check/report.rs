@@ -113,6 +113,7 @@ pub struct Report {
     pub sync_p99_ms: Figure,
     pub generator_late_p99_ms: Figure,
     pub look_ups_per_s: Figure,
+    pub look_up_p99_ms: Figure,
     pub look_up_late_p99_ms: Figure,
     pub wire_bytes: Option<u64>,
     pub wire_ratio: Figure,

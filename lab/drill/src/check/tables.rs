@@ -23,9 +23,15 @@ pub fn check(run: &Run, findings: &mut Findings) {
     if run.is_unbroken() {
         stocked(run, &standing, findings);
     }
-    // By ledger kernel and escrow kernel: each ledger keeps a reference to each escrow that has reserved in it.
+    // By ledger kernel and escrow kernel: the test vat's ledger, and one of 0.5, keeps a reference to each escrow that has
+    // reserved in it.
     let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
-    for op in run.tracks.iter().map(|track| &track.op).filter(|op| op.kind.is_settlement()) {
+    for op in run
+        .tracks
+        .iter()
+        .map(|track| &track.op)
+        .filter(|op| op.kind.is_settlement() && run.directory.is_none())
+    {
         for leg in &op.legs {
             escrows_known.entry((leg.kernel, op.origin)).or_default().insert(op.escrow);
         }
@@ -59,8 +65,9 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 let by_clients =
                     u64::from(workload.peers[kernel].contains_key(&peer)) * 2 * workload.ledgers() as u64;
                 let least = by_clients + standing.get(&(kernel, peer)).unwrap_or(&0);
-                let most =
-                    least + escrows_known.get(&(kernel, peer)).map_or(0, |escrows| escrows.len() as u64);
+                let most = least
+                    + escrows_known.get(&(kernel, peer)).map_or(0, |escrows| escrows.len() as u64)
+                    + u64::from(run.directory == Some(peer));
                 let example =
                     || format!("kernel {kernel} imports {} from {peer}, not {least} to {most}", ours.imports);
                 findings.require(ours.imports >= least, 5, "an import in use is missing", example);

@@ -13,28 +13,23 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
-use vatkeep_api::{Code, Error};
 use vatkeep_client::{Admin, Client, Ref};
 use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
-use vatkeep_rig::examples::{self, Balance, Summary, for_each_row, read};
+use vatkeep_rig::examples::{self, Balance, Recovery, Summary, for_each_row, read};
 
 use super::{
     load::Load,
+    recovery,
     setup::{Program, as_operator},
     site::Site,
 };
 use crate::{
-    history::{
-        Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, STILL_READING, Standing,
-        Tables,
-    },
+    history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, Standing, Tables},
     plan::micros,
 };
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
-/// The audit itself may be what tells a ledger of a loss, so it has this long to catch up.
-const CATCHING_UP: Duration = Duration::from_secs(5);
 const TABLES: &str = "tables";
 const AUDIT: &str = "audit";
 
@@ -92,6 +87,9 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
     let (workload, time) = (&site.workload, site.workload.time);
     while faults.join_next().await.is_some() {}
     load.ended().await;
+    if let Err(error) = recovery::finish(site).await {
+        site.trouble(error.context("a recovery could not be followed"));
+    }
     until_still(site, has_delivered).await;
     // A machine that has not come by shortly before the drain must end is taken to be gone.
     let due = micros(time.load_s + 0.75 * time.drain_s);
@@ -237,7 +235,7 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
     let mut record = EscrowRecord {
         kernel,
         escrow,
-        in_doubt: entries(site, client, program.example, "in_doubt").await?,
+        unrecovered: unrecovered(site, client, program.example).await?,
         failed_sends: list(client, program.root, "failed_sends").await?,
         ..EscrowRecord::default()
     };
@@ -249,13 +247,15 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
         program.example,
         "settlements",
         ().into(),
-        |examples::Status { id, outcome, .. }| {
+        |examples::Status { id, outcome, applied, .. }| {
             let ids = match outcome {
                 Decision::Committed => &mut record.committed,
                 Decision::Refunded => &mut record.refunded,
                 Decision::Pending => &mut record.pending,
             };
-            ids.push(site.operation(&id)?);
+            let id = site.operation(&id)?;
+            ids.push(id);
+            record.unapplied.extend((!applied && !site.programs.hold_swaps).then_some(id));
             Ok(())
         },
     )
@@ -280,6 +280,14 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         Ok(())
     })
     .await?;
+    let mut conflicts = Vec::new();
+    if site.directory_kernel.is_some() {
+        let note = |conflict| {
+            conflicts.push(conflict);
+            Ok(())
+        };
+        for_each_row(client, book, "conflicts", ().into(), note).await?;
+    }
     site.record(Event::Ledger(Box::new(LedgerRecord {
         kernel,
         ledger,
@@ -288,28 +296,19 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         entries: entries(site, client, book, "statement").await?,
         receipts: read::<Summary>(client, book, "summary", &()).await?.receipts,
         holds: entries(site, client, book, "holds").await?,
-        in_doubt: entries(site, client, book, "in_doubt").await?,
         notices: list(client, program.helper, "notices").await?,
-        is_behind: stays_behind(client, book).await?,
+        unrecovered: unrecovered(site, client, book).await?,
+        conflicts,
     })));
     Ok(())
 }
 
-/// Asks with `recall`, which changes nothing. A ledger of 0.4 lacks it, and has nothing to catch up with.
-async fn stays_behind(client: &Client, book: Ref) -> Result<bool> {
-    let (until, args) = (Instant::now() + CATCHING_UP, ("audit", "audit", [(0, 0); 0]));
-    loop {
-        let Err(error) = read::<IgnoredAny>(client, book, "recall", &args).await else { return Ok(false) };
-        match error.downcast_ref::<Error>() {
-            Some(Error { code: Code::NoSuchMethod, .. }) => return Ok(false),
-            Some(Error { message, .. }) if message.contains(STILL_READING) => {}
-            _ => return Err(error),
-        }
-        if Instant::now() >= until {
-            return Ok(true);
-        }
-        sleep(STILL).await;
+async fn unrecovered(site: &Site, client: &Client, party: Ref) -> Result<Option<String>> {
+    if site.directory_kernel.is_none() {
+        return Ok(None);
     }
+    let recovery = Recovery::of(client, party).await?;
+    Ok((!recovery.is_over()).then(|| format!("{recovery:?}")))
 }
 
 /// The entries in an outbox, but for the cycle collector's probes, which pass through at any time.

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref};
 use vatkeep_client::{Client, Reply, Request};
-use vatkeep_rig::examples::{Leg, Settlement, Status};
+use vatkeep_rig::examples::{Leg, Refusal, Settlement, Status};
 
 use super::site::Site;
 use crate::{
@@ -88,7 +88,11 @@ fn interpret(reply: Result<Reply, Error>) -> Result<Answer, Error> {
             };
             let Failure { code, effect, state_lost } =
                 error.data.as_ref().and_then(|data| data.decode().ok()).unwrap_or(own);
-            Answer::Rejected { code, effect, state_lost, message: error.message }
+            let message = match error.data.and_then(|data| data.decode().ok()) {
+                Some(Refusal { code, repeat: true }) => format!("{code}: {}", error.message),
+                _ => error.message,
+            };
+            Answer::Rejected { code, effect, state_lost, message }
         }
         Err(error) if error.code == Code::UnknownKey => Answer::Unknown,
         Err(error)

@@ -22,7 +22,7 @@ use vatkeep_proxy::Ends;
 use vatkeep_rig::Programs;
 
 use super::{
-    restarts, setup,
+    members, restarts, setup,
     site::{DOOR, Site},
 };
 use crate::{
@@ -48,11 +48,7 @@ pub struct SlotFaults {
 
 impl SlotFaults {
     pub fn new(workload: &Workload, slot: Slot) -> Self {
-        let faults = workload.faults.iter().map(|fault| fault.get_ref());
-        let kinds: Vec<_> = faults
-            .filter(|it| workload.members(&it.target).contains(&slot.kernel))
-            .map(|it| it.kind)
-            .collect();
+        let kinds = Vec::from_iter(workload.faults_on(slot.kernel).map(|fault| fault.kind));
         let wrapped = [FaultKind::PowerLoss, FaultKind::SlowDisk, FaultKind::FullDisk, FaultKind::Backup];
         let power_loss = kinds.contains(&FaultKind::PowerLoss);
         Self {
@@ -99,8 +95,10 @@ pub fn start(site: &Arc<Site>) -> JoinSet<()> {
         for (place, kernel) in site.workload.members(&fault.target).into_iter().enumerate() {
             let (site, fault, at_s) =
                 (site.clone(), fault.clone(), fault.at_s + fault.stagger_s * place as f64);
-            let concerns_us =
-                site.hosts(kernel) || fault.kind.hits_links() || site.workload.loses_state(&fault);
+            let concerns_us = site.hosts(kernel)
+                || fault.kind.hits_links()
+                || fault.kind.amends_rosters()
+                || site.workload.loses_state(&fault);
             if concerns_us && at_s + 1.0 > site.clock.now_s() {
                 tasks.spawn(async move {
                     if let Err(error) = apply(&site, index, &fault, kernel, at_s).await {
@@ -150,6 +148,10 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
     let mut restarted = None;
     if fault.kind.hits_links() {
         on_links(site, fault, &chosen, until_s).await;
+    } else if fault.kind == FaultKind::Leave {
+        members::leave(site, kernel, until_s).await?;
+    } else if fault.kind == FaultKind::NewKey {
+        members::change_keys(site, kernel, until_s).await?;
     } else {
         let starts = try_join_all(here.iter().map(|slot| on_process(site, fault, *slot, until_s))).await?;
         site.clock.until_s(until_s).await;

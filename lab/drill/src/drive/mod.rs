@@ -10,6 +10,8 @@ mod clock;
 mod faults;
 mod load;
 mod machines;
+mod members;
+mod recovery;
 mod restarts;
 mod setup;
 mod site;
@@ -22,6 +24,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 pub use machines::Machines;
+pub use setup::ledger_name;
 use site::Site;
 use tokio::runtime::Builder;
 use vatkeep_local::Network;
@@ -95,6 +98,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         machines: machine.placement.machines,
         alone: machine.placement.alone,
         hold_swaps: options.programs.hold_swaps,
+        directory: recovery::directory_kernel(workload, &options.programs)?,
         run: machine.run,
     }));
     for limit in &options.waived {

@@ -1,7 +1,7 @@
 //! Deploys the programs, opens the accounts and makes the standing references.
 //!
 //! A kernel is set up by the machine on which it leads, since only that one has its operator's socket. Every step
-//! may be repeated. A wiped kernel is set up again as its next generation.
+//! may be repeated. A wiped kernel is set up again as its next generation, whose vats take the lost ones' places.
 
 mod connections;
 
@@ -12,14 +12,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+pub use connections::ledger_name;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 use vatkeep_client::{Admin, Client, Error, Ref};
 use vatkeep_rig::examples;
 use vatkeep_wire::Name;
 
-use super::site::Site;
+use super::{recovery, site::Site};
 use crate::{
     check::is_backpressure,
     history::Event,
@@ -55,6 +56,12 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
     ensure!(
         !(site.programs.hold_swaps && needs_examples.contains(&true)),
         "--hold-swaps has no `pipelined`, `long_hold`, `throw` or `handoff`"
+    );
+    let is_mixed = (0..site.workload.kernels)
+        .any(|it| site.programs.has_other_modules(it) != site.programs.has_other_modules(0));
+    ensure!(
+        !(is_mixed && site.workload.uses(Kind::Throw)),
+        "a network of two releases' modules has no `throw`"
     );
     site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
     site.network.start_all().await?;
@@ -125,7 +132,7 @@ fn is_passing(error: &Error) -> bool {
     let text = error.to_string();
     error.retry
         || is_backpressure(&text)
-        || ["UnknownUrl", "PeerRestarted", "fenced"].iter().any(|it| text.contains(it))
+        || ["UnknownUrl", "PeerRestarted", "fenced", "was restored"].iter().any(|it| text.contains(it))
 }
 
 async fn build(site: &Site, kernel: usize) -> Result<Directory> {
@@ -145,19 +152,26 @@ async fn build(site: &Site, kernel: usize) -> Result<Directory> {
 async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Directory> {
     let (workload, client, generation) =
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
-    let module = &site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?;
-    let told = |role: &str| site.programs.drill_role(role);
+    let deploy_one = move |role: &'static str, place: usize| async move {
+        let (name, module) =
+            (format!("{role}-{place}"), site.programs.drill_module(kernel, role, vatkeep_vats::DRILL)?);
+        anyhow::Ok((
+            admin.deploy(&name, &module, &(site.programs.drill_role(role), kernel, place)).await?,
+            name,
+        ))
+    };
     // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
-    let first = async || admin.deploy("escrow-0", module, &(told("escrow"), kernel, 0)).await.map(drop);
-    site.compiled.get_or_try_init(first).await?;
+    let first = site.compiled.get_or_try_init(|| deploy_one("escrow", 0).map_ok(drop));
+    tokio::try_join!(first, recovery::deploy_directory(site, kernel, admin))?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
-            let root = admin.deploy(&format!("{role}-{place}"), module, &(told(role), kernel, place)).await?;
+            let (root, name) = deploy_one(role, place).await?;
             let (helper, example) = client.call(root, "parts", &()).await?;
-            if role == "ledger" {
+            recovery::enrol(site, kernel, &name, example).await?;
+            if role == "ledger" && generation == 0 {
                 open_accounts(site, client, example, place).await?;
             }
-            Ok::<_, Error>(Program { root, helper, example })
+            anyhow::Ok(Program { root, helper, example })
         };
         stream::iter(0..count).map(one).buffered(CALLS_AT_ONCE).try_collect::<Vec<_>>()
     };
@@ -165,7 +179,8 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
         tokio::try_join!(deploy("escrow", workload.escrows()), deploy("ledger", workload.ledgers()))?;
     let roster: Roster = ledgers.iter().map(|program| (program.helper, program.example)).collect();
     client.call::<()>(ledgers[0].helper, "set_roster", &(roster,)).await?;
-    site.record(Event::Baseline { kernel, objects: admin.status().await?.rows.objects });
+    let rows = admin.status().await?.rows;
+    site.record(Event::Baseline { kernel, objects: rows.objects - rows.imports });
     site.board.post(&format!("name {kernel} {generation}"), &admin.share(ledgers[0].helper).await?);
     Ok(Directory { generation, escrows, ledgers, peers: BTreeMap::new() })
 }

@@ -36,6 +36,8 @@ pub struct Site {
     pub programs: Programs,
     /// A process that is started again runs this program, whichever it ran before.
     pub upgrade: bool,
+    /// The kernel that has the directory vat.
+    pub directory_kernel: Option<usize>,
     pub machine: Machine,
     pub network: Network,
     pub proxy: Proxy,
@@ -120,6 +122,7 @@ impl Site {
             ids: Ids { seed: workload.seed },
             programs: options.programs.clone(),
             upgrade: options.upgrade,
+            directory_kernel: super::recovery::directory_kernel(workload, &options.programs)?,
             kernels: Vec::new(),
             compiled: OnceCell::new(),
             resumed: clock.has_begun(),

@@ -250,11 +250,17 @@ pub enum FaultKind {
     Backup,
     RestoreOldDisk,
     WipeDisk,
+    Leave,
+    NewKey,
 }
 
 impl FaultKind {
     pub fn hits_links(self) -> bool {
         matches!(self, Self::Cut | Self::OneWayCut | Self::Flap | Self::PacketLoss | Self::ClientCut)
+    }
+
+    pub fn amends_rosters(self) -> bool {
+        matches!(self, Self::Leave | Self::NewKey)
     }
 
     pub fn replaces_disk(self) -> bool {
@@ -281,6 +287,7 @@ pub enum Which {
 pub struct Pass {
     pub bystander_p99_ms: Option<f64>,
     pub bystander_p999_ms: Option<f64>,
+    pub look_up_p99_ms: Option<f64>,
     pub recovery_s: Option<f64>,
     pub calm_after_s: Option<f64>,
     pub commits_after_s: Option<f64>,

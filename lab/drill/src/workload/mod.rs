@@ -100,6 +100,17 @@ impl Workload {
         fault.kind.replaces_disk() && (self.copies == 1 || fault.copy == Which::All)
     }
 
+    pub fn faults_on(&self, kernel: usize) -> impl Iterator<Item = &Fault> {
+        self.faults
+            .iter()
+            .map(|fault| fault.get_ref())
+            .filter(move |it| self.members(&it.target).contains(&kernel))
+    }
+
+    pub fn loses(&self, kernel: usize) -> bool {
+        self.faults_on(kernel).any(|fault| self.loses_state(fault))
+    }
+
     /// Whether clients are at a distance from the copies, or a fault may come between them.
     pub fn shapes_clients(&self) -> bool {
         let hits_clients = |fault: &Fault| matches!(fault.kind, FaultKind::PacketLoss | FaultKind::ClientCut);

@@ -256,6 +256,12 @@ fn fault(table: Table<'_>, fault: &Fault) -> Result<()> {
         table.kernels("peers", peers)?;
     }
     table.require(workload.copies == 3 || fault.copy != Which::Follower, "copy", "needs three copies")?;
+    let restarts = workload.faults.iter().any(|other| other.get_ref().kind.restarts());
+    table.require(
+        !(fault.kind.amends_rosters() && restarts),
+        "kind",
+        "does not go with a fault that restarts a kernel",
+    )?;
     let end_s = workload.time.load_s + workload.time.drain_s;
     for (place, kernel) in workload.members(&fault.target).into_iter().enumerate() {
         let at_s = fault.at_s + fault.stagger_s * place as f64;

@@ -27,6 +27,7 @@ vat!(
 export!(run);
 
 const PAGE_ROWS: usize = 1000;
+const THROWN: &str = "thrown on purpose";
 
 /// `[id, origin kernel, origin escrow, number]`.
 #[record]
@@ -86,7 +87,6 @@ impl Vat for Program {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let (role, kernel, place): (String, u64, u64) =
             (args.take("role")?, args.take("kernel")?, args.take("place")?);
-        // A kernel that is wiped begins a new generation, which takes no lost escrow's or ledger's place.
         let (helper, example) = match role.as_str() {
             "escrow with holds" => {
                 let party = Ref::new(Party::default());

@@ -3,10 +3,10 @@
 //! An error that says `identity:` means that one object was seen as two.
 
 use vatkeep_sdk::{Eventual, prelude::*};
-use vatkeep_settlement::{Escrow, Settlement, Status};
+use vatkeep_settlement::{Escrow, Leg, Settlement, Status};
 
 use crate::{
-    Failure, Notice, PAGE_ROWS, Station, StationCalls,
+    Failure, Notice, PAGE_ROWS, Station, StationCalls, THROWN,
     parts::{StepCalls, Token},
 };
 
@@ -106,14 +106,32 @@ impl Origin {
         settle(this, settlement).await
     }
 
+    /// Its `when` is the call that throws, so it commits if that crank does.
     pub async fn throw(
         this: Ref<Self>,
         mut settlement: Settlement,
         second: Ref<Station>,
     ) -> Result<Eventual<Status>> {
         let payload = take_payload(&mut settlement, 1);
-        admitted(second.expect_throw(&settlement.id, this, payload))?;
-        settlement.legs[1].ledger = second.cast();
+        let Leg { account, amount, .. } = settlement.legs[1];
+        settlement.when =
+            Some(admitted(second.throw(&settlement.id, account, amount, this, payload))?.cast());
+        settle(this, settlement).await
+    }
+
+    /// Repeats a settlement whose escrow has lost its `when`, with one that has ended as that did.
+    pub async fn repeat(
+        this: Ref<Self>,
+        mut settlement: Settlement,
+        is_thrown: bool,
+    ) -> Result<Eventual<Status>> {
+        let (when, resolver) = Promise::<()>::open();
+        if is_thrown {
+            resolver.reject(THROWN);
+        } else {
+            resolver.fulfil(());
+        }
+        settlement.when = Some(when.cast());
         settle(this, settlement).await
     }
 

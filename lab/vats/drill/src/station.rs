@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::Ledger;
 
 use crate::{
-    Notice, Origin, OriginCalls, PAGE_ROWS,
+    Notice, Origin, OriginCalls, PAGE_ROWS, THROWN,
     parts::{Account, AccountCalls, Step, Token},
 };
 
@@ -22,8 +22,6 @@ pub struct Station {
     churns: Map<u64, Vec<Ref<Token>>>,
     /// What each handoff under way was given first.
     taken: Map<String, Ref<Account>>,
-    /// Where each throw came from.
-    throws: Map<String, Ref<Origin>>,
     notices: Map<u64, Notice>,
     heard: u64,
     follower: Option<Resolver<()>>,
@@ -42,17 +40,7 @@ fn is_token(token: Ref<Token>, churn: Option<u64>, number: u32) -> bool {
 impl Station {
     pub(crate) fn create(ledger: Ref<Ledger>) -> Ref<Self> {
         let (roster, churns, taken, notices) = (Map::new(), Map::new(), Map::new(), Map::new());
-        Ref::new(Self {
-            ledger,
-            roster,
-            churns,
-            taken,
-            throws: Map::new(),
-            notices,
-            heard: 0,
-            follower: None,
-            closed: false,
-        })
+        Ref::new(Self { ledger, roster, churns, taken, notices, heard: 0, follower: None, closed: false })
     }
 
     pub fn set_roster(&mut self, roster: Roster) {
@@ -103,47 +91,37 @@ impl Station {
         Step::towards(self.ledger, left)
     }
 
-    pub fn expect_throw(&mut self, id: String, origin: Ref<Origin>, _payload: Option<Bytes>) {
-        self.throws.insert(&id, &origin);
-    }
-
-    /// An escrow connects the station as if it were a ledger, to send it the legs that throw.
-    pub fn greet(
-        &self,
-        _escrow: String,
-        _is_ready: Option<bool>,
-        _has_met: Option<bool>,
-        _is_vouched_for: Option<bool>,
-        _witness: Option<Ref>,
-        _knows_as: Option<String>,
-    ) -> Option<String> {
-        None
-    }
-
     /// Throws, after doing everything that must then be undone.
-    #[expect(clippy::too_many_arguments, reason = "they are a ledger's")]
-    pub fn reserve(
+    pub fn throw(
         &self,
         id: String,
-        leg: u32,
         account: u64,
         amount: i64,
-        witness: Ref,
-        _memo: Option<Bytes>,
-        escrow: Option<String>,
-        _currency: Option<String>,
-        timeout_ms: Option<u64>,
-        legs: Option<u32>,
+        origin: Ref<Origin>,
+        _payload: Option<Bytes>,
     ) -> Result<()> {
-        self.ledger.update(|ledger| {
-            let (id, name) = (id.clone(), escrow.clone());
-            ledger.reserve(self.ledger, id, leg, account, amount, witness, None, name, None, timeout_ms, legs)
-        })?;
-        // Backpressure may have shed the call that named it.
-        if let Some(origin) = self.throws.get(&id) {
-            origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
-        }
-        bail!("thrown on purpose")
+        let reserve = |leg: u32| {
+            self.ledger.update(|ledger| {
+                let (id, name) = (id.clone(), Some(format!("thrower {leg}")));
+                ledger.reserve(
+                    self.ledger,
+                    id,
+                    leg,
+                    account,
+                    amount,
+                    origin.cast(),
+                    None,
+                    name,
+                    None,
+                    None,
+                    Some(2),
+                )
+            })
+        };
+        reserve(0)?.read(|hold| hold.commit(None))?;
+        reserve(1)?;
+        origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
+        bail!("{THROWN}")
     }
 
     /// Leaves its result open, with or without a stated deadline, and fulfils it at `release`.
@@ -232,9 +210,7 @@ impl Station {
         for id in &taken {
             self.taken.remove(id);
         }
-        let throws: Vec<_> = self.throws.iter().take(PAGE_ROWS).map(|(id, _)| id).collect();
-        throws.iter().for_each(|id| _ = self.throws.remove(id));
-        churns.is_empty() && taken.is_empty() && throws.is_empty()
+        churns.is_empty() && taken.is_empty()
     }
 
     fn wake_follower(&mut self) {

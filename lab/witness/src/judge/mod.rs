@@ -49,11 +49,10 @@ impl Record {
         fills.any(|fill| kernels(fill.kernel) && fill.from_ms <= until_ms && from_ms <= fill.until_ms)
     }
 
-    /// The wipes and restores of the kernel that had struck, and had yet to be put right, at some time in the span.
-    fn unrepaired(&self, kernel: usize, from_ms: u64, until_ms: u64) -> impl Iterator<Item = FaultKind> {
-        let faults =
-            self.faults.iter().filter(move |fault| fault.kernel == kernel && fault.from_ms <= until_ms);
-        faults.filter(move |fault| fault.put_right_ms.is_some_and(|at_ms| from_ms <= at_ms)).map(|it| it.kind)
+    /// The wipes and restores from which a kernel had yet to recover at some time in the span.
+    fn unrepaired(&self, from_ms: u64, until_ms: u64) -> impl Iterator<Item = &crate::record::Fault> {
+        let faults = self.faults.iter().filter(move |fault| fault.from_ms <= until_ms);
+        faults.filter(move |fault| fault.put_right_ms.is_some_and(|at_ms| from_ms <= at_ms))
     }
 
     /// Whether a disk was lost early enough to be the cause of something seen at this time.

@@ -1,65 +1,92 @@
 //! Settlements, by what clients were told, what escrows recorded and what ledgers entered.
+//!
+//! The books must be exact after lost disks too. Only a settlement that every party has lost may be undone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Promise::Money,
     Verdict,
-    record::{
-        ACCOUNTS, Answer, Ask, BY_HAND, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status,
-    },
+    record::{ACCOUNTS, Answer, Ask, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status},
 };
 
-const DROPPED: &str = "this try moved nothing, and may be repeated";
+/// What the ledgers that still stand have entered, by settlement and leg.
+type Entered<'a> = BTreeMap<(&'a str, usize), Vec<Leg>>;
 
-/// What has become of each leg in the ledgers that still stand, by settlement and leg.
-#[derive(Default)]
-struct Legs<'a> {
-    entered: BTreeMap<(&'a str, usize), Vec<Leg>>,
-    held: BTreeMap<(&'a str, usize), bool>,
+struct Settlement<'a> {
+    record: &'a Record,
+    request: &'a Request,
+    id: &'a str,
+    legs: &'a [Leg],
+    is_early: bool,
+    home: usize,
+    /// By the escrow that stands at the end.
+    kept: Option<&'a Status>,
 }
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
-    let mut legs = Legs::default();
-    for life in record.lives.iter().filter(|life| !life.lost) {
-        accounts(life, verdict);
+    let (mut entered, mut statuses) = (Entered::new(), BTreeMap::new());
+    let living = Vec::from_iter(record.lives.iter().filter(|life| !life.lost));
+    for life in &living {
         for entry in &life.statement {
             if let (Some(id), Some(leg)) = (&entry.id, entry.leg) {
-                let entered = Leg { account: entry.account, amount: entry.amount };
-                legs.entered.entry((id, leg)).or_default().push(entered);
+                entered
+                    .entry((id, leg))
+                    .or_default()
+                    .push(Leg { account: entry.account, amount: entry.amount });
             }
         }
-        legs.held.extend(life.holds.iter().map(|it| ((&*it.id, it.leg), life.holds_in_doubt.contains(it))));
+        for status in &life.settlements {
+            let is_first = statuses.insert(&*status.id, status).is_none();
+            let is_over = is_first && status.applied && status.in_doubt.is_empty();
+            verdict
+                .require(Money, "an escrow finishes each settlement once", is_over, || format!("{status:?}"));
+        }
+        verdict.require(Money, "no money stays held", life.holds.is_empty(), || format!("{:?}", life.holds));
     }
-    let statuses = record.lives.iter().flat_map(|life| &life.settlements);
-    let statuses: BTreeMap<_, _> = statuses.map(|status| (&status.id, status)).collect();
+    // By account, the credits that may have been undone. By ledger and escrow, what was entered.
+    let (mut undone, mut nets, mut may_leak) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new(), false);
     for request in &record.requests {
-        if let Ask::Settle { id, legs: asked, .. } = &request.ask {
-            settlement(record, request, (id, asked), statuses.get(id).copied(), &mut legs, verdict);
+        let Ask::Settle { id, legs, early } = &request.ask else { continue };
+        let (home, kept) = (record.lives[request.life].kernel, statuses.remove(&**id));
+        let settlement = Settlement { record, request, id, legs, is_early: *early, home, kept };
+        settlement.judge_answer(verdict);
+        let applied = settlement.judge_legs(&mut entered, verdict);
+        may_leak |= settlement.may_break() && applied.contains(&true) && applied.contains(&false);
+        for (leg, is_applied) in legs.iter().zip(applied) {
+            if is_applied {
+                *nets.entry((leg.kernel(), home.to_string())).or_default() += leg.amount;
+            } else if settlement.may_be_undone_at(leg.kernel()) {
+                *undone.entry(leg.account).or_default() += leg.amount.max(0);
+            }
         }
     }
-    let example = || format!("{:?} {:?}", legs.entered, legs.held);
-    verdict.require(
-        Money,
-        "no money moves unasked",
-        legs.entered.is_empty() && legs.held.is_empty(),
-        example,
-    );
-    if record.lives.iter().all(|life| !life.lost) {
-        back_offices(record, verdict);
-        let total: i64 = record.lives.iter().flat_map(|life| &life.balances).map(|it| it.balance).sum();
-        let opened = (record.kernels as u64 * ACCOUNTS) as i64 * OPENING_BALANCE;
-        verdict.require(Money, "money is conserved", total == opened, || format!("{total}, not {opened}"));
+    let example = || format!("{entered:?} {statuses:?}");
+    verdict.require(Money, "no money moves unasked", entered.is_empty() && statuses.is_empty(), example);
+    for life in &living {
+        accounts(life, &undone, verdict);
+        for position in &life.mandates {
+            let net = nets.get(&(life.kernel, position.name.clone())).copied().unwrap_or_default();
+            let right = (position.net, position.held, position.incoming) == (net, 0, 0);
+            verdict.require(Money, "a mandate's position is the sum of its legs", right, || {
+                format!("{position:?}, not {net}")
+            });
+        }
     }
+    back_offices(record, verdict);
+    let total: i64 = living.iter().flat_map(|life| &life.balances).map(|it| it.balance).sum();
+    let opened = (record.kernels as u64 * ACCOUNTS) as i64 * OPENING_BALANCE;
+    verdict.require(Money, "money is conserved", total == opened || may_leak, || {
+        format!("{total}, not {opened}")
+    });
 }
 
-/// Followers' copies, and mandates' positions. No kernel has been lost, so a life's number is its kernel's.
+/// Followers' copies.
 fn back_offices(record: &Record, verdict: &mut Verdict) {
     let asked = BTreeMap::from_iter(record.requests.iter().filter_map(|request| match &request.ask {
         Ask::Settle { id, legs, .. } => Some((id, legs)),
         _ => None,
     }));
-    let mut nets = BTreeMap::<_, i64>::new();
     for life in &record.lives {
         let Some((statement, outcomes)) = &life.followed else { return };
         let whole = *statement == life.statement
@@ -78,177 +105,215 @@ fn back_offices(record: &Record, verdict: &mut Verdict) {
             verdict.require(Money, "an escrow lists each outcome with its legs", is_true, || {
                 format!("{decided:?}")
             });
-            for leg in legs.iter().filter(|_| decided.outcome == "committed") {
-                *nets.entry(((leg.account / ACCOUNTS) as usize, life.kernel.to_string())).or_default() +=
-                    leg.amount;
-            }
         }
-    }
-    for (life, position) in
-        record.lives.iter().flat_map(|life| life.mandates.iter().map(move |it| (life, it)))
-    {
-        let net = nets.get(&(life.kernel, position.name.clone())).copied().unwrap_or_default();
-        let right = (position.net, position.held, position.incoming) == (net, 0, 0);
-        verdict.require(Money, "a mandate's position is the sum of its legs", right, || {
-            format!("{position:?}, not {net}")
-        });
     }
 }
 
-fn accounts(life: &Life, verdict: &mut Verdict) {
+fn accounts(life: &Life, undone: &BTreeMap<u64, i64>, verdict: &mut Verdict) {
+    let mut overdrafts = BTreeSet::new();
     for shown in &life.balances {
         let entries = life.statement.iter().filter(|it| it.account == shown.account && it.id.is_some());
         let balance = OPENING_BALANCE + entries.map(|entry| entry.amount).sum::<i64>();
-        let holds = life.holds.iter().filter(|hold| hold.account == shown.account);
-        let held: i64 = holds.map(|hold| -hold.amount.min(0)).sum();
-        let right = (shown.balance, shown.held) == (balance, held) && balance >= held;
-        let example = || format!("{shown:?}, not {balance} with {held} held");
+        let least = -undone.get(&shown.account).unwrap_or(&0);
+        let right = (shown.balance, shown.held) == (balance, 0) && balance >= least;
+        let example = || format!("{shown:?}, not {balance}");
         verdict.require(Money, "a balance is its entries, and is never overdrawn", right, example);
+        overdrafts.extend((balance < 0).then(|| format!("account {} is overdrawn", shown.account)));
     }
+    // An overdraft stays listed once it has been made good.
+    let may_be_listed =
+        |conflict: &String| undone.keys().any(|it| *conflict == format!("account {it} is overdrawn"));
+    let right =
+        overdrafts.iter().all(|it| life.conflicts.contains(it)) && life.conflicts.iter().all(may_be_listed);
+    let example = || format!("{:?}, with {overdrafts:?}", life.conflicts);
+    verdict.require(
+        Money,
+        "a ledger lists the overdrafts that a loss leaves, and no other conflict",
+        right,
+        example,
+    );
 }
 
-fn answered_ms(request: &Request) -> u64 {
-    request.outcome().map_or(u64::MAX, |it| it.answered_ms)
-}
+impl<'a> Settlement<'a> {
+    fn answer(&self) -> Option<&Answer> {
+        self.request.outcome().map(|it| &it.answer)
+    }
 
-fn settlement<'a>(
-    record: &Record,
-    request: &Request,
-    (id, asked): (&'a str, &[Leg]),
-    kept: Option<&Status>,
-    legs: &mut Legs<'a>,
-    verdict: &mut Verdict,
-) {
-    let answer = request.outcome().map(|it| &it.answer);
-    let example = || format!("{id} at life {}, {asked:?}: told {answer:?}, kept {kept:?}", request.life);
-    let escrow_lost = record.lives[request.life].lost;
-    let is_lost =
-        |leg: &Leg| record.lives.get((leg.account / ACCOUNTS) as usize).is_some_and(|life| life.lost);
-    let told: Option<Status> = answer.and_then(|answer| match answer {
-        Answer::Result(value) => serde_json::from_value(value.clone()).ok(),
-        _ => None,
-    });
-    // An answer at the decision promises only the outcome. The escrow's books must show the rest in the end.
-    let is_early = matches!(request.ask, Ask::Settle { early: true, .. })
-        && told.as_ref().is_some_and(|told| !told.applied && told.in_doubt.is_empty());
-    let told = match (told, kept) {
-        (Some(told), Some(kept)) if is_early && !escrow_lost => {
-            Some(Status { applied: kept.applied, in_doubt: kept.in_doubt.clone(), ..told })
+    fn example(&self) -> String {
+        let Self { id, request, legs, kept, .. } = self;
+        format!("{id} at life {}, {legs:?}: told {:?}, kept {kept:?}", request.life, self.answer())
+    }
+
+    fn span_ms(&self) -> (u64, u64) {
+        (self.request.began_ms(), self.request.outcome().map_or(u64::MAX, |it| it.answered_ms))
+    }
+
+    fn was_recovering(&self, kernel: usize) -> bool {
+        let (from_ms, until_ms) = self.span_ms();
+        self.record.unrepaired(from_ms, until_ms).any(|fault| fault.kernel == kernel)
+    }
+
+    fn was_full(&self, is_its: impl Fn(&Leg) -> bool) -> bool {
+        let (from_ms, until_ms) = self.span_ms();
+        self.record.was_full(
+            |full| self.legs.iter().any(|leg| leg.kernel() == full && is_its(leg)),
+            from_ms,
+            until_ms,
+        )
+    }
+
+    /// For each later wipe of its escrow, the kernels that were without their state at some time before that had recovered.
+    fn joint_losses(&self, is_loss: fn(FaultKind) -> bool) -> impl Iterator<Item = BTreeSet<usize>> {
+        let wipes = self.record.unrepaired(self.request.began_ms(), u64::MAX);
+        let is_lost = self.record.lives[self.request.life].lost;
+        wipes.filter(move |it| is_lost && (it.kind, it.kernel) == (FaultKind::Wipe, self.home)).map(
+            move |wipe| {
+                let together = self.record.unrepaired(wipe.from_ms, wipe.put_right_ms.unwrap_or(u64::MAX));
+                together.filter(|it| is_loss(it.kind)).map(|it| it.kernel).collect()
+            },
+        )
+    }
+
+    fn joint_wipes(&self) -> impl Iterator<Item = BTreeSet<usize>> {
+        self.joint_losses(|kind| kind == FaultKind::Wipe)
+    }
+
+    fn may_be_forgotten(&self) -> bool {
+        self.joint_wipes().any(|lost| self.legs.iter().all(|leg| lost.contains(&leg.kernel())))
+    }
+
+    /// Only two ledgers keep its terms. If they are lost with its escrow, a third may keep its legs alone.
+    fn may_break(&self) -> bool {
+        let kernels = BTreeSet::from_iter(self.legs.iter().map(Leg::kernel));
+        self.joint_wipes().any(|lost| (2..kernels.len()).contains(&lost.intersection(&kernels).count()))
+    }
+
+    /// Whether this ledger may have applied it, and lost that together with its escrow before any other had heard.
+    fn may_be_undone_at(&self, kernel: usize) -> bool {
+        let was_refunded =
+            self.answer().and_then(Answer::result).is_some_and(|it| it["outcome"] == "refunded");
+        !was_refunded && self.kept.is_none() && self.joint_wipes().any(|lost| lost.contains(&kernel))
+    }
+
+    fn judge_answer(&self, verdict: &mut Verdict) {
+        let (example, is_lost) = (|| self.example(), self.record.lives[self.request.life].lost);
+        // A ledger's word may show a rebuilt escrow a refund that it could not call one.
+        let left_nothing = self.kept.is_none_or(|kept| is_lost && kept.outcome == "refunded");
+        match self.answer() {
+            _ if self.request.was_refused() => {
+                verdict.require(Money, "a refused settlement leaves nothing", self.kept.is_none(), example)
+            }
+            Some(Answer::Error(error)) => {
+                let data = error.data.as_ref().filter(|data| data["repeat"] == true);
+                let has_cause = match data.and_then(|data| data["code"].as_str()) {
+                    Some("ledger_unavailable") => {
+                        self.was_recovering(self.home)
+                            || self.legs.iter().any(|leg| self.was_recovering(leg.kernel()))
+                    }
+                    Some("under_way") => self.was_recovering(self.home),
+                    Some("busy") => error.message.contains("disk") && self.was_full(|leg| leg.amount < 0),
+                    _ => false,
+                };
+                let claim = "a try is dropped only if a party cannot answer, and leaves nothing";
+                verdict.require(Money, claim, has_cause && left_nothing, example);
+            }
+            Some(Answer::Result(told)) if let Ok(told) = serde_json::from_value(told.clone()) => {
+                self.judge_status(&told, is_lost, verdict)
+            }
+            other => verdict.require(
+                Money,
+                "a client is told what the escrow keeps",
+                is_lost && other.is_none(),
+                example,
+            ),
         }
-        (told, _) => told,
-    };
-    let home = record.lives[request.life].kernel;
-    let unrepaired = |kernel, from_ms| record.unrepaired(kernel, from_ms, answered_ms(request));
-    let [is_restored, has_been_restored] =
-        [request.began_ms(), 0].map(|from_ms| unrepaired(home, from_ms).any(|kind| kind != FaultKind::Wipe));
-    let said = |text| matches!(answer, Some(Answer::Error(error)) if error.message.contains(text));
-    let is_closed = |leg: &Leg| {
-        unrepaired(record.lives[(leg.account / ACCOUNTS) as usize].kernel, request.began_ms())
-            .next()
-            .is_some()
-    };
-    let met_a_closed_ledger = asked.iter().any(is_closed)
-        && ["has not called `reopen`", "has not been connected again"].into_iter().any(said);
-    // What a restored escrow lists with no decision, the operator releases.
-    let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
-        && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());
-    let told = if is_listed { None } else { told };
-    if is_listed {
-        let is_released = kept.is_some_and(|kept| {
-            (&*kept.outcome, kept.reason.as_deref(), kept.in_doubt.len()) == ("refunded", Some(BY_HAND), 0)
-        });
-        // A try whose payer holds nothing is dropped, and so leaves no record.
-        let is_released = is_released || kept.is_none();
-        verdict.require(
-            Money,
-            "a ruling ends what a restored escrow lists",
-            is_released || escrow_lost,
-            example,
-        );
-    } else if is_restored && said("has not been connected again") {
-        verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
-    } else if met_a_closed_ledger {
-        verdict.require(
-            Money,
-            "a settlement that meets a closed ledger leaves nothing",
-            kept.is_none(),
-            example,
-        );
-    } else if said(DROPPED) {
-        let cannot_answer = |leg: &Leg| {
-            let kernel = record.lives[(leg.account / ACCOUNTS) as usize].kernel;
-            is_lost(leg) || record.was_full(|it| it == kernel, request.began_ms(), answered_ms(request))
+    }
+
+    fn judge_status(&self, told: &Status, is_lost: bool, verdict: &mut Verdict) {
+        let example = || self.example();
+        let has_excuse = |leg: &usize| {
+            self.was_recovering(self.home)
+                || self.legs.get(*leg).is_some_and(|leg| self.was_recovering(leg.kernel()))
         };
-        // A ledger of 0.5 cannot confirm a refund.
-        let awaits_upgrade = said("has no method `refund`")
-            && record.faults.iter().any(|fault| fault.kind == FaultKind::NewProgram);
-        let is_right = kept.is_none()
-            && (awaits_upgrade || asked.iter().any(|leg| leg.amount < 0 && cannot_answer(leg)));
-        verdict.require(Money, "a try is dropped only if a payer's ledger cannot answer", is_right, example);
-    } else if request.was_refused() {
-        verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
-    } else if !escrow_lost {
-        let agrees = told.as_ref().is_some_and(|told| Some(told) == kept && told.outcome != "pending");
-        verdict.require(Money, "a client is told what the escrow keeps", agrees, example);
-    }
-    // A lost escrow's books were read a moment before its last answers.
-    let status = told.as_ref().or(kept);
-    let refund = status.filter(|status| status.outcome == "refunded");
-    // A try that is dropped gives the reason for which it would otherwise have been refunded.
-    let doubt = match answer {
-        Some(Answer::Error(error)) if said(DROPPED) && !met_a_closed_ledger => Some(&*error.message),
-        _ => None,
-    };
-    if let Some(reason) = refund.map(|status| status.reason.as_deref().unwrap_or_default()).or(doubt) {
-        let has_leg_at =
-            |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
-        let declined =
-            reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms(request));
-        let called_for = reason == "timed out"
-            || doubt.is_some() && reason.contains("timed out, and")
-            || declined
-            || is_listed
-            || reason.contains("insufficient")
-            || asked.iter().any(is_lost);
-        verdict.require(Money, "a refund has a cause", called_for, example);
-    }
-    let outcome = if is_listed { kept.map(|_| "refunded") } else { told.as_ref().map(|told| &*told.outcome) };
-    if let Some(outcome) = outcome.filter(|_| !escrow_lost) {
-        // A pruned ID's status is its error's data.
-        let again = request.repeat.as_ref().and_then(|answer| match answer {
-            Answer::Error(error) => error.data.as_ref(),
-            other => other.result(),
-        });
-        let same = again.is_some_and(|again| again["outcome"] == outcome);
-        let example = || format!("{:?}; {}", request.repeat, example());
-        verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
-    }
-    if let Some(told) = &told {
-        let explained = told.in_doubt.iter().all(|leg| asked.get(*leg).is_some_and(is_lost));
-        let complete = explained && told.applied == told.in_doubt.is_empty() || is_early && escrow_lost;
+        // An answer at the decision promises only the outcome.
+        let is_decided = told.outcome != "pending";
+        let complete = told.in_doubt.iter().all(has_excuse)
+            && (told.applied == told.in_doubt.is_empty() || self.is_early && is_decided && !told.applied);
         verdict.require(
             Money,
             "a leg is applied, or is listed because its ledger was lost",
             complete,
             example,
         );
-    }
-    let committed = status.is_some_and(|status| status.outcome == "committed");
-    for (place, leg) in asked.iter().enumerate().filter(|(_, leg)| !is_lost(leg)) {
-        let entered = legs.entered.remove(&(id, place)).unwrap_or_default();
-        let example = || format!("leg {place} has {entered:?}; {}", example());
-        if let Some(listed) = legs.held.remove(&(id, place)) {
-            let excused = escrow_lost && listed && (told.is_none() || is_early) && entered.is_empty();
-            verdict.require(
-                Money,
-                "money stays held only for a lost escrow, and is listed",
-                excused,
-                example,
-            );
-        } else if committed {
-            verdict.require(Money, "a committed leg is entered once", entered == [*leg], example);
-        } else {
-            verdict.require(Money, "no other leg is entered", entered.is_empty(), example);
+
+        let stands = match (self.kept, &*told.outcome) {
+            (_, "pending") => !told.in_doubt.is_empty(),
+            (Some(kept), _) if is_lost => kept.outcome == told.outcome,
+            (Some(kept), _) => {
+                (&kept.id, &kept.outcome, &kept.reason) == (&told.id, &told.outcome, &told.reason)
+            }
+            // Only its payers' ledgers need have had it.
+            (None, "refunded") => self.joint_wipes().any(|lost| {
+                self.may_break()
+                    || self.legs.iter().all(|leg| leg.amount >= 0 || lost.contains(&leg.kernel()))
+            }),
+            (None, _) => {
+                let shares_a_loss =
+                    |lost: BTreeSet<_>| self.legs.iter().any(|leg| lost.contains(&leg.kernel()));
+                let was_applied = self.record.lives[self.request.life]
+                    .settlements
+                    .iter()
+                    .any(|it| it.id == self.id && it.applied);
+                let was_only_decided = self.is_early && !told.applied && !was_applied;
+                self.may_be_forgotten()
+                    || self.may_break()
+                    || was_only_decided && self.joint_losses(|_| true).any(shares_a_loss)
+            }
+        };
+        verdict.require(Money, "a client is told what the escrow keeps", stands, example);
+
+        if told.outcome == "refunded" {
+            let reason = told.reason.as_deref().unwrap_or_default();
+            let called_for = reason == "timed out"
+                || reason.contains("insufficient")
+                || reason.contains("disk") && self.was_full(|_| true)
+                || reason.contains("has lost the reason") && self.was_recovering(self.home);
+            verdict.require(Money, "a refund has a cause", called_for, example);
         }
+        if let Some(kept) = self.kept.filter(|_| !is_lost) {
+            // A pruned ID's status is its error's data.
+            let again = self.request.repeat.as_ref().and_then(|answer| match answer {
+                Answer::Error(error) => error.data.as_ref(),
+                other => other.result(),
+            });
+            let same = again.is_some_and(|again| again["outcome"] == kept.outcome);
+            let example = || format!("{:?}; {}", self.request.repeat, example());
+            verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
+        }
+    }
+
+    /// Returns which are entered.
+    fn judge_legs(&self, all: &mut Entered<'a>, verdict: &mut Verdict) -> Vec<bool> {
+        let was_refunded =
+            self.answer().and_then(Answer::result).is_some_and(|it| it["outcome"] == "refunded");
+        let is_committed = !was_refunded && self.kept.is_some_and(|kept| kept.outcome == "committed");
+        let mut judge = |(place, leg): (usize, &Leg)| {
+            let entered = all.remove(&(self.id, place)).unwrap_or_default();
+            let example = || format!("leg {place} has {entered:?}; {}", self.example());
+            if is_committed {
+                verdict.require(Money, "a committed leg is entered once", entered == [*leg], example);
+            } else {
+                let is_left_over =
+                    !was_refunded && self.kept.is_none() && self.may_break() && entered == [*leg];
+                verdict.require(
+                    Money,
+                    "no other leg is entered",
+                    entered.is_empty() || is_left_over,
+                    example,
+                );
+            }
+            !entered.is_empty()
+        };
+        self.legs.iter().enumerate().map(&mut judge).collect()
     }
 }

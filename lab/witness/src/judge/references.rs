@@ -65,7 +65,7 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
     for (kernel, tables) in record.tables.iter().enumerate() {
         let example =
             || format!("kernel {kernel}: {:?}, {} differences", tables.rows, tables.differences_found);
-        let tidy = tables.is_tidy(record.kernels, after_losses);
+        let tidy = tables.is_tidy(after_losses);
         verdict.require(Identity, "nothing is left once traffic stops, cycles included", tidy, example);
         verdict.require(Identity, "no two tables ever differ", tables.differences_found == 0, example);
         let kept = after_losses || tables.rows.dead_letters == 0;

@@ -9,7 +9,7 @@ use vatkeep_local::Slot;
 
 use super::{
     A, B, C, Stage,
-    market::{Condition, Market, PAYER},
+    market::{Condition, Market, PAYEE, PAYER, applied},
     operators::next,
 };
 use crate::{Promise::Alarms, site::until};
@@ -56,7 +56,8 @@ pub async fn a_hold_past_its_time(stage: &mut Stage) -> Result<()> {
 
 pub async fn a_leg_in_doubt(stage: &mut Stage) -> Result<()> {
     let (site, network) = (&stage.site, &stage.site.network);
-    let (market, when) = (Market::open(site).await?, Condition::new(site, "condition").await?);
+    let (mut market, when) = (Market::open(site).await?, Condition::new(site, "condition").await?);
+    let directory = market.enrol(site, B).await?;
     let payment = market.fund(site, market.payment("doubted", 1, 10), &when).await?;
     site.slots(C).try_for_each(|slot| network.wipe(slot))?;
     when.fulfil(site).await?;
@@ -70,9 +71,11 @@ pub async fn a_leg_in_doubt(stage: &mut Stage) -> Result<()> {
             .expect_check(leader, "leg_in_doubt", true, "a leg in doubt is critical, after a failover too")
             .await?;
     }
-    stage.site.change(&market.escrow, "resolve", json!(["doubted", 1, "commit", "adjusted"])).await?;
+    market.rebuild(&stage.site, &directory, PAYEE).await?;
+    applied(&stage.site, &market.desk, "doubted").await?;
+    stage.expect_paid(&market, "a leg in doubt is applied once its ledger is rebuilt", 10).await?;
     let leader = stage.leader_of_all().await?;
-    stage.expect_check(leader, "leg_in_doubt", false, "the alarm ends when the leg is resolved").await
+    stage.expect_check(leader, "leg_in_doubt", false, "the alarm ends when the leg is applied").await
 }
 
 pub async fn a_follower_with_a_full_disk(stage: &mut Stage) -> Result<()> {

@@ -11,7 +11,7 @@ use vatkeep_local::Slot;
 
 use super::{
     A, B, C, Stage,
-    market::{Market, PAYER, wide_terms},
+    market::{Market, PAYER},
     plan,
 };
 use crate::{
@@ -89,6 +89,7 @@ pub async fn jumps_of_the_clock(stage: &mut Stage) -> Result<()> {
     }
 
     stage.loosen_clocks(B).await?;
+    market.enrol(&stage.site, C).await?;
     let backup = stage.back_up(B).await?;
     market.pay(&stage.site, "lost", 2, 1).await?;
     stage.site.restore(B, &backup)?;
@@ -100,8 +101,7 @@ pub async fn jumps_of_the_clock(stage: &mut Stage) -> Result<()> {
         peers.iter().all(|peer| peer.connected).then_some(())
     };
     until("the new incarnation's links", linked).await?;
-    stage.site.connect(&market.escrow, &market.ledgers[PAYER], &wide_terms()).await?;
-    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
+    market.until_recovered(&stage.site).await?;
     let got = market.pay(&stage.site, "later", 3, 1).await?;
     stage.expect(Clocks, "an incarnation begun a day behind is accepted", &*got, "committed");
     Ok(())

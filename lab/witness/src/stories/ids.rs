@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{
     A, B, C, HOUR_MS, Stage,
-    market::{ACCOUNTS, Market, OPENING, PAYEE, PAYER, wide_terms},
+    market::{ACCOUNTS, Market, OPENING, PAYEE, PAYER},
 };
 use crate::{
     Promise::Money,
@@ -40,6 +40,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
     let ids = lookalikes();
     let [first, held, last] =
         [0, 1, 2].map(|third| Vec::from_iter(ids.iter().skip(third).step_by(3).cloned()));
+    let directory = if upgrade.is_none() { Some(market.enrol(&stage.site, C).await?) } else { None };
     let empty_escrow = stage.keep_backup(A).await?;
     stage.pay_all(&market, &first).await?;
     let early_ledger = stage.keep_backup(B).await?;
@@ -52,7 +53,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
     }));
     try_join_all(open.iter().map(|payment| market.submit(&stage.site, payment))).await?;
     market.wait_for_holds(&stage.site, PAYER, held.len()).await?;
-    for kernel in [A, B, C] {
+    for kernel in [C, B, A] {
         if let Some(upgrade) = upgrade {
             stage.site.install(kernel.into(), &upgrade.to)?;
         }
@@ -74,7 +75,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
         stage.expect(Money, "an ID that is empty or too long is an error", &*got, "Threw");
     }
     stage.pay_all(&market, &ids).await?;
-    stage.adjust_all(&market, &ids).await?;
+    stage.repeat_elsewhere(&market, "second", &ids).await?;
     stage.expect_each_paid(&market, &ids, "an ID of any shape pays once").await?;
     let feeds = [
         (&market.ledgers[PAYER], "statement"),
@@ -90,13 +91,27 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
         stage.expect_listed(vat, listing, &ids).await?;
     }
 
+    let directory = match directory {
+        Some(directory) => directory,
+        None => market.enrol(&stage.site, C).await?,
+    };
     stage.go_back(B, &early_ledger).await?;
-    upgrade_examples(&stage.site, B, [false, true]).await?;
-    stage.adjust_all(&market, &ids).await?;
-    stage.site.connect(&market.escrow, &market.ledgers[PAYER], &wide_terms()).await?;
-    stage.site.change(&market.ledgers[PAYER], "reopen", json!([])).await?;
+    if upgrade.is_some() {
+        upgrade_examples(&stage.site, B, [false, true]).await?;
+        directory.enrol(&stage.site, &market.ledgers[PAYER], "ledger").await?;
+    }
+    market.until_recovered(&stage.site).await?;
     stage.expect_listed(&market.ledgers[PAYER], "statement", &ids).await?;
     stage.expect_each_paid(&market, &ids, "a restored ledger takes back an ID of any shape once").await?;
+
+    stage.go_back(A, &empty_escrow).await?;
+    if upgrade.is_some() {
+        upgrade_examples(&stage.site, A, [true, false]).await?;
+        directory.enrol(&stage.site, &market.escrow, "escrow").await?;
+    }
+    market.until_recovered(&stage.site).await?;
+    stage.pay_all(&market, &ids).await?;
+    stage.expect_each_paid(&market, &ids, "a restored escrow pays no ID of any shape twice").await?;
 
     for (vat, listing) in feeds {
         stage.prune_all(vat, listing).await?;
@@ -110,16 +125,8 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
         stage.expect(Money, "a pruned ID of any shape keeps its status", status, wanted);
     }
     try_join_all(ids.iter().map(|id| market.pay(&stage.site, id, 1, 1))).await?;
-    stage.adjust_all(&market, &ids).await?;
+    stage.repeat_elsewhere(&market, "third", &ids).await?;
     stage.expect_each_paid(&market, &ids, "a pruned ID of any shape does not pay again").await?;
-
-    stage.go_back(A, &empty_escrow).await?;
-    upgrade_examples(&stage.site, A, [true, false]).await?;
-    let market = Market::join(&stage.site, market.escrow, market.ledgers).await?;
-    for got in try_join_all(ids.iter().map(|id| market.pay(&stage.site, id, 1, 1))).await? {
-        stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", || got);
-    }
-    stage.expect_each_paid(&market, &ids, "a restored escrow pays no ID of any shape twice").await?;
     stage.pay_all(&market, &["01234567-89ab-cdef-0f1e-2d3c4b5a6971".to_owned()]).await
 }
 
@@ -139,21 +146,23 @@ impl Stage {
         Ok(())
     }
 
-    async fn adjust_all(&self, market: &Market, ids: &[String]) -> Result<()> {
-        let name: Value = self.site.get(&market.escrow, "name", json!([])).await?;
-        for (place, amount) in [(PAYER, -1), (PAYEE, 1)] {
-            let adjust = async |id| {
-                let args = json!([id, place, 1, amount, "again", name]);
-                let once =
-                    || async { self.site.change(&market.ledgers[place], "adjust", args.clone()).await };
-                self.site.operate(once).await
-            };
-            try_join_all(ids.iter().map(adjust)).await?;
+    /// At a new escrow, so that only the ledgers can tell.
+    async fn repeat_elsewhere(&mut self, market: &Market, vat: &str, ids: &[String]) -> Result<()> {
+        let escrow = self.site.deploy(C, vat, vatkeep_vats::ESCROW).await?;
+        let other = Market::join(&self.site, escrow, market.ledgers.clone()).await?;
+        for got in try_join_all(ids.iter().map(|id| other.pay(&self.site, id, 1, 1))).await? {
+            self.verdict.require(
+                Money,
+                "what was paid is not then called refunded",
+                got != "refunded",
+                || got,
+            );
         }
         Ok(())
     }
 
     async fn prune_all(&self, vat: &Url, listing: &str) -> Result<()> {
+        self.site.change(vat, "keep_for", json!([0])).await?;
         let page: Value = self.site.get(vat, listing, json!([null, 1000])).await?;
         let prune = || async {
             (self.site.change(vat, "prune", json!([page["next"]])).await.ok()?["done"] == true).then_some(())

@@ -134,6 +134,15 @@ pub async fn a_repeat_at_a_busy_or_full_kernel(stage: &mut Stage) -> Result<()> 
     let stuck = Vec::from_iter((0..60).map(|id| market.line(&market.payment(&id.to_string(), 2, 1))));
     let (first, mut repeated) =
         tokio::join!(join_all(stuck.iter().map(|line| door.send(0, Form::Call, line))), repeats());
+    // Payments that arrive together share an entry, so it takes single ones to fill the outbox.
+    let mut last = None;
+    for id in 0..1000 {
+        let line = market.line(&market.payment(&format!("filler {id}"), 2, 1));
+        let tried = door.send_within(Duration::from_millis(20), 0, Form::Call, &line).await;
+        if matches!(last.insert(tried).answer, Answer::Error(_)) {
+            break;
+        }
+    }
     let second = join_all(stuck.iter().map(|line| door.send(0, Form::Call, line))).await;
     stage.fill_disk(A).await?;
     repeated.extend(repeats().await);
@@ -156,7 +165,10 @@ pub async fn a_repeat_at_a_busy_or_full_kernel(stage: &mut Stage) -> Result<()> 
         let claim = "a busy or full kernel never says that an open key did not run";
         stage.verdict.require(Keys, claim, !(ran && answers[2].is_refusal()), || format!("{answers:?}"));
     }
-    let refusals = second.iter().filter(|it| matches!(it.answer, Answer::Error(_)) && it.answer.is_refusal());
+    let refusals = second
+        .iter()
+        .chain(&last)
+        .filter(|it| matches!(it.answer, Answer::Error(_)) && it.answer.is_refusal());
     let codes = std::collections::BTreeSet::from_iter(refusals.map(|it| gist(&it.answer)));
     stage.expect(
         Backpressure,

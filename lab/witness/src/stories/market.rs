@@ -5,7 +5,8 @@ use serde_json::{Value, json};
 
 use super::{A, B, C, HOUR_MS};
 use crate::{
-    record::{Answer, Balance, Form, Hold},
+    directory::Directory,
+    record::{Answer, Balance, Form, Hold, Status},
     site::{Site, Url, until},
 };
 
@@ -44,6 +45,15 @@ pub fn gist(answer: &Answer) -> String {
     outcome.or(answer.code()).map_or_else(|| format!("{answer:?}"), str::to_owned)
 }
 
+/// Returns a settlement's outcome, once every ledger has applied it.
+pub async fn applied(site: &Site, desk: &Url, id: &str) -> Result<String> {
+    let look = || async {
+        let status: Status = site.get(desk, "status", json!([id])).await.ok()?;
+        (status.applied && status.in_doubt.is_empty()).then_some(status.outcome)
+    };
+    until(&format!("`{id}` to be applied"), look).await
+}
+
 /// `args` are those of the vat's start.
 pub async fn open_ledger(site: &Site, kernel: usize, name: &str, args: Value) -> Result<Url> {
     let ledger = site.deploy_with(kernel, name, vatkeep_vats::LEDGER, args).await?;
@@ -62,6 +72,32 @@ impl Market {
         let payer = site.connect(&escrow, &ledgers[PAYER], &wide_terms()).await?;
         let tellers = [payer, site.connect(&escrow, &ledgers[PAYEE], &wide_terms()).await?];
         Ok(Self { desk: site.get_url(&escrow, "desk", json!([])).await?, escrow, ledgers, tellers })
+    }
+
+    /// Gives it a directory, at a kernel that the story does not lose.
+    pub async fn enrol(&self, site: &Site, kernel: usize) -> Result<Directory> {
+        let directory = Directory::deploy(site, kernel).await?;
+        directory.enrol(site, &self.escrow, "escrow").await?;
+        for ledger in &self.ledgers {
+            directory.enrol(site, ledger, "ledger").await?;
+        }
+        Ok(directory)
+    }
+
+    /// Rebuilds the ledger of a kernel that has been wiped.
+    pub async fn rebuild(&mut self, site: &Site, directory: &Directory, side: usize) -> Result<()> {
+        self.ledgers[side] = site.deploy(self.ledgers[side].kernel, "ledger", vatkeep_vats::LEDGER).await?;
+        directory.enrol(site, &self.ledgers[side], "ledger").await
+    }
+
+    pub async fn until_recovered(&self, site: &Site) -> Result<()> {
+        for party in self.ledgers.iter().chain([&self.escrow]) {
+            site.until_recovered(party).await?;
+        }
+        for teller in &self.tellers {
+            site.until_served(&self.desk, teller).await?;
+        }
+        Ok(())
     }
 
     /// From an account at the payer's ledger to the same at the payee's.

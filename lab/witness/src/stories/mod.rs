@@ -115,7 +115,7 @@ const SHORT: &[Story] = stories![
     once::a_ledger_replaced_at_another_kernel,
     once::a_restored_escrow_that_reaches_no_ledger,
     money::an_answer_at_the_decision,
-    once::a_ledger_recovered_by_the_manual,
+    once::a_ledger_restored_under_load,
     once::currencies_and_conditions,
     ids::ids_of_every_shape,
     trust::what_a_client_holds,

@@ -9,17 +9,19 @@ use tokio::time::sleep;
 
 use super::{
     A, B, C, Stage,
-    market::{Condition, Market, PAYER},
+    market::{Condition, Market, PAYER, applied},
 };
 use crate::{
     Promise::{Backpressure, Money},
+    directory::Directory,
     record::{Answer, Form, Hold, Status},
     site::{Url, until},
     storm::lose_power,
 };
 
-/// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C.
+/// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C. That has the directory.
 struct Bank {
+    directory: Directory,
     escrow: Url,
     ledgers: Vec<Url>,
     settle: Value,
@@ -34,8 +36,11 @@ impl Bank {
     ) -> Result<(Self, vatkeep_proxy::Fault)> {
         let (site, mut ledgers, mut legs) = (&stage.site, Vec::new(), Vec::new());
         let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
+        let directory = Directory::deploy(site, C).await?;
+        directory.enrol(site, &escrow, "escrow").await?;
         for (kernel, amount) in [(A, -10), (B, -10), (C, 20)] {
             let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+            directory.enrol(site, &ledger, "ledger").await?;
             site.get::<u64>(&ledger, "open_accounts", json!([1, 1, 100])).await?;
             let imported = if has_tellers {
                 site.connect(&escrow, &ledger, &json!({"debit": [[1, 1]], "limit": 100})).await?
@@ -49,7 +54,7 @@ impl Bank {
         }
         let when = when.map(|when| when.promise.argument());
         let settle = escrow.call("settle", json!([{"id": "s", "legs": legs, "when": when}]), Some("s"));
-        let (bank, cut) = (Self { escrow, ledgers, settle }, stage.part(A, C).await?);
+        let (bank, cut) = (Self { directory, escrow, ledgers, settle }, stage.part(A, C).await?);
         site.door(A).send(0, Form::Call, &bank.settle).await;
         for ledger in &bank.ledgers[..C] {
             until("a hold", || async { site.listing::<Hold>(ledger, "holds").await.ok()?.pop() }).await?;
@@ -69,6 +74,23 @@ impl Bank {
         Ok((shown["balance"].take(), shown["held"].take()))
     }
 
+    async fn rebuild_b(&mut self, stage: &Stage) -> Result<()> {
+        self.ledgers[B] = stage.site.deploy(B, "ledger", vatkeep_vats::LEDGER).await?;
+        self.directory.enrol(&stage.site, &self.ledgers[B], "ledger").await?;
+        stage.site.until_recovered(&self.ledgers[B]).await
+    }
+
+    async fn expect_paid(&self, stage: &mut Stage, claim: &'static str) -> Result<()> {
+        let outcome = applied(&stage.site, &self.escrow, "s").await?;
+        stage.expect(Money, claim, &*outcome, "committed");
+        for (kernel, balance) in [(A, 90), (B, 90), (C, 120)] {
+            stage.site.until_recovered(&self.ledgers[kernel]).await?;
+            let got = self.balance(stage, kernel).await?;
+            stage.expect(Money, claim, got, (json!(balance), json!(0)));
+        }
+        Ok(())
+    }
+
     async fn outcome(&self, stage: &Stage) -> Result<(String, bool, Vec<usize>)> {
         let Answer::Result(status) = stage.site.ask(A, &self.settle).await? else {
             anyhow::bail!("the settlement was rejected")
@@ -85,25 +107,11 @@ pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
     drop(cut);
     let got = bank.outcome(stage).await?;
     stage.expect(Money, "a settlement outlasts a cut", got, ("committed".into(), true, vec![]));
-    stage.site.restore(A, &backup)?;
-    stage.site.network.new_incarnation(A)?;
-    stage.site.restart(A).await?;
+    stage.go_back(A, &backup).await?;
 
-    let got = bank.outcome(stage).await?;
-    stage.expect(Money, "a restored escrow decides nothing", got, ("pending".into(), false, vec![0, 1, 2]));
-    let got = bank.balance(stage, A).await?;
-    stage.expect(Money, "the leg beside it stays on hold", got, (json!(100), json!(10)));
-    // The manual's first step: a ruling is checked against the connected ledgers.
-    for ledger in &bank.ledgers {
-        stage.site.connect(&bank.escrow, ledger, &json!({"debit": [[1, 1]], "limit": 100})).await?;
-    }
-    stage
-        .site
-        .get::<Value>(&bank.escrow, "resolve", json!(["s", 0, "commit", "the others committed"]))
-        .await?;
-    let got = bank.balance(stage, A).await?;
-    stage.expect(Money, "an operator can commit it", got, (json!(90), json!(0)));
-    Ok(())
+    let (outcome, ..) = bank.outcome(stage).await?;
+    stage.verdict.require(Money, "a restored escrow does not guess", outcome != "refunded", String::new);
+    bank.expect_paid(stage, "a commit that a restored escrow lost is applied beside it too").await
 }
 
 pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
@@ -115,7 +123,7 @@ pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
 
 pub async fn a_ledger_lost_before_the_decision(stage: &mut Stage) -> Result<()> {
     let when = Condition::new(&stage.site, "condition").await?;
-    let (bank, cut) = Bank::begin(stage, false, Some(&when)).await?;
+    let (mut bank, cut) = Bank::begin(stage, false, Some(&when)).await?;
     let from_b = bank.part_from_b(stage).await?;
     drop(cut);
     let funded = || async {
@@ -126,16 +134,19 @@ pub async fn a_ledger_lost_before_the_decision(stage: &mut Stage) -> Result<()> 
     stage.site.wipe(B).await?;
     drop(from_b);
 
-    let got = bank.outcome(stage).await?;
-    stage.expect(Money, "nothing commits on a hold that is lost", got, ("refunded".into(), false, vec![B]));
-    for kernel in [A, C] {
-        let got = bank.balance(stage, kernel).await?;
-        stage.expect(Money, "the other holds are released", got, (json!(100), json!(0)));
-    }
-    Ok(())
+    bank.rebuild_b(stage).await?;
+    let got = bank.balance(stage, B).await?;
+    stage.expect(
+        Money,
+        "a rebuilt ledger has a funded deal's hold again as it opens",
+        got,
+        (json!(100), json!(10)),
+    );
+    when.fulfil(&stage.site).await?;
+    bank.expect_paid(stage, "a deal commits on a hold that was given back").await
 }
 
-async fn lose_a_committed_leg(stage: &mut Stage, bank: Bank, from_b: vatkeep_proxy::Fault) -> Result<()> {
+async fn lose_a_committed_leg(stage: &mut Stage, mut bank: Bank, from_b: vatkeep_proxy::Fault) -> Result<()> {
     let moved = || async { (bank.balance(stage, C).await.ok()?.0 == 120).then_some(()) };
     until("the legs that can be reached to commit", moved).await?;
     stage.site.wipe(B).await?;
@@ -150,7 +161,8 @@ async fn lose_a_committed_leg(stage: &mut Stage, bank: Bank, from_b: vatkeep_pro
     );
     let got = bank.balance(stage, A).await?;
     stage.expect(Money, "the other legs stand", got, (json!(90), json!(0)));
-    Ok(())
+    bank.rebuild_b(stage).await?;
+    bank.expect_paid(stage, "a rebuilt ledger is given the leg that it lost").await
 }
 
 /// The payee's ledger is cut off once it has its hold, and the escrow loses power after it has answered.
@@ -166,11 +178,7 @@ pub async fn an_answer_at_the_decision(stage: &mut Stage) -> Result<()> {
     drop(lose_power(site, A.into()).await?);
     site.restart(A).await?;
     drop(cut);
-    let applied = || async {
-        let status: Status = site.get(&market.desk, "status", json!(["early"])).await.ok()?;
-        status.applied.then_some(status.outcome)
-    };
-    let outcome = until("the decision to be applied", applied).await?;
+    let outcome = applied(site, &market.desk, "early").await?;
     let (again, gains) = (site.ask(A, &market.line(&payment)).await?, market.gains(site, 1).await?);
 
     let early = Answer::Result(json!({"id": "early", "outcome": "committed", "applied": false}));

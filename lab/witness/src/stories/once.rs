@@ -10,12 +10,14 @@ use vatkeep_kernel::admin::Mode;
 
 use super::{
     A, B, C, Stage,
-    market::{ACCOUNTS, Condition, Market, OPENING, PAYEE, PAYER, gist, leg, open_ledger, wide_terms},
+    market::{
+        ACCOUNTS, Condition, Market, OPENING, PAYEE, PAYER, applied, gist, leg, open_ledger, wide_terms,
+    },
 };
 use crate::{
     Promise::Money,
     follower::Follower,
-    record::{Answer, Decided, Entry, Status, random_id},
+    record::{Answer, Entry, random_id},
     site::until,
 };
 
@@ -36,22 +38,11 @@ impl Stage {
         self.expect(Money, claim, got, [-amount, amount]);
         Ok(())
     }
-
-    /// Adjusts both legs of a payment of 10 to account 1, with the escrow's name and without.
-    async fn adjust_again(&self, market: &Market, id: &str) -> Result<()> {
-        let name: Value = self.site.get(&market.escrow, "name", json!([])).await?;
-        for (place, amount) in [(PAYER, -10), (PAYEE, 10)] {
-            for name in [&name, &Value::Null] {
-                let args = json!([id, place, 1, amount, "again", name]);
-                self.site.call(&market.ledgers[place], "adjust", args).await?;
-            }
-        }
-        Ok(())
-    }
 }
 
 pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     let market = Market::open(&stage.site).await?;
+    market.enrol(&stage.site, C).await?;
     let backup = stage.back_up(A).await?;
     for _ in 0..2 {
         let got = market.pay(&stage.site, "first", 1, 10).await?;
@@ -59,21 +50,23 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     }
     let got = market.pay(&stage.site, "first", 1, 11).await?;
     stage.expect(Money, "a repeated ID with other amounts is an error", &*got, "Threw");
-    stage.adjust_again(&market, "first").await?;
-    stage.expect_paid(&market, "adjust does not apply a leg that is in the statement", 10).await?;
+    let rival = stage.site.deploy(C, "escrow", vatkeep_vats::ESCROW).await?;
+    let rival = Market::join(&stage.site, rival, market.ledgers.clone()).await?;
+    let got = rival.pay(&stage.site, "first", 1, 10).await?;
+    stage.expect(Money, "a repeat at another escrow gets its outcome", &*got, "committed");
+    stage.expect_paid(&market, "no other escrow pays an account's ID again", 10).await?;
 
     let when = Condition::new(&stage.site, "condition").await?;
     let held = market.fund(&stage.site, market.payment("held", 1, 10), &when).await?;
-    stage.adjust_again(&market, "held").await?;
+    let got = rival.pay(&stage.site, "held", 1, 10).await?;
+    stage.expect(Money, "an ID that is on hold has no outcome at another escrow", &*got, "Threw");
     when.fulfil(&stage.site).await?;
     market.outcome(&stage.site, &held).await?;
-    stage.expect_paid(&market, "adjust does not apply a leg that is on hold", 20).await?;
+    stage.expect_paid(&market, "no other escrow pays an ID that is on hold", 20).await?;
 
     market.pay(&stage.site, "swapped", 2, 10).await?;
     stage.go_back(A, &backup).await?;
-    let got = market.pay(&stage.site, "first", 1, 10).await?;
-    stage.expect(Money, "a restored escrow decides nothing until it is connected again", &*got, "Threw");
-    let market = Market::join(&stage.site, market.escrow, market.ledgers).await?;
+    market.until_recovered(&stage.site).await?;
     let got = market.pay(&stage.site, "first", 1, 10).await?;
     stage.expect(Money, "a restored escrow learns that a repeat was committed", &*got, "committed");
     market.pay(&stage.site, "held", 1, 7).await?;
@@ -91,24 +84,22 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
         (&market.escrow, "outcomes"),
     ] {
         let page: Value = stage.site.get(vat, listing, json!([])).await?;
+        stage.site.change(vat, "keep_for", json!([0])).await?;
         stage.site.change(vat, "prune", json!([page["next"]])).await?;
     }
     market.pay(&stage.site, "first", 1, 10).await?;
-    stage.adjust_again(&market, "first").await?;
+    rival.pay(&stage.site, "held", 1, 10).await?;
     stage.expect_paid(&market, "a pruned leg is not applied again", 20).await?;
 
     stage.site.wipe(A).await?;
-    let heir = stage.site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
+    let heir = stage.site.deploy(A, "heir", vatkeep_vats::ESCROW).await?;
+    stage.site.change(&heir, "open_without", json!(["directory"])).await?;
+    stage.site.until_recovered(&heir).await?;
     let market = Market::join(&stage.site, heir, market.ledgers).await?;
     let got = market.pay(&stage.site, "first", 1, 10).await?;
     stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", String::new);
     stage.expect_paid(&market, "an escrow that takes a lost one's place pays nothing twice", 20).await?;
 
-    let rival = stage.site.deploy(C, "escrow", vatkeep_vats::ESCROW).await?;
-    let market = Market::join(&stage.site, rival, market.ledgers).await?;
-    let got = market.pay(&stage.site, "first", 1, 10).await?;
-    stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", String::new);
-    stage.expect_paid(&market, "no other escrow pays an account's ID again", 20).await?;
     market.pay(&stage.site, "first", 3, 10).await?;
     let got = market.gains(&stage.site, 3).await?;
     stage.expect(Money, "two payers' equal IDs do not collide", got, [-10, 10]);
@@ -119,10 +110,9 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
 pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Result<()> {
     const TIMEOUT_MS: u64 = 500;
     let market = Market::open(&stage.site).await?;
+    market.enrol(&stage.site, C).await?;
     let backup = stage.back_up(A).await?;
     ensure!(market.pay(&stage.site, "paid", 1, 10).await? == "committed", "nothing was lost");
-    stage.go_back(A, &backup).await?;
-    let market = Market::join(&stage.site, market.escrow, market.ledgers).await?;
     let hurried = |id, account| {
         let mut payment = market.payment(id, account, 10);
         payment["timeout_ms"] = json!(TIMEOUT_MS);
@@ -131,19 +121,18 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let cut = |stage: &Stage, kernel| stage.site.proxy.cut(stage.site.ends(A), stage.site.ends(kernel));
 
     let (cuts, repeat) = ([B, C].map(|kernel| cut(stage, kernel)), hurried("paid", 1));
+    stage.go_back(A, &backup).await?;
     market.submit(&stage.site, &repeat).await?;
     sleep(Duration::from_millis(3 * TIMEOUT_MS)).await;
     let status: Value = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
     let claim = "a restored escrow that reaches no ledger does not say \"refunded\"";
     stage.verdict.require(Money, claim, status["outcome"] != "refunded", || status.to_string());
     drop(cuts);
-    if market.outcome(&stage.site, &repeat).await? == "Threw" {
-        market.pay(&stage.site, "paid", 1, 10).await?;
-    }
-    let status: Status = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
-    let (claim, got) =
-        ("once it reaches them, it says that the ID was paid", (&*status.outcome, &status.in_doubt[..]));
-    stage.expect(Money, claim, got, ("committed", &[][..]));
+    let got = market.outcome(&stage.site, &repeat).await?;
+    stage.verdict.require(Money, claim, got != "refunded", String::new);
+    market.until_recovered(&stage.site).await?;
+    let got = applied(&stage.site, &market.desk, "paid").await?;
+    stage.expect(Money, "once it reaches them, it says that the ID was paid", &*got, "committed");
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
 
     let (from_payee, new) = (cut(stage, C), hurried("new", 2));
@@ -166,9 +155,10 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
 }
 
 /// The payer's ledger is backed up under load and later goes back to that, while a back office follows it.
-pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
+pub async fn a_ledger_restored_under_load(stage: &mut Stage) -> Result<()> {
     let (site, told) = (&stage.site, RefCell::new(BTreeMap::new()));
     let market = Market::open(site).await?;
+    market.enrol(site, C).await?;
     let ledger = &market.ledgers[PAYER];
     let mut follower = Follower::<Entry>::new(site.get_url(ledger, "reader", json!([])).await?);
     let open = std::cell::Cell::new(true);
@@ -181,6 +171,7 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
         }
         anyhow::Ok(())
     };
+    let from_directory = stage.part(B, C).await?;
     let lose_history = async {
         sleep(Duration::from_millis(300)).await;
         let backup = stage.back_up(B).await?;
@@ -194,14 +185,17 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
     let restored: Vec<Entry> = site.listing(ledger, "statement").await?;
     let shared = restored.iter().zip(&follower.rows).take_while(|(one, other)| one == other).count();
 
-    site.connect(&market.escrow, ledger, &wide_terms()).await?;
     let spent_early = market.pay(site, "everything too soon", 1, OPENING).await?;
     let kept: Value = site.get(&market.escrow, "status", json!(["everything too soon"])).await?;
     ensure!(
         spent_early == "Threw" && kept.is_null(),
-        "a client spent money twice, before the ledger was put right"
+        "a client spent money twice, before the ledger had recovered"
     );
-    recover(stage, &market, PAYER).await?;
+    drop(from_directory);
+    market.until_recovered(site).await?;
+    let finished =
+        || async { site.listing::<Value>(&market.escrow, "unfinished").await.ok()?.is_empty().then_some(()) };
+    until("the escrow to finish its settlements", finished).await?;
     let spent_again = market.pay(site, "everything again", 1, OPENING).await?;
     let refusal = site.ask(B, &follower.line("statement")).await?;
     let Answer::Error(crate::record::Error { data: Some(parted), .. }) = &refusal else {
@@ -217,37 +211,34 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
         let status: Value = site.get(&market.desk, "status", json!([id])).await?;
         // A try is dropped if the restore took its payer's answer.
         let is_dropped = outcome == "Threw" && status.is_null();
-        ensure!(status["outcome"] == outcome || is_dropped, "{id} was {outcome}, and is now {status}");
-        *gains.entry(account).or_default() += if outcome == "committed" { amount } else { 0 };
+        let stands = status["outcome"] == outcome || is_dropped || outcome == "pending";
+        ensure!(stands, "{id} was {outcome}, and is now {status}");
+        *gains.entry(account).or_default() += if status["outcome"] == "committed" { amount } else { 0 };
     }
-    let (doubts, positions): (Vec<Value>, Vec<Value>) =
-        (site.listing(&market.escrow, "in_doubt").await?, site.listing(ledger, "mandates").await?);
+    let (conflicts, positions): (Vec<Value>, Vec<Value>) =
+        (site.listing(ledger, "conflicts").await?, site.listing(ledger, "mandates").await?);
 
     stage.expect(Money, "a cursor from a lost history says where the two part", kept, shared);
     stage.expect(Money, "a follower that resumes has the statement", follower.rows == statement, true);
     stage.expect(Money, "each line has a time", statement.iter().all(|it| it.at.is_some()), true);
     stage.expect(Money, "what was spent in a lost history stays spent", &*spent_again, "refunded");
-    stage.expect(Money, "recovery leaves no doubt", doubts, Vec::new());
+    stage.expect(Money, "recovery leaves no conflict", conflicts, Vec::new());
     let net = -gains.values().sum::<i64>();
     stage.expect(Money, "recovery puts a mandate's position right", &positions[0]["net"], &json!(net));
     for (account, gain) in gains {
         let got = market.gains(&stage.site, account).await?;
-        stage.expect(
-            Money,
-            "recovery by the manual gives the balances that clients were told",
-            got,
-            [-gain, gain],
-        );
+        stage.expect(Money, "recovery gives the balances that clients were told", got, [-gain, gain]);
     }
     let got = market.pay(&stage.site, "back", 1, -1).await?;
-    stage.expect(Money, "a ledger that is reopened settles", &*got, "committed");
+    stage.expect(Money, "a ledger that has recovered settles", &*got, "committed");
     market.wait_for_holds(&stage.site, PAYER, 0).await
 }
 
 /// The payee's kernel cannot say what it had seen of the payer's, so that one's moved store needs a new incarnation.
 pub async fn a_move_while_a_peer_is_wiped(stage: &mut Stage) -> Result<()> {
     let site = &stage.site;
-    let market = Market::open(site).await?;
+    let mut market = Market::open(site).await?;
+    let directory = market.enrol(site, A).await?;
     ensure!(market.pay(site, "paid", 1, 10).await? == "committed", "nothing was paid");
     let when = Condition::new(site, "condition").await?;
     let deal = market.fund(site, market.payment("open", 1, 20), &when).await?;
@@ -263,21 +254,22 @@ pub async fn a_move_while_a_peer_is_wiped(stage: &mut Stage) -> Result<()> {
     site.network.kill(B);
     site.network.new_incarnation(B)?;
     site.restart(B).await?;
-    let ledgers = [market.ledgers[PAYER].clone(), open_ledger(site, C, "ledger", json!([])).await?];
-    let outcome = market.outcome(site, &deal).await?;
-    let market = Market::join(site, market.escrow, ledgers).await?;
-    let mut early = Vec::new();
-    for side in [PAYER, PAYEE] {
-        early.push(market.pay(site, "after", 1, 40).await?);
-        recover(stage, &market, side).await?;
-        market.wait_for_holds(site, side, 0).await?;
-    }
+    let early = market.pay(site, "after", 1, 40).await?;
+    market.rebuild(site, &directory, PAYEE).await?;
+    market.until_recovered(site).await?;
+    let (told, outcome) = (market.outcome(site, &deal).await?, applied(site, &market.desk, "open").await?);
     let after = (market.pay(site, "after", 1, 40).await?, market.gains(site, 1).await?);
 
     stage.expect(Money, "a wiped peer confirms no moved store", still_waits, true);
-    stage.expect(Money, "a deal whose hold was lost is refunded", &*outcome, "refunded");
-    stage.expect(Money, "no leg is taken until both ledgers are put right", early, vec!["Threw".into(); 2]);
-    stage.expect(Money, "the manual puts a wipe and a move right", after, ("committed".into(), [-50, 50]));
+    stage.verdict.require(
+        Money,
+        "its client is not told that it failed",
+        ["pending", "committed"].contains(&&*told),
+        || told,
+    );
+    stage.expect(Money, "a deal that was decided meanwhile is applied", &*outcome, "committed");
+    stage.expect(Money, "no leg is taken until both ledgers have recovered", &*early, "Threw");
+    stage.expect(Money, "a wipe and a move leave exact books", after, ("committed".into(), [-70, 70]));
     Ok(())
 }
 
@@ -293,45 +285,16 @@ pub async fn a_ledger_replaced_at_another_kernel(stage: &mut Stage) -> Result<()
     let mut by_roots = again.clone();
     by_roots[0]["legs"][1]["ledger"] = site.introduce(&market.ledgers[PAYEE], A).await?.argument();
     let unconnected = gist(&site.call(&market.escrow, "settle", by_roots).await?);
-    site.change(&market.escrow, "connect", json!([B.to_string(), heir.argument()])).await?;
+    let taken = gist(&site.call(&market.escrow, "connect", json!([B.to_string(), heir.argument()])).await?);
     let connected = gist(&site.call(&market.escrow, "settle", again).await?);
     site.restart(B).await?;
     stage.expect(
         Money,
-        "a replaced ledger takes no leg until it is put right",
-        [&*unconnected, &*connected],
-        ["Threw"; 2],
+        "no other ledger takes a lost one's name or legs",
+        [&*unconnected, &*taken, &*connected],
+        ["Threw"; 3],
     );
     stage.expect_paid(&market, "a replaced ledger's money is not spent again", OPENING).await
-}
-
-/// "After an in-doubt settlement" in `docs/operations.md`, for one ledger.
-async fn recover(stage: &Stage, market: &Market, side: usize) -> Result<()> {
-    let (site, escrow, ledger) = (&stage.site, &market.escrow, &market.ledgers[side]);
-    let decision = async |id: &Value| {
-        let status: Value = site.get(escrow, "status", json!([id])).await?;
-        anyhow::Ok(if status["outcome"] == "committed" { "commit" } else { "release" })
-    };
-    let heard = || async { (stage.rows(A).await.ok()?.suspended_calls == 0).then_some(()) };
-    until("the escrow to end its settlements", heard).await?;
-    for hold in site.listing::<Value>(ledger, "holds").await? {
-        site.change(ledger, "resolve", json!([hold["hold"], decision(&hold["id"]).await?, "lost"])).await?;
-    }
-    let name: Value = site.get(escrow, "name", json!([])).await?;
-    let mut outcomes = Follower::<Decided>::new(escrow.clone());
-    outcomes.filter = Some(json!({"ledger": ledger.kernel.to_string()}));
-    outcomes.catch_up(site, "outcomes").await?;
-    for Decided { id, legs, .. } in outcomes.rows.iter().filter(|it| it.outcome == "committed") {
-        for leg in legs {
-            let args = json!([id, leg.leg, leg.account, leg.amount, "lost", name, A.to_string(), 2]);
-            site.change(ledger, "adjust", args).await?;
-        }
-    }
-    for doubt in site.listing::<Value>(escrow, "in_doubt").await? {
-        let args = json!([doubt["id"], doubt["leg"], decision(&doubt["id"]).await?, "put right"]);
-        site.change(escrow, "resolve", args).await?;
-    }
-    site.change(ledger, "reopen", json!([])).await.map(drop)
 }
 
 pub async fn currencies_and_conditions(stage: &mut Stage) -> Result<()> {

@@ -15,12 +15,13 @@ use crate::{Promise::Authority, record::Answer, site::Url};
 
 const FORTUNE: i64 = 1_000_000_000_000_000;
 
-/// Every method in the examples' manual that changes something or hands out a reference, but for `settle`.
+/// Every method in the examples' manual that changes something or hands out a reference, but for `settle` and `submit_file`.
 fn powers(any: &Url) -> Vec<(&'static str, Value)> {
     vec![
         ("reserve", json!(["x", 0, 1, FORTUNE, any.argument()])),
         ("commit", json!([])),
-        ("adjust", json!(["x", 0, 1, FORTUNE, "note"])),
+        ("join", json!([any.argument(), "x", "x", 1, false])),
+        ("exchange", json!(["x", {"$bytes": ""}])),
         ("open_accounts", json!([99, 1, FORTUNE])),
         ("resolve", json!([1, "commit", "note"])),
         ("mandate", json!(["x", wide_terms()])),
@@ -31,7 +32,13 @@ fn powers(any: &Url) -> Vec<(&'static str, Value)> {
         ("teller", json!(["1", [[1, 10]]])),
         ("revoke_teller", json!([any.argument()])),
         ("prune", json!([1])),
-        ("reopen", json!([])),
+        ("keep_for", json!([0])),
+        ("split", json!(["x", [[0, "1"]]])),
+        ("enrol", json!(["0123456789abcdef/directory"])),
+        ("recovery_key", json!([])),
+        ("gone", json!(["directory"])),
+        ("open_without", json!(["directory"])),
+        ("dismiss", json!(["x"])),
         ("desk", json!([])),
         ("reader", json!([])),
     ]

@@ -76,12 +76,8 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
         } else {
             try_join(first.run(storm), second.run(storm)).await?.into()
         };
-        for fault in &mut both {
-            match fault.kind {
-                Move | Restore => storm.put_right(fault.kernel).await?,
-                Wipe => storm.open_heir(fault.kernel).await?,
-                _ => continue,
-            }
+        for fault in both.iter_mut().filter(|fault| matches!(fault.kind, Move | Restore | Wipe)) {
+            storm.until_recovered(fault.kernel).await?;
             fault.put_right_ms = Some(now_ms());
         }
         faults.extend(both);

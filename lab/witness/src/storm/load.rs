@@ -103,8 +103,9 @@ fn settlement(dice: &mut Rng, home: &Home, id: &str) -> (Vec<Leg>, Value) {
     let mut amounts: Vec<i64> = (0..dice.usize(1..4)).map(|_| dice.i64(-400..400)).collect();
     amounts.push(-amounts.iter().sum::<i64>());
     let leg = |amount| {
-        let (life, teller) = home.tellers.lock()[dice.usize(..KERNELS)].clone().expect("the home is ready");
-        let account = life as u64 * ACCOUNTS + dice.u64(..ACCOUNTS);
+        let kernel = dice.usize(..KERNELS);
+        let teller = home.tellers.lock()[kernel].clone().expect("the home is ready");
+        let account = kernel as u64 * ACCOUNTS + dice.u64(..ACCOUNTS);
         (Leg { account, amount }, json!({"ledger": teller.argument(), "account": account, "amount": amount}))
     };
     let (legs, terms): (Vec<_>, Vec<_>) = amounts.into_iter().map(leg).unzip();

@@ -1,6 +1,6 @@
 //! Random load under random faults. A seed fixes what is asked and which faults strike, but not their interleaving.
 //!
-//! Every kernel has an actor, an escrow and a ledger, and is every other's peer.
+//! Every kernel has an actor, an escrow and a ledger, and is every other's peer. One more has the directory.
 
 mod faults;
 mod load;
@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -29,6 +29,7 @@ pub(crate) use self::{
     upgrade::upgrade_examples,
 };
 use crate::{
+    directory::Directory,
     record::{ACCOUNTS, Life, OPENING_BALANCE, Record, Tables, VERSION, now_ms},
     site::{Runner, Site, Url, until},
 };
@@ -69,14 +70,16 @@ struct Home {
     escrow: Url,
     ledger: Url,
     desk: Url,
-    /// Each kernel's teller as this one knows it, with the life that it belongs to.
-    tellers: Mutex<Vec<Option<(usize, Url)>>>,
+    /// Each kernel's teller as this one knows it.
+    tellers: Mutex<Vec<Option<Url>>>,
     lost: AtomicBool,
 }
 
 struct Storm {
     site: Site,
     options: Options,
+    /// An earlier release has none.
+    directory: Option<Directory>,
     /// The modules of the actor, the escrow and the ledger.
     vats: [Vec<u8>; 3],
     /// By life.
@@ -90,21 +93,23 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
     let runner = upgrade.map_or(Runner::Faulty(program), |it| Runner::Installed(&it.from));
     let vats = Upgrade::first_vats(upgrade)?;
     // Small limits, so that refusals, checkpoints, sliced jobs and traces all happen within seconds.
-    let site = Site::start(runner, KERNELS, options.weather.copies(), |config| {
-        config.limits.peer_outbox_entries = if upgrade.is_some() { 20_000 } else { 200 };
-        if options.weather == Weather::Crowds {
-            config.limits.client_queue_entries = 4;
-        }
-        config.limits.checkpoint_bytes = 256 << 10;
-        config.memory_bytes = upgrade.is_none().then_some(32 << 20);
-        config.limits.slice_rows = 16;
-        config.limits.suspect_ms = 200;
-        config.limits.crank_fuel = 20_000_000;
-        config.limits.open_promise_ms = OPEN_PROMISE_MS;
-    });
+    let site =
+        Site::start(runner, KERNELS + usize::from(upgrade.is_none()), options.weather.copies(), |config| {
+            config.limits.peer_outbox_entries = if upgrade.is_some() { 20_000 } else { 200 };
+            if options.weather == Weather::Crowds {
+                config.limits.client_queue_entries = 4;
+            }
+            config.limits.checkpoint_bytes = 256 << 10;
+            config.memory_bytes = upgrade.is_none().then_some(32 << 20);
+            config.limits.slice_rows = 16;
+            config.limits.suspect_ms = 200;
+            config.limits.crank_fuel = 20_000_000;
+            config.limits.open_promise_ms = OPEN_PROMISE_MS;
+        });
     let site = site.await?;
     site.proxy.shape_all(Shape::half_of(Duration::from_millis(2), Duration::from_millis(6)));
     let storm = Arc::new(Storm {
+        directory: if upgrade.is_none() { Some(Directory::deploy(&site, KERNELS).await?) } else { None },
         site,
         options,
         vats,
@@ -136,9 +141,6 @@ impl Storm {
             Some(offices) => offices.await??,
             None => Vec::new(),
         };
-        for home in self.living() {
-            self.release_undecided(&home).await?;
-        }
         let tables = self.go_quiet().await?;
         load::ask_again(self, &mut asked).await;
 
@@ -171,14 +173,21 @@ impl Storm {
         homes.iter().filter(|home| ready(home)).cloned().collect()
     }
 
-    /// Deploys an empty kernel's vats, and introduces them and everyone else's to each other.
+    /// Deploys an empty kernel's vats, and introduces them and everyone else's to each other. After a wipe, the
+    /// escrow and the ledger take the lost ones' places.
     async fn settle_in(&self, kernel: usize) -> Result<()> {
         let (site, life) = (&self.site, self.homes.lock().len());
         let [actor, escrow, ledger] = &self.vats;
         let ledger = site.deploy(kernel, "ledger", ledger).await?;
-        let accounts = json!([life as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
-        site.get::<u64>(&ledger, "open_accounts", accounts).await?;
         let escrow = site.deploy(kernel, "escrow", escrow).await?;
+        if let Some(directory) = &self.directory {
+            directory.enrol(site, &ledger, "ledger").await?;
+            directory.enrol(site, &escrow, "escrow").await?;
+        }
+        if life < KERNELS {
+            let accounts = json!([kernel as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
+            site.get::<u64>(&ledger, "open_accounts", accounts).await?;
+        }
         let home = Arc::new(Home {
             life,
             actor: site.deploy(kernel, "actor", actor).await?,
@@ -188,75 +197,38 @@ impl Storm {
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),
         });
-        if life >= KERNELS {
-            let noticed = || async {
-                let alarms = site.network.status(kernel).await.ok()?.alarms;
-                alarms.iter().any(|alarm| alarm.name == "unreconciled").then_some(())
-            };
-            until("an escrow to notice that it may replace a lost one", noticed).await?;
-        }
         self.homes.lock().push(home.clone());
         let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
         // The new actor must know everyone before anyone can call it.
         let outward = others.iter().map(|other| (&home, other));
         for (taker, giver) in outward.chain(others.iter().map(|other| (other, &home))) {
             site.meet(&taker.actor, &giver.actor).await?;
-            let teller = self.connect(taker, giver).await?;
-            taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
+            let first = giver.actor.kernel as u64 * ACCOUNTS;
+            let debit = json!([[first, first + ACCOUNTS - 1]]);
+            let teller = if life < KERNELS {
+                site.connect(&taker.escrow, &giver.ledger, &json!({"debit": debit, "limit": u32::MAX}))
+                    .await?
+            } else if taker.life == life {
+                site.get_url(&taker.escrow, "teller", json!([giver.actor.kernel.to_string(), debit])).await?
+            } else {
+                continue;
+            };
+            taker.tellers.lock()[giver.actor.kernel] = Some(teller);
         }
         Ok(())
     }
 
-    async fn connect(&self, taker: &Home, giver: &Home) -> Result<Url> {
-        let first = giver.life as u64 * ACCOUNTS;
-        let terms = json!({"debit": [[first, first + ACCOUNTS - 1]], "limit": u32::MAX});
-        self.site.connect(&taker.escrow, &giver.ledger, &terms).await
-    }
-
-    /// Repeats `reconciled` for as long as it asks for that, which it does while a ledger's link is full.
-    async fn reconcile(&self, home: &Home) -> Result<()> {
-        let once = || async {
-            match self.site.change(&home.escrow, "reconciled", json!([])).await {
-                Err(error) if error.to_string().contains("call `reconciled` again") => None,
-                ended => Some(ended.map(drop)),
+    /// Only watches.
+    async fn until_recovered(&self, kernel: usize) -> Result<()> {
+        for home in self.living() {
+            if home.actor.kernel == kernel {
+                self.site.until_recovered(&home.escrow).await?;
+                self.site.until_recovered(&home.ledger).await?;
             }
-        };
-        until("room to tell every ledger", once).await?
-    }
-
-    /// The manual's steps after a start on a backup or a copy that lacks nothing.
-    async fn put_right(&self, kernel: usize) -> Result<()> {
-        let homes = self.living();
-        let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
-        try_join_all(homes.iter().map(|giver| self.connect(home, giver))).await?;
-        self.reconcile(home).await?;
-        match self.site.change(&home.ledger, "reopen", json!([])).await {
-            // It cannot tell that it lacks nothing if it has had no hold, or another kernel was wiped meanwhile.
-            Err(refusal) if refusal.to_string().contains("`connect` this ledger again") => {
-                self.site.change(&home.ledger, "force_reopen", json!([])).await.map(drop)
-            }
-            other => other.map(drop),
         }
-    }
-
-    /// The manual's last steps for the ledger of a kernel that was wiped, which clients have been trying meanwhile. It
-    /// has other accounts than the lost one, so no leg is put back.
-    async fn open_heir(&self, kernel: usize) -> Result<()> {
-        let homes = self.living();
-        let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
-        let summary: serde_json::Value = self.site.get(&home.ledger, "summary", json!([])).await?;
-        let is_untouched = summary["entries"] == ACCOUNTS && summary["open_holds"] == 0;
-        ensure!(is_untouched, "a ledger took legs in a lost one's place before `reopen`: {summary}");
-        try_join_all(homes.iter().map(|home| self.reconcile(home))).await?;
-        self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
-    }
-
-    /// Releases what a restored escrow had not decided. It has lost nothing, so no such leg was paid.
-    async fn release_undecided(&self, home: &Home) -> Result<()> {
-        let doubts: Vec<serde_json::Value> = self.site.listing(&home.escrow, "in_doubt").await?;
-        for doubt in doubts.iter().filter(|doubt| doubt["decision"].is_null()) {
-            let args = json!([doubt["id"], doubt["leg"], "release", crate::record::BY_HAND]);
-            self.site.change(&home.escrow, "resolve", args).await?;
+        for home in self.living() {
+            let tellers = Vec::from_iter(home.tellers.lock().iter().flatten().cloned());
+            try_join_all(tellers.iter().map(|teller| self.site.until_served(&home.desk, teller))).await?;
         }
         Ok(())
     }
@@ -283,7 +255,10 @@ impl Storm {
             statement: site.listing(&home.ledger, "statement").await?,
             balances: site.listing(&home.ledger, "balances").await?,
             holds: site.listing(&home.ledger, "holds").await?,
-            holds_in_doubt: site.listing(&home.ledger, "in_doubt").await?,
+            conflicts: match self.directory {
+                Some(_) => site.listing(&home.ledger, "conflicts").await?,
+                None => Vec::new(),
+            },
             mandates: site.listing(&home.ledger, "mandates").await?,
             dead_letters: site.operate(|| site.dead_letters(home.actor.kernel)).await?,
             followed: None,
@@ -298,7 +273,7 @@ impl Storm {
             }
             let tables = try_join_all((0..KERNELS).map(|kernel| self.tables(kernel))).await.ok()?;
             let after_losses = !self.lost_lives.lock().is_empty();
-            tables.iter().all(|tables| tables.is_tidy(KERNELS, after_losses)).then_some(())
+            tables.iter().all(|tables| tables.is_tidy(after_losses)).then_some(())
         };
         let _judged_later = until("quiet", tidy).await;
         try_join_all((0..KERNELS).map(|kernel| self.audit(kernel))).await?;
@@ -316,12 +291,16 @@ impl Storm {
         let operator = self.site.network.operator(kernel).await?;
         let (status, peers) = (operator.status().await?, operator.peers().await?);
         let peer = |place| peers.iter().find(|peer| peer.id == self.site.network.id(place)).cloned();
+        // Each peer's actor and mandate, and the witness of an escrow of 0.5.
+        let shared = (KERNELS as u64 - 1) * if self.directory.is_some() { 2 } else { 3 };
         Ok(Tables {
             rows: status.rows,
             peers: (0..KERNELS).map(peer).collect(),
             differences_found: status.counters.table_differences,
-            // Three roots, a desk and the escrow's witness, and then a teller, or a mandate and a teller for each kernel.
-            standing_objects: 5 + 2 * KERNELS as u64,
+            // Three roots, a desk, a witness, a door, two parties with their agents, and a mandate and a teller for each kernel.
+            standing_objects: 10 + 2 * KERNELS as u64,
+            standing_imports: shared + u64::from(self.directory.is_some()),
+            standing_exports: shared,
         })
     }
 }

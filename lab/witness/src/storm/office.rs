@@ -1,5 +1,5 @@
-//! Each kernel's back office. It follows the statement and the outcomes through every fault, and `adjust`s legs that
-//! need none. At odd kernels it prunes what it has copied.
+//! Each kernel's back office. It follows the statement and the outcomes through every fault. At odd kernels it
+//! prunes what it has copied.
 
 use std::{
     sync::{
@@ -11,13 +11,13 @@ use std::{
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Home, Storm};
 use crate::{
     follower::Follower,
-    record::{ACCOUNTS, Decided, Entry, Form, Life, Status},
+    record::{Decided, Entry, Form, Life, Status},
 };
 
 pub struct Office {
@@ -36,19 +36,15 @@ impl Office {
         let (statement, outcomes) = (Follower::new(home.ledger.clone()), Follower::new(home.escrow.clone()));
         let mut office = Self { home, statement, outcomes };
         let Home { escrow, ledger, .. } = &*office.home;
-        let name: Value = site.get(escrow, "name", json!([])).await?;
+        // No kernel with three copies is restored here, so none needs what others keep for it.
+        for vat in [escrow, ledger].into_iter().filter(|_| site.network.copies() > 1) {
+            site.change(vat, "keep_for", json!([0])).await?;
+        }
         while !calm.load(Relaxed) {
             sleep(Duration::from_millis(100)).await;
             office.statement.read(site, "statement").await?;
             office.outcomes.read(site, "outcomes").await?;
             let mut errands = Vec::new();
-            if let Some(last) = office.outcomes.rows.last().filter(|it| it.outcome == "committed") {
-                for leg in &last.legs {
-                    let home = storm.homes.lock()[(leg.account / ACCOUNTS) as usize].clone();
-                    let args = json!([last.id, leg.leg, leg.account, leg.amount, "needless", name]);
-                    errands.push((home.ledger.clone(), "adjust", args));
-                }
-            }
             if ledger.kernel % 2 == 1 {
                 errands.push((ledger.clone(), "prune", json!([office.statement.cursor])));
                 errands.push((escrow.clone(), "prune", json!([office.outcomes.cursor])));

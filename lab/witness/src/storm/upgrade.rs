@@ -70,11 +70,12 @@ impl Upgrade {
         for kernel in 0..KERNELS {
             faults.extend(strike(storm, &mut dice, &BETWEEN, share).await?);
             faults.push(self.replace(storm, kernel).await.with_context(|| format!("kernel {kernel}"))?);
-            // So earlier and later escrows each meet earlier and later ledgers.
-            upgrade_examples(&storm.site, kernel, [kernel != 1, kernel != 0]).await?;
+            upgrade_examples(&storm.site, kernel, [false, true]).await?;
         }
         for kernel in 0..KERNELS {
-            upgrade_examples(&storm.site, kernel, [true; 2]).await?;
+            upgrade_examples(&storm.site, kernel, [true, false]).await?;
+            // So earlier and later escrows use the same ledgers.
+            faults.extend(strike(storm, &mut dice, &BETWEEN, kernel % 2).await?);
         }
         // Calls that the earlier program suspended on the earlier module must finish beside the later module.
         faults.extend(strike(storm, &mut dice, &[FaultKind::Upgrade, Kill, Audit], share).await?);

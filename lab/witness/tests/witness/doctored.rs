@@ -4,7 +4,9 @@ use serde_json::json;
 use vatkeep_abi::{Code, Effect};
 use vatkeep_witness::{
     judge::judge,
-    record::{Answer, Ask, Deed, End, Errand, FaultKind, Form, Line, Outcome, Plan, Record, Request, Try},
+    record::{
+        Answer, Ask, Deed, End, Errand, FaultKind, Form, Hold, Line, Outcome, Plan, Record, Request, Try,
+    },
 };
 
 type Doctoring = (&'static str, fn(&mut Record));
@@ -173,6 +175,26 @@ pub const AFTER_LOSSES: &[Doctoring] = &[
     }),
     ("\"did not run\" is true", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::DidNotRun)),
     ("a committed leg is entered once", |it| it.lives.iter_mut().for_each(|life| life.statement.clear())),
+    ("a client is told what the escrow keeps", |it| {
+        // As if the heirs had got nothing back.
+        let lost: Vec<_> =
+            it.lives.iter().filter(|life| life.lost).flat_map(|life| life.settlements.clone()).collect();
+        it.lives
+            .iter_mut()
+            .filter(|life| !life.lost)
+            .for_each(|life| life.settlements.retain(|it| !lost.contains(it)));
+    }),
+    ("money is conserved", |it| it.lives.last_mut().unwrap().balances[0].balance += 1),
+    ("a mandate's position is the sum of its legs", |it| it.lives.last_mut().unwrap().mandates[0].net += 1),
+    ("no money stays held", |it| {
+        it.lives.last_mut().unwrap().holds.push(Hold { id: "left".into(), leg: 0, account: 0, amount: -1 })
+    }),
+    ("an escrow finishes each settlement once", |it| {
+        it.lives.last_mut().unwrap().settlements[0].applied = false
+    }),
+    ("a ledger lists the overdrafts that a loss leaves, and no other conflict", |it| {
+        it.lives.last_mut().unwrap().conflicts.push("paid twice".into())
+    }),
     ("a dead letter's effect is true", |it| bury_what_was_answered(it, Effect::DidNotRun)),
     ("a dead letter's sender was told the same, and no more", |it| {
         bury_what_was_answered(it, Effect::InDoubt)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
+use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use vatkeep_client::Ref;
 use vatkeep_drill::workload::{REFS_IN_A_BATCH, Workload};
@@ -16,9 +17,9 @@ use vatkeep_rig::examples::{connect_all, open_accounts};
 use vatkeep_wire::{Export, Name, Reference};
 
 use super::{Cast, FIRST_LEDGER, Failed, HubLedger, Protocol};
-use crate::hub::HUB;
 use crate::hub::member::{FIRST_REF, Member, STATION, Value, own};
 use crate::hub::stream::INCARNATION;
+use crate::hub::{HUB, ledger_name};
 use crate::rig;
 use crate::waits::{pieces, together};
 
@@ -100,7 +101,7 @@ impl<P: Protocol> Cast<P> {
                 let name = Name { home: self.network.id(kernel), incarnation: INCARNATION, number, tag };
                 let url =
                     self.network.ask_leader(HUB, |admin| async move { admin.import(name).await }).await?;
-                named.push((format!("{kernel}.0.{place}"), url));
+                named.push((ledger_name(kernel, place), url));
             }
             for &escrow in &self.escrows {
                 connect_all(&self.client, escrow, &named).await?;
@@ -115,6 +116,8 @@ impl<P: Protocol> Cast<P> {
         let (member, plain) = (self.members[kernel].clone(), self.workload.plain_refs(kernel, HUB));
         let stations = Vec::from_iter(self.ledgers.iter().map(|ledger| ledger.station));
         let in_use: HashSet<_> = self.ledgers.iter().flat_map(|it| [it.station, it.root]).collect();
+        let roots = Vec::from_iter(self.ledgers.iter().map(|ledger| ledger.root));
+        let escrows = if self.workload.settles_at(kernel, HUB) { self.workload.escrows() } else { 0 };
         async move {
             member.crank(|pair, _| in_use.iter().chain(&*origins).for_each(|object| pair.claim(*object)));
             for (batch, (_, count)) in pieces(plain, REFS_IN_A_BATCH).enumerate() {
@@ -126,6 +129,12 @@ impl<P: Protocol> Cast<P> {
                     member.insist(station, "lend", || Value::of(&(count,))),
                     member.insist(origin, "stock", ours)
                 )?;
+            }
+            for escrow in 0..escrows {
+                try_join_all(
+                    (0..).zip(&roots).map(|(place, root)| P::connect(&member, escrow, place, *root)),
+                )
+                .await?;
             }
             member.crank(|pair, _| {
                 pair.release(origins.iter().copied());
@@ -142,9 +151,13 @@ fn link<P: Protocol>(workload: &Workload, network: &Network, failed: &Failed) ->
     roster.members.retain(|member| member.id == hub);
     let member = |kernel| {
         let Some(pair) = workload.peers[HUB].get(&kernel) else {
-            return Ok(Arc::new(Member::new(Duration::ZERO, P::default())));
+            return Ok(Arc::new(Member::new(network.id(kernel), Duration::ZERO, P::default())));
         };
-        let member = Arc::new(Member::new(Duration::from_secs_f64(pair.rtt_ms / 1e3), P::default()));
+        let member = Arc::new(Member::new(
+            network.id(kernel),
+            Duration::from_secs_f64(pair.rtt_ms / 1e3),
+            P::default(),
+        ));
         let connector = Connector {
             members: Arc::new(Members::new(roster.clone(), &Dir::new(network.dir(kernel)).key()?)),
             names: names.clone(),

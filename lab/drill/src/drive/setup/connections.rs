@@ -1,18 +1,12 @@
 //! Connects each escrow to the ledgers that its kernel's streams may use.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
 use vatkeep_rig::examples;
 
-use super::{Program, Roster, Site, generation};
-use crate::{
-    history::Event,
-    plan::Plan,
-    workload::{Kind, Workload},
-};
+use super::{Program, Roster, Site};
+use crate::{history::Event, workload::Workload};
 
 const CALLS_AT_ONCE: usize = 32;
 
@@ -36,24 +30,16 @@ pub async fn connect(
     escrows: &[Program],
     peers: Vec<(usize, &Roster)>,
 ) -> Result<()> {
-    let (client, throws) = (&site.kernels[kernel].client, &throws(site, kernel));
+    let client = &site.kernels[kernel].client;
     let peers: &Vec<_> =
         &peers.into_iter().filter(|(peer, _)| site.workload.settles_at(kernel, *peer)).collect();
     // Neighbouring calls go to different peers.
     let one = |pair: usize| async move {
         let (escrow, (peer, roster)) = (pair / peers.len(), peers[pair % peers.len()]);
-        let mut ledgers = Vec::new();
-        for (place, (station, ledger)) in roster.iter().enumerate() {
-            // A new generation takes no lost ledger's place.
-            let name = format!("{peer}.{}.{place}", generation(site, peer));
-            if throws.contains(&(escrow, peer, place)) {
-                ledgers.push((format!("{name} throws"), *station));
-            }
-            ledgers.push((name, *ledger));
-        }
+        let ledgers = Vec::from_iter((0..).zip(roster).map(|(place, it)| (ledger_name(peer, place), it.1)));
         let root = escrows[escrow].example;
         // An escrow of 0.5 has no `connect_all`, and a later ledger refuses it unless it has connected.
-        if site.programs.has_other_modules(kernel) && !site.programs.has_other_modules(peer) {
+        if site.programs.has_other_escrows() && !site.programs.has_other_modules(peer) {
             for (name, ledger) in ledgers {
                 client.call::<IgnoredAny>(root, "connect", &(&name, ledger)).await?;
                 site.record(Event::Teller { kernel, escrow, name });
@@ -69,9 +55,7 @@ pub async fn connect(
         .await?)
 }
 
-/// The escrow of each of this kernel's throws, and the kernel and station at which it throws.
-fn throws(site: &Site, kernel: usize) -> BTreeSet<(usize, usize, usize)> {
-    let plan = site.workload.uses(Kind::Throw).then(|| Plan::new(&site.workload)).into_iter().flatten();
-    let throws = plan.filter(|op| op.kind == Kind::Throw && op.origin == kernel);
-    throws.map(|op| (op.escrow, op.legs[1].kernel, op.legs[1].ledger)).collect()
+/// What escrows call a kernel's ledger.
+pub fn ledger_name(kernel: usize, place: usize) -> String {
+    format!("{kernel}.{place}")
 }
