@@ -234,7 +234,7 @@ pub(crate) enum ToKernel {
 
 #[derive(Default)]
 pub(crate) struct Mail {
-    pairs: VecDeque<ToPairs>,
+    pairs: Vec<ToPairs>,
     pub vats: VecDeque<ToVats>,
     pub follow_ups: VecDeque<FollowUp>,
     pub needs: Vec<Need>,
@@ -248,7 +248,7 @@ pub(crate) struct Mail {
 }
 
 impl Mail {
-    #[inline]
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.pairs.is_empty()
             & self.vats.is_empty()
@@ -257,7 +257,7 @@ impl Mail {
             & self.kernel.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn post(&mut self, mail: ToPairs) {
         match &mail {
             ToPairs::Call(call) => self.weigh(Ok(&call.args)),
@@ -266,7 +266,7 @@ impl Mail {
             ToPairs::Return { outcome, .. } => self.weigh(outcome.as_ref()),
             _ => {}
         }
-        self.pairs.push_back(mail);
+        self.pairs.push(mail);
     }
 
     #[inline]
@@ -278,12 +278,25 @@ impl Mail {
             + value.map_or_else(|error| (error.message.len() + error.data.len()) as u64, Message::size_bytes);
     }
 
-    /// The caller takes all of it.
     #[inline]
-    pub fn next_for_pairs(&mut self) -> Option<ToPairs> {
+    pub fn has_any_for_pairs(&self) -> bool {
+        !self.pairs.is_empty()
+    }
+
+    /// It is large, so it is read where it lies, and given back to [`Self::recycle`].
+    #[inline]
+    pub fn take_for_pairs(&mut self) -> Vec<ToPairs> {
         (self.bytes, self.is_urgent) = (0, false);
         self.forwarded.clear();
-        self.pairs.pop_front()
+        std::mem::take(&mut self.pairs)
+    }
+
+    #[inline]
+    pub fn recycle(&mut self, mut read: Vec<ToPairs>) {
+        read.clear();
+        if self.pairs.is_empty() {
+            self.pairs = read;
+        }
     }
 
     #[inline]

@@ -50,7 +50,7 @@ macro_rules! step {
         }
 
         impl<'a> $name<'a> {
-            #[inline]
+            #[inline(always)]
             pub fn of($kernel: &'a mut $crate::Kernel) -> Self {
                 let $part { $($own,)+ } = &mut $kernel.$place;
                 Self { $($own,)+ $($other: $from,)+ }

@@ -8,7 +8,7 @@ use crate::state::{Decider, Kind, PairId, PromiseId, PromiseState, Slot, VatId};
 /// How far a chain of promises is followed.
 pub(crate) const MAX_DEPTH: u32 = 8;
 
-pub(crate) type Slots = SmallVec<[Slot; 8]>;
+pub(crate) type Slots = SmallVec<[Slot; 4]>;
 
 impl Graph {
     /// For a hold or a release.

@@ -103,7 +103,7 @@ impl PairStep<'_> {
     }
 
     /// It must be given to [`Self::put_back`].
-    #[inline]
+    #[inline(always)]
     pub fn take_head(&mut self, pair: PairId) -> Option<Head> {
         let batch = self.peers[pair].link.as_mut()?.inbox.pop_front()?;
         let mut rest = &batch.entries[..];
@@ -117,7 +117,7 @@ impl PairStep<'_> {
         Some(Head { batch, first: end - length..end })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put_back(&mut self, pair: PairId, Head { mut batch, first }: Head, is_taken: bool) {
         let Some(link) = &mut self.peers[pair].link else { return };
         if is_taken {
@@ -130,7 +130,7 @@ impl PairStep<'_> {
     }
 
     /// `None` if it is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn read_entry<'a>(&self, pair: PairId, head: &'a Head) -> Option<Entry<'a>> {
         let bytes = &head.batch.entries[head.first.clone()];
         match self.peers[pair].link.as_ref()?.protocol {

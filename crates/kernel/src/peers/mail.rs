@@ -10,10 +10,10 @@ use crate::{
 
 impl PairStep<'_> {
     #[inline]
-    pub(crate) fn take_mail(&mut self, mail: ToPairs) {
-        match mail {
+    pub(crate) fn take_mail(&mut self, mail: &ToPairs) {
+        match *mail {
             ToPairs::Call(ref call) => self.append_call(call),
-            ToPairs::CallGrant(call) => self.append_grant_call(&call),
+            ToPairs::CallGrant(ref call) => self.append_grant_call(call),
             ToPairs::Resolve { pair, question, owner, ref outcome } => {
                 self.send_value_of(pair, question, Some(owner), outcome)
             }
@@ -24,8 +24,8 @@ impl PairStep<'_> {
                 self.send_resolution(pair, Question::Result(number), outcome);
             }
             ToPairs::Owe { pair, number, result } => self.add_answer(pair, Question::Result(number), result),
-            ToPairs::Failed { pair, receipt, method, error } => {
-                _ = self.send(pair, &Entry::Failed { receipt, method: &method, error: *error })
+            ToPairs::Failed { pair, receipt, ref method, ref error } => {
+                _ = self.send(pair, &Entry::Failed { receipt, method, error: (**error).clone() })
             }
             ToPairs::Open(import, id) => self.ask_to_open(import.pair, import.export, id),
             ToPairs::Finish(pair, question) => _ = self.send(pair, &Entry::Finish(question)),
@@ -47,8 +47,8 @@ impl PairStep<'_> {
             ToPairs::Gone(id, code) => self.announce_gone(id, code),
             ToPairs::DropImport(id, import) => self.drop_import(id, import),
             ToPairs::DropStray(id) => self.forget_stray(id),
-            ToPairs::DropRelay(id, relay) => self.forget_relay(id, Some(relay)),
-            ToPairs::Collector(pair, entry) => _ = self.send(pair, &entry),
+            ToPairs::DropRelay(id, ref relay) => self.forget_relay(id, Some(relay)),
+            ToPairs::Collector(pair, ref entry) => _ = self.send(pair, entry),
             ToPairs::Meet { party, source } => _ = self.pair_with(party, source),
             ToPairs::Disown(id) => self.disown_promise(id),
             ToPairs::EndSequels => {

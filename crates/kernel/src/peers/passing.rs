@@ -195,7 +195,7 @@ impl PairStep<'_> {
         (is_ours && self.graph.promises().get(&id).is_some_and(is_known)).then_some(id)
     }
 
-    pub(crate) fn forget_relay(&mut self, id: PromiseId, relay: Option<Box<Relay>>) {
+    pub(crate) fn forget_relay(&mut self, id: PromiseId, relay: Option<&Relay>) {
         if let Some((pair, alias)) = relay.and_then(|relay| relay.key)
             && self.db.relays.get(&(pair, alias.0)) == Some(&id)
         {
@@ -208,6 +208,6 @@ impl PairStep<'_> {
         let unknown =
             Box::new(Relay { origin: self.past.promise_name(self.secrets, id), hops: 0, key: None });
         let relay = self.graph.promise_mut(id).and_then(|promise| promise.relay.replace(unknown));
-        self.forget_relay(id, relay);
+        self.forget_relay(id, relay.as_deref());
     }
 }

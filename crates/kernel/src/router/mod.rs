@@ -26,7 +26,7 @@ use crate::{
 /// Mail.
 impl Kernel {
     /// Has the vats do something, and delivers what they post.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_vats<T>(&mut self, act: impl FnOnce(&mut VatStep<'_>) -> T) -> T {
         let result = act(&mut VatStep::of(self));
         self.deliver_mail();
@@ -47,7 +47,7 @@ impl Kernel {
         result
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_pairs<T>(&mut self, act: impl FnOnce(&mut PairStep<'_>) -> T) -> T {
         let result = act(&mut PairStep::of(self));
         self.deliver_mail();
@@ -55,7 +55,7 @@ impl Kernel {
     }
 
     /// A probe for a step of the pairs, and for what that will ask of the vats.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn need_for_pairs<T>(&mut self, need: impl FnOnce(&mut PairStep<'_>) -> T) -> T {
         let result = need(&mut PairStep::of(self));
         while let Some(need) = self.mail.needs.pop() {
@@ -64,7 +64,7 @@ impl Kernel {
         result
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn deliver_mail(&mut self) {
         if !self.mail.is_empty() {
             self.deliver_all();
@@ -72,12 +72,17 @@ impl Kernel {
     }
 
     /// The vats' turn comes last, so that they find everything that they have posted done.
+    #[inline(never)]
     fn deliver_all(&mut self) {
         loop {
-            if let Some(mail) = self.mail.follow_ups.pop_front() {
-                VatStep::of(self).follow_up(mail);
-            } else if let Some(mail) = self.mail.next_for_pairs() {
-                PairStep::of(self).take_mail(mail);
+            self.follow_up();
+            if self.mail.has_any_for_pairs() {
+                let all = self.mail.take_for_pairs();
+                for mail in &all {
+                    PairStep::of(self).take_mail(mail);
+                    self.follow_up();
+                }
+                self.mail.recycle(all);
             } else if let Some(mail) = self.mail.clients.pop_front() {
                 ClientStep::of(self).take_mail(mail);
             } else if let Some(mail) = self.mail.kernel.pop_front() {
@@ -89,6 +94,13 @@ impl Kernel {
             } else {
                 return;
             }
+        }
+    }
+
+    #[inline(always)]
+    fn follow_up(&mut self) {
+        while let Some(mail) = self.mail.follow_ups.pop_front() {
+            VatStep::of(self).follow_up(mail);
         }
     }
 
