@@ -149,11 +149,9 @@ impl<K: Key, R> Cache<K, R> {
 
     #[inline]
     pub fn search(&self, key: &K) -> Option<Place> {
-        let hash = self.hash(key);
-        let matches = |entry: &Entry| entry.0 == hash && self.holds(entry.1, key);
-        let recent =
-            self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref()).filter(|entry| matches(entry));
-        let entry = recent.or_else(|| {
+        let recent = self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref());
+        let entry = recent.filter(|entry| self.holds(entry.1, key)).or_else(|| {
+            let hash = self.hash(key);
             // An older row is likely to be cold, and its other lines need not wait for the one with its key.
             self.index[self.shard(key, hash)].find(widen(hash), |entry| {
                 entry.0 == hash && {
