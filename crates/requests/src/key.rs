@@ -14,7 +14,8 @@ pub fn plain_key(spelling: &str) -> Cow<'_, str> {
 
 /// A header that is set twice reaches us as one, if a library or a proxy has joined its values.
 fn unfold(text: &str) -> Option<String> {
-    let (first, rest) = text.split_once(", ")?;
+    // Searching for two characters costs many times as much, and each request's key is read several times.
+    let (first, rest) = text.contains(',').then(|| text.split_once(", "))??;
     (!first.is_empty() && rest.split(", ").all(|other| other == first)).then(|| first.to_owned())
 }
 

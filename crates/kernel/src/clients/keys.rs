@@ -34,6 +34,17 @@ fn hash((token, key): &OutcomeKey) -> KeyHash {
     SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
 }
 
+/// The last key that was hashed. Each step uses its key several times.
+#[derive(Default)]
+struct LastHash(Option<(OutcomeKey, KeyHash)>);
+
+impl LastHash {
+    fn of(&mut self, key: &OutcomeKey) -> KeyHash {
+        self.0.take_if(|(last, _)| last != key);
+        self.0.get_or_insert_with(|| (key.clone(), hash(key))).1
+    }
+}
+
 /// Each place where a request's key may be.
 pub(super) fn places_of(request: &Request) -> [Option<OutcomeKey>; 2] {
     match request {
@@ -46,37 +57,40 @@ pub(super) fn places_of(request: &Request) -> [Option<OutcomeKey>; 2] {
 
 /// The keys of the requests that wait for their turn: how many have each, and its outcome if that has expired since.
 #[derive(Default)]
-pub(super) struct Pins(Lookup<KeyHash, (u32, Option<Box<Recorded>>)>);
+pub(super) struct Pins {
+    pinned: Lookup<KeyHash, (u32, Option<Box<Recorded>>)>,
+    hash: LastHash,
+}
 
 /// To be given back once the request has been judged, or has joined another queue.
 pub(super) struct Pin([Option<KeyHash>; 2]);
 
 impl Pins {
     pub fn pin(&mut self, request: &Request) -> Pin {
-        let hashes = places_of(request).map(|key| key.as_ref().map(hash));
-        hashes.iter().flatten().for_each(|hash| self.0.entry(*hash).or_default().0 += 1);
+        let hashes = places_of(request).map(|key| key.as_ref().map(|key| self.hash.of(key)));
+        hashes.iter().flatten().for_each(|hash| self.pinned.entry(*hash).or_default().0 += 1);
         Pin(hashes)
     }
 
     pub fn unpin(&mut self, Pin(hashes): Pin) {
         for hash in hashes.into_iter().flatten() {
-            let Entry::Occupied(mut pinned) = self.0.entry(hash) else { continue };
+            let Entry::Occupied(mut pinned) = self.pinned.entry(hash) else { continue };
             pinned.get_mut().0 -= 1;
             if pinned.get().0 == 0 {
                 pinned.remove();
             }
         }
-        if self.0.is_empty() {
-            self.0.shrink_to(4096);
+        if self.pinned.is_empty() {
+            self.pinned.shrink_to(4096);
         }
     }
 
     fn expired(&self, hash: &KeyHash) -> Option<&Recorded> {
-        self.0.get(hash)?.1.as_deref()
+        self.pinned.get(hash)?.1.as_deref()
     }
 
     fn expire(&mut self, hash: &KeyHash, recorded: impl FnOnce() -> Option<Recorded>) {
-        if let Some((_, expired)) = self.0.get_mut(hash) {
+        if let Some((_, expired)) = self.pinned.get_mut(hash) {
             *expired = recorded().map(Box::new);
         }
     }
@@ -114,7 +128,9 @@ impl ClientStep<'_> {
 
     /// Whether its call had ended before the last restore or move.
     pub(super) fn is_key_restored(&mut self, key: &OutcomeKey) -> bool {
-        let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&hash(key)) else { return false };
+        let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&self.clients.pins.hash.of(key)) else {
+            return false;
+        };
         self.past.predates_restore(timer)
     }
 
@@ -122,10 +138,10 @@ impl ClientStep<'_> {
     pub(super) fn need_key(&mut self, key: &OutcomeKey) {
         self.db.open_calls.get(&key.0);
         self.db.url_keys.get(&key.0);
-        let open = match self.db.keys.get(&hash(key)) {
+        let open = match self.db.keys.get(&self.clients.pins.hash.of(key)) {
             Some(KeyRow::Ended(timer)) => {
                 self.timers.on(Dial::Uptime).get(timer);
-                self.graph.need_loan(Borrower::Key(hash(key)));
+                self.graph.need_loan(Borrower::Key(self.clients.pins.hash.of(key)));
                 None
             }
             Some(&KeyRow::Open { result, .. }) => Some(result),
@@ -137,7 +153,7 @@ impl ClientStep<'_> {
     }
 
     pub(super) fn recorded_under(&mut self, key: &OutcomeKey) -> Option<Recorded> {
-        let hash = hash(key);
+        let hash = self.clients.pins.hash.of(key);
         match self.db.keys.get(&hash) {
             None => self.old_outcome(key).cloned().or_else(|| self.clients.pins.expired(&hash).cloned()),
             Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
@@ -165,7 +181,7 @@ impl ClientStep<'_> {
 
     /// No call has this key, or only one that was turned back.
     pub(super) fn open_key(&mut self, key: &OutcomeKey, call: Tag, result: PromiseId) {
-        let hash = hash(key);
+        let hash = self.clients.pins.hash.of(key);
         if let Some(&KeyRow::Ended(timer)) = self.db.keys.get(&hash) {
             let Some(Timer::Kept(kept)) = self.timers.expiry_mut(&timer) else {
                 unreachable!("they go together")
@@ -180,14 +196,14 @@ impl ClientStep<'_> {
 
     /// The open call with this key has ended, and no one can ask after it.
     pub(super) fn free_key(&mut self, key: &OutcomeKey) {
-        if self.db.keys.remove(&hash(key)).is_none() {
+        if self.db.keys.remove(&self.clients.pins.hash.of(key)).is_none() {
             self.take_old_outcome(key);
         }
     }
 
     /// The open call with this key has ended.
     pub(super) fn keep_outcome(&mut self, key: &OutcomeKey, mut outcome: ClientOutcome, loan: Option<Loan>) {
-        let hash = hash(key);
+        let hash = self.clients.pins.hash.of(key);
         if let (Ok(value), Some(loan)) = (&mut outcome, loan) {
             value.body = Vec::new();
             self.graph.lend(Borrower::Key(hash), loan);
@@ -226,7 +242,7 @@ impl ClientStep<'_> {
         for kept in expired {
             let key = kept.key;
             self.db.keys.remove_unread(&key);
-            let recorded = self.clients.pins.0.contains_key(&key).then(|| self.made_whole(kept));
+            let recorded = self.clients.pins.pinned.contains_key(&key).then(|| self.made_whole(kept));
             self.clients.pins.expire(&key, || recorded);
             self.graph.end_loan(Borrower::Key(key), self.log);
         }

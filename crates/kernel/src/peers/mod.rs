@@ -248,6 +248,8 @@ pub(crate) struct Peers {
     ranges: reconcile::Ranges,
     /// The pair that the last search for an object's exports found one in.
     last_exporter: PairId,
+    /// Signing a name is a tenth of taking a call. None changes during a boot.
+    recent_names: [Option<vatkeep_wire::Export>; tables::RECENT_NAMES],
     /// The keys of that table, in the order in which they are forgotten.
     turned_away: VecDeque<(PairId, vatkeep_wire::Question)>,
 }

@@ -22,13 +22,23 @@ use crate::{
     state::{Claim, ExportRow, Import, Kind, ObjectId, PairId, Unconfirmed},
 };
 
+pub(super) const RECENT_NAMES: usize = 32;
+
 impl PairStep<'_> {
+    /// The name of our object that branch `born` made.
+    #[inline]
+    fn name_of(&mut self, id: ObjectId, born: u32) -> Export {
+        let recent = &mut self.peers.recent_names[id.0 as usize % RECENT_NAMES];
+        recent.take_if(|name| name.number != id.0);
+        *recent.get_or_insert_with(|| self.past.export_name(self.secrets, id, born))
+    }
+
     /// Our own object with that name, and the branch that made it.
     pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
         let id = ObjectId(name.number);
         let born =
             self.graph.objects().get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
-        (self.past.export_name(self.secrets, id, born) == name).then_some((id, born))
+        (self.name_of(id, born) == name).then_some((id, born))
     }
 
     /// Our own object with that name, or else a broken one.
@@ -43,7 +53,7 @@ impl PairStep<'_> {
     pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
         let (born, exported) = (self.graph.object(id).born, self.export_count(id) > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
-        let name = self.past.export_name(self.secrets, id, born);
+        let name = self.name_of(id, born);
         let old = exported
             .then(|| self.db.exports.get_mut(&(pair, id)))
             .flatten()
@@ -95,18 +105,14 @@ impl PairStep<'_> {
 
     pub(crate) fn announce_gone(&mut self, id: ObjectId, code: Code) {
         for (pair, row) in self.exports_of(id) {
-            self.send(pair, &Entry::Gone { object: self.past.export_name(self.secrets, id, row.born), code });
+            let object = self.name_of(id, row.born);
+            self.send(pair, &Entry::Gone { object, code });
         }
     }
 
     pub(super) fn take_drop(&mut self, pair: PairId, name: Export, seen: u64) {
         let id = ObjectId(name.number);
-        let row = self
-            .db
-            .exports
-            .get(&(pair, id))
-            .copied()
-            .filter(|row| self.past.export_name(self.secrets, id, row.born) == name);
+        let row = self.db.exports.get(&(pair, id)).copied().filter(|row| self.name_of(id, row.born) == name);
         self.peers[pair].checks.on_drop(name, seen, row.is_some());
         match row {
             Some(row) if seen >= row.mention => self.remove_export(pair, name),
