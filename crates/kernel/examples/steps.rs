@@ -1,9 +1,13 @@
 //! Two kernels with no disk, link or sandbox, for counting the instructions of their steps under `cachegrind`.
 //!
 //! `steps echo COUNT IN_FLIGHT` makes awaited calls between two vats. `steps hold COUNT IN_FLIGHT` makes clients' calls with keys,
-//! each of which passes an object, is returned another, and calls that. With one in flight, each message has a batch of its own.
+//! each of which passes an object, is returned another, and calls that. `steps gather COUNT IN_FLIGHT` makes clients' calls that are
+//! left open, as an escrow leaves them, until one call for all of them is answered. With one in flight, each message has a batch of its own.
 
-use vatkeep_abi::{CodeId, Delivery, End, Host, NULL_BODY, REF_BODY, Time, Until, Value, ValueBuf, Vm};
+use vatkeep_abi::{
+    CodeId, Deadline, Delivery, End, Handle, Host, Key, MapId, NULL_BODY, REF_BODY, Time, Until, Value,
+    ValueBuf, Vm,
+};
 use vatkeep_kernel::{
     Boot, ClientValue, Kernel, Limits, Now, Output, Recovery, Reply, Request, RequestId, Start, Storage,
     admin::{Answer, Command},
@@ -21,7 +25,10 @@ impl Storage for Empty {
     fn scan(&mut self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
 }
 
-struct Program;
+#[derive(Default)]
+struct Program {
+    gathered: u64,
+}
 
 impl Vm for Program {
     fn load(&mut self, _: CodeId, _: &[u8]) -> Result<(), String> {
@@ -40,6 +47,36 @@ impl Vm for Program {
             Delivery::Call { method: "hold", args, .. } => {
                 (args.refs[0], "reserve", host.create(0, NULL).ok(), 1)
             }
+            Delivery::Call { method: "gather", target, args, .. } => {
+                let (answer, resolver) = host.open(Some(Deadline::Wall(Time(u64::MAX)))).unwrap();
+                let (map, bytes) = (MapId { owner: target, number: 0 }, &self.gathered.to_be_bytes());
+                host.map_set(
+                    map,
+                    Key { object: None, bytes },
+                    Some(Value { body: REF_BODY, refs: &[resolver] }),
+                )
+                .unwrap();
+                if self.gathered == 0 {
+                    host.write(target, args).and_then(|()| host.wake_at_group_end(target)).unwrap();
+                }
+                self.gathered += 1;
+                return (End::Return(ValueBuf::reference(answer)), 1);
+            }
+            Delivery::GroupEnd { target, state, .. } => {
+                let promises = vec![host.call(state.refs[0], "ping", NULL).unwrap()];
+                return wait(ValueBuf { body: Vec::new(), refs: vec![target] }, promises);
+            }
+            Delivery::Resume { state: Value { body: [], refs }, .. } => {
+                for number in 0..std::mem::take(&mut self.gathered) {
+                    let (map, key) = (
+                        MapId { owner: refs[0], number: 0 },
+                        Key { object: None, bytes: &number.to_be_bytes() },
+                    );
+                    let resolver = host.map_get(map, key).unwrap().unwrap().refs[0];
+                    host.fulfil(resolver, NULL).and_then(|_| host.map_set(map, key, None)).unwrap();
+                }
+                return null();
+            }
             Delivery::Resume { state: Value { body: &[left @ 1..=u8::MAX], refs }, .. } => {
                 (refs[0], "ping", None, left - 1)
             }
@@ -50,17 +87,12 @@ impl Vm for Program {
         let result = host.call(target, method, args).unwrap();
         let state =
             ValueBuf { body: vec![left], refs: vec![if argument.is_some() { result } else { target }] };
-        (
-            End::Wait {
-                state,
-                promises: vec![result],
-                until: Until::All,
-                deadline: None,
-                label: String::new(),
-            },
-            1,
-        )
+        wait(state, vec![result])
     }
+}
+
+fn wait(state: ValueBuf, promises: Vec<Handle>) -> (End, u64) {
+    (End::Wait { state, promises, until: Until::All, deadline: None, label: String::new() }, 1)
 }
 
 struct Network {
@@ -74,7 +106,8 @@ impl Network {
             let (now, start) =
                 (Now { wall: Time(1), steady_us: 0 }, Start::NewIncarnation { after: Incarnation(0) });
             let boot = Boot { id: IDS[nth], now, entropy: [nth as u8; 32], key: [0; 32], start };
-            let recovery = Recovery::new(Box::new(Empty), Box::new(Program), Limits::default(), boot);
+            let recovery =
+                Recovery::new(Box::new(Empty), Box::new(Program::default()), Limits::default(), boot);
             let mut kernel = recovery.boot(&IDS).unwrap();
             kernel.seal();
             kernel
@@ -130,7 +163,7 @@ impl Network {
 
 fn main() {
     let [_, method, count, in_flight] = &Vec::from_iter(std::env::args())[..] else {
-        panic!("usage: steps echo|hold COUNT IN_FLIGHT")
+        panic!("usage: steps echo|hold|gather COUNT IN_FLIGHT")
     };
     let [count, in_flight] = [count, in_flight].map(|text| text.parse::<u64>().expect("it is a number"));
     let per_round = in_flight * if method == "echo" { ECHOES_PER_REQUEST.into() } else { 1 };
