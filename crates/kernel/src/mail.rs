@@ -219,8 +219,7 @@ pub(crate) enum ToKernel {
     Compared(u64, Tally),
     /// Or its pair with this peer has ended first.
     NotCompared(u64, vatkeep_wire::KernelId),
-    /// The record that is being written has a mark for this pair.
-    Marked(PairId),
+
     /// These are the marks that the peer was given on its last connection.
     Given(vatkeep_wire::KernelId, Given),
     /// Part of a trace has come by this pair. `behind` are the kernels that it passed before, its author first.

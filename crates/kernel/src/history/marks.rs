@@ -7,7 +7,7 @@ use vatkeep_wire::{Incarnation, KernelId, Mark};
 use super::{History, HistoryStep};
 use crate::{
     secrets::{NONCE, NONCE_BITS, Purpose, Secrets, VOUCHER},
-    state::{Given, PairId},
+    state::Given,
 };
 
 /// What a mark that a peer handed back says about our store.
@@ -51,21 +51,6 @@ impl HistoryStep<'_> {
     /// Saves what the peer was given on their last connection.
     pub fn note_given(&mut self, peer: KernelId, given: Given) {
         self.own.db.given.put(peer, given);
-    }
-
-    /// Saves those of its present one, since the peer was last heard.
-    pub fn note_marked(&mut self, pair: PairId) {
-        let (peer, Some((given, heard_at))) = (self.peers[pair].row.peer, self.peers[pair].marks()) else {
-            return;
-        };
-        match self.own.db.given.get_mut(&peer) {
-            Some(saved) => saved.copy(given, heard_at),
-            None => {
-                let mut saved = Given::since(heard_at);
-                saved.copy(given, heard_at);
-                self.own.db.given.create(peer, saved);
-            }
-        }
     }
 
     /// The index of the mark's branch, if it is in this history and the mark was made for `peer`.

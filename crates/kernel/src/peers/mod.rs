@@ -48,7 +48,7 @@ use crate::{
     schedule::{Pacers, Source},
     state::{
         Backing, Decider, Given, Group, Kind, Load, Meta, Object, ObjectId, PairId, PairRow, PairTables,
-        PromiseId, Standing, Work,
+        PromiseId, SavedPair, Standing, Work,
     },
     step::{ReadOnly, step},
     vats::VatPart,
@@ -200,11 +200,6 @@ impl Pair {
             self.row.mark = Some(mark);
         }
     }
-
-    /// The marks of its connection, and the position from which its peer may not have had them.
-    pub fn marks(&self) -> Option<(&Given, u64)> {
-        self.link.as_ref().map(|link| (&link.given, link.heard_at))
-    }
 }
 
 #[derive(Default)]
@@ -354,7 +349,8 @@ impl PairStep<'_> {
     fn load_peers(&mut self) {
         let peers = &mut self.peers;
         peers.by_id.extend(self.history.members().known().map(|id| (id, Peer::default())));
-        self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
+        self.db.pairs.slice(&PairId(0), usize::MAX, |id, SavedPair { row, given }| {
+            self.mail.kernel.extend(given.clone().map(|given| ToKernel::Given(row.peer, given)));
             let mut pair = Pair::new(row.clone(), &mut peers.by_id);
             // If the disk was rolled back, a history that it has lost may have sent any of them.
             if std::mem::take(&mut pair.row.open) || !pair.has_ended() {
@@ -488,11 +484,16 @@ impl PairStep<'_> {
                 let nonce = self.secrets.nonce(position);
                 link.sealed = Some((pair.row.sent, self.history.mark(link.branch, (position, nonce))));
                 link.given.note(position, nonce);
-                self.mail.kernel.push_back(ToKernel::Marked(id));
             }
-            match self.db.pairs.get_mut(&id) {
-                Some(row) => row.clone_from(&pair.row),
-                None => self.db.pairs.create(id, pair.row.clone()),
+            let mut saved = SavedPair { row: pair.row.clone(), given: None };
+            let mut before = self.db.pairs.get_mut(&id);
+            if let Some(link) = &pair.link {
+                let spare = before.as_mut().and_then(|before| before.given.take());
+                saved.given.insert(spare.unwrap_or(Given::since(0))).copy(&link.given, link.heard_at);
+            }
+            match before {
+                Some(before) => *before = saved,
+                None => self.db.pairs.create(id, saved),
             }
             self.peers.announced.push(peer);
         }

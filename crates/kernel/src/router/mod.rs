@@ -113,7 +113,7 @@ impl Kernel {
                 ClientStep::of(self).refuse_open_requests();
             }
             ToKernel::NewMode => PairStep::of(self).announce_every_member(),
-            ToKernel::Marked(pair) => HistoryStep::of(self).note_marked(pair),
+
             ToKernel::Given(peer, given) => HistoryStep::of(self).note_given(peer, given),
             ToKernel::Compared(audit, tally) => AuditStep::of(self).finish_audit_part(audit, tally),
             ToKernel::NotCompared(audit, peer) => AuditStep::of(self).abandon_comparison(audit, peer),

@@ -244,7 +244,7 @@ tables! {
     50 history: u8 => u64, ordered false;
     /// The later incarnation of this kernel that each member says, with no proof, that it knows.
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
-    /// The marks of a peer's last connection. While that is up, only those since the peer was last heard.
+    /// The marks of a peer's last connection that has ended. Until then its pair has them.
     59 given: KernelId => Given, ordered false;
     /// The last incarnation of each peer to say that it has retired this kernel.
     67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
@@ -254,7 +254,7 @@ tables! {
 
 tables! {
     PairTables, read as PairReaders;
-    18 pairs: PairId => PairRow, ordered false;
+    18 pairs: PairId => SavedPair, ordered false;
     /// Keyed by the number of each chunk's first entry.
     19 outbox: (PairId, u64) => Chunk, ordered false;
     20 exports: (PairId, ObjectId) => ExportRow, ordered false, numbered();
