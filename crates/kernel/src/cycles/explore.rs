@@ -29,7 +29,7 @@ use crate::{
     graph::Watch,
     schedule::Source,
     state::{
-        Counts, Decider, Expiry, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage,
+        Counts, Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage,
         first_map_key, key_slot,
     },
     waits::Probing,
@@ -464,9 +464,8 @@ impl CollectorStep<'_> {
         awaited.into_iter().for_each(|other| session.edge(slot, other.into(), facts));
     }
 
-    /// Whether it is open with a deadline that never comes. A module cannot state `u64::MAX`, which means none there.
     fn is_endless(&mut self, id: PromiseId) -> bool {
-        matches!(self.graph.decider(id), Some(Decider::Open { expiry: Expiry::Stated(time), .. }) if time.0 >= u64::MAX - 1)
+        matches!(self.graph.decider(id), Some(Decider::Open { expiry, .. }) if expiry.is_endless())
     }
 
     pub(super) fn changes(&mut self, session: &Session) -> Trace {

@@ -52,19 +52,28 @@ impl VatStep<'_> {
 
     /// Makes a promise that a program leaves open.
     pub(crate) fn open_promise(&mut self, id: PromiseId, vat: VatId, deadline: Option<Deadline>) {
+        let decider = self.leave_open(id, vat, deadline);
+        self.create_promise(id, decider, None);
+    }
+
+    /// Sets the promise's timer, unless that would never be due. Returns its decider.
+    pub(super) fn leave_open(&mut self, id: PromiseId, vat: VatId, deadline: Option<Deadline>) -> Decider {
         let expiry = if let Some(deadline) = deadline {
-            self.timers.set_deadline(deadline, id.0, Timer::Overdue(id));
-            match deadline {
+            let expiry = match deadline {
                 Deadline::Wall(time) => Expiry::Stated(time),
                 Deadline::Steady(moment) => Expiry::Span(moment),
+            };
+            if !expiry.is_endless() {
+                self.timers.set_deadline(deadline, id.0, Timer::Overdue(id));
             }
+            expiry
         } else {
             let uptime_ms = self.clock.uptime_ms().saturating_add(self.limits.open_promise_ms);
             self.timers.set_expiry((uptime_ms, id.0), Timer::Overdue(id));
             self.db.volatile.create(id, ());
             Expiry::Default { uptime_ms, branch: self.secrets.branch() }
         };
-        self.create_promise(id, Decider::Open { vat, expiry }, None);
+        Decider::Open { vat, expiry }
     }
 
     /// Whether its resolver can still resolve it. It is too late as soon as its rejection is due.
@@ -200,7 +209,10 @@ impl VatStep<'_> {
         self.graph.hold(leader, By::Root);
         self.set_decider(id, Decider::Follows(leader));
         self.listen(leader, Listener::Follower(id));
-        self.suspect_waiter(id);
+        // One that is left open waits for nothing, and will be a suspect itself if it ever does.
+        if !matches!(self.graph.decider(leader), Some(Decider::Open { .. })) {
+            self.suspect_waiter(id);
+        }
     }
 
     /// The outcome that is due to a promise whose leader has settled.

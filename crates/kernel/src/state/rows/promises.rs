@@ -147,6 +147,11 @@ pub(crate) enum Expiry {
 }
 
 impl Expiry {
+    /// Whether it never comes. A module cannot state `u64::MAX`, which means none there.
+    pub fn is_endless(self) -> bool {
+        matches!(self, Self::Stated(time) if time.0 >= u64::MAX - 1)
+    }
+
     pub fn deadline(self) -> Option<Deadline> {
         match self {
             Self::Stated(time) => Some(Deadline::Wall(time)),
