@@ -11,8 +11,8 @@ use crate::{
     graph::{By, Slots},
     mail::ToPairs,
     state::{
-        CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage,
-        Suspended, key_slot,
+        CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, PromiseId, ReplyTo, Report, Slot,
+        Stage, Suspended, key_slot,
     },
     vats::{VatStep, grants::grant_key, suspend::one_way_label},
 };
@@ -38,7 +38,8 @@ impl VatStep<'_> {
         self.log.note_change();
         self.account_for_sends(draft);
         let root = if let Ending::Started(root) = ending { Some(root) } else { None };
-        self.create_rows(draft, root);
+        let unmade = draft.only_returned(&ending);
+        self.create_rows(draft, root, unmade.map(|it| it.promise));
         let revoked = self.write_records(draft);
         if let Some(root) = root {
             draft
@@ -70,6 +71,7 @@ impl VatStep<'_> {
             reply,
             method: if let ReplyTo::OneWay { .. } = reply { method.into() } else { SmolStr::default() },
             first_new_id: if draft.is_aside { u64::MAX } else { draft.first_new_id },
+            unmade,
         };
         if self.mail.is_urgent() {
             self.agenda.acts.push_back(Act::Finish(finish.into()))
@@ -88,7 +90,10 @@ impl VatStep<'_> {
     }
 
     #[inline]
-    fn finish(&mut self, Finish { vat, code, ending, reply, method, first_new_id }: Finish) {
+    fn finish(&mut self, Finish { vat, code, ending, reply, method, first_new_id, unmade }: Finish) {
+        if unmade.is_some_and(|unmade| self.hand_over(vat, unmade, reply)) {
+            return;
+        }
         let is_final = matches!(&ending, Ending::Return(value) if !matches!(value.as_reference(), Some(Slot::Promise(_))));
         let reply = match reply {
             ReplyTo::Asker(pair, number) if !is_final || self.has_put_off() => {
@@ -121,7 +126,7 @@ impl VatStep<'_> {
     }
 
     /// Makes a row for each new object and promise, so that what follows can hold them.
-    fn create_rows(&mut self, draft: &Draft, root: Option<ObjectId>) {
+    fn create_rows(&mut self, draft: &Draft, root: Option<ObjectId>, unmade: Option<PromiseId>) {
         let vat = draft.vat;
         for (slot, change) in &draft.handles {
             match (*slot, change) {
@@ -141,7 +146,9 @@ impl VatStep<'_> {
                     self.create_object(id, Kind::Resolver { vat, promise })
                 }
                 (Slot::Object(id), Change::Granted(it)) => self.create_object(id, Kind::Granted(it.clone())),
-                (Slot::Promise(id), &Change::Opened { deadline }) => self.open_promise(id, vat, deadline),
+                (Slot::Promise(id), &Change::Opened { deadline }) if unmade != Some(id) => {
+                    self.open_promise(id, vat, deadline)
+                }
                 (Slot::Promise(id), Change::Result { .. }) => self.create_promise(id, Decider::Queued, None),
                 (Slot::Promise(id), Change::Refused(error)) => {
                     self.create_promise(id, Decider::Queued, None);

@@ -83,6 +83,7 @@ pub(crate) struct Finish {
     /// What the sender of a one-way call knows it by.
     pub method: SmolStr,
     pub first_new_id: u64,
+    pub unmade: Option<super::handover::Unmade>,
 }
 
 impl Act {

@@ -7,6 +7,7 @@ mod apply;
 mod aside;
 mod code;
 mod draft;
+mod handover;
 mod host;
 mod low_space;
 mod map_writes;
