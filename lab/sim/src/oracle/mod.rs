@@ -38,6 +38,8 @@ struct KernelModel {
 
 #[derive(Default)]
 pub struct Oracle {
+    /// Roots that are called by name, which fails once their vat is gone.
+    pub granted: BTreeSet<Id>,
     kernels: Vec<KernelModel>,
     things: Vec<Thing>,
     waits: Vec<Wait>,

@@ -241,6 +241,12 @@ impl Oracle {
             Code::PeerRestarted { state_lost: true } => {
                 object.revoked || self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)
             }
+            Code::NoSuchObject
+                if self.granted.contains(&id)
+                    && (self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)) =>
+            {
+                true
+            }
             // Its handoff may have lost its pin.
             Code::NoSuchObject => self.may_be_broken(id),
             _ => false,

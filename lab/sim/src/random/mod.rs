@@ -13,6 +13,8 @@ use crate::{
     world::{Setup, Url, World},
 };
 
+/// Vats do more kinds of thing from this seed on, so that each earlier seed still tells the story that it always has.
+pub const FIRST_WIDE_SEED: u64 = 1_000_000_000;
 const FEWEST_CRANKS: u64 = 2000;
 
 /// What a run's clients and operators remember.
@@ -34,7 +36,9 @@ pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut world = World::new(rng.u64(..), Setup { copies, trace, ..Setup::draw(&mut rng) });
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
-    if rng.u32(..4) == 0 {
+    world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;
+    // Version 2 has no grants.
+    if rng.u32(..4) == 0 && seed < FIRST_WIDE_SEED {
         world.all_kernels().filter(|_| rng.bool()).for_each(|kernel| world.begin_with_version_2(kernel));
     }
     world
@@ -58,6 +62,10 @@ pub fn run(world: &mut World) {
         run.introduce(world, vat, false);
     }
     world.run_until_quiet();
+
+    let mut stage = world.stage.borrow_mut();
+    stage.mood.named_vats = if stage.mood.is_wide { stage.vats.len() as u32 } else { 0 };
+    drop(stage);
 
     let load_us = [300_000, 1_000_000, 3_000_000][world.rng.usize(..3)] * world.setup.copies.min(2) as u64;
     run.plan_faults(world, load_us);

@@ -399,6 +399,10 @@ impl<'a> Crank<'a> {
         id
     }
 
+    pub(crate) fn is_wide(&self) -> bool {
+        self.stage.mood.is_wide
+    }
+
     pub fn grant(&mut self, name: &str, object: Option<Ref>) {
         sure(self.host.grant(name, object.map(|object| object.handle)));
     }

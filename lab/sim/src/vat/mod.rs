@@ -15,7 +15,7 @@ use std::{
 
 pub use crank::{Answer, Crank, Ref};
 pub use payload::{Payload, Task};
-pub use random::{FIRST_FRIEND, Mood};
+pub use random::{FIRST_FRIEND, Mood, ROOT_GRANT};
 use vatkeep_abi::{
     Code, CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, MapId, NULL_BODY, Progress, SlowWork,
     Until, Value, ValueBuf, Vm,
@@ -228,6 +228,10 @@ impl Crank<'_> {
         let handle = crank::sure(self.host.create(id.0, Value { body: NULL_BODY, refs: &[] }));
         self.root = Ref { handle, label: Label::new(id, Kind::Object) };
         self.hold(self.root, &[]);
+        if self.stage.mood.is_wide {
+            self.grant(ROOT_GRANT, Some(self.root));
+            self.stage.oracle.granted.insert(id);
+        }
         self.stage.vats[number].1 = Some(id);
         End::Return(ValueBuf::reference(handle))
     }

@@ -11,6 +11,7 @@ use crate::oracle::{Id, Kind, Place};
 
 /// A root keeps other vats' roots in its map from this number on. Random entries lie below it.
 pub const FIRST_FRIEND: u32 = 1 << 30;
+pub const ROOT_GRANT: &str = "root";
 const SLOTS: u32 = 4;
 
 /// How the vats of one seed behave. Each seed leaves some actions out and overdoes others, which reaches states
@@ -27,6 +28,10 @@ pub struct Mood {
     focus: usize,
     most_padding: u32,
     pub slow_vats: bool,
+    /// Vats also call each other's roots by name, and leave their calls' results open.
+    pub is_wide: bool,
+    /// Only so many of the first vats are called by name. A name that outlives its object would mislead the oracle.
+    pub named_vats: u32,
     /// The faults are over: finish everything, and begin nothing.
     pub calm: bool,
     counted: BTreeSet<Id>,
@@ -257,6 +262,12 @@ impl Actor<'_, '_> {
 
     fn take(&mut self, action: Action) -> Option<()> {
         match action {
+            Action::Call if self.vat.stage.mood.named_vats > 0 && self.chance(25) => {
+                let nth = self.below(self.vat.stage.mood.named_vats);
+                let (owner, root) = self.vat.stage.vats[nth as usize];
+                let (target, refs) = (self.vat.granted(owner, ROOT_GRANT, root?), self.some_to_send());
+                self.call(target, &refs);
+            }
             Action::Call => {
                 let (target, refs) = (self.target(), self.some_to_send());
                 self.call(target, &refs);
@@ -396,6 +407,12 @@ impl Actor<'_, '_> {
             return Finish::Fail(
                 codes[self.below(if self.vat.stage.mood.slow_vats { 8 } else { 6 }) as usize],
             );
+        }
+        if self.vat.stage.mood.is_wide && self.chance(10) {
+            let (deadline, slot) = (self.chance(50).then(|| self.deadline()), self.below(SLOTS));
+            let (promise, resolver) = self.vat.open(deadline);
+            self.vat.set_numbered(self.vat.root, slot, Some(&[resolver]));
+            return Finish::with(promise);
         }
         let mut promises = std::mem::take(&mut self.results);
         promises.extend(self.pick_kind(Kind::Promise).filter(|_| self.chance(30)));

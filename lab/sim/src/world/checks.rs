@@ -187,6 +187,9 @@ impl World {
     pub fn assert_all_is_collected(&mut self) {
         let clear = self.script(|vat| {
             vat.clear(vat.root);
+            if vat.is_wide() {
+                vat.grant(crate::vat::ROOT_GRANT, None);
+            }
             Finish::DONE
         });
         for (kernel, name) in std::mem::take(&mut self.operator.unanswered_imports) {

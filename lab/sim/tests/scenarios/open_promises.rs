@@ -279,3 +279,36 @@ fn a_wall_clock_that_jumps_expires_no_default_deadline() {
 
     assert_eq!(world.outcome(call), FULFILLED);
 }
+
+#[test]
+fn a_call_that_only_returns_the_promise_that_it_opened_has_one_row_and_is_still_answered() {
+    for is_also_kept in [false, true] {
+        let (mut world, [a]) = World::of(1);
+        let opened = std::rc::Rc::new(std::cell::Cell::new(None));
+        let noted = opened.clone();
+        let leave_open = world.script(move |vat| {
+            let (promise, resolver) =
+                vat.open(Some(vatkeep_abi::Deadline::Wall(vatkeep_abi::Time(u64::MAX - 1))));
+            noted.set(Some(vat.keep(resolver)));
+            is_also_kept.then(|| vat.keep(promise));
+            Finish::with(promise)
+        });
+        let call = world.crank(a, move |vat| {
+            let call = vat.call(vat.root, "await", &[], leave_open);
+            vat.follow(call)
+        });
+        world.run_until_quiet();
+        world.lose_power_and_recover(a.kernel);
+        world.run_for_ms(60_000);
+        assert_eq!(
+            (world.outcome(call), world.rows(a.kernel).open_promises),
+            (None, 1 + u64::from(is_also_kept))
+        );
+
+        assert!(fulfil(&mut world, a, opened.get().unwrap(), None));
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), FULFILLED);
+        world.assert_all_is_collected();
+    }
+}
