@@ -14,9 +14,12 @@ An owner is a *part*, which is its private tables and memory, and a *step* type,
 |---|---|---|---|
 | `VatStep` | Code, queues, maps, suspended calls, alarms, consequences | Pairs, clients, history | Calls, resolutions and drops for pairs; outcomes for clients; jobs |
 | `ClientStep` | The door, URLs, keys | Vats, pairs, history | Calls for vats |
+| `PairStep` | Streams, outboxes, peer tables, and the nodes that stand for a peer's | Vats, history | Peers' calls and answers for vats; marks for history; results for audits |
+| `ScheduleStep` | Lanes and pacing | The lengths of queues | Nothing |
+| `AuditStep`, and listings | Audits; nothing | Every table, by a `Survey` of readers | Comparisons for pairs |
 | `CollectorStep` | Traces | Vats, pairs, history | Entries and introductions for pairs; stuck promises for vats |
 
-The router hands each step to its owner and delivers the mail. `mail.rs` has its four rules. The stored rows are the same, since
+The router hands each step to its owner and delivers the mail. `mail.rs` has its rules. The stored rows are the same, since
 a record was always the tables' changes in the order of their tags, whoever holds them.
 
 - **Refusing.** `Policy` is a read-only view of every level. `admit(class, queue, cost)` judges any call, and `Bulk` is what it is told of
@@ -46,6 +49,15 @@ Three things had relied on a send taking effect at once. A step's fullness now c
 on from a promise count those ahead of them in the mail against the outbox. And a trace that meets a kernel with no pair asks for one,
 and reads that fact again in its next step.
 
+The pairs had 23 calls into the vats. Making those mail took three more rules.
+
+- A pair that passes a pending promise must be among its listeners before anything settles it. In the vats' ordinary queue that mail could come behind a
+  rejection of the same promise. So such *follow-ups* have a queue that goes first.
+- `Finish` must come behind the flush of an embargo, and only the vats know if there is one. So they ask for it.
+- A pair cannot probe the rows of the vats. Its probe posts *needs*, and the vats' probe follows.
+
+A call to a missing grant is now refused by the vats, so its references are imported and dropped, like those of a call to a missing object.
+
 ## Cost
 
 `cargo run --example steps` in the kernel runs two kernels with no disk, link or sandbox. These are `cachegrind`'s instructions for
@@ -64,15 +76,18 @@ The guess was that making a step of 20 borrows, several times for each entry, wo
 a call. As much again is copying mail, 500 is the router, and the rest is spread thinly. The inlined look-up and the loop would have sped up 0.5.0 too:
 they pay for the design, and do not make the design free. A cold row that a vat probes for a pair is read twice, which this does not measure.
 
+The owners for pairs and the scheduler cost another 5.5%, which [later changes](cost-of-a-message.md) won back.
+
 ## What is left
 
-`tests/owners.rs` lets the number of files with `impl Kernel` only fall.
+Ten files have `impl Kernel`: five of the router, three of operators' commands, the boot and the seal. `tests/owners.rs` lets that only fall. There is still one part of each kind.
 
-1. **Pairs.** Their steps still have the whole kernel. `peers/ports.rs` lists all that they ask of the vats, and each must become mail.
-2. **The graph and the timers** have private tables, but are lent whole to one step at a time. This is what still keeps parts from
+1. **The graph and the timers** have private tables, but are lent whole to one step at a time. This is what still keeps parts from
    running in parallel. Imports must go to the pairs, other nodes to their vats, and a hold on another part's node become mail.
-   `Graph::way` must then read by `peek`. Several parts will share each tag, so a table's count of rows must become a sum.
-3. **One thread's things.** `Backing` is shared by `Rc`, and has the misses, the footprints and the count of bytes written. It, `Ids`, `Waits`, the
-   counters and the random stream each need a copy for each thread, merged at the seal. `Pair::refused_bytes` is a `Cell`.
-4. **Listings and audits** only read, and can take readers in place of the kernel.
-5. **Probes** still use `get`, to which a cold row looks absent. Only a crank's reads and other owners' say `Cold`.
+   `Graph::way` must then read by `peek`. An ID must say whose it is on a machine of any size. Several parts will share each tag, so each needs its own stored count of rows,
+   or no table can know that it is all in memory. Scans of a whole table, for audits, listings, terminations and ended pairs, must merge the parts.
+2. **One thread's things.** `Backing` is shared by `Rc`, and has the misses, the footprints and the count of bytes written. It, `Ids`, `Waits`, the
+   counters and the random stream each need a copy for each thread, merged at the seal. `step.rs` lists them. `Pair::refused_bytes` is a `Cell`, and the pacers are lent to the pairs.
+3. **Probes** still use `get`, to which a cold row looks absent. Only a crank's reads and other owners' say `Cold`.
+
+Since settlements share messages, the pairs are [a small part](cost-of-a-message.md#where-the-threads-time-is-now) of a hub's work. So divide the vats and the clients first, and leave the pairs as one part.
