@@ -109,7 +109,7 @@ impl<K: Key, R> Cache<K, R> {
                     sibling as u32,
                 )
             }
-            None => (self.hasher.hash_one(key), key.sibling().into()),
+            None => (key.hash_by(&self.hasher), key.sibling().into()),
         };
         let hash = hash as u32 ^ sibling << (u32::BITS - SIBLINGS.ilog2());
         NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN)

@@ -1,12 +1,25 @@
 //! Row keys. A key's bytes sort exactly as the key does.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use vatkeep_wire::{Export, KernelId, Question, Tag, Token};
 
 pub(crate) trait Key: Clone + Ord + Hash + 'static {
     fn write(&self, out: &mut Vec<u8>);
     fn read(bytes: &mut &[u8]) -> Option<Self>;
+
+    /// Like `hash`, but always inlined. A hasher gathers small parts into words, which is free only if it sees them all.
+    #[inline(always)]
+    fn feed(&self, hasher: &mut impl Hasher) {
+        self.hash(hasher);
+    }
+
+    #[inline(always)]
+    fn hash_by(&self, hashers: &impl BuildHasher) -> u64 {
+        let mut hasher = hashers.build_hasher();
+        self.feed(&mut hasher);
+        hasher.finish()
+    }
 
     /// The part of the key that a counter gave, if there is one. Rows that are made together have close numbers,
     /// and are mostly used and deleted together too.
@@ -118,6 +131,11 @@ macro_rules! tuple_key {
             #[inline]
             fn read(bytes: &mut &[u8]) -> Option<Self> {
                 Some(($($part::read(bytes)?,)+))
+            }
+
+            #[inline(always)]
+            fn feed(&self, hasher: &mut impl Hasher) {
+                $(self.$index.feed(hasher);)+
             }
 
             #[inline]

@@ -30,8 +30,8 @@ impl Hash for Tail {
             // Numbers, and most other keys, fit in two words.
             Self::Short(len @ 1..=16, bytes) => {
                 let words = u128::from_le_bytes(*bytes.first_chunk().expect("it has room for more"));
-                state.write_u128(words & !(7 << (8 * (len - 1))));
                 state.write_u8(*len);
+                state.write_u128(words & !(7 << (8 * (len - 1))));
             }
             _ if let Some((last, others)) = self.split_last() => {
                 state.write(others);

@@ -1,6 +1,6 @@
 //! What a running crank has written to maps, in the order of each key's first write.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -54,7 +54,7 @@ impl MapWrites {
     #[inline]
     fn hash(&self, key: &MapKey) -> u64 {
         // A key's own hash leaves out which of its siblings it is.
-        self.hasher.hash_one((key, key.sibling()))
+        key.hash_by(&self.hasher) ^ u64::from(key.sibling()).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
     /// The key's place or, if there is an index, its hash.
