@@ -18,6 +18,8 @@ use crate::{Record, Waiting};
 /// A batch ends after this long even if the log is busy, or after the second if all that it served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
 const LONGEST_BULK_BATCH_US: u64 = 2000;
+/// A record that is handed to a busy log shares the next sync here, but costs each other copy a message and perhaps a sync.
+const LONGEST_BATCH_WITH_COPIES_US: u64 = 20_000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
 /// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
@@ -42,6 +44,7 @@ pub enum Handover {
 }
 
 pub struct Committer {
+    has_copies: bool,
     /// Sealed, and not yet given to the log.
     kept: Vec<Record>,
     kept_bytes: usize,
@@ -61,10 +64,11 @@ pub struct Committer {
     pub recent_sync_time: Duration,
 }
 
-impl Default for Committer {
+impl Committer {
     /// The boot is its first batch.
-    fn default() -> Self {
+    pub fn new(has_copies: bool) -> Self {
         Self {
+            has_copies,
             kept: Vec::new(),
             kept_bytes: 0,
             append_by_us: None,
@@ -78,9 +82,7 @@ impl Default for Committer {
             recent_sync_time: Duration::ZERO,
         }
     }
-}
 
-impl Committer {
     /// Cranks have run, or input has been taken, since the last seal.
     pub fn note_work(&mut self, now_us: u64) {
         self.batch_began_us.get_or_insert(now_us);
@@ -103,6 +105,7 @@ impl Committer {
             None | Some(Pace::Now) if self.unwritten.is_none() => 0,
             Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
+            None | Some(Pace::Now) if self.has_copies => LONGEST_BATCH_WITH_COPIES_US,
             _ => LONGEST_BATCH_US,
         };
         let is_due = self.batch_began_us.is_some_and(|began_us| now_us >= began_us + length_us);
@@ -185,12 +188,11 @@ impl Committer {
 mod tests {
     use super::{Handover::*, *};
 
-    #[derive(Default)]
     struct Rig(Committer, u64);
 
     impl Rig {
         fn new() -> Self {
-            Self::default()
+            Self(Committer::new(false), 0)
         }
 
         fn seal(&mut self, bytes: usize) -> &mut Self {
@@ -235,6 +237,15 @@ mod tests {
         rig.seal(10).turn(2, Waiting::Someone);
         rig.0.note_work(5);
         assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
+    }
+
+    #[test]
+    fn with_copies_a_batch_waits_longer_for_a_busy_log() {
+        let mut rig = Rig(Committer::new(true), 0);
+        rig.seal(10).turn(0, Waiting::Someone);
+        assert!(
+            !rig.0.ends_batch(LONGEST_BATCH_US, None) && rig.0.ends_batch(LONGEST_BATCH_WITH_COPIES_US, None)
+        );
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Engine {
             last_conn: 0,
             serial: Serial { boot: random.u64(..), number: 0 },
             dialler: Dialler::new(options.links, random),
-            committer: Committer::default(),
+            committer: Committer::new(options.read_barrier),
             pool: Pool::default(),
             gate: Gate::default(),
             unsealed: Vec::new(),
