@@ -169,7 +169,7 @@ impl Engine {
 
     /// The `steady_us` at which to go round even with no input.
     pub fn wake_at(&self) -> Option<u64> {
-        self.work_at().into_iter().chain(self.commit_at()).min()
+        self.work_at().into_iter().chain(self.committer.wake_at()).min()
     }
 
     /// When `work` next has something to do with no input.

@@ -13,11 +13,6 @@ impl Engine {
         self.committer.ends_batch(self.now_us, self.is_ready.then(|| self.kernel.pace()))
     }
 
-    /// When a batch is to end, or a kept record to be appended, with no input.
-    pub fn commit_at(&self) -> Option<u64> {
-        self.committer.wake_at()
-    }
-
     /// Whether work has been done since the last batch ended.
     pub fn has_batch(&self) -> bool {
         self.committer.has_batch()

@@ -5,16 +5,21 @@
 
 use std::{
     future::poll_fn,
-    io,
+    pin::Pin,
     sync::Arc,
     task::{Poll, Wake, Waker},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle, time::sleep};
+use tokio::{
+    runtime::Runtime,
+    sync::oneshot,
+    task::JoinHandle,
+    time::{Sleep, sleep},
+};
 
-use crate::{mailbox::Mailbox, timer::Timer};
+use crate::mailbox::Mailbox;
 
 /// How long a stopping kernel's last replies have to be written.
 const LAST_REPLIES: Duration = Duration::from_millis(10);
@@ -24,7 +29,7 @@ const LEAST_CORES: usize = 3;
 pub(crate) struct Home {
     runtime: Arc<Runtime>,
     gateway: JoinHandle<()>,
-    timer: Timer,
+    timer: Pin<Box<Sleep>>,
     has_cores: bool,
     /// The other thread ends when this is dropped.
     apart: Option<oneshot::Sender<()>>,
@@ -39,17 +44,17 @@ impl Wake for Unpark {
 }
 
 impl Home {
-    pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> io::Result<Self> {
-        Ok(Self {
+    pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self {
             gateway: runtime.spawn(gateway),
             timer: {
                 let _context = runtime.enter();
-                Timer::new()?
+                Box::pin(sleep(Duration::ZERO))
             },
             runtime: Arc::new(runtime),
             has_cores: thread::available_parallelism().is_ok_and(|cores| cores.get() >= LEAST_CORES),
             apart: None,
-        })
+        }
     }
 
     /// Returns whether another thread now drives it.
@@ -94,10 +99,17 @@ impl Home {
             }
             return;
         }
-        deadline.inspect(|deadline| self.timer.ring_by(*deadline));
+        let timer = &mut self.timer;
+        // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
+        if let Some(deadline) = deadline
+            && (timer.is_elapsed() || deadline < timer.deadline().into_std())
+        {
+            timer.as_mut().reset(deadline.max(Instant::now()).into());
+        }
         let mut has_slept = false;
         self.runtime.block_on(poll_fn(|context| {
-            if mailbox.poll(context.waker()) || self.timer.has_rung(context) {
+            if mailbox.poll(context.waker()) || deadline.is_some() && timer.as_mut().poll(context).is_ready()
+            {
                 return Poll::Ready(());
             }
             has_slept = true;

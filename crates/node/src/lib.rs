@@ -36,7 +36,6 @@ mod running;
 mod shared;
 mod sockets;
 mod stalls;
-mod timer;
 mod tls;
 mod turns;
 

@@ -143,7 +143,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     shared.reload_after_edits();
 
     let port = gateway.port();
-    let home = Home::new(runtime, gateway.serve(Arc::new(backend::Backend(shared.clone()))))?;
+    let home = Home::new(runtime, gateway.serve(Arc::new(backend::Backend(shared.clone()))));
     let event_loop = EventLoop::new(shared.clone(), home, port, disk)?;
     tracing::info!(
         "kernel {} has peers on {} and clients on {}",

@@ -252,12 +252,8 @@ impl Running {
         self.looks > 0 || self.engine.is_ready() || (!self.engine.has_batch() && is_due())
     }
 
-    /// Work that comes due within one millisecond shares a wake-up.
     pub fn wake_at(&self) -> Option<u64> {
-        let now_us = self.shared.started.elapsed().as_micros() as u64;
-        let work_at_us =
-            self.engine.work_at().and_then(|at_us| at_us.max(now_us).checked_next_multiple_of(1000));
-        work_at_us.into_iter().chain(self.engine.commit_at()).min()
+        self.engine.wake_at()
     }
 
     /// Everything that has run is durable.
