@@ -90,3 +90,11 @@ passed 256 entries in each round trip: 130 swaps a second of 2,000. While an out
 
 In the simulator, with a round trip of 1 s and a rising rate, 48,000 of 64,050 calls are fulfilled, against 37,794. We have not found why the rest are refused,
 nor run the slow disk again.
+
+## A flood of look-ups
+
+`status` is a call to the escrow, so it shared the payments' line. With 4,000 look-ups in flight on one stream, 500 payments a second on another had a median of 58 ms, where
+it was 9. A line is now one stream's requests for one vat. In later runs on a much busier machine, the flood added 37 to 88 ms to the median before, and 6 to 14 after, and was itself served at about half the rate.
+
+A lane for methods that only read was not built: the kernel cannot tell them before they run. Plain HTTP requests share one line, since a client that has been told 202 may count on
+that call running before its next, on any connection. So a flood over HTTP still slows payments over HTTP, as a stream's does those on the same stream.

@@ -10,3 +10,4 @@
 - **Test:** `the_metrics_of_a_single_copy_say_so_for_as_long_as_its_disk_hangs_or_fails` in
   crates/cli/tests/node/odd_machines.rs.
 - **Cost:** Each sync of a lightly loaded kernel costs up to two more wake-ups of a thread.
+- **Since:** It syncs again, and [is relieved](../threads.md) if that hangs.

@@ -1,4 +1,4 @@
-//! How much of its work the kernel's thread leaves to others.
+//! Whether the kernel's thread leaves its syncs and sockets to others.
 //!
 //! Handing work over costs two wake-ups, and makes for more and colder batches. It pays only once the thread would otherwise
 //! be short of time, so the choice follows the share of a core that the thread has lately used. journal/threads.md has the figures.
@@ -8,25 +8,21 @@ use std::time::Duration;
 use crate::meter::thread_time;
 
 const WINDOW_US: u64 = 50_000;
+const BUSY_PERCENT: u64 = 70;
+const STILL_BUSY_PERCENT: u64 = 35;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
 pub(crate) enum Help {
     /// It syncs too, whenever it has nothing to run.
     #[default]
     None,
-    Syncs,
     SyncsAndSockets,
 }
 
 impl Help {
     fn after(self, busy_percent: u64) -> Self {
-        match self {
-            Self::SyncsAndSockets if busy_percent >= 40 => self,
-            _ if busy_percent >= 80 => Self::SyncsAndSockets,
-            Self::None if busy_percent < 55 => self,
-            Self::Syncs if busy_percent < 50 => Self::None,
-            _ => Self::Syncs,
-        }
+        let least_percent = if self == Self::None { BUSY_PERCENT } else { STILL_BUSY_PERCENT };
+        if busy_percent >= least_percent { Self::SyncsAndSockets } else { Self::None }
     }
 }
 
@@ -56,10 +52,10 @@ mod tests {
     #[test]
     fn the_time_that_help_saves_does_not_end_the_help() {
         let mut help = None;
-        let chosen = [10, 100, 60, 10, 10].map(|busy_percent| {
+        let chosen = [60, 100, 60, 10].map(|busy_percent| {
             help = help.after(busy_percent);
             help
         });
-        assert_eq!(chosen, [None, SyncsAndSockets, SyncsAndSockets, Syncs, None]);
+        assert_eq!(chosen, [None, SyncsAndSockets, SyncsAndSockets, None]);
     }
 }
