@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, failing or hung."
 
+      - alert: VatkeepArchiveBehind
+        expr: vatkeep_archive_lag_seconds > 2 or vatkeep_archive_failing > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is behind, or cannot be used."
+
       - alert: VatkeepSlowSyncs
         expr: histogram_quantile(0.99, rate(vatkeep_sync_seconds_bucket[5m])) > 0.05
         for: 5m

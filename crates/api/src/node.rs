@@ -54,6 +54,9 @@ pub struct NodeInfo {
     /// `None` for a kernel with one copy.
     #[serde(default)]
     pub copies: Option<CopiesInfo>,
+    /// The age of the oldest confirmed work that the archive lacks. `None` unless this copy sends to one.
+    #[serde(default)]
+    pub archive_lag_ms: Option<u64>,
 }
 
 /// A kernel's copies, as one of them sees them.

@@ -101,6 +101,10 @@ impl Survey {
             }
             _ => {}
         }
+        lines.extend(self.node.archive_lag_ms.map(|ms| match ms {
+            0 => "The archive has all that is confirmed.".into(),
+            _ => format!("The archive is {:.1} s behind.", ms.div_ceil(100) as f64 / 10.0),
+        }));
         lines.join("\n")
     }
 
@@ -230,18 +234,19 @@ pub async fn run(global: &Global) -> Result<Exit> {
     let survey = async { Survey::take(&Operator::open(global)?).await };
     let critical = |text| {
         let problem = Problem { severity: Severity::Critical, text };
-        (problem.to_string(), None, vec![problem])
+        (problem.to_string(), None, None, vec![problem])
     };
-    let (text, follows, problems) =
+    let (text, follows, archive_lag_ms, problems) =
         match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
-            Ok(Ok(survey)) => (survey.verdict("OK"), survey.follows(), survey.problems),
+            Ok(Ok(survey)) => {
+                (survey.verdict("OK"), survey.follows(), survey.node.archive_lag_ms, survey.problems)
+            }
             Ok(Err(error)) => critical(crate::explain(&error)),
             Err(_) => critical("the kernel did not answer within 10 s".into()),
         };
     let severity = problems.first().map_or(Severity::Ok, |problem| problem.severity);
-    global
-        .output()
-        .either(&json!({ "severity": severity, "problems": problems, "follows": follows }), text)?;
+    let data = json!({ "severity": severity, "problems": problems, "follows": follows, "archive_lag_ms": archive_lag_ms });
+    global.output().either(&data, text)?;
     Ok(match severity {
         Severity::Ok => Exit::Success,
         Severity::Warning => Exit::Failure,

@@ -289,6 +289,7 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
     // It must take its history from the others, never begin one.
     dir.cancel_new_incarnation()?;
     history.copy_to(&dir, &config)?;
+    operator.dir.share_archive_secrets(&dir)?;
     if tls {
         eprintln!("It needs its own certificate and key for clients, where kernel.toml says.");
     }

@@ -19,6 +19,7 @@ use crate::members::print_card;
 use crate::operator::{Global, Operator};
 use crate::output::{Consent, size, with_progress};
 use crate::place::Place;
+use crate::source::Source;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -143,7 +144,8 @@ fn bytes_in(path: &Path) -> u64 {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    backup: PathBuf,
+    #[command(flatten)]
+    source: Source,
     /// Also run `incarnation new`, as a backup needs if the kernel has done anything since
     #[arg(long)]
     new_incarnation: bool,
@@ -153,7 +155,7 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self, operator: &Operator) -> Result<()> {
-        ensure!(self.backup.is_file(), "there is no backup file at {}", self.backup.display());
+        let fill = self.source.open(operator)?;
         let lock = stopped(operator)?;
         let store = operator.dir.store_path();
         // A store that cannot be read may still be worth something.
@@ -169,7 +171,7 @@ impl Restore {
         }
         DirBuilder::new().recursive(true).mode(0o700).create(&store)?;
         drop(lock);
-        if let Err(error) = vatkeep_node::restore(&operator.dir, &self.backup) {
+        if let Err(error) = vatkeep_node::restore_with(&operator.dir, fill) {
             if let Some(aside) = aside {
                 let _stopped = stopped(operator)?;
                 aside.put_back()?;

@@ -1,5 +1,6 @@
 //! The `vatkeep` program: a kernel, and the commands of its operator.
 
+mod archive;
 mod aside;
 mod call;
 mod check;
@@ -19,6 +20,7 @@ mod peer;
 mod place;
 mod promise;
 mod records;
+mod source;
 mod status;
 mod up;
 mod vat;
@@ -131,7 +133,10 @@ enum Command {
         #[command(flatten)]
         consent: output::Consent,
     },
-    /// Put a backup in place of a stopped kernel's store
+    /// Continuous backup, to a directory or an S3-compatible store
+    #[command(subcommand)]
+    Archive(archive::ArchiveVerb),
+    /// Put a backup, or a point of the archive, in place of a stopped kernel's store
     Restore(kernel::Restore),
     /// Move a stopped kernel's store to another disk or machine, without waiting for its members
     #[command(subcommand)]
@@ -165,9 +170,12 @@ fn main() -> ExitCode {
         }
         error.exit()
     });
+    let owner = || Operator::open(&global)?.owned();
     let outcome = match command {
-        // A kernel makes its own threads and runtime.
+        // A kernel and an archive make their own threads and runtimes.
         Command::Run(run) => run.run(&global).map(Exit::from),
+        Command::Archive(verb) => owner().and_then(|owner| verb.run(&owner)).map(Exit::from),
+        Command::Restore(restore) => owner().and_then(|owner| restore.run(&owner)).map(Exit::from),
         command => tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()
@@ -193,7 +201,9 @@ impl Command {
                 global.output().done(create(&directory, sdk.as_deref())?)?.into()
             }
             Self::Init(init) => init.run(global)?.into(),
-            Self::Run(_) => unreachable!("`main` runs a kernel outside the runtime"),
+            Self::Run(_) | Self::Archive(_) | Self::Restore(_) => {
+                unreachable!("`main` runs these outside the runtime")
+            }
             Self::Stop => kernel::stop(&operator()?).await?.into(),
             Self::Apply(apply) => apply.run(&owner()?).await?,
             Self::Call(call) => call.run(global).await?,
@@ -217,7 +227,6 @@ impl Command {
             Self::Key(verb) => verb.run(&owner()?).await?.into(),
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
             Self::Backup { to, consent } => kernel::backup(&owner()?, &to, consent).await?.into(),
-            Self::Restore(restore) => restore.run(&owner()?)?.into(),
             Self::Move(verb) => verb.run(&owner()?)?.into(),
             Self::Incarnation(verb) => verb.run(&owner()?)?.into(),
         })

@@ -7,6 +7,7 @@ use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
 use vatkeep_abi::Time;
@@ -188,6 +189,12 @@ impl Consent {
         }
         Ok(())
     }
+}
+
+/// A progress bar, if stderr is a terminal. It goes when it is dropped.
+pub fn bar(length: u64, figures: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(&format!("{{wide_bar}} {figures}, {{eta}} left"));
+    ProgressBar::new(length).with_style(style.expect("our templates are well formed"))
 }
 
 /// Awaits `job`, and meanwhile prints what `describe` says of it every two seconds.

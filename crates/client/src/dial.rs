@@ -43,8 +43,7 @@ impl Trust {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but kernels use it too")]
         let config =
             rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-        let config =
-            config.with_safe_default_protocol_versions().expect("ring supports the default versions");
+        let config = config.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring supports it");
         Ok(Self(Arc::new(config.with_root_certificates(roots).with_no_client_auth())))
     }
 }

@@ -75,6 +75,7 @@ impl vatkeep_gateway::Backend for Backend {
 
     fn metrics(&self, metrics: &mut Metrics) {
         lock(&self.0.figures).write(metrics);
+        self.0.write_archive_metrics(metrics);
         let help = "Connections with peers and clients that reach this copy only through another.";
         metrics.gauge("relayed_connections", help, self.0.relays.count());
         let certificate = self.0.certificate.as_ref();

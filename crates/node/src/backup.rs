@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
 use tempfile::NamedTempFile;
-use vatkeep_store::{Options, PacedFile, RealDisk, Store};
+use vatkeep_store::{Disk, Options, PacedFile, RealDisk, Store};
 
 use crate::{Dir, boot, files};
 
@@ -51,17 +51,18 @@ pub(crate) fn write(
 /// Fills a stopped kernel's empty store from a backup. At its next start the kernel answers no one until its peers
 /// have confirmed that nothing happened after the backup, unless [`Dir::new_incarnation`] is called first.
 pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
-    let (config, _stopped) = (dir.config()?, dir.lock()?);
     let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
+    restore_with(dir, |disk, options| Ok(Store::restore(disk, options, BufReader::new(from))?))
+}
+
+/// Like [`restore`], from whatever `fill` reads.
+pub fn restore_with(dir: &Dir, fill: impl FnOnce(Arc<dyn Disk>, Options) -> Result<()>) -> Result<()> {
+    let (config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    let restore = || -> Result<()> {
-        Store::restore(disk.clone(), Options::default(), BufReader::new(from))?;
-        let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
-        usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))
-    };
-    restore().with_context(|| {
-        format!("cannot restore {} into {}", backup.display(), dir.store_path().display())
-    })?;
+    fill(disk.clone(), Options::default())?;
+    let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
+    let usable = usable.with_context(|| format!("cannot restore that into {}", dir.store_path().display()));
+    usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))?;
     // Ending the backup's incarnation is a separate decision, made after the restore.
     dir.cancel_new_incarnation()
 }

@@ -13,7 +13,7 @@ use vatkeep_kernel::Limits;
 use vatkeep_wire::KernelId;
 
 use crate::files::{self, Mistake};
-use crate::{LEAST_MEMORY_BYTES, Memory};
+use crate::{ArchiveSettings, LEAST_MEMORY_BYTES, Memory};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAX_NAME_BYTES: usize = 64;
@@ -42,6 +42,7 @@ pub struct Config {
     pub memory_bytes: Option<u64>,
     pub client_tls: Option<ClientTls>,
     pub copies: Option<Copies>,
+    pub archive: Option<ArchiveSettings>,
     #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
     pub limits: Limits,
     #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
@@ -129,6 +130,7 @@ impl Config {
             memory_bytes: None,
             client_tls: None,
             copies: None,
+            archive: None,
             limits: Limits::default(),
             links: LinkSettings::default(),
             clients: vatkeep_gateway::Limits::default(),
@@ -178,6 +180,7 @@ impl Config {
             return Err(Mistake::new("memory_bytes", format!("{bytes} is less than {LEAST_MEMORY_BYTES}")));
         }
         check_limits(&self.limits)?;
+        self.archive.as_ref().map_or(Ok(()), ArchiveSettings::check)?;
         self.copies.as_ref().map_or(Ok(()), Copies::check)
     }
 }
@@ -288,7 +291,7 @@ pub(crate) fn check_address(address: &str) -> Result<(), String> {
     }
 }
 
-fn check_url(url: &str) -> Result<(), String> {
+pub(crate) fn check_url(url: &str) -> Result<(), String> {
     let host = url.strip_prefix("http://").or(url.strip_prefix("https://"));
     // Client libraries keep only the host and port.
     match host.map(|host| host.trim_end_matches('/')) {

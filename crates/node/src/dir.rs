@@ -8,6 +8,7 @@
 //! roster.restored   while a store that may be old boots, since the keys that it admits are in doubt
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
+//! archive.key       encrypts the archive; `archive.credentials` opens its bucket
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
 //! new-incarnation   if present, the next start begins an incarnation and then removes it; with copies, it names the one to end

@@ -10,6 +10,7 @@ use vatkeep_store::{Disk, DueSync, Error, Event, Tenure};
 use vatkeep_wire::Incarnation;
 
 use crate::{
+    archiving::LastEntries,
     boot::{Standby, boot, unless_unreadable},
     help::{Help, Load},
     home::Home,
@@ -34,6 +35,7 @@ pub(crate) struct EventLoop {
     standby: Option<Standby>,
     /// After `running`, which must be dropped first.
     keeper: Option<Keeper>,
+    _last_entries: LastEntries,
     disk: Arc<dyn Disk>,
     logs: VatLogs,
     inputs: Vec<Input>,
@@ -51,6 +53,7 @@ impl EventLoop {
     pub fn new(shared: Arc<Shared>, home: Home, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
         let keeper = Some(Keeper::start(&shared, disk.clone(), false)?);
         Ok(Self {
+            _last_entries: LastEntries(shared.clone()),
             shared,
             port,
             running: None,

@@ -83,8 +83,11 @@ impl Keeper {
         let config = lock(&shared.copies).clone();
         let (mailbox, has_copies) = (shared.mailbox.clone(), config.is_some());
         let events: Events = Arc::new(move |event| mailbox.send(Input::Store { event, has_copies }));
-        let options =
-            Options { cache_bytes: shared.config.memory().block_cache_bytes(), ..Options::default() };
+        let options = Options {
+            cache_bytes: shared.config.memory().block_cache_bytes(),
+            archive_log_bytes: crate::archiving::kept_log_bytes(&shared.config),
+            ..Options::default()
+        };
         let Some(config) = config else {
             let solo = Solo::start(disk, options, events);
             return Ok(Self::Alone {

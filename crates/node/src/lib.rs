@@ -1,6 +1,8 @@
 //! A kernel as a process: its directory, threads, sockets and TLS around one [`vatkeep_engine::Engine`].
 
 mod appender;
+mod archive;
+mod archiving;
 mod backend;
 mod backup;
 mod boot;
@@ -39,7 +41,8 @@ mod stalls;
 mod tls;
 mod turns;
 
-pub use backup::{backup_stopped, restore};
+pub use archive::ArchiveSettings;
+pub use backup::{backup_stopped, restore, restore_with};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};
 pub use cores::avoid_interrupted_core;
 pub use dir::{Dir, DirLock};

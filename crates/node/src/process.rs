@@ -115,6 +115,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
             .as_ref()
             .map(|files| Certificate::open(dir.path(), files))
             .transpose()?,
+        archive: crate::archiving::start(dir, &config),
         dir: dir.clone(),
         config,
         mailbox: Default::default(),

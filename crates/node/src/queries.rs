@@ -77,11 +77,14 @@ impl View<'_> {
         }
         let failures = self.running.map(|running| running.engine.kernel().host_failures());
         alarms.extend(failures.iter().flatten().map(ToString::to_string));
+        let archive = self.shared.archive_report();
+        alarms.extend(archive.alarm);
         NodeInfo {
             id: config.id,
             name: config.name.clone(),
             client_address: config.client_url(),
             alarms,
+            archive_lag_ms: archive.lag.map(|lag| lag.as_micros().div_ceil(1000) as u64),
             copies: copies.map(|status| describe(self.shared, status)),
         }
     }

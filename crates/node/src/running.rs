@@ -17,6 +17,7 @@ use vatkeep_wire::Token;
 
 use crate::{
     appender::Appender,
+    archiving::Archiving,
     boot::{Booted, Unnoted},
     errands::Errands,
     help::Help,
@@ -52,6 +53,7 @@ pub(crate) struct Running {
     sockets: Sockets,
     unnoted: Option<Unnoted>,
     roster: roster::Row,
+    archiving: Archiving,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
     /// How many turns in a row have put off the end of the batch, for a look at the sockets.
@@ -74,6 +76,7 @@ impl Running {
         Self {
             errands: Errands::new(shared.clone(), tenure),
             shown: Vec::new(),
+            archiving: Archiving::new(&shared),
             shared,
             port,
             tenure,
@@ -194,6 +197,7 @@ impl Running {
             }
         }
         self.roster.durable(&self.shared, number);
+        self.archiving.durable(&self.shared, self.engine.kernel());
         self.engine.durable(number);
         self.is_look_due = true;
         Ok(())
@@ -218,7 +222,10 @@ impl Running {
             self.engine.keep_nothing_back();
         }
         let may_block = may_work && self.may_block();
-        self.engine.append_due(|record, handover| self.log.append(record, handover, may_block));
+        self.engine.append_due(|mut record, handover| {
+            self.archiving.mark(&mut record.bytes);
+            self.log.append(record, handover, may_block)
+        });
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
     }

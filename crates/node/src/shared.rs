@@ -48,6 +48,7 @@ pub(crate) struct Shared {
     /// Of the client port, under TLS.
     pub certificate: Option<Arc<Certificate>>,
     pub outlets: Outlets,
+    pub archive: Option<vatkeep_archive::Shipper>,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
 }

@@ -14,13 +14,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, Error, Options, Result, Store, Tail,
+    Disk, Error, Options, Restoring, Result, Store, Tail,
     pace::{PIECE_BYTES, Turns},
     sum::xxh3_64_with_seed,
 };
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
 const VERSION: u32 = 1;
+/// A backup has no indexes, so a restored log counts on from this.
+const ROWS_INDEX: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 enum Part {
@@ -35,19 +37,27 @@ impl Store {
     pub fn backup(&self, mut to: impl Write) -> Result<u64> {
         let (mut snapshot, entries) = self.snapshot_and_log();
         // Entries hold their segments, and a backup can take hours. There are only a few epochs of them.
-        let tail = Tail(entries).collect::<Result<Vec<_>>>()?;
+        let mut tail = Tail(entries).collect::<Result<Vec<_>>>()?;
+        tail.extend(self.lineage()?.erasure());
         to.write_all(&[MAGIC, &VERSION.to_le_bytes()].concat())?;
         let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
+        let (mut turns, mut body) = (Turns::new(self.last().index, Instant::now()), Vec::new());
         let mut write = |part: Part| {
-            let body = postcard::to_stdvec(&part).expect("our types all have a postcard encoding");
+            body.clear();
+            vatkeep_wire::record::append(&mut body, &part);
             sum = xxh3_64_with_seed(&body, sum);
             size += 12 + body.len() as u64;
-            to.write_all(&[&(body.len() as u32).to_le_bytes()[..], &sum.to_le_bytes(), &body].concat())
+            [&(body.len() as u32).to_le_bytes()[..], &sum.to_le_bytes(), &body]
+                .into_iter()
+                .try_for_each(|bytes| to.write_all(bytes))?;
+            if !turns.is_log_idle() {
+                to.flush()?;
+            }
+            std::thread::sleep(turns.delay(self.last().index, Instant::now()));
+            io::Result::Ok(())
         };
-        let mut turns = Turns::new(self.last().index, Instant::now());
         while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
             write(Part::Rows(chunk.into()))?;
-            std::thread::sleep(turns.delay(self.last().index, Instant::now()));
         }
         for record in tail {
             write(Part::Record(record))?;
@@ -75,20 +85,14 @@ impl Store {
             VERSION => {}
             _ => return Err(Error::BadBackup("it is of a later format than this version reads")),
         }
-        let store = Self::open(disk, options)?;
-        if !store.is_empty() {
-            return Err(Error::NotEmpty);
-        }
-        store.begin_install()?;
-        let (mut sum, mut tail) = (0, Vec::new());
+        let (mut restoring, mut sum) = (Restoring::begin(disk, options, ROWS_INDEX)?, 0);
         loop {
             match read_part(&mut from, &mut sum)? {
-                Part::Rows(chunk) => store.install_chunk(&chunk)?,
-                Part::Record(record) => tail.push(record),
-                Part::End => break,
+                Part::Rows(chunk) => restoring.add_rows(&chunk, &[], ROWS_INDEX)?,
+                Part::Record(record) => restoring.add_record(record)?,
+                Part::End => return restoring.finish(),
             }
         }
-        store.finish_restore(tail)
     }
 }
 

@@ -91,6 +91,11 @@ pub trait File: Send + Sync {
     fn write_back(&self) -> io::Result<()> {
         Ok(())
     }
+
+    /// Like `write_back`, but it waits only for the writes before the last call, so the disk and the caller work at once.
+    fn write_behind(&self) -> io::Result<()> {
+        self.write_back()
+    }
 }
 
 pub(crate) fn write_zeros(file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {

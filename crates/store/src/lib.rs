@@ -33,8 +33,9 @@ use std::{
 
 pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
+pub use pace::Turns;
 pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
-pub use store::{Snapshot, Stats, Store};
+pub use store::{Lineage, Restoring, Snapshot, Stats, Store};
 pub use tree::{Miss, Reader};
 
 /// The version of a store's files. Every earlier one is read too.
@@ -98,6 +99,9 @@ pub struct Options {
     /// [`Store::keep_log_from`] holds back this much log, or as much as the checkpoint's size if that is more. A
     /// fixed limit would let the log run out each time that a large checkpoint is sent.
     pub kept_log_bytes: u64,
+    /// While it is not known [what an archive lacks](Store::keep_for_archive), as in a follower, this much log is
+    /// kept. As much is also found again at an opening, so neither a failover nor a restart leaves a gap in the archive.
+    pub archive_log_bytes: u64,
     /// The least time between two checks of a stored page, and how long a cached block may go unused.
     pub upkeep_us: u64,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
@@ -116,6 +120,7 @@ impl Default for Options {
             merge_bytes: 8 << 20,
             reserve_bytes: 64 << 20,
             kept_log_bytes: 1 << 30,
+            archive_log_bytes: 0,
             upkeep_us: 60_000_000,
             salt: RandomState::new().hash_one(0),
         }
@@ -135,6 +140,7 @@ impl Options {
             merge_bytes: 1024,
             reserve_bytes: 4096,
             kept_log_bytes: 32 << 10,
+            archive_log_bytes: 0,
             upkeep_us: 60_000_000,
             salt: 0,
         }

@@ -13,6 +13,8 @@ use crate::File;
 
 /// How much a background job writes before it waits for the disk. A log sync queues behind at most this much.
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const MOST_DOUBLINGS: usize = 4;
+pub(crate) const FLAT_OUT_BYTES: usize = PIECE_BYTES << MOST_DOUBLINGS;
 /// A disk takes about as long over a separate write, however short, as over this many bytes.
 const REQUEST_BYTES: usize = 16 << 10;
 
@@ -33,6 +35,7 @@ const LEAST_DELAY: Duration = Duration::from_micros(100);
 
 /// A piece that took long may have waited for its reader, or for a paused machine.
 const MOST_TURN_DELAY: Duration = Duration::from_millis(100);
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// What a store's jobs share, to know whether they may wait.
 #[derive(Default)]
@@ -60,6 +63,7 @@ pub(crate) struct Pace {
     /// With the count of logged bytes at which it ends.
     leisure: Option<(Arc<Leisure>, u64)>,
     behind: usize,
+    is_flat_out: bool,
     unsent_bytes: usize,
     turn_bytes: usize,
 }
@@ -68,7 +72,12 @@ impl Pace {
     /// A store that is `behind` by some checkpoints gives way less, so that a distant disk or a crowded machine can
     /// keep up.
     pub fn new(behind: usize) -> Self {
-        Self { leisure: None, behind, unsent_bytes: 0, turn_bytes: 0 }
+        Self { leisure: None, behind, is_flat_out: false, unsent_bytes: 0, turn_bytes: 0 }
+    }
+
+    /// For a store that is being filled, and so has no syncs to give way to.
+    pub fn flat_out() -> Self {
+        Self { is_flat_out: true, ..Self::new(MOST_DOUBLINGS) }
     }
 
     /// Unless it is behind, the job also waits between pieces, until the log has grown by `spare_bytes`.
@@ -123,8 +132,11 @@ impl Pace {
     pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
         file.write_at(offset, bytes)?;
         self.unsent_bytes += bytes.len().max(REQUEST_BYTES);
-        if self.unsent_bytes >= PIECE_BYTES << self.behind_now().min(4) {
+        if self.unsent_bytes >= PIECE_BYTES << self.behind_now().min(MOST_DOUBLINGS) {
             self.unsent_bytes = 0;
+            if self.is_flat_out {
+                return file.write_behind();
+            }
             let began = Instant::now();
             file.write_back()?;
             if let Some(delay) = self.delay_after(began.elapsed()) {
@@ -149,14 +161,20 @@ impl Pace {
 
 /// Paces a job that has no deadline, such as a backup. While the log is in use, it has the disk a third of the time.
 /// At full speed it would use up a disk's quota of bytes or requests, and every sync would wait for more.
-pub(crate) struct Turns {
+pub struct Turns {
     last_index: u64,
     began: Instant,
+    used_at: Option<Instant>,
 }
 
 impl Turns {
     pub fn new(last_index: u64, now: Instant) -> Self {
-        Self { last_index, began: now }
+        Self { last_index, began: now, used_at: None }
+    }
+
+    /// No sync is expected, so the job need not keep the disk's queue short.
+    pub(crate) fn is_log_idle(&self) -> bool {
+        self.used_at.is_none_or(|at| self.began >= at + IDLE_AFTER)
     }
 
     /// How long to wait after a piece, given the log's last index.
@@ -165,6 +183,7 @@ impl Turns {
         let is_in_use = std::mem::replace(&mut self.last_index, last_index) != last_index;
         let delay = if is_in_use { (2 * piece).min(MOST_TURN_DELAY) } else { Duration::ZERO };
         self.began = now + delay;
+        self.used_at = is_in_use.then_some(now).or(self.used_at);
         delay
     }
 }
@@ -208,8 +227,13 @@ mod tests {
         let start = Instant::now();
         let mut turns = Turns::new(7, start);
         assert_eq!(turns.delay(7, start + PIECE), Duration::ZERO);
+        assert!(turns.is_log_idle());
         assert_eq!(turns.delay(8, start + 2 * PIECE), 2 * PIECE);
         assert_eq!(turns.delay(9, start + 5 * PIECE), 2 * PIECE);
         assert_eq!(turns.delay(10, start + 1000 * PIECE), MOST_TURN_DELAY);
+        for (pieces, is_idle) in [(1010, false), (1100, true)] {
+            turns.delay(10, start + pieces * PIECE);
+            assert_eq!(turns.is_log_idle(), is_idle);
+        }
     }
 }

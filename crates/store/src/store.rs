@@ -4,9 +4,11 @@
 //! that leaves the disk's contents unknown, every later step fails too, so nothing is confirmed until the store has
 //! been opened again.
 
+mod archiving;
 mod checkpoints;
 mod maintenance;
 mod replication;
+mod restoring;
 mod room;
 mod snapshot;
 mod stats;
@@ -16,8 +18,10 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
+pub use archiving::Lineage;
 use bytes::Bytes;
 use parking_lot::Mutex;
+pub use restoring::Restoring;
 use serde::{Deserialize, Serialize};
 pub use snapshot::Snapshot;
 pub use stats::Stats;
@@ -97,7 +101,8 @@ impl Store {
         let tree = Tree::open(&*disk, &options)?;
         let version = tree.version();
         let (header, reach) = (&version.header, Reach(state_file.clone()));
-        let log = Log::open(disk.clone(), options, header.position, header.log_start, reach)?;
+        let log =
+            Log::open(disk.clone(), options, header.position, header.log_start, header.first_frame(), reach)?;
         let is_outdated = saved.is_some_and(|saved| saved.version < FORMAT_VERSION)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {

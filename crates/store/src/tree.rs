@@ -60,6 +60,8 @@ pub(crate) struct Header {
     free_list: Option<Pointer>,
     /// Format 1 has none.
     layout: Option<Pointer>,
+    /// The frames from this one until `log_start` are what the rows were made from. Before format 3 that is unknown.
+    first_frame: Option<u64>,
 }
 
 /// A published checkpoint. Its pages stay as they are while it is held.
@@ -90,6 +92,10 @@ struct Retired {
 }
 
 impl Header {
+    pub fn first_frame(&self) -> u64 {
+        self.first_frame.unwrap_or(self.log_start.number)
+    }
+
     fn first_page(&self) -> u64 {
         TWIN_BYTES.div_ceil(self.page_bytes.into())
     }
@@ -142,6 +148,7 @@ impl Tree {
                     root: None,
                     free_list: None,
                     layout: None,
+                    first_frame: None,
                 };
                 twin.save(&header)?;
                 header
@@ -232,8 +239,8 @@ impl Tree {
 
     /// Starts from no rows.
     pub fn empty_draft(&mut self) -> Result<Draft> {
-        let mut draft = self.draft(Pace::new(0))?;
-        (draft.root, draft.layout) = (None, Layout::default());
+        let mut draft = self.draft(Pace::flat_out())?;
+        (draft.root, draft.layout, draft.first_frame) = (None, Layout::default(), None);
         draft.source.pages.zones.clear();
         draft.source.pages.lend_to_zones();
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
@@ -275,6 +282,7 @@ impl Tree {
             root: draft.root,
             free_list,
             layout: written_layout,
+            first_frame: draft.first_frame,
         })
     }
 

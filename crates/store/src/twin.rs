@@ -27,9 +27,9 @@ pub(crate) struct Saved {
 }
 
 impl Saved {
-    /// A last field that format 1 lacks reads as `None`.
+    /// The last fields, which earlier formats lack, read as `None`.
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T> {
-        postcard::from_bytes(&[&self.body[..], &[0]].concat()).map_err(|_| damaged(self.name))
+        postcard::from_bytes(&[&self.body[..], &[0, 0]].concat()).map_err(|_| damaged(self.name))
     }
 }
 

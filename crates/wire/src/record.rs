@@ -6,8 +6,10 @@
 //! The log is divided into **epochs**, and a flag marks the last record of each. A checkpoint always covers whole
 //! epochs. The kernel relies on that to forget rows that are born and die within one.
 
-/// The one row that the store reads: a postcard `u64`, the bytes that finishing what the kernel has begun may add.
+/// The one row of the kernel's that the store reads: a postcard `u64`, the bytes that finishing what the kernel has begun may add.
 pub const OWED_KEY: &[u8] = &[0, 0];
+/// What the keys of the store's own rows start with. The kernel passes over them.
+pub const TENURE_PREFIX: &[u8] = &[0, 0xff];
 
 const ENDS_EPOCH: u8 = 1;
 const PUT: u8 = 0;

@@ -5,6 +5,7 @@
 
 mod aged;
 mod apart;
+mod archive;
 mod backlog;
 mod bank;
 mod bystanders;
@@ -62,6 +63,8 @@ enum Benchmark {
     Probe(rounds::ProbeArgs),
     /// Swaps with random IDs on a store ten times the size of its memory.
     Aged(aged::Args),
+    /// The lag and cost of continuous backup, and the speed of backups, restores and refills.
+    Archive(archive::Args),
     /// Group commit on a fast and a slow disk, and outputs across power losses.
     Commit(commit::Args),
     /// Millions of awaited calls behind a cut.
@@ -103,6 +106,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
+            Benchmark::Archive(args) => archive::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
             Benchmark::Waiters(args) => waiters::run(args, rig, out).await,

@@ -175,6 +175,12 @@ fn every_balance_is_right_on_an_aged_store_through_a_backup_a_pruning_and_an_exp
 }
 
 #[test]
+fn an_escrow_that_is_restored_from_its_archive_has_every_settlement() {
+    let args = "archive --settlements 2000 --accounts 300 --seconds 0.5 --per-s 200 --rounds 1";
+    bench(args, "worst_lag_s archive_cpu_share restore_archive_mb_per_s restore_file_mb_per_s");
+}
+
+#[test]
 fn every_kind_of_failed_leader_is_replaced_and_every_balance_is_right() {
     let args =
         "failover --rate 1000 --strikes 1 --kinds killed,power-lost,paused,deaf --calm-s 1 --apart-s 0.3";

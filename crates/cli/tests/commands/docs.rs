@@ -100,6 +100,11 @@ async fn the_operations_page_works_as_typed_and_recovers_the_lost_settlement() {
 }
 
 #[tokio::test]
+async fn the_archive_page_works_as_typed() {
+    assert!(follow("docs/archive.md").await.contains("Restored."));
+}
+
+#[tokio::test]
 async fn the_command_reference_works_as_typed() {
     assert!(follow("docs/cli.md").await.contains(r#""balance":1000000"#));
 }

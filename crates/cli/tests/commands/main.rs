@@ -5,6 +5,7 @@ mod example;
 mod harness;
 
 mod alarms;
+mod archive;
 mod bad_input;
 mod copies;
 mod disks;
@@ -20,6 +21,7 @@ mod reapply;
 mod recovery;
 mod roster;
 mod roster_files;
+mod seaweed;
 mod stuck;
 mod under_load;
 mod upgrade;

@@ -19,7 +19,7 @@ use super::{
     Disk, File, Identity,
     identity::{self, SEAL, UNFINISHED},
 };
-use crate::pace::PIECE_BYTES;
+use crate::pace::{FLAT_OUT_BYTES, PIECE_BYTES};
 
 pub(super) const LOCK: &str = "lock";
 
@@ -121,33 +121,45 @@ struct RealFile {
     _lock: Option<Arc<fs::File>>,
 }
 
-/// Fills an empty file a piece at a time, and leaves none of it in the operating system's cache. Written all at
-/// once, a backup would hold up the log's syncs for seconds, and push the store's pages out of memory.
+/// Fills an empty file as fast as the disk takes it, and leaves little of it in the operating system's cache. Written
+/// all at once, a backup would hold up the log's syncs for seconds, and push the store's pages out of memory.
 pub struct PacedFile {
     file: RealFile,
     size: u64,
+    /// How much has been given to the disk, and how much of that dropped from the cache.
+    sent: u64,
+    forgotten: u64,
 }
 
 impl PacedFile {
     pub fn new(file: fs::File) -> Self {
-        Self { file: RealFile { file, path: PathBuf::new(), _lock: None }, size: 0 }
+        Self { file: RealFile { file, path: PathBuf::new(), _lock: None }, size: 0, sent: 0, forgotten: 0 }
+    }
+
+    fn note_sent(&mut self) {
+        self.file.forget(self.forgotten..self.sent);
+        (self.forgotten, self.sent) = (self.sent - self.sent % FLAT_OUT_BYTES as u64, self.size);
     }
 }
 
 impl io::Write for PacedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let room = PIECE_BYTES - self.size as usize % PIECE_BYTES;
-        let piece = &bytes[..bytes.len().min(room)];
+        let piece = &bytes[..bytes.len().min(FLAT_OUT_BYTES)];
         self.file.write_at(self.size, piece)?;
         self.size += piece.len() as u64;
-        if piece.len() == room {
-            self.file.write_back()?;
-            self.file.forget(self.size - PIECE_BYTES as u64..self.size);
+        if self.size - self.sent >= FLAT_OUT_BYTES as u64 {
+            self.file.write_behind()?;
+            self.note_sent();
         }
         Ok(piece.len())
     }
 
+    /// Waits for the disk, if a piece has gathered.
     fn flush(&mut self) -> io::Result<()> {
+        if self.size - self.sent >= PIECE_BYTES as u64 {
+            self.file.write_back()?;
+            self.note_sent();
+        }
         Ok(())
     }
 }
@@ -232,10 +244,20 @@ impl File for RealFile {
 
     #[cfg(target_os = "linux")]
     fn write_back(&self) -> io::Result<()> {
+        self.start_writes(libc::SYNC_FILE_RANGE_WAIT_AFTER)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_behind(&self) -> io::Result<()> {
+        self.start_writes(0)
+    }
+}
+
+impl RealFile {
+    #[cfg(target_os = "linux")]
+    fn start_writes(&self, and_then: libc::c_uint) -> io::Result<()> {
         use std::os::fd::AsRawFd;
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-            | libc::SYNC_FILE_RANGE_WRITE
-            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | and_then;
         // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
         if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
             return Ok(());
@@ -250,9 +272,7 @@ impl File for RealFile {
         self.forget_cache();
         Err(error)
     }
-}
 
-impl RealFile {
     /// Whether the operating system has these bytes in memory.
     #[cfg(target_os = "linux")]
     fn is_resident(&self, offset: u64, bytes: usize) -> io::Result<bool> {

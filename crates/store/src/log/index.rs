@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
+use vatkeep_wire::record;
 
 use super::{
     Cursor, Entry, Kind, Position,
@@ -42,6 +43,17 @@ pub(super) struct Index {
 }
 
 impl Slot {
+    pub fn on_disk(header: &Header, data: &[u8], segment: &Arc<Segment>, offset: u64) -> Self {
+        Self {
+            term: header.position.term,
+            number: header.number,
+            data_bytes: data.len() as u32,
+            ends_epoch: header.kind == Kind::Record && record::ends_epoch(data),
+            kind: header.kind,
+            place: Place::Disk(segment.clone(), offset),
+        }
+    }
+
     pub fn frame_bytes(&self) -> u64 {
         frame_bytes(self.data_bytes as usize) as u64
     }
@@ -76,12 +88,13 @@ impl Index {
         self.slots.get_mut(index.checked_sub(self.base.index + 1)? as usize)
     }
 
+    pub fn can_take(&self, index: u64) -> bool {
+        index > self.base.index && index <= self.last().index + 1
+    }
+
     /// Replaces the entry at `index`, and drops those after it.
     pub fn push(&mut self, index: u64, slot: Slot) {
-        assert!(
-            index > self.base.index && index <= self.last().index + 1,
-            "entry {index} leaves a gap in the log"
-        );
+        assert!(self.can_take(index), "entry {index} leaves a gap in the log");
         for replaced in self.slots.drain((index - self.base.index - 1) as usize..) {
             self.held_bytes -= replaced.frame_bytes();
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Store, maintenance::owed_bytes};
 use crate::{
     Error, Kind, Options, Position, Result,
-    log::Cursor,
+    log::{Allowance, Cursor},
     net::Net,
     pace::Pace,
     tree::{Draft, Header, Tree},
@@ -79,11 +79,15 @@ impl Store {
         self.is_space_low().then(|| left_bytes() / WORTHWHILE_SHARE)
     }
 
-    /// How much log may be kept for other copies. One that is only a little behind never needs a refill for want of it.
-    pub(super) fn most_kept_log_bytes(&self, tree: &Tree) -> u64 {
+    /// A copy that is only a little behind never needs a refill for want of log. An archive never has the last of the disk.
+    pub(super) fn log_allowance(&self, tree: &Tree) -> Allowance {
         let Options { kept_log_bytes, net_bytes, .. } = self.0.options;
         let free_bytes = if self.is_space_low() { 0 } else { self.0.pages.file.free_bytes() };
-        kept_log_bytes.max(tree.file_bytes()).min(free_bytes.max(net_bytes))
+        let most_bytes = kept_log_bytes.max(tree.file_bytes());
+        Allowance {
+            copies_bytes: most_bytes.min(free_bytes.max(net_bytes)),
+            archive_bytes: most_bytes.min(free_bytes / 2),
+        }
     }
 
     fn try_checkpoint(&self, rows: &mut Rows, is_frugal: bool) -> Result<bool> {
@@ -113,8 +117,8 @@ impl Store {
             self.ration(&mut draft, |free_bytes| free_bytes / LAVISH_SHARE)?;
         }
         let (run_bytes, run_weight) = draft.checkpoint(&mut net, &self.0.options, is_frugal)?;
-        let most_kept_bytes = self.most_kept_log_bytes(tree);
-        let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
+        let allowance = self.log_allowance(tree);
+        let trim = || self.0.log.trim(position.index, log_start, allowance);
         self.publish(tree, draft, position, log_start, members, trim)?;
         let steps = |bytes: u64| bytes.div_ceil(self.0.options.merge_bytes as u64) as usize;
         *arrears = match (tree.version(), MOST_OWED_FACTOR * run_bytes) {

@@ -182,7 +182,7 @@ impl Store {
         self.0.upkeep.lock().expect_freed_pages(tree.has_old_versions());
         self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
         if self.is_space_low() {
-            self.0.log.let_go(tree.version().header.position.index, self.most_kept_log_bytes(tree));
+            self.0.log.let_go(tree.version().header.position.index, self.log_allowance(tree));
         }
         Ok(())
     }

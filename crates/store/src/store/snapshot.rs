@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use vatkeep_wire::record::{self, Change};
 
-use super::{Rows, State, Store};
+use super::{Rows, Store};
 use crate::{
     Error, Position, Result,
     log::Entries,
@@ -31,6 +31,15 @@ impl Snapshot {
         self.version.header.members.clone()
     }
 
+    pub fn skip_to(&mut self, key: Vec<u8>) {
+        self.next_key = Some(key);
+    }
+
+    /// Where the next chunk would start. `None` after the last.
+    pub fn into_next_key(self) -> Option<Vec<u8>> {
+        self.next_key
+    }
+
     /// A record that puts the next rows: about `bytes` of them, or one longer row. `None` after the last.
     pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
         let Some(from) = self.next_key.take() else { return Ok(None) };
@@ -53,8 +62,7 @@ impl Store {
 
     /// The checkpoint, and the committed entries after it.
     pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
-        let (version, entries) =
-            self.version_and_log(self.0.log.committed().max(self.0.confirmed.load(Relaxed)));
+        let (version, entries) = self.version_and_log(self.confirmed());
         (Snapshot { store: self.clone(), version, next_key: Some(Vec::new()) }, entries)
     }
 
@@ -97,17 +105,5 @@ impl Store {
             let end = self.0.log.end();
             self.publish(tree, draft, position, end, members, || self.0.log.restart(position, end))
         })
-    }
-
-    /// Ends an install into an empty store. The rows must end with an epoch, so the records after it go in the log.
-    pub(crate) fn finish_restore(&self, tail: Vec<Bytes>) -> Result<()> {
-        // A ballot would make the backup part of the history that this store was waiting to be filled with.
-        self.change_state(|state| *state = State { identity: 0, restoring: true, ballot: Bytes::new() })?;
-        self.finish_install(Position { index: 1, term: 1 }, Bytes::new())?;
-        for record in tail {
-            self.append_record(record.into());
-        }
-        self.0.log.sync(self.ballot().is_empty())?;
-        self.change_state(|state| state.restoring = false)
     }
 }

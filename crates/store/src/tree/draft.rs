@@ -33,6 +33,8 @@ pub(crate) struct Draft {
     pub(super) root: Option<Pointer>,
     pub(super) layout: Layout,
     pub(super) space: Space,
+    /// `None` if its rows do not come from this store's log.
+    pub first_frame: Option<u64>,
     /// Pages that older versions use and this one does not.
     pub(super) freed: Vec<Extent>,
     pub(super) written_bytes: u64,
@@ -77,6 +79,7 @@ impl Draft {
             root: version.header.root,
             layout: version.layout.clone(),
             space,
+            first_frame: Some(version.header.first_frame()),
             freed: Vec::new(),
             written_bytes: 0,
             source: Source { pages: version.pages.clone(), mode: Mode::Bulk },

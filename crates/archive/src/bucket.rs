@@ -1,0 +1,233 @@
+//! An archive's objects, sealed and opened. Every call blocks, so none may be made in an asynchronous task.
+
+use std::{
+    collections::VecDeque,
+    str::FromStr,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::{Builder, Runtime};
+use vatkeep_wire::KernelId;
+
+use crate::{
+    Key, Place, Time,
+    layout::{FORMAT, HORIZONS, Label, Name, STREAMS},
+};
+
+/// A request is given up after this, and a further millisecond for each hundred bytes that it sends.
+const PATIENCE: Duration = Duration::from_secs(15);
+const LEAST_BYTES_PER_MS: usize = 100;
+const DELETED_AT_ONCE: usize = 200;
+/// Enough requests at once to fill a link to a distant store.
+pub(crate) const READ_AT_ONCE: usize = 24;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(2).thread_name("archive-io").enable_all().build();
+    runtime.expect("the system can start a thread")
+});
+
+/// The store has answered, so asking again will not help.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("`{0}` is missing")]
+    Missing(Name),
+    #[error("`{0}` is damaged")]
+    Damaged(Name),
+}
+
+/// An error is one of reaching the store.
+pub(crate) type Fetched<T> = Result<Result<T, Fault>>;
+
+#[derive(Clone)]
+pub struct Archive {
+    objects: Arc<dyn ObjectStore>,
+    place: Arc<Place>,
+    key: Key,
+    pub(crate) label: Label,
+}
+
+impl Archive {
+    pub fn open(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
+        let archive = Self::unlabelled(place, key, kernel)?;
+        let label: Label = match archive.fetch(Name::Label)? {
+            Ok(label) => label,
+            Err(Fault::Missing(_)) => bail!("there is no archive there, or it has lost its `label`"),
+            Err(Fault::Damaged(_)) => bail!("it was made with another key, or its `label` is damaged"),
+        };
+        ensure!(label.kernel == kernel, "it belongs to another kernel, {}", label.kernel);
+        Ok(Self { label, ..archive })
+    }
+
+    /// Whether any part of an archive is there.
+    pub fn exists(place: Place) -> Result<bool> {
+        let archive = Self::unlabelled(place, Key::generate(), KernelId::default())?;
+        Ok(archive.written_at(Name::Label)?.is_some() || !archive.children::<String>(STREAMS)?.is_empty())
+    }
+
+    pub fn create(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
+        let archive = Self::unlabelled(place, key, kernel)?;
+        archive.put_new(Name::Label, archive.seal(Name::Label, &archive.label))?;
+        Ok(archive)
+    }
+
+    fn unlabelled(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
+        let label = Label { kernel, random: crate::random() };
+        Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label })
+    }
+
+    pub(crate) fn seal(&self, name: Name, contents: &impl Serialize) -> Bytes {
+        let whole = (FORMAT, name.to_string(), contents);
+        let plain = postcard::experimental::serialized_size(&whole)
+            .and_then(|bytes| postcard::to_io(&whole, Vec::with_capacity(bytes)))
+            .expect("our types all have a postcard encoding");
+        age::encrypt(&self.key.0.1, &plain).expect("it has a recipient, and writes to memory").into()
+    }
+
+    /// It may be repeated with the same bytes.
+    pub(crate) fn put(&self, name: Name, sealed: Bytes) -> Result<()> {
+        self.place.check_room()?;
+        self.put_new(name, sealed)
+    }
+
+    fn put_new(&self, name: Name, sealed: Bytes) -> Result<()> {
+        let path = path(name);
+        match self
+            .wait(sealed.len(), self.objects.put_opts(&path, sealed.clone().into(), PutMode::Create.into()))?
+        {
+            Err(object_store::Error::AlreadyExists { .. }) if self.get(name)?? == sealed => Ok(()),
+            Err(object_store::Error::AlreadyExists { .. }) => Err(Fault::Damaged(name).into()),
+            put => put.map(drop).map_err(plainly),
+        }
+    }
+
+    fn get(&self, name: Name) -> Fetched<Bytes> {
+        match self.wait(0, self.objects.get(&path(name)))? {
+            Err(object_store::Error::NotFound { .. }) => Ok(Err(Fault::Missing(name))),
+            found => found.and_then(|found| RUNTIME.block_on(found.bytes())).map(Ok).map_err(plainly),
+        }
+    }
+
+    pub(crate) fn fetch<T: DeserializeOwned>(&self, name: Name) -> Fetched<T> {
+        let decrypt = |sealed: Bytes| age::decrypt(&self.key.0.0, &sealed).map_err(|_| Fault::Damaged(name));
+        let plain = match self.get(name)?.and_then(decrypt) {
+            Ok(plain) => plain,
+            Err(fault) => return Ok(Err(fault)),
+        };
+        let contents = match postcard::take_from_bytes::<(u32, &str)>(&plain) {
+            Ok(((FORMAT, its_name), rest)) if its_name == name.to_string() => postcard::from_bytes(rest).ok(),
+            Ok(((format, _), _)) if format > FORMAT => {
+                bail!("`{name}` has format {format}, and this version reads only formats up to {FORMAT}")
+            }
+            _ => None,
+        };
+        Ok(contents.ok_or(Fault::Damaged(name)))
+    }
+
+    /// By the store's clock. `None` if it is missing.
+    pub(crate) fn written_at(&self, name: Name) -> Result<Option<Time>> {
+        match self.wait(0, self.objects.head(&path(name)))? {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(time_of(&found.map_err(plainly)?))),
+        }
+    }
+
+    /// The names directly under `folder` that parse, in order.
+    pub(crate) fn children<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>> {
+        let listed =
+            self.wait(0, self.objects.list_with_delimiter(Some(&folder.into())))?.map_err(plainly)?;
+        let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|object| &object.location));
+        let mut children: Vec<T> = paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+        children.sort();
+        Ok(children)
+    }
+
+    /// Every object under `folder`, in order, and when it was written.
+    pub(crate) fn list(&self, folder: &str) -> Result<Vec<(Name, Time)>> {
+        let _inside = RUNTIME.enter();
+        let (mut listing, mut found) = (self.objects.list(Some(&folder.into())), Vec::new());
+        while let Some(object) = self.wait(0, listing.try_next())?.map_err(plainly)? {
+            found.extend(Name::parse(object.location.as_ref()).map(|name| (name, time_of(&object))));
+        }
+        found.sort();
+        Ok(found)
+    }
+
+    pub(crate) fn delete(&self, names: &[impl ToString]) -> Result<()> {
+        for some in names.chunks(DELETED_AT_ONCE) {
+            let paths: Vec<_> = some.iter().map(|name| Ok(name.to_string().into())).collect();
+            let deleted =
+                async { self.objects.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await };
+            for result in self.wait(0, deleted)? {
+                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                    result.map_err(plainly)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// No earlier point is promised.
+    pub(crate) fn horizon(&self) -> Result<Time> {
+        Ok(Time(self.children(HORIZONS)?.pop().unwrap_or(0)))
+    }
+
+    /// The object is empty, so that a full store may still take it.
+    pub(crate) fn advance_horizon(&self, to: Time) -> Result<()> {
+        let name = |ms: u64| format!("{HORIZONS}/{ms}");
+        self.wait(0, self.objects.put(&name(to.0).into(), Bytes::new().into()))?.map_err(plainly)?;
+        let earlier = self.children::<u64>(HORIZONS)?.into_iter().filter(|&ms| ms < to.0);
+        self.delete(&earlier.map(name).collect::<Vec<_>>())
+    }
+
+    fn wait<T>(&self, sent_bytes: usize, request: impl Future<Output = T>) -> Result<T> {
+        let patience = match *self.place {
+            // A file system cannot be interrupted, so each new try would only strand another thread.
+            Place::Directory { .. } => Duration::MAX,
+            Place::S3(_) => PATIENCE + Duration::from_millis((sent_bytes / LEAST_BYTES_PER_MS) as u64),
+        };
+        let answer = RUNTIME.block_on(async { tokio::time::timeout(patience, request).await });
+        answer.ok().with_context(|| format!("its store did not answer in {} s", patience.as_secs()))
+    }
+}
+
+fn path(name: Name) -> Path {
+    name.to_string().into()
+}
+
+fn time_of(object: &ObjectMeta) -> Time {
+    Time(object.last_modified.timestamp_millis().try_into().unwrap_or(0))
+}
+
+/// Each layer of the library's error repeats the next, and adds timings that differ at each try.
+fn plainly(error: object_store::Error) -> anyhow::Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    let what = match error {
+        PermissionDenied { .. } | Unauthenticated { .. } => "its store refused the credentials",
+        _ => "its store failed",
+    };
+    let cause = anyhow::Error::new(error).root_cause().to_string();
+    anyhow!("{what}: {:.400}", cause.split_whitespace().collect::<Vec<_>>().join(" ").trim_end_matches(':'))
+}
+
+/// Does up to `width` pieces of work at once, and gives their results in order.
+pub(crate) fn in_order<T: Send + 'static, U: Send + 'static>(
+    items: impl IntoIterator<Item = T>,
+    width: usize,
+    work: impl Fn(T) -> U + Clone + Send + 'static,
+) -> impl Iterator<Item = U> {
+    let (mut items, mut running) = (items.into_iter().fuse(), VecDeque::new());
+    std::iter::from_fn(move || {
+        for item in items.by_ref().take(width - running.len()) {
+            let work = work.clone();
+            running.push_back(RUNTIME.spawn_blocking(move || work(item)));
+        }
+        Some(RUNTIME.block_on(running.pop_front()?).expect("the work does not panic"))
+    })
+}

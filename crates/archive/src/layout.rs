@@ -1,0 +1,197 @@
+//! The objects of an archive. Each but a horizon is an `age` file of a postcard tuple: [`FORMAT`], its name, its contents.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `label` | a [`Label`] |
+//! | `horizons/TIME` | nothing. Points before the latest of these may have been removed. |
+//! | `streams/ID/start` | a [`Start`] |
+//! | `streams/ID/log/THOUSANDS/NUMBER` | a [`Piece`] |
+//! | `streams/ID/rows/THOUSANDS/NUMBER` | some [`Rows`] |
+//!
+//! The folders of a thousand let a new leader find the last piece in two short listings.
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatkeep_store::Lineage;
+use vatkeep_wire::KernelId;
+
+use crate::Time;
+
+pub const FORMAT: u32 = 1;
+pub const STREAMS: &str = "streams";
+pub const HORIZONS: &str = "horizons";
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+pub struct StreamId {
+    /// One more than any that its writer saw.
+    pub(crate) serial: u64,
+    pub(crate) random: u64,
+}
+
+impl fmt::Display for StreamId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:06}-{:016x}", self.serial, self.random)
+    }
+}
+
+impl FromStr for StreamId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(serial, random): (&str, &str)| {
+            Some(Self { serial: serial.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? })
+        };
+        text.split_once('-').and_then(parse).ok_or("give a stream as `vatkeep archive list` prints it")
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+pub enum Name {
+    Label,
+    Log(StreamId, u64),
+    Rows(StreamId, u64),
+    Start(StreamId),
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (stream, kind, number) = match self {
+            Self::Label => return write!(f, "label"),
+            Self::Start(stream) => return write!(f, "{STREAMS}/{stream}/start"),
+            Self::Log(stream, number) => (stream, "log", number),
+            Self::Rows(stream, number) => (stream, "rows", number),
+        };
+        write!(f, "{STREAMS}/{stream}/{kind}/{:06}/{number:09}", number / 1000)
+    }
+}
+
+impl Name {
+    /// Of an object in a stream. `None` for what someone else has put there.
+    pub fn parse(path: &str) -> Option<Self> {
+        let name = match path.split('/').collect::<Vec<_>>()[..] {
+            [_, stream, "start"] => Self::Start(stream.parse().ok()?),
+            [_, stream, "log", _, number] => Self::Log(stream.parse().ok()?, number.parse().ok()?),
+            [_, stream, "rows", _, number] => Self::Rows(stream.parse().ok()?, number.parse().ok()?),
+            _ => return None,
+        };
+        (name.to_string() == path).then_some(name)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub kernel: KernelId,
+    /// Tells an archive from one that was made later in its place.
+    pub random: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Start {
+    pub incarnation: u64,
+    /// No moment of the stream is earlier.
+    pub began: Time,
+    pub lineage: Lineage,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Piece {
+    pub head: Head,
+    /// Up to the index of its last moment. An entry that is no record is empty.
+    pub records: Vec<Bytes>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    /// The points that can be restored, in order. There is at least one.
+    pub moments: Vec<Moment>,
+    /// What they are restored from. `None` until a first base is whole.
+    pub base: Option<Base>,
+    /// One that is being sent. Its rows are from no later than this piece, so whoever has this piece's log can go on with it.
+    pub next_base: Option<Base>,
+    /// How many of this stream's [`Rows`] have been counted in a base.
+    pub rows_counted: u64,
+}
+
+/// The entries up to `index` had been confirmed by then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    pub at: Time,
+    pub index: u64,
+}
+
+/// One pass over a store's rows, and the log from before it began.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Base {
+    /// The entry before the first in `log`. No rows are from before it.
+    pub after: u64,
+    /// No rows are from after this entry.
+    pub through: u64,
+    /// `None` once it has every row.
+    pub next_key: Option<Vec<u8>>,
+    pub rows: Objects,
+    pub log: Objects,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Objects {
+    pub spans: Vec<(StreamId, Range<u64>)>,
+    /// Of their rows or records.
+    pub bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Rows {
+    pub from: Vec<u8>,
+    /// Of the checkpoint that they were read from.
+    pub index: u64,
+    pub chunk: Bytes,
+}
+
+impl Piece {
+    pub fn bytes(&self) -> u64 {
+        self.records.iter().map(|record| record.len() as u64).sum()
+    }
+}
+
+impl Head {
+    pub fn first(&self) -> Moment {
+        self.moments[0]
+    }
+
+    pub fn last(&self) -> Moment {
+        self.moments[self.moments.len() - 1]
+    }
+
+    pub fn bases(&self) -> impl Iterator<Item = &Base> {
+        self.base.iter().chain(&self.next_base)
+    }
+}
+
+impl Base {
+    pub fn after(index: u64) -> Self {
+        let (rows, log) = Default::default();
+        Self { after: index, through: index, next_key: Some(Vec::new()), rows, log }
+    }
+}
+
+impl Objects {
+    pub fn push(&mut self, stream: StreamId, number: u64, bytes: u64) {
+        self.bytes += bytes;
+        match self.spans.last_mut() {
+            Some((its, numbers)) if *its == stream && numbers.end == number => numbers.end += 1,
+            _ => self.spans.push((stream, number..number + 1)),
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.spans.iter().map(|(_, numbers)| numbers.end - numbers.start).sum()
+    }
+
+    pub fn names(&self, name: fn(StreamId, u64) -> Name) -> impl Iterator<Item = Name> {
+        self.spans
+            .iter()
+            .flat_map(move |(stream, numbers)| numbers.clone().map(move |number| name(*stream, number)))
+    }
+}

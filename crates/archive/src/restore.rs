@@ -1,0 +1,57 @@
+//! From a point in the archive to a store.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use serde::de::DeserializeOwned;
+use vatkeep_store::{Disk, Options, Restoring};
+
+use crate::{
+    Archive, Point,
+    bucket::{Fetched, READ_AT_ONCE, in_order},
+    layout::{Name, Piece, Rows},
+};
+
+impl Archive {
+    /// Like [`vatkeep_store::Store::restore`]. `progress` is told of each part of [`Point::bytes`].
+    pub fn restore(
+        &self,
+        point: &Point,
+        disk: Arc<dyn Disk>,
+        options: Options,
+        progress: &dyn Fn(u64),
+    ) -> Result<()> {
+        let mut restoring = Restoring::begin(disk, options, point.base.after)?;
+        for rows in self.fetch_all::<Rows>(point.base.rows.names(Name::Rows)) {
+            let Rows { from, index, chunk } = rows??;
+            restoring.add_rows(&chunk, &from, index)?;
+            progress(chunk.len() as u64);
+        }
+        let (mut index, mut advice) = (point.base.after, String::new());
+        for piece in self.fetch_all::<Piece>(point.base.log.names(Name::Log)) {
+            let piece = piece?.map_err(|fault| anyhow::anyhow!("{fault}{advice}"))?;
+            let (last, bytes) = (piece.head.last(), piece.bytes());
+            ensure!(
+                index + piece.records.len() as u64 == last.index,
+                "its log has a gap after entry {index}"
+            );
+            for record in piece.records.into_iter().take(point.index.saturating_sub(index) as usize) {
+                restoring.add_record(record)?;
+            }
+            index = last.index;
+            if piece.head.base.is_some() {
+                advice = format!("; for the last point before it, give --at {}", last.at);
+            }
+            progress(bytes);
+        }
+        Ok(restoring.finish()?)
+    }
+
+    pub(crate) fn fetch_all<T: DeserializeOwned + Send + 'static>(
+        &self,
+        names: impl IntoIterator<Item = Name>,
+    ) -> impl Iterator<Item = Fetched<T>> {
+        let archive = self.clone();
+        in_order(names, READ_AT_ONCE, move |name| archive.fetch(name))
+    }
+}

@@ -1,0 +1,63 @@
+//! One pass over the store's rows.
+//!
+//! Each chunk is read from whichever checkpoint is then the latest. So a slow archive holds back no pages, and a pass
+//! goes on where it was after a restart or at another copy.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::Instant,
+};
+
+use vatkeep_store::{Turns, spawn};
+
+use super::{tenure::Job, uplink::Uplink};
+use crate::{
+    bucket::in_order,
+    layout::{Base, Name, Rows},
+};
+
+const SENT_AT_ONCE: usize = 8;
+
+/// The next [`Rows`] that the archive has taken.
+pub(super) struct Sent {
+    pub index: u64,
+    pub bytes: u64,
+    pub next_key: Option<Vec<u8>>,
+}
+
+/// Sends what `base` lacks, numbered from `first`.
+pub(super) fn send(uplink: Arc<Uplink>, base: &Base, first: u64) -> mpsc::Receiver<Sent> {
+    let ((sender, receiver), after, mut next_key) = (mpsc::channel(), base.after, base.next_key.clone());
+    spawn("archive-rows", move || {
+        let (store, putter) = (&uplink.tenure.store, uplink.clone());
+        let chunks = (first..).map_while(|number| {
+            let mut turns = Turns::new(store.last().index, Instant::now());
+            let (rows, next) = read(&uplink, next_key.take()?, after)?;
+            next_key.clone_from(&next);
+            uplink
+                .tenure
+                .pause(turns.delay(store.last().index, Instant::now()))
+                .then_some((number, rows, next))
+        });
+        let put = move |(number, rows, next_key): (u64, Rows, Option<Vec<u8>>)| {
+            putter.put(Job::Rows, Name::Rows(putter.stream, number), &rows)?;
+            Some(Sent { index: rows.index, bytes: rows.chunk.len() as u64, next_key })
+        };
+        in_order(chunks, SENT_AT_ONCE, put).try_for_each(|sent| sender.send(sent?).ok());
+    });
+    receiver
+}
+
+fn read(uplink: &Uplink, from: Vec<u8>, after: u64) -> Option<(Rows, Option<Vec<u8>>)> {
+    let (store, tuning) = (&uplink.tenure.store, uplink.tenure.shared.tuning);
+    while store.snapshot().position().index < after {
+        (uplink.tenure.pause(tuning.gap) && uplink.ended.get().is_none()).then_some(())?;
+    }
+    let read = || {
+        let mut snapshot = store.snapshot();
+        snapshot.skip_to(from.clone());
+        let chunk = snapshot.next_chunk(tuning.rows_bytes)?.expect("it has a key to go on from").into();
+        Ok((Rows { from: from.clone(), index: snapshot.position().index, chunk }, snapshot.into_next_key()))
+    };
+    uplink.insist(Job::Rows, |_| read())
+}

@@ -1,0 +1,231 @@
+//! The pieces of the log, one at a time, so that a stream never has a hole that is not damage.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use vatkeep_store::{Entry, Kind, Lineage, Store, spawn};
+
+use super::{
+    rows::{self, Sent},
+    tenure::{Job, Tenure},
+    uplink::Uplink,
+};
+use crate::{
+    Archive, StreamId,
+    layout::{Base, Head, Moment, Name, Piece, STREAMS, Start},
+};
+
+/// The rows are sent again once the log since they were last sent is this many times their size. So they are about a
+/// fifth of what is sent, and a restore reads about five times the store at most.
+const LOG_PER_BASE: u64 = 4;
+/// A restore takes about as long over a request as over this many bytes.
+const REQUEST_BYTES: u64 = 32 << 10;
+/// How many of the newest streams are tried for one to go on from.
+const TRIED_STREAMS: usize = 16;
+const LISTED_TENURES: usize = 1000;
+const MOST_MOMENTS: usize = 4096;
+
+struct Stream {
+    uplink: Arc<Uplink>,
+    /// Until the first piece is sent.
+    lineage: Option<Lineage>,
+    number: u64,
+    /// The last entry that the archive has, or does not need.
+    index: u64,
+    head: Head,
+    /// While rows are being sent.
+    rows: Option<mpsc::Receiver<Sent>>,
+    uncounted: VecDeque<Sent>,
+}
+
+/// Runs until the tenure has ended.
+pub(super) fn send_all(tenure: &Arc<Tenure>) {
+    let mut may_go_on = true;
+    loop {
+        match Stream::begin(tenure, may_go_on) {
+            Ok(mut stream) => {
+                stream.run();
+                let fault = *stream.uplink.ended.get_or_init(|| None);
+                fault.inspect(|fault| tenure.note_loss(format!("has lost some of its past, since {fault}")));
+                may_go_on = fault.is_none() && (may_go_on || stream.number > 0);
+                [Job::Rows, Job::Upkeep].into_iter().for_each(|job| tenure.note_trouble(job, None));
+            }
+            Err(error) => tenure.note_trouble(Job::Log, Some(&error)),
+        }
+        if !tenure.pause(tenure.shared.tuning.gap) {
+            return tenure.note_all_sent();
+        }
+    }
+}
+
+fn record_of(entry: Entry) -> Bytes {
+    if entry.kind == Kind::Record { entry.data } else { Bytes::new() }
+}
+
+/// Whether the store's log leads through `piece`, and still has all that came after.
+fn leads_through(store: &Store, lineage: &Lineage, start: &Start, piece: &Piece) -> Result<bool> {
+    let last = piece.head.last().index;
+    if last > store.confirmed() || last < store.log_base().index || !lineage.agrees_at(&start.lineage, last) {
+        return Ok(false);
+    }
+    // A process that was cloned with its memory has two logs in one tenure.
+    let first = (last - piece.records.len() as u64).max(store.log_base().index) + 1;
+    let Some(own) = store.entries(first, last, u64::MAX) else { return Ok(false) };
+    Ok(piece.records.ends_with(&own.map(|entry| entry.map(record_of)).collect::<Result<Vec<_>, _>>()?))
+}
+
+impl Stream {
+    fn begin(tenure: &Arc<Tenure>, may_go_on: bool) -> Result<Self> {
+        let (archive, store) = ((tenure.shared.open)()?, &tenure.store);
+        let (streams, lineage) = (archive.children::<StreamId>(STREAMS)?, store.lineage()?);
+        let earlier =
+            if may_go_on { Self::to_go_on_from(&archive, &streams, store, &lineage)? } else { None };
+        let (index, base, next_base) = match earlier {
+            Some(head) => (head.last().index, head.base, head.next_base),
+            None => {
+                tracing::info!(
+                    "the archive has nothing that this store's log leads on from, so its rows are sent"
+                );
+                let index = store.snapshot().position().index;
+                (index, None, Some(Base::after(index)))
+            }
+        };
+        let serial = streams.last().map_or(1, |last| last.serial.saturating_add(1));
+        let uplink = Arc::new(Uplink {
+            tenure: tenure.clone(),
+            stream: StreamId { serial, random: crate::random() },
+            archive: archive.into(),
+            last: Default::default(),
+            ended: Default::default(),
+        });
+        let head = Head { moments: Vec::new(), base, next_base, rows_counted: 0 };
+        let lineage = Some(lineage.latest(LISTED_TENURES));
+        Ok(Self { uplink, lineage, number: 0, index, head, rows: None, uncounted: VecDeque::new() })
+    }
+
+    /// The last piece of the newest stream that suits, or of an older one if only that has a whole base.
+    fn to_go_on_from(
+        archive: &Archive,
+        streams: &[StreamId],
+        store: &Store,
+        lineage: &Lineage,
+    ) -> Result<Option<Head>> {
+        let mut baseless = None;
+        for &stream in streams.iter().rev().take(TRIED_STREAMS) {
+            if let Some(number) = archive.last_number(stream)?
+                && let Ok(start) = archive.fetch(Name::Start(stream))?
+                && let Ok(piece) = archive.fetch(Name::Log(stream, number))?
+                && leads_through(store, lineage, &start, &piece)?
+            {
+                if piece.head.base.is_some() {
+                    return Ok(Some(piece.head));
+                }
+                baseless.get_or_insert(piece.head);
+            }
+        }
+        Ok(baseless)
+    }
+
+    fn run(&mut self) -> Option<()> {
+        let (tenure, keeper) = (self.uplink.tenure.clone(), self.uplink.clone());
+        spawn("archive-upkeep", move || keeper.keep_up());
+        let (tuning, mut sent_at) = (tenure.shared.tuning, Instant::now());
+        loop {
+            let (is_last, began) = (tenure.has_ended(), Instant::now());
+            let moments = tenure.moments_after(self.index, MOST_MOMENTS);
+            let goal = moments[moments.len() - 1].index;
+            (goal >= self.index && self.uplink.ended.get().is_none()).then_some(())?;
+            self.uncounted.extend(self.rows.iter().flat_map(mpsc::Receiver::try_iter));
+            let has_rows = self.uncounted.front().is_some_and(|sent| sent.index <= goal);
+            let has_news = goal > self.index || has_rows || self.has_whole_next_base();
+            if has_news || self.number == 0 || sent_at.elapsed() >= tuning.heartbeat {
+                let has_more = moments.len() == MOST_MOMENTS;
+                self.send(moments)?;
+                sent_at = began;
+                let is_behind = has_more || self.index < goal;
+                let gap = if self.head.base.is_some() { tuning.gap } else { tuning.tick };
+                tenure.pause(if is_behind { Duration::ZERO } else { gap.saturating_sub(began.elapsed()) });
+            } else if is_last {
+                return Some(());
+            } else {
+                tenure.pause(tuning.tick);
+            }
+        }
+    }
+
+    fn send(&mut self, mut moments: Vec<Moment>) -> Option<()> {
+        let (uplink, after) = (self.uplink.clone(), self.index);
+        let records = self.read(moments[moments.len() - 1].index)?;
+        self.index += records.len() as u64;
+        let last = moments.partition_point(|moment| moment.index < self.index);
+        moments.truncate(last + 1);
+        moments[last].index = self.index;
+        self.head.moments = moments;
+        if let Some(lineage) = self.lineage.take() {
+            let start =
+                Start { incarnation: uplink.tenure.incarnation, began: self.head.first().at, lineage };
+            uplink.put(Job::Log, Name::Start(uplink.stream), &start)?;
+        }
+        self.count_rows();
+        if self.head.next_base.is_none() && self.head.base.as_ref().is_some_and(|base| self.is_outgrown(base))
+        {
+            self.head.next_base = Some(Base::after(after));
+        }
+        let bytes = records.iter().map(|record| record.len() as u64).sum();
+        for base in self.head.base.iter_mut().chain(&mut self.head.next_base) {
+            base.log.push(uplink.stream, self.number, bytes);
+        }
+        let piece = Piece { head: self.head.clone(), records };
+        uplink.put(Job::Log, Name::Log(uplink.stream, self.number), &piece)?;
+        uplink.tenure.note_sent(&piece.head, after);
+        *uplink.last.lock() = Some((self.number, piece.head));
+        self.number += 1;
+        if let (None, Some(next)) = (&self.rows, &self.head.next_base) {
+            self.rows = Some(rows::send(uplink, next, self.head.rows_counted));
+        }
+        Some(())
+    }
+
+    /// A piece's worth of the next entries. `None` if they have left the log.
+    fn read(&self, goal: u64) -> Option<Vec<Bytes>> {
+        let tenure = &self.uplink.tenure;
+        let read = || {
+            let entries = tenure.store.entries(self.index + 1, goal, tenure.shared.tuning.piece_bytes)?;
+            Some(entries.map(|entry| entry.map(record_of)).collect::<Result<Vec<_>, _>>())
+        };
+        let records = self.uplink.insist(Job::Log, |_| Ok(read().transpose()?))?;
+        if records.is_none() {
+            tenure.note_loss(
+                "fell further behind than the log is kept, so that stretch cannot be restored".into(),
+            );
+        }
+        records
+    }
+
+    fn count_rows(&mut self) {
+        let Head { next_base: Some(next), rows_counted, moments, .. } = &mut self.head else { return };
+        // Rows from after this piece may be of a future that a store restored from it never has.
+        while let Some(sent) = self.uncounted.pop_front_if(|sent| sent.index <= self.index) {
+            next.rows.push(self.uplink.stream, *rows_counted, sent.bytes);
+            (next.through, next.next_key) = (next.through.max(sent.index), sent.next_key);
+            *rows_counted += 1;
+        }
+        if next.next_key.is_none() && next.through <= moments[0].index {
+            (self.head.base, self.rows) = (self.head.next_base.take(), None);
+        }
+    }
+
+    fn has_whole_next_base(&self) -> bool {
+        self.head.next_base.as_ref().is_some_and(|next| next.next_key.is_none())
+    }
+
+    fn is_outgrown(&self, base: &Base) -> bool {
+        let least_bytes = self.uplink.tenure.shared.tuning.least_log_bytes;
+        base.log.bytes + REQUEST_BYTES * base.log.count() >= least_bytes.max(LOG_PER_BASE * base.rows.bytes)
+    }
+}

@@ -1,0 +1,178 @@
+//! What one tenure has confirmed and when, how much of that the archive lacks, and why. Its lock is never held across I/O.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex};
+use vatkeep_store::Store;
+
+use super::Shared;
+use crate::{
+    Time,
+    layout::{Head, Moment},
+};
+
+/// How long it stays an alarm that some points cannot be restored.
+const LOSS_ALARM_LIFE: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Job {
+    Log,
+    Rows,
+    Upkeep,
+}
+
+pub(super) struct Tenure {
+    pub shared: Arc<Shared>,
+    pub store: Store,
+    pub incarnation: u64,
+    term: u64,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    latest: Moment,
+    looked_at: Instant,
+    /// Each with the look before it, at which none of its entries had been confirmed.
+    unsent: VecDeque<(Moment, Instant)>,
+    /// While the archive has no whole base for this log: since when it has lacked work, and the rows that it has got.
+    baseless: Option<(Instant, u64)>,
+    troubles: BTreeMap<Job, String>,
+    loss: Option<(Instant, String)>,
+    has_ended: bool,
+    is_sent: bool,
+}
+
+impl Tenure {
+    pub fn begin(shared: Arc<Shared>, store: Store, term: u64, incarnation: u64) -> Arc<Self> {
+        store.keep_for_archive(Some(0));
+        let state = Mutex::new(State {
+            latest: Moment { at: Time::now(), index: 0 },
+            looked_at: Instant::now(),
+            unsent: VecDeque::new(),
+            baseless: None,
+            troubles: BTreeMap::new(),
+            loss: None,
+            has_ended: false,
+            is_sent: false,
+        });
+        Arc::new(Self { shared, store, incarnation, term, state, changed: Condvar::new() })
+    }
+
+    pub fn keep_time(&self) {
+        while self.pause(self.shared.tuning.tick) {
+            self.look(&mut self.state.lock());
+        }
+    }
+
+    fn look(&self, state: &mut State) {
+        let (now, index) = (Instant::now(), self.store.confirmed());
+        // A copy may take in the next leader's entries before its kernel hears that it was deposed.
+        if state.has_ended || self.store.term_at(index) != Some(self.term) {
+            return;
+        }
+        let latest = Moment { at: Time(Time::now().0 + 1).max(state.latest.at), index };
+        if index > state.latest.index {
+            state.unsent.push_back((latest, state.looked_at));
+        }
+        (state.latest, state.looked_at) = (latest, now);
+        let base = self.store.log_base().index;
+        while state.unsent.get(1).is_some_and(|(moment, _)| moment.index < base) {
+            state.unsent.remove(1);
+        }
+    }
+
+    /// The first moments after `index`, or else the present one.
+    pub fn moments_after(&self, index: u64, most: usize) -> Vec<Moment> {
+        let state = &mut *self.state.lock();
+        self.look(state);
+        let later = state.unsent.iter().map(|(moment, _)| *moment).filter(|moment| moment.index > index);
+        Some(later.take(most).collect::<Vec<_>>()).filter(|it| !it.is_empty()).unwrap_or(vec![state.latest])
+    }
+
+    /// The archive has a piece. Its entries, which follow `after`, stay in the log for the next tenure to compare.
+    pub fn note_sent(&self, head: &Head, after: u64) {
+        let state = &mut *self.state.lock();
+        let since = state.lacking_since().unwrap_or_else(Instant::now);
+        state.baseless =
+            head.next_base.as_ref().filter(|_| head.base.is_none()).map(|next| (since, next.rows.bytes));
+        while state.unsent.pop_front_if(|(moment, _)| moment.index <= head.last().index).is_some() {}
+        if !state.has_ended {
+            self.store.keep_for_archive(Some(after));
+        }
+    }
+
+    pub fn note_trouble(&self, job: Job, error: Option<&anyhow::Error>) {
+        let troubles = &mut self.state.lock().troubles;
+        match error.map(|error| format!("{error:#}")) {
+            Some(text) if troubles.insert(job, text.clone()).is_none() => {
+                tracing::error!("the archive: {text}")
+            }
+            None if troubles.remove(&job).is_some() => tracing::info!("the archive works again"),
+            _ => {}
+        }
+    }
+
+    pub fn note_loss(&self, text: String) {
+        tracing::error!("the archive {text}");
+        self.state.lock().loss = Some((Instant::now(), text));
+    }
+
+    pub fn lag_and_alarm(&self) -> Option<(Duration, Option<String>)> {
+        let state = &*self.state.lock();
+        let unseen_since = (self.store.confirmed() > state.latest.index).then_some(state.looked_at);
+        let lag = state.lacking_since().or(unseen_since).map_or(Duration::ZERO, |since| since.elapsed());
+        let behind = format!("is {} s behind", lag.as_secs());
+        let loss = state.loss.as_ref().filter(|(at, _)| at.elapsed() < LOSS_ALARM_LIFE);
+        let alarm = match (state.troubles.first_key_value(), state.baseless) {
+            (Some((Job::Log | Job::Rows, why)), _) => Some(format!("{behind}, and cannot be written: {why}")),
+            (_, Some((_, bytes))) if lag >= self.shared.tuning.late => {
+                Some(format!("{behind} until it has all the store's rows; it has {} MiB so far", bytes >> 20))
+            }
+            _ if lag >= self.shared.tuning.late => {
+                Some(format!("{behind}: its store is slow or does not answer"))
+            }
+            (Some((Job::Upkeep, why)), _) => Some(format!("cannot be checked or pruned: {why}")),
+            (None, _) => loss.map(|(_, text)| text.clone()),
+        };
+        (!state.has_ended).then_some((lag, alarm))
+    }
+
+    /// Returns whether the tenure goes on.
+    pub fn pause(&self, time: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.has_ended, time);
+        !state.has_ended
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().has_ended
+    }
+
+    pub fn end(&self) {
+        let state = &mut *self.state.lock();
+        self.look(state);
+        state.has_ended = true;
+        self.store.keep_for_archive(None);
+        self.changed.notify_all();
+    }
+
+    pub fn note_all_sent(&self) {
+        self.state.lock().is_sent = true;
+        self.changed.notify_all();
+    }
+
+    pub fn wait_until_sent(&self, patience: Duration) {
+        self.changed.wait_while_for(&mut self.state.lock(), |state| !state.is_sent, patience);
+    }
+}
+
+impl State {
+    fn lacking_since(&self) -> Option<Instant> {
+        self.baseless.map(|(since, _)| since).or(self.unsent.front().map(|(_, since)| *since))
+    }
+}

@@ -1,0 +1,94 @@
+//! One stream's way to the archive, which its threads share, and the upkeep that finds out if its objects have gone.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::tenure::{Job, Tenure};
+use crate::{
+    Archive, StreamId, Time,
+    bucket::Fault,
+    layout::{Head, Name},
+};
+
+pub(super) struct Uplink {
+    pub tenure: Arc<Tenure>,
+    pub stream: StreamId,
+    pub archive: Mutex<Archive>,
+    /// The last piece that the archive has taken.
+    pub last: Mutex<Option<(u64, Head)>>,
+    /// Set when the stream ends, with the fault if nothing may be built on it.
+    pub ended: OnceLock<Option<Fault>>,
+}
+
+impl Uplink {
+    /// Repeats `attempt` until it works, or the stream or the tenure ends.
+    pub fn insist<T>(&self, job: Job, mut attempt: impl FnMut(&Archive) -> Result<T>) -> Option<T> {
+        while self.ended.get().is_none() {
+            let archive = self.archive.lock().clone();
+            if let Some(done) = self.judge(job, attempt(&archive)) {
+                return Some(done);
+            }
+            self.tenure.pause(self.tenure.shared.tuning.gap).then_some(())?;
+            self.reconnect();
+        }
+        None
+    }
+
+    fn judge<T>(&self, job: Job, result: Result<T>) -> Option<T> {
+        let fault = result.as_ref().err().and_then(|error| error.downcast_ref::<Fault>());
+        if let Some(fault) = fault {
+            self.ended.get_or_init(|| Some(*fault));
+        }
+        self.tenure.note_trouble(job, result.as_ref().err().filter(|_| self.ended.get().is_none()));
+        result.ok()
+    }
+
+    fn reconnect(&self) {
+        let Ok(opened) = (self.tenure.shared.open)() else { return };
+        let archive = &mut *self.archive.lock();
+        if opened.label == archive.label {
+            *archive = opened;
+        } else {
+            self.ended.get_or_init(|| Some(Fault::Missing(Name::Start(self.stream))));
+        }
+    }
+
+    pub fn put(&self, job: Job, name: Name, contents: &impl Serialize) -> Option<()> {
+        let archive = self.archive.lock().clone();
+        let sealed = archive.seal(name, contents);
+        self.insist(job, |archive| archive.put(name, sealed.clone()))?;
+        let report = &mut *self.tenure.shared.report.lock();
+        *if job == Job::Rows { &mut report.rows_bytes } else { &mut report.log_bytes } += sealed.len() as u64;
+        Some(())
+    }
+
+    pub fn keep_up(&self) {
+        let (tuning, mut looks) = (self.tenure.shared.tuning, 0_u64);
+        while self.tenure.pause(tuning.look) && self.ended.get().is_none() {
+            match self.judge(Job::Upkeep, self.look(looks.is_multiple_of(tuning.looks_per_pruning))) {
+                Some(()) => looks += 1,
+                None => self.reconnect(),
+            }
+        }
+    }
+
+    fn look(&self, prunes: bool) -> Result<()> {
+        let (archive, last) = (self.archive.lock().clone(), self.last.lock().clone());
+        let Some((number, head)) = last else { return Ok(()) };
+        let name = Name::Log(self.stream, number);
+        let looked = archive.written_at(name).and_then(|at| {
+            // One clock that jumps ahead must not empty the archive.
+            let now = at.ok_or(Fault::Missing(name))?.min(head.last().at);
+            let horizon = Time(now.0.saturating_sub(self.tenure.shared.tuning.keep.as_millis() as u64));
+            if prunes { archive.prune(horizon, &head) } else { Ok(()) }
+        });
+        // A volume that is not mounted has lost nothing.
+        if looked.is_err() {
+            (self.tenure.shared.open)()?;
+        }
+        looked
+    }
+}
