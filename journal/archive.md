@@ -40,6 +40,17 @@ netting costs more than sealing is likely to.
 `age` and `object_store` add over a hundred crates, with every optional feature off that can be. `Cargo.lock` holds `idna_adapter` at 1.0.0, which leaves out ICU. They turn on TLS 1.2 in `rustls`, so the client
 library now names 1.3, as the kernel did.
 
+## Moving a whole store
+
+Backups, restores and refills waited for the disk after each 256 KiB. An idle kernel's backup, and any store that is being filled, now keep 4 MiB in flight. That gain was not measured by itself.
+The one run since had a 25 MB store, with about three runnable threads to each core, so fixed costs and other work weigh heavily. It missed the aim of half the disk's speed everywhere:
+
+| MB a second | Disk | Backup | Refill | Rows to the archive | Restore of a long log | Restore of fresh rows | Restore of a file |
+|---|---|---|---|---|---|---|---|
+| | 666 | 79 | 34 | 42 | 53 | 26 | 16 |
+
+Not yet tried: reading and packing rows on several threads, installing a sorted chunk without netting it, and a refill's window of more than 2 MiB, which allows only 70 MB a second over 30 ms.
+
 ## A wrong guess
 
 The wait for the last entries at a clean stop was first a guard in the function that starts the loop. That function came to return before the loop ran, and a restore after `stop` lacked the last call.
