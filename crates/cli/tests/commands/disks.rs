@@ -310,8 +310,10 @@ async fn a_commit_whose_ledger_lost_its_disk_is_in_doubt_and_is_never_refunded_o
     bank.ok("backup before").await;
     world.network.kill(1);
     let settlement = world.submit("doubtful", 40);
-    // The mandate, and now the hold.
-    let has_hold = async || escrow.json("peer show k2").await["streams"]["imports"] == 2;
+    let has_hold = async || {
+        bank.call("ledger summary").await["open_holds"] == 1
+            && world.network.status(2).await.unwrap().outbox_entries == 0
+    };
     eventually("the escrow had the second bank's hold", has_hold).await;
     world.network.wipe(2).unwrap();
     world.restart(1).await;
@@ -322,14 +324,10 @@ async fn a_commit_whose_ledger_lost_its_disk_is_in_doubt_and_is_never_refunded_o
     world.restart(2).await;
     let status = settlement.await.unwrap();
     assert_eq!((&status["outcome"], &status["in_doubt"]), (&"committed".into(), &[1].into()));
-    assert_eq!(escrow.call("escrow in_doubt").await["rows"][0]["amount"], 40);
 
-    for _ in 0..2 {
-        bank.ok("call ledger adjust '\"doubtful\"' 1 1 40 '\"lost with the disk\"'").await;
-        escrow.ok("call escrow resolve '\"doubtful\"' 1 '\"commit\"' '\"adjusted at the ledger\"'").await;
-    }
+    world.insist("doubtful", 40).await;
     assert_eq!((world.account(0).await, world.account(1).await), ((-45, 0), (45, 0)));
-    assert_eq!(escrow.call("escrow in_doubt").await["rows"], serde_json::json!([]));
+    assert_eq!(escrow.call("escrow unfinished").await["rows"], serde_json::json!([]));
 }
 
 #[tokio::test]

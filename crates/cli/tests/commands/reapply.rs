@@ -141,7 +141,7 @@ async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_
     pair.alpha.refuses(APPLY, "another escrow had this address").await;
     let lost = format!("{}/escrow", Dir::new(&pair.alpha.0).config().unwrap().id);
     pair.beta.ok(format_args!(r#"call ledger gone '"{lost}"'"#)).await;
-    pair.alpha.ok(APPLY).await;
+    pair.alpha.ok(format_args!("{APPLY} --make beta-teller")).await;
     let alarms = pair.alpha.run("check").await.out;
     assert!(alarms.contains("closed_escrow") && alarms.contains("closed_ledger"), "{alarms}");
 

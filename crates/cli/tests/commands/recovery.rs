@@ -81,7 +81,7 @@ async fn a_network_file_enrols_every_party_and_no_reference_is_passed_after_a_re
     let mut pair = Pair::new().await;
     let (alpha, beta) = (pair.alpha.clone(), pair.beta.clone());
     let directory = "[[vat]]\nkernel = 'alpha'\nname = 'directory'\nmodule = 'example:directory'";
-    alpha.put("network.toml", pair.file.clone() + directory);
+    [&alpha, &beta].iter().for_each(|at| at.put("network.toml", pair.file.clone() + directory));
     assert!(alpha.run(APPLY).await.out.contains("Enrolled escrow"));
     pair.join().await;
     beta.ok("backup saved").await;

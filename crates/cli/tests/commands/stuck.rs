@@ -11,6 +11,10 @@ use crate::harness::{World, committed, eventually};
 /// Settlements that come further apart than this never share a message.
 const APART: std::time::Duration = std::time::Duration::from_millis(15);
 
+async fn vat(at: &crate::harness::At, name: &str) -> Value {
+    at.rows("vat list").await.into_iter().find(|vat| vat["name"] == name).unwrap()
+}
+
 #[tokio::test]
 async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is_back() {
     let world = World::new().await;
@@ -192,33 +196,42 @@ async fn no_listing_log_or_open_file_holds_a_secret() {
 }
 
 #[tokio::test]
-async fn a_call_suspended_across_an_upgrade_and_a_crash_is_listed_and_finishes_on_its_old_code() {
+async fn a_call_suspended_across_an_upgrade_and_a_crash_is_taken_over_or_listed_with_its_old_code() {
     let world = World::new().await;
     let escrow = world.at(0);
     world.network.kill(2);
     let suspended = world.submit("across", 3);
     eventually("the money was on hold", async || world.account(0).await.1 == 3).await;
+    // The escrow's new code takes its calls over, and the probe's does not.
+    let probe = world.network.deploy(0, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+    let client = world.network.client(0);
+    tokio::spawn(async move {
+        client.call::<u64>(vatkeep_client::Ref(probe), "add_later", &(1, 3_600_000)).await
+    });
+    escrow.until("vat calls probe", "add_later").await;
     assert_eq!(escrow.rows("vat calls --stuck").await.len(), 0);
 
     // An empty custom section named "v2" makes it another module.
     escrow.put("v2.wasm", [vatkeep_vats::ESCROW, b"\x00\x03\x02v2"].concat());
-    let before = escrow.rows("vat list").await[0]["code"].clone();
+    let before = vat(&escrow, "escrow").await["code"].clone();
     escrow.ok("vat upgrade escrow v2.wasm").await;
+    escrow.put("probe.wasm", [vatkeep_vats::PROBE, b"\x00\x03\x02v2"].concat());
+    escrow.ok("vat upgrade probe probe.wasm").await;
     world.network.kill(0);
     world.restart(0).await;
-    assert_ne!(escrow.rows("vat list").await[0]["code"], before);
+    assert_ne!(vat(&escrow, "escrow").await["code"], before);
     assert_eq!(escrow.rows("vat calls --stuck").await[0]["old_code"], true);
 
     world.restart(2).await;
     assert_eq!(suspended.await.unwrap(), committed("across"));
-    assert_eq!(escrow.rows("vat calls").await.len(), 0);
+    assert_eq!(escrow.rows("vat calls escrow").await.len(), 0);
 }
 
 #[tokio::test]
 async fn a_dead_letters_export_names_its_target_and_the_objects_among_its_arguments() {
     let world = World::new().await;
     let (near, far) = (world.at(0), world.at(2));
-    let (escrow, ledger) = (near.rows("vat list").await.remove(0), far.rows("vat list").await.remove(0));
+    let (escrow, ledger) = (vat(&near, "escrow").await, vat(&far, "ledger").await);
     let named = async |at: &crate::harness::At, vat: &Value| {
         format!("object {} of kernel {}", vat["root"], at.json("member card").await["id"].as_str().unwrap())
     };

@@ -11,6 +11,8 @@ use vatkeep_testkit::Backup;
 use crate::{recovery::*, *};
 
 const IDS: usize = 24;
+/// The IDs from this one on have a `when`.
+const DEALS: usize = 18;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 enum Losses {
@@ -33,6 +35,8 @@ struct Run<'w> {
     ledgers: Vec<Remote<'w, Ledger>>,
     /// Each with the place of its kernel, and its tellers.
     escrows: Vec<(Remote<'w, Escrow>, usize, Vec<Ref<Teller>>)>,
+    /// Of conditions, beside each escrow.
+    keepers: Vec<Remote<'w, Any>>,
     /// The ledger and the amount of each ID's legs.
     terms: Vec<Vec<(usize, i64)>>,
     calls: Vec<(usize, Pending<'w, Status>)>,
@@ -67,6 +71,10 @@ impl<'w> Run<'w> {
             };
             (escrow, place, ledgers.iter().enumerate().map(connect).collect())
         }));
+        let keepers = escrows
+            .iter()
+            .map(|it: &(_, usize, _)| world.deploy(kernels[it.1], "keeper", conditions::run, ()))
+            .collect();
         let terms = Vec::from_iter((0..IDS).map(|_| {
             let mut places = Vec::from_iter(0..count);
             rng.shuffle(&mut places[usize::from(losses == Losses::SparingOne)..]);
@@ -85,6 +93,7 @@ impl<'w> Run<'w> {
             backups,
             ledgers,
             escrows,
+            keepers,
             terms,
             calls: Vec::new(),
             answers: Vec::new(),
@@ -92,13 +101,16 @@ impl<'w> Run<'w> {
     }
 
     fn submit(&mut self, id: usize) {
-        let (escrow, place, tellers) = &self.escrows[self.rng.usize(..2)];
+        let which = self.rng.usize(..2);
+        let (escrow, place, tellers) = &self.escrows[which];
         let legs = self.terms[id].iter().map(|&(ledger, amount)| Leg::new(tellers[ledger], 1, amount));
         let mut settlement = Settlement::new(id.to_string(), legs.collect());
         settlement.timeout_ms = Some(if self.rng.bool() { 100 } else { 5000 });
         if self.rng.u8(..3) == 0 && *place > self.ledgers.len() {
             settlement.wait_until = WaitUntil::Decided;
         }
+        settlement.when =
+            (id >= DEALS).then(|| self.keepers[which].call::<(Promise,)>("open", ()).wait().unwrap().0);
         self.calls.push((*place, escrow.settle(settlement)));
     }
 
@@ -169,6 +181,7 @@ impl<'w> Run<'w> {
             52..54 => self.world.crash_and_restart(self.kernels[place]),
             54..57 => self.give_words(),
             57..67 => self.world.advance(Duration::from_millis(1 << self.rng.u8(..13))),
+            67..73 => _ = self.keepers[place % 2].call::<bool>("fulfil", ([0u8; 0],)).wait().unwrap(),
             _ => (0..self.rng.u8(1..12)).for_each(|_| _ = self.world.step()),
         }
     }
@@ -238,16 +251,18 @@ fn run(seed: u64) {
     let world = World::new();
     let mut run = Run::new(&world, seed);
     (0..200).for_each(|_| run.act());
+    run.come_to_rest();
+    world.advance(Duration::from_secs(25 * 3600));
     let losses = run.losses;
     run.check_answers(|answer| losses == Losses::InTurn || losses == Losses::SparingOne && answer.applied);
 
     let before = run.answers.len();
-    for id in (0..IDS).chain(0..IDS) {
+    for id in (0..DEALS).chain(0..DEALS) {
         run.submit(id);
         world.run();
     }
     run.check_answers(|_| true);
-    assert_eq!(run.answers[before..].iter().filter(|it| it.outcome != Outcome::Pending).count(), 2 * IDS);
+    assert_eq!(run.answers[before..].iter().filter(|it| it.outcome != Outcome::Pending).count(), 2 * DEALS);
 }
 
 #[test]

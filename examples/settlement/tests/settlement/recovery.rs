@@ -471,3 +471,63 @@ fn a_refund_that_only_the_payee_remembers_stands() {
     world.advance(A_WHILE);
     assert_eq!(spare.settle("x", 1200).wait().unwrap().outcome, Outcome::Refunded);
 }
+
+#[test]
+fn a_leg_in_doubt_raises_an_alarm_that_outlasts_a_restart() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backups = back_up(&world, &[market.banks[1]]);
+    world.cut(market.hub, market.banks[0]);
+    let settling = market.settle("x", 10);
+    world.run();
+    world.wipe(market.banks[1]);
+    world.heal();
+    assert_eq!(settling.wait().unwrap().in_doubt, [1]);
+    world.crash_and_restart(market.hub);
+    world.advance(A_WHILE);
+    assert_eq!(market.alarms(market.hub), [("leg_in_doubt".to_owned(), 1)]);
+    restore(&world, &backups);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_backup_from_before_its_party_was_enrolled_needs_only_that_again() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backups = back_up(&world, &[market.hub, market.banks[0]]);
+    let market = Enrolled::of(market);
+    market.pay("x", 10);
+    market.spare().pay("y", 100);
+    market.ledgers[0].revoke_mandate("hub").wait().unwrap();
+    restore(&world, &backups);
+    market.enrol(market.escrow, None);
+    market.enrol(market.ledgers[0], None);
+    world.advance(A_WHILE);
+    market.refuses("z", Cause::NotAllowed);
+    assert_eq!(market.balances(), [890, 1110]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn pairs_that_meet_in_bulk_share_their_calls_to_the_directory() {
+    const EACH: usize = 25;
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (mut escrows, mut mandates) = (Vec::new(), Vec::new());
+    for name in (0..EACH).map(|it| it.to_string()) {
+        let escrow = world.deploy::<Escrow>(market.hub, &name, escrow::run, ());
+        let ledger = world.deploy::<Ledger>(market.banks[0], &name, ledger::run, ());
+        market.enrol(escrow, None);
+        market.enrol(ledger, None);
+        mandates.push((name, ledger.mandate("all", any_terms()).wait().unwrap()));
+        escrows.push(escrow);
+    }
+    world.run();
+    let cranks =
+        || [market.home, market.banks[0], market.hub].map(|kernel| world.status(kernel).counters.cranks);
+    let before = cranks();
+    let pending = Vec::from_iter(escrows.iter().map(|escrow| escrow.connect_all(&mandates)));
+    assert!(pending.into_iter().all(|it| it.wait() == Ok(Vec::new())));
+    println!("{before:?} to {:?}", cranks());
+    assert!(cranks()[0] - before[0] <= 5 * EACH as u64);
+}
