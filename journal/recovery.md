@@ -43,3 +43,4 @@ Only the chosen ones were built.
 - Random runs: an escrow and a payer both lost a refund that the payee still had. The payer was closed when it was asked to confirm it, so the key stayed free and a repeat
   committed. A book now uses up such keys without confirming the refund, and the escrow keeps asking: one that gave up forgot it before the next loss.
 - Random runs: a directory that had missed a restore kept only the party's last epoch, and then refused an older backup of the same history.
+- Nothing told a ledger that the escrow of a funded deal had been retired, since a batch carries no reference. It now asks for one to watch, at a connection's first deal.

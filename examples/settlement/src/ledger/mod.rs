@@ -88,6 +88,13 @@ pub struct Ledger {
     /// The connections whose escrow is gone for good.
     #[map(name = "orphaned")]
     orphaned: Map<ConnectionNo, EscrowNo>,
+    /// The connections that have had a deal, those whose escrow has yet to be asked for an object to watch, and those objects.
+    #[map(name = "watched")]
+    watched: Map<ConnectionNo, ()>,
+    #[map(name = "unsought")]
+    unsought: Map<ConnectionNo, ()>,
+    #[map(name = "witnesses")]
+    witnesses: Map<(Ref, ConnectionNo), ()>,
     /// Keys that a book has refunded while a hold from the backup had them.
     #[map(name = "refunded_later")]
     refunded_later: Map<KeyName, ()>,

@@ -7,7 +7,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Ledger, Reserved};
 
-const OVERDUE: Alarm = Alarm::new(
+pub(super) const OVERDUE: Alarm = Alarm::new(
     "overdue_hold",
     "Money is on hold past its time, or its escrow was lost. The ledger's `holds` lists it. Bring back the escrow \
      or its link.",

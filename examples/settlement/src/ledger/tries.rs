@@ -221,6 +221,9 @@ impl Ledger {
         share
             .debits()
             .for_each(|it| self.take_key(&share.id, it.account, Key::Try(name), timeout_ms.is_none()));
+        if timeout_ms.is_none() {
+            self.watch_escrow(name.0);
+        }
         let first = self.counts.reserved + 1;
         self.counts.reserved += share.moves.len() as u64;
         let group = timeout_ms.map(|ms| self.expect_end(first, ms));

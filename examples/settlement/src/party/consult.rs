@@ -15,6 +15,9 @@ use crate::{
 /// An epoch that no directory gave leaves room for this many that the party may have forgotten.
 const BLIND_STEP: u64 = 16;
 
+/// While acts keep coming, as when many escrows connect, each page waits this long for more.
+const LINGER: Duration = Duration::from_millis(25);
+
 const REPEAT: &str = "repeat any revocation since the backup, `connect` any newer counterparty again, and call \
                       `open_without` with \"directory\"";
 
@@ -348,6 +351,9 @@ impl Turn {
                 };
             }
         });
+        if is_last && party.read(|party| party.counts.acts > end) {
+            sleep(LINGER).await;
+        }
         Ok(())
     }
 }

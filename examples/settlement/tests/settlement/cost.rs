@@ -128,7 +128,8 @@ fn a_deal_wakes_its_escrow_no_more_often_for_more_legs() {
     let world = World::new();
     let market = Market::native(&world);
     let when = Some(market.condition("when"));
-    let [few, many] = [20, 200].map(|legs| {
+    // At the first deal, the ledger also asks for an object to watch.
+    let [_, few, many] = [2, 20, 200].map(|legs| {
         let before = world.status(market.hub).counters.cranks;
         let deal = Settlement::new(legs.to_string(), vec![Leg::new(market.tellers[0], 1, 0); legs]);
         market.escrow.settle(Settlement { when, ..deal });

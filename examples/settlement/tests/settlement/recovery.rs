@@ -531,3 +531,23 @@ fn pairs_that_meet_in_bulk_share_their_calls_to_the_directory() {
     println!("{before:?} to {:?}", cranks());
     assert!(cranks()[0] - before[0] <= 5 * EACH as u64);
 }
+
+#[test]
+fn a_deals_hold_raises_an_alarm_while_its_escrow_is_lost() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    market.escrow.settle(Settlement { when: Some(market.condition("keeper")), ..market.swap("deal", 10) });
+    world.run();
+    let backups = back_up(&world, &[market.hub]);
+    for _ in 0..2 {
+        world.wipe(market.hub);
+        world.advance(A_WHILE);
+        assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
+        restore(&world, &backups);
+        assert_eq!((market.alarms(market.banks[0]), market.open_holds(0)), (vec![], 1));
+    }
+    let retire = vatkeep_testkit::admin::Command::RetirePeer { peer: market.hub.id() };
+    world.admin(market.banks[0], retire).unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
+}

@@ -25,13 +25,18 @@ impl EscrowAgent {
         party::roll(self.escrow, after.as_ref())
     }
 
+    /// An object that can do nothing, for a ledger to watch.
+    pub fn witness(&self, identity: u64) -> Result<Ref> {
+        self.escrow.read(|escrow| escrow.check_identity(identity).map(|()| escrow.witness.cast()))
+    }
+
     /// From the ledger of this name, which has been restored. One that has had a book without some reports `wants_all`.
     /// Returns false if the escrow never finished connecting it.
     pub fn send_book(&self, name: String, identity: u64, wants_all: bool) -> Result<bool> {
         let ledger = caller();
         self.escrow.update(|escrow| {
             escrow.party().read(Party::epoch_if_listening)?;
-            ensure!(identity == escrow.party().read(Party::identity), "another escrow has taken its address");
+            escrow.check_identity(identity)?;
             let link = escrow.find_link(&name).filter(|it| Some(&it.address) == ledger.as_ref());
             if link.is_none() && escrow.party().read(Party::is_whole) {
                 return Ok(false);
@@ -62,5 +67,12 @@ impl EscrowAgent {
         if let Some(turn) = turn.step(this.read(|agent| agent.escrow)).await {
             tail!(Self::consult(this, turn));
         }
+    }
+}
+
+impl Escrow {
+    fn check_identity(&self, identity: u64) -> Result<()> {
+        ensure!(identity == self.party().read(Party::identity), "another escrow has taken its address");
+        Ok(())
     }
 }

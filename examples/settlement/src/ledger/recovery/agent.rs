@@ -82,8 +82,10 @@ impl LedgerAgent {
     }
 
     #[on_broken]
-    fn directory_lost(&mut self, _directory: Ref, _error: Error) {
-        party::record_again(self.ledger);
+    fn lost(&mut self, broken: Ref, _error: Error) {
+        if !self.ledger.update(|ledger| ledger.seek_again(broken)) {
+            party::record_again(self.ledger);
+        }
     }
 
     #[on_group_end]
@@ -93,10 +95,22 @@ impl LedgerAgent {
             this.wake_at_group_end();
             tail!(Self::consult(this, turn));
         }
+        if let Some(connection) = ledger.read(|ledger| Some(ledger.unsought.iter().next()?.0)) {
+            ledger.update(|ledger| _ = ledger.unsought.remove(&connection));
+            this.wake_at_group_end();
+            tail!(Self::seek(this, connection, 0));
+        }
         let Some(tie) = ledger.read(|ledger| Some(ledger.unasked.iter().next()?.0)) else { return };
         ledger.update(|ledger| _ = ledger.unasked.remove(&tie));
         this.wake_at_group_end();
         tail!(Self::ask(this, tie, incarnation(), 0))
+    }
+
+    async fn seek(this: Ref<Self>, connection: u32, failures: u32) {
+        if super::deals::seek(this, this.read(|agent| agent.ledger), connection).await {
+            pause(failures).await;
+            tail!(Self::seek(this, connection, failures + 1));
+        }
     }
 
     async fn consult(this: Ref<Self>, turn: Turn) {

@@ -4,6 +4,7 @@
 mod acts;
 mod agent;
 mod book;
+mod deals;
 mod report;
 
 pub(crate) use acts::Act;
