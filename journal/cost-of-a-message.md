@@ -34,6 +34,9 @@ Each row has the changes above it. Instructions are in thousands.
 | 6, for a `gather` among 50 | 82 to 79 | 14 to 10 | 407 to 339 |
 | 7, the same | 79 to 64 | 10 to 8 | 339 to 298 |
 
+Together they took a lone swap from 648 look-ups, 97 rows and 6,590 bytes to 422, 87 and 6,089. One among fifty went from 191, 30 and 1,987 to 120, 24 and 1,870.
+Other work on maps and the escrow came between those two counts.
+
 **1** is six things, measured together. The profile gave about these shares of the 12,000 saved in each batch.
 
 | Each batch had | Instructions | Now |
