@@ -26,7 +26,23 @@ The changes were built together, so each one's gain is that of its own functions
 | The allocator tests a block's bit in place, and stops following blocks once the method has stopped | 5,500 | 12,000 |
 | The rest in the modules: those three calls, a record read where the sandbox wrote it, and a `Map` that is one word | 6,300 | 11,400 |
 
+Inlining the hash of a map's key then took the host from 200,300 to 193,100, and alone from 655,900 to 650,200.
+
 The guess was that the SDK's codec and checks would lead. In a batch, a third of the modules' instructions pack and unpack the examples' own rows, and a sixth allocate and copy.
+
+## A lone swap is dearer than before batches
+
+One build of the kernel ran the modules from before batches, and those with batches and recovery. The times are one run each, side by side on a busy machine.
+
+| A lone swap | Before | With batches |
+|---|---|---|
+| Instructions in the modules | 139,300 | 236,100 |
+| In the host | 706,300 | 651,300 |
+| The escrow's three cranks, µs | 44 | 71 |
+| The ledgers' four | 25 | 32 |
+
+The profile is flat. The allocator leads with an eighth, at about 50 instructions a call, so the cure is fewer allocations. Reading and writing the roots is under a tenth, which bounds what reading single fields could gain.
+The escrow waits at the start of a tail call, so it replays no step, and a callback in place of a wait was not built.
 
 ## The first long crank
 
@@ -46,4 +62,4 @@ A long batch that failed only because a cold row looked absent had also counted 
 
 A cold row looks absent, so a batch that goes on past an absent entry finds all its misses in one run. One that stops there is run again for each.
 Only the vat knows its keys, so `Map::prefetch` names them. The run then ends at its next read, and not at the prefetch, so that the keys of several maps share one wait.
-A test has 400 cold rows. The cost of a leg on a ledger of 100 million accounts has not been measured again. The kernel's thread still reads and checks each page that the system has cached.
+A test has 400 cold rows. The ledger's reserves go on past an absent account, but its ends stop at each, and do not yet prefetch. The cost of a leg on a ledger of 100 million accounts has not been measured again. The kernel's thread still reads and checks each page that the system has cached.

@@ -36,7 +36,7 @@ number or text, or a `with` function of anything, is its author's, as a `From` i
 | Run such a closure again on replay, over a tape | Every step would record a tape, in case |
 | **Keep the change, and trap at the next wait** | Only a replay can disagree, and a call that does not wait has none |
 
-The guess was that the last would leave most regular expressions trapping. But by its source, making one makes a hash table, so under 0.5 too a method could not wait after that.
+The guess was that the last would leave most regular expressions trapping. But making one makes a hash table, as a count of `regex-automata`'s showed, so under 0.5 too a method could not wait after that.
 
 ## A step's cost
 
