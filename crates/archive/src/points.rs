@@ -48,6 +48,12 @@ struct Candidate {
     moment: Moment,
     base: Option<Base>,
     is_last: bool,
+    /// What is wrong with the next piece, if that may hold a nearer point.
+    fault: Option<Fault>,
+}
+
+fn unusable(fault: Fault) -> anyhow::Error {
+    anyhow!("{fault}; `vatkeep archive list` shows the other streams, for --stream")
 }
 
 impl Point {
@@ -70,6 +76,16 @@ impl Archive {
         let all = self.of_each(streams, move |archive, stream| archive.candidate(stream, time))?;
         let all: Vec<Candidate> = all.into_iter().flatten().collect();
         let whole: Vec<_> = all.iter().filter(|it| it.base.is_some()).collect();
+        // If a later stream needs the piece too, its restore says so.
+        for it in all.iter().rev() {
+            if let Some(fault) = it.fault
+                && !whole.iter().any(|other| other.stream > it.stream && other.replaces(it, &all))
+            {
+                let is_newest = whole.iter().all(|other| other.moment.at <= it.moment.at);
+                ensure!(is_newest, unusable(fault));
+                bail!("{fault}; for the last point before it, give --at {}", it.moment.at);
+            }
+        }
         let newest = whole.iter().map(|it| it.moment.at).max().with_context(|| match time {
             Time::LATEST => "the kernel has not finished sending its rows there".to_owned(),
             _ => format!("it has nothing whole from as early as {time}"),
@@ -126,20 +142,23 @@ impl Archive {
     }
 
     fn candidate(&self, stream: StreamId, time: Time) -> Result<Option<Candidate>> {
-        let unusable =
-            |fault| anyhow!("{fault}; `vatkeep archive list` shows the other streams, for --stream");
         let start = self.fetch::<Start>(Name::Start(stream))?;
         if start.as_ref().is_ok_and(|start| start.began > time) {
             return Ok(None);
         }
         let Search { found, fault, pieces } = self.search(stream, time)?;
         let Some((number, head)) = found else { return fault.map_or(Ok(None), |fault| Err(unusable(fault))) };
-        if let Some(fault) = fault.filter(|_| head.last().at < time) {
-            bail!("{fault}; for the last point before it, give --at {}", head.last().at);
-        }
+        let fault = fault.filter(|_| head.last().at < time);
         let moment = head.moments[head.moments.partition_point(|moment| moment.at <= time) - 1];
         let is_last = number + 1 == pieces && head.last().at <= time;
-        Ok(Some(Candidate { stream, start: start.map_err(unusable)?, moment, base: head.base, is_last }))
+        Ok(Some(Candidate {
+            stream,
+            start: start.map_err(unusable)?,
+            moment,
+            base: head.base,
+            is_last,
+            fault,
+        }))
     }
 
     pub(crate) fn head(&self, stream: StreamId, number: u64) -> Fetched<Head> {

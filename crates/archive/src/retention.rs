@@ -72,11 +72,16 @@ impl Archive {
             self.written_at(name)?.ok_or(Fault::Missing(name))?;
         }
         let mut old: Vec<Name> =
-            listed.into_iter().filter(|(_, at)| *at < horizon).map(|(name, _)| name).collect();
+            listed.iter().filter(|(_, at)| *at < horizon).map(|(name, _)| *name).collect();
         if old.is_empty() || own.base.is_none() {
             return Ok(());
         }
-        let needed = self.needed(horizon)?;
+        let mut needed = self.needed(horizon)?;
+        // A stream may end before the horizon, and its last piece arrive after. Without its start that would be damage.
+        needed.extend(listed.iter().filter_map(|&(name, at)| match name {
+            Name::Log(stream, _) if at >= horizon => Some(Name::Start(stream)),
+            _ => None,
+        }));
         old.retain(|name| !needed.contains(name));
         if !old.is_empty() {
             self.advance_horizon(horizon)?;

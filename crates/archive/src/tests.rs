@@ -5,7 +5,7 @@ use std::{
     fs,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use fastrand::Rng;
@@ -390,4 +390,34 @@ fn pruning_removes_what_is_old_and_leaves_every_point_since_the_horizon() {
     }
     assert!(!site.streams().contains(&streams[0]));
     assert!(site.restore(points[0].1, None).err().unwrap().contains("keeps nothing from before"));
+}
+
+/// Two streams, of which the second needs nothing of the first. Returns the first's last piece, and the second's rows.
+fn two_separate_streams(site: &Site) -> (Name, Rows) {
+    site.boot(&SimDisk::new(1), 1).work(20).catch_up().work(5).stop();
+    let (first, _) = (site.streams()[0], instant());
+    let last = Name::Log(first, site.archive.last_number(first).unwrap().unwrap());
+    (last, site.boot(&SimDisk::new(2), 2).work(20).catch_up().stop())
+}
+
+#[test]
+fn damage_at_the_end_of_a_replaced_stream_does_not_hide_the_latest_point() {
+    let site = Site::new();
+    let (last, rows) = two_separate_streams(&site);
+    fs::write(site.path(last), "rot").unwrap();
+    site.assert_has(Time::LATEST, None, &rows);
+    assert!(site.archive.verify(&|_, _| {}).unwrap_err().to_string().contains(&last.to_string()));
+}
+
+#[test]
+fn pruning_keeps_the_start_of_a_stream_whose_last_piece_arrived_after_the_horizon() {
+    let site = Site::new();
+    let ((last, rows), horizon) = (two_separate_streams(&site), instant());
+    let (_, head) = site.archive.search(site.streams()[1], Time::LATEST).unwrap().found.unwrap();
+    for (arrived, streams) in [(SystemTime::now() + NEVER, 2), (SystemTime::UNIX_EPOCH, 1)] {
+        fs::File::open(site.path(last)).unwrap().set_modified(arrived).unwrap();
+        site.archive.prune(horizon, &head).unwrap();
+        site.assert_has(Time::LATEST, None, &rows);
+        assert_eq!(site.streams().len(), streams);
+    }
 }
