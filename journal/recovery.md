@@ -34,6 +34,20 @@ Only the chosen ones were built.
 | A rebuilt deal's `when` | A repeat gives it, within a day | Dropping the deal, which frees a buyer's money behind a seller's back |
 | `"decided"` with a `when` | Answered at the first confirmation | At the decision: holds do not show that the `when` was fulfilled, so a restored escrow could refund it. |
 
+## Meeting in bulk
+
+25,000 pairs, by `connect_all` of 25 ledgers, on three processes that were built with little optimisation, on a loaded machine. One run each, so trust only the counts.
+A million pairs have not been run with a directory.
+
+| Escrows, ledgers, calls at once | Directory's cranks | Cranks at the ledgers' kernel | Its CPU |
+|---|---|---|---|
+| 100, 250, 32, with no directory | 0 | 50,000 | 5.1 s |
+| 100, 250, 32 | 25,574 | 124,160 | 14.5 s |
+| 1,000, 25, 500, of which 17,275 pairs were made | 4,996 | 55,050 | 4.7 s |
+
+A ledger has one page in flight, so its joins share calls only when many come together. Waiting 25 ms between pages took the test kit's 625 pairs from 317 calls to 107.
+The last run met backpressure, which `connect_all` listed as 7,725 failures. It now tries those again.
+
 ## What the tests found
 
 - A watch ends when its reference is let go, so no party noticed that a directory had been emptied.
@@ -44,3 +58,5 @@ Only the chosen ones were built.
   committed. A book now uses up such keys without confirming the refund, and the escrow keeps asking: one that gave up forgot it before the next loss.
 - Random runs: a directory that had missed a restore kept only the party's last epoch, and then refused an older backup of the same history.
 - Nothing told a ledger that the escrow of a funded deal had been retired, since a batch carries no reference. It now asks for one to watch, at a connection's first deal.
+- A review: a book's tries all went to the position of the connection's present mandate. The log now has the last try before each change of mandate.
+- A storm on real processes: a second restore listed one refunded ID three times, once for each try that its payer had kept.

@@ -66,7 +66,7 @@ pub enum Booked {
         end: Option<(End, [u8; 8])>,
     },
     /// A refund that the ledger may have confirmed in a history that both have lost. It only uses up keys that are free.
-    Keys(Share),
+    Keys(u64, Share),
     /// A settlement from before version 0.6.
     Earlier {
         share: Share,

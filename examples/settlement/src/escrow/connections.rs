@@ -17,6 +17,9 @@ use crate::{
 };
 
 const MOST_AT_ONCE: usize = 1000;
+const NO_ROOM: &str = "the way to the ledger has no room; repeat it later";
+/// With their pauses, these take about half a minute.
+const MOST_RETRIES: u32 = 14;
 const DISCONNECTED: &str = "it has been disconnected";
 
 #[record(compact)]
@@ -62,6 +65,7 @@ fn heard<T: vatkeep_sdk::Data>(answer: Promise<T>) -> Result<T, String> {
         Some(Code::NoSuchMethod | Code::BadArguments) => {
             format!("that is no mandate, or its ledger is older than 0.6 and must be upgraded first: {error}")
         }
+        _ if error.is_backpressure() => NO_ROOM.to_owned(),
         _ => format!("the ledger did not accept this escrow: {error}"),
     })
 }
@@ -117,7 +121,20 @@ pub(super) async fn connect(
         })
     })?;
     let history = incarnation();
-    let met = join_ledgers(this, ledgers, patience).await;
+    let mut met = join_ledgers(this, ledgers, patience).await;
+    // Many escrows that connect at once fill their kernel's outbox.
+    for failures in 0..patience.map_or(0, |_| MOST_RETRIES) {
+        let refused =
+            Vec::from_iter((0..met.len()).filter(|&it| met[it].as_ref().is_err_and(|it| it == NO_ROOM)));
+        if refused.is_empty() {
+            break;
+        }
+        crate::party::pause(failures).await;
+        let again =
+            join_ledgers(this, &Vec::from_iter(refused.iter().map(|&it| ledgers[it].clone())), patience)
+                .await;
+        refused.into_iter().zip(again).for_each(|(place, again)| met[place] = again);
+    }
     ensure!(incarnation() == history, "{RESTORED}");
     let (added, failures) = this.update(|escrow| {
         let (mut added, mut acts, mut failures) = (Vec::new(), Vec::new(), Vec::new());

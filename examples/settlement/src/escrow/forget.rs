@@ -40,7 +40,7 @@ impl Escrow {
             self.exported.remove(&key);
             let kept = self.look_up(number).expect("a settlement is kept until now");
             room = room.saturating_sub(kept.legs.len().max(2));
-            if kept.is_finished {
+            if kept.is_finished && !self.may_be_booked(number) {
                 self.delete(kept);
             } else {
                 self.exported.insert(&(horizon + RESPITE, number), &());

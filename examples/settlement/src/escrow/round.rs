@@ -3,7 +3,10 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Outcome, Status, attempt::Try};
-use crate::packing::{pack, unpack};
+use crate::{
+    packing::{pack, unpack},
+    wire::End,
+};
 
 pub(super) struct InHand {
     pub number: u64,
@@ -69,10 +72,15 @@ impl Escrow {
 
     /// Lists the outcomes that are new.
     pub(super) fn announce(&mut self, round: &mut Round) {
+        let mut listed = Vec::new();
         for InHand { number, attempt, is_confirmed } in round {
             if attempt.outcome == Outcome::Pending && attempt.end.is_some() {
                 attempt.outcome = attempt.proven_outcome(*is_confirmed);
+                if attempt.outcome != Outcome::Pending && attempt.end != Some(End::Committed) {
+                    self.list_once(*number, attempt, &listed);
+                }
                 if attempt.outcome != Outcome::Pending {
+                    listed.extend((attempt.end != Some(End::Committed)).then_some(*number));
                     self.feed.append(&mut self.outcomes, |at| (*number, at));
                 }
             }

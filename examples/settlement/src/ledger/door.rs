@@ -125,12 +125,13 @@ impl Ledger {
                 false
             }
         };
+        let last_try = known.as_ref().filter(|_| is_same).map_or(0, |it| self.last_try(it.number));
         if known.is_none_or(|it| matches!(it.lack, Lack::Mandate | Lack::Escrow) || it.mandate != joiner.2) {
-            self.log(&Act::Join(tie.clone(), joiner.clone()));
-            self.admit(tie, joiner)?;
+            self.log(&Act::Join(tie.clone(), joiner.clone(), last_try));
+            self.admit(tie, joiner, last_try)?;
         }
         let connection = self.connections.get(tie).expect("it has been admitted");
-        let has_tries = self.last_try(connection.number) > 0;
+        let has_tries = last_try > 0;
         if lacks_book {
             self.ask_for_book(tie, connection);
             self.review();
@@ -143,7 +144,12 @@ impl Ledger {
         })
     }
 
-    pub(super) fn admit(&mut self, tie: &Tie, Joiner(escrow, identity, mandate): Joiner) -> Result<()> {
+    pub(super) fn admit(
+        &mut self,
+        tie: &Tie,
+        Joiner(escrow, identity, mandate): Joiner,
+        last_try: u64,
+    ) -> Result<()> {
         let known =
             self.connections.get(tie).filter(|it| it.identity == identity && it.lack != Lack::Mandate);
         let known = known.unwrap_or_else(|| {
@@ -151,10 +157,9 @@ impl Ledger {
             self.connection_names.insert(&self.connected, tie);
             Connection { number: self.connected, ..Connection::default() }
         });
-        if let (Some((before, generation)), Some((name, _))) = (&known.mandate, &mandate) {
-            let terms =
-                self.terms_in_force(before, Some(*generation)).into_iter().chain(self.former_terms(before));
-            self.keep_former_terms(name, terms.collect());
+        let switch = (known.number, last_try);
+        if last_try > 0 && known.mandate != mandate && !self.former_mandates.contains(&switch) {
+            self.former_mandates.insert(&switch, &known.mandate);
         }
         let (escrow, lack) =
             (self.meet_escrow(&escrow)?, if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack });

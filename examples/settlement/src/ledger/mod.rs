@@ -98,6 +98,9 @@ pub struct Ledger {
     /// Keys that a book has refunded while a hold from the backup had them.
     #[map(name = "refunded_later")]
     refunded_later: Map<KeyName, ()>,
+    /// The mandate that a connection had up to a try.
+    #[map(name = "former_mandates")]
+    former_mandates: Map<TryName, Option<(String, u32)>>,
     #[map(name = "former_terms")]
     former_terms: Map<String, Vec<Terms>>,
     #[map(name = "conflicts")]

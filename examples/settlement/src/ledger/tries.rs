@@ -336,7 +336,11 @@ impl Ledger {
         };
         paid.sort_unstable();
         terms.sort_unstable();
-        if paid == terms { Ok(()) } else { Err(other_legs()) }
+        match paid == terms {
+            true => Ok(()),
+            false if self.is_whole() => Err(other_legs()),
+            false => Err(Reason::new(Cause::UnderWay, "which a restored ledger may have yet to get back")),
+        }
     }
 
     fn paid_by_try(

@@ -551,3 +551,34 @@ fn a_deals_hold_raises_an_alarm_while_its_escrow_is_lost() {
     world.advance(A_WHILE);
     assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
 }
+
+#[test]
+fn each_payment_comes_back_to_the_position_of_the_mandate_that_made_it() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    market.pay("x", 100);
+    ledger.revoke_mandate("hub").wait().unwrap();
+    let next = ledger.mandate("next", Terms { limit: 5, ..any_terms() }).wait().unwrap();
+    market.escrow.connect("east", next).wait().unwrap();
+    market.pay("y", 5);
+    let before = ledger.mandates(None, None).wait();
+    restore(&world, &backups);
+    assert_eq!(ledger.mandates(None, None).wait(), before);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn connect_all_waits_for_room() {
+    let world =
+        World::with_limits(vatkeep_testkit::Limits { peer_outbox_entries: 100, ..Default::default() });
+    let market = Enrolled::new(&world);
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    let connect =
+        |call| market.escrow.connect_all(Vec::from_iter((0..40).map(|it| (format!("{call}.{it}"), mandate))));
+    world.cut(market.hub, market.banks[0]);
+    let pending = [0, 1, 2, 3].map(connect);
+    world.run();
+    world.heal();
+    assert_eq!(pending.map(|it| it.wait().unwrap()), [[], [], [], []]);
+}

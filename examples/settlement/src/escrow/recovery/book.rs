@@ -59,6 +59,13 @@ impl Escrow {
         self.keep_link(ledger, &link);
     }
 
+    /// Whether one of the try's ledgers is being resynced.
+    pub(in crate::escrow) fn may_be_booked(&self, number: u64) -> bool {
+        let is_recovering = |standing: super::Standing| standing.has_session() && !standing.is_gone;
+        let parts = self.attempt(number).map(|attempt| attempt.terms.parts).unwrap_or_default();
+        parts.iter().any(|part| is_recovering(self.link(&part.ledger).standing))
+    }
+
     /// A ledger that lacks this try can no longer be given it.
     pub(in crate::escrow) fn note_forgotten(&mut self, number: u64, attempt: &Try) {
         for (place, part) in attempt.terms.parts.iter().enumerate() {
@@ -117,7 +124,7 @@ impl Escrow {
                 Some(part) if attempt.end == Some(End::Refunded) && attempt.bar.is_none() => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
                     legs += share.moves.len();
-                    entries.push(Booked::Keys(Share { sealed: Bytes::new(), ..share }));
+                    entries.push(Booked::Keys(number, Share { sealed: Bytes::new(), ..share }));
                 }
                 _ => {}
             }

@@ -207,6 +207,24 @@ impl Escrow {
         }
     }
 
+    /// After a loss, one ID may have several open tries. Of those that paid nothing, only the first that is proven gives an
+    /// outcome. `listed` has those that this crank has yet to store.
+    pub(in crate::escrow) fn list_once(&mut self, number: u64, attempt: &mut Try, listed: &[u64]) {
+        let key = attempt.id.key(self.counts.salt);
+        let is_listed = |other: u64| match self.attempt(other) {
+            _ if listed.contains(&other) => true,
+            Some(it) => it.outcome != Outcome::Pending || it.end == Some(End::Committed),
+            None => !self.unjudged.contains(&other),
+        };
+        let holder = self.numbers.get(&key);
+        if holder.is_some_and(|other| other != number && is_listed(other)) {
+            attempt.outcome = Outcome::Pending;
+            attempt.bar = Some(Bar::Refused(was_restored(End::Dropped)).into());
+        } else if holder != Some(number) {
+            self.numbers.insert(&key, &number);
+        }
+    }
+
     /// For a try of which every ledger has reported. An end stands. With none, only a try whose client may have been
     /// answered goes on, and only if every ledger holds it.
     fn judge(&mut self, it: &mut InHand) {

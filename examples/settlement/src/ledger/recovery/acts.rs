@@ -30,7 +30,8 @@ pub(crate) enum Act {
     Mandate(String, State),
     /// Its ID, the mandate and the amount.
     Shift(String, String, i64),
-    Join(Tie, Joiner),
+    /// With the connection's last try before that.
+    Join(Tie, Joiner, u64),
     Suspect(Tie),
     /// An escrow, and its last try here.
     Gone(String, u64),
@@ -53,7 +54,7 @@ impl Ledger {
             Act::Mandate(name, state) => self.restore_mandate(&name, state),
             Act::Shift(id, name, amount) if !self.shifts.contains(&id) => self.shift_net(&id, &name, amount),
             Act::Shift(..) => {}
-            Act::Join(tie, joiner) => self.admit(&tie, joiner)?,
+            Act::Join(tie, joiner, last_try) => self.admit(&tie, joiner, last_try)?,
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(party, last) => {
                 ensure!(

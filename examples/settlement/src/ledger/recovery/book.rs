@@ -44,13 +44,49 @@ impl Ledger {
         page: &[u8],
     ) -> Result<Option<String>> {
         let gap = connection.gap.ok_or("it has asked for no book")?;
+        let mut runs = Vec::<(_, Vec<Booked>)>::new();
+        let has_switched = self.mandate_of(&connection, 0).is_some();
+        for entry in read_page(page)? {
+            let number = match entry {
+                Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
+                Booked::Earlier { .. } => 0,
+            };
+            let former = has_switched.then(|| self.mandate_of(&connection, number)).flatten();
+            match runs.last_mut().filter(|(its, _)| *its == former) {
+                Some((_, run)) => run.push(entry),
+                None => runs.push((former, vec![entry])),
+            }
+        }
+        for (former, run) in runs {
+            let mandate = former.unwrap_or_else(|| connection.mandate.clone());
+            if let Some(lack) = self.take_run(tie, Connection { mandate, ..connection }, gap, run)? {
+                return Ok(Some(lack));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The mandate that the connection had at a try, if it has had another since.
+    fn mandate_of(&self, connection: &Connection, number: u64) -> Option<Option<(String, u32)>> {
+        let next = self.former_mandates.iter_from(&(connection.number, number)).next();
+        next.filter(|(name, _)| name.0 == connection.number).map(|(_, mandate)| mandate)
+    }
+
+    /// For entries that were made under one mandate.
+    fn take_run(
+        &mut self,
+        tie: &Tie,
+        connection: Connection,
+        gap: u64,
+        run: Vec<Booked>,
+    ) -> Result<Option<String>> {
         let scope = connection.mandate.as_ref().map(|(name, generation)| {
             let present = self.terms_in_force(name, Some(*generation));
             Vec::from_iter(present.into_iter().chain(self.former_terms(name)))
         });
         let (mut session, mut fetched, mut lack) = (self.begin_session(connection), 0, None);
         let before = session.sums;
-        for entry in read_page(page)? {
+        for entry in run {
             if !self.lacks(&session.connection, gap, &entry) {
                 continue;
             }
@@ -82,7 +118,7 @@ impl Ledger {
                 (number > gap || matches!(end, Some((End::Refunded, _))) && is_late())
                     && !self.ended.contains(&(connection.number, number))
             }
-            Booked::Keys(_) | Booked::Earlier { .. } => true,
+            Booked::Keys(..) | Booked::Earlier { .. } => true,
         }
     }
 
@@ -130,7 +166,7 @@ impl Ledger {
                 (number, share, timeout_ms, end)
             }
             Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
-            Booked::Keys(share) if share.debits().all(|it| allows(scope, it)) => {
+            Booked::Keys(_, share) if share.debits().all(|it| allows(scope, it)) => {
                 check_size(&share)?;
                 share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
                 return Ok(false);
@@ -268,11 +304,6 @@ impl Ledger {
             self.connections.insert(tie, &Connection { lack: Lack::Absentees, ..connection });
             self.party()
                 .update(|party| party.wait(tie, "its book lacks an absent ledger's settlements", true));
-        }
-        if self.is_whole() {
-            Vec::from_iter(self.former_terms.iter())
-                .iter()
-                .for_each(|(name, _)| _ = self.former_terms.remove(name));
         }
         self.review();
         Ok(())

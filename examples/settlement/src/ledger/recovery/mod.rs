@@ -107,6 +107,11 @@ impl Role for Ledger {
         let is_held_up = is_held_up || !self.is_open() && self.is_over_a_limit();
         self.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
         self.counts.open_in = if is_held_up { 0 } else { incarnation() };
+        if self.is_whole() {
+            Vec::from_iter(self.former_terms.iter())
+                .iter()
+                .for_each(|(name, _)| _ = self.former_terms.remove(name));
+        }
         let mut partial = self.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
         self.only_debtor = partial.next().map(|first| if partial.all(|it| it == first) { first } else { 0 });
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
