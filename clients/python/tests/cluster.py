@@ -36,11 +36,15 @@ class Cluster(ExitStack):
         super().__init__()
         self.directory = directory
         self.copies = copies
+        self.processes: list[subprocess.Popen[str]] = []
         self.slots = self.serve("up", directory, "--kernels", kernels, "--copies", copies)["kernels"]
+        # It would end with its last kernel, and so give up the ports that a restarted one needs.
+        self.processes[0].send_signal(signal.SIGSTOP)
+        self.callback(self.processes[0].send_signal, signal.SIGCONT)
 
     def start(self, *arguments: object) -> "subprocess.Popen[str]":
         process = subprocess.Popen([PROGRAM, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
-        self.enter_context(process)
+        self.processes.append(self.enter_context(process))
         self.callback(process.terminate)
         return process
 
