@@ -1,8 +1,10 @@
 //! The encoding of a try's rows and messages. It has no names or tags, so a field or a variant may only be added at the end
 //! of its type, and a stored type needs a new map for that.
 
+use std::{cell::OnceCell, ops::Deref};
+
 use postcard::ser_flavors::Flavor;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatkeep_sdk::Bytes;
 
 struct Appending<'a>(&'a mut Vec<u8>);
@@ -43,4 +45,31 @@ pub fn pack(value: &impl Serialize) -> Bytes {
 /// For what this vat has packed itself.
 pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("this vat packed it")
+}
+
+/// A part of a row that never changes. It is packed once, and unpacked only in the cranks that look at it.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Fixed<T> {
+    packed: Bytes,
+    #[serde(skip)]
+    value: OnceCell<Box<T>>,
+}
+
+impl<T: Serialize> Fixed<T> {
+    pub fn new(value: T) -> Self {
+        Self { packed: pack(&value), value: Box::new(value).into() }
+    }
+
+    pub fn packed(&self) -> &[u8] {
+        &self.packed
+    }
+}
+
+impl<T: DeserializeOwned> Deref for Fixed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.value.get_or_init(|| unpack(&self.packed))
+    }
 }

@@ -78,6 +78,17 @@ pub struct Owner {
     pub attempt: Option<(String, u64)>,
 }
 
+impl Owner {
+    /// A ledger chooses the text, and the escrow passes it on.
+    pub(crate) fn is_short(&self) -> bool {
+        self.escrow.len() <= crate::MAX_NAME_BYTES
+            && self
+                .attempt
+                .as_ref()
+                .is_none_or(|(address, _)| address.len() <= vatkeep_sdk::abi::MAX_GRANT_BYTES)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Item<'a> {
     /// Holds all of the share's legs, or none. The timeout only sets an alarm.

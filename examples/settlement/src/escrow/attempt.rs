@@ -15,6 +15,7 @@ use crate::{
     Cause, Refusal,
     cause::Reason,
     id::Id,
+    packing::Fixed,
     wire::{End, Move, Objection, Owner},
 };
 
@@ -92,7 +93,7 @@ pub(super) enum Bar {
 pub(super) struct Try {
     #[serde(with = "crate::id::Packed")]
     pub id: Id,
-    pub terms: Terms,
+    pub terms: Fixed<Terms>,
     /// One for each part.
     pub progress: Vec<Progress>,
     /// Until it has finished.
@@ -107,6 +108,8 @@ pub(super) struct Try {
     pub outcome: Outcome,
     /// Its client waits on a promise in `replies`.
     pub has_reply: bool,
+    /// Its client has had an error, and its ID may be another try's. So it never has an outcome.
+    pub is_refused: bool,
 }
 
 /// What a part's ledger must be sent next.
@@ -127,9 +130,22 @@ fn is_lost(error: &Error) -> bool {
 
 impl Try {
     pub fn new(id: Id, terms: Terms) -> Self {
-        let (note, when, due, end, reason, bar, outcome, has_reply) = Default::default();
+        let (note, when, due, end, reason, bar, outcome, has_reply, is_refused) = Default::default();
         let progress = terms.parts.iter().map(|_| Progress::default()).collect();
-        Self { id, terms, progress, note, when, due, end, reason, bar, outcome, has_reply }
+        Self {
+            id,
+            terms: Fixed::new(terms),
+            progress,
+            note,
+            when,
+            due,
+            end,
+            reason,
+            bar,
+            outcome,
+            has_reply,
+            is_refused,
+        }
     }
 
     pub fn owes(&self, part: usize) -> Option<Owed> {
@@ -151,6 +167,11 @@ impl Try {
 
     pub fn is_finished(&self) -> bool {
         self.all(Stage::Done)
+    }
+
+    /// Whether it waits for no ledger but those that are lost.
+    fn is_over(&self) -> bool {
+        self.progress.iter().all(|it| matches!(it.stage, Stage::Done | Stage::Unknown))
     }
 
     /// Ends it without a commit. The first end stands.
@@ -180,11 +201,15 @@ impl Try {
                 *progress = Progress { stage, ..Progress::default() };
             }
         }
-        if self.is_finished()
+        if self.is_over()
             && let Some(Bar::Paid { is_asked: is_asked @ false, .. }) = self.bar.as_deref_mut()
         {
             *is_asked = true;
-            self.progress.iter_mut().for_each(|it| it.stage = Stage::Recalled);
+            if self.is_finished() {
+                self.progress.iter_mut().for_each(|it| it.stage = Stage::Recalled);
+            } else {
+                self.doubt_repeat(Reason::new(Cause::UnderWay, "and another cannot be asked about it"));
+            }
         }
     }
 
@@ -213,6 +238,11 @@ impl Try {
             (Stage::Asked, Objection::Declined(reason)) => self.abort(End::Refunded, trimmed(reason)),
             _ if self.end == Some(End::Committed) => self.progress[part].stage = Stage::Unknown,
             (_, Objection::Refused(reason)) => self.refuse(part, trimmed(reason)),
+            (_, Objection::Paid(owner))
+                if self.is_refused || !self.terms.parts[part].pays() || !owner.is_short() =>
+            {
+                self.refuse(part, Reason::new(Cause::IdUsed, "a ledger says that it has been paid"));
+            }
             (_, Objection::Paid(owner)) => {
                 self.abort(End::Dropped, Reason::new(Cause::IdUsed, "it has been paid"));
                 self.bar = Some(Bar::Paid { owner, is_asked: false }.into());
@@ -300,8 +330,7 @@ impl Try {
     /// What its client is told, once no more is to be waited for.
     pub fn answer(&self) -> Option<Result<Status>> {
         let has_outcome = self.outcome != Outcome::Pending;
-        let is_over = self.progress.iter().all(|it| matches!(it.stage, Stage::Done | Stage::Unknown));
-        if !(is_over && self.end.is_some() || has_outcome && self.terms.is_early) {
+        if !(self.is_over() && self.end.is_some() || has_outcome && self.terms.is_early) {
             return None;
         }
         let may_yet_have_one = self.end != Some(End::Dropped) && self.bar.is_none();

@@ -55,7 +55,7 @@ impl Escrow {
             when: attempt.when,
             settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
             is_finished: attempt.is_finished(),
-            reference: attempt.terms.reference,
+            reference: attempt.terms.reference.clone(),
         }
     }
 

@@ -24,6 +24,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Each wake writes the whole flight again, so one that wakes for each answer is split at this many.
 const MOST_WAKES: usize = 16;
+/// Each wake also writes its tries, so a single try with more messages than that lets its answers gather for this long.
+const GATHERING: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Message {
@@ -53,6 +55,8 @@ pub(super) struct Flight {
     /// Its tries each need every answer, so it wakes once for them all, or at an objection.
     is_joint: bool,
     until: Option<Moment>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    is_wide: bool,
 }
 
 impl Flight {
@@ -65,10 +69,14 @@ impl Flight {
             manifest: pack(&Manifest { history: incarnation(), messages, timeouts }),
             is_joint,
             until,
+            is_wide: false,
         }
     }
 
     pub async fn wait(&self) {
+        if self.is_wide {
+            _ = timeout(GATHERING, join_all(&self.answers)).await;
+        }
         match (self.until, self.is_joint) {
             (Some(until), _) if self.answers.is_empty() => sleep_until(until).await,
             (Some(until), true) => _ = timeout_at(until, try_join_all(&self.answers)).await,
@@ -109,12 +117,19 @@ impl Aloft {
         self.earlier.is_empty() && self.sent.windows(2).all(have_same_tries)
     }
 
-    fn needs_splitting(&self) -> bool {
+    fn wakes_often(&self) -> bool {
         self.earlier.len() + self.sent.len() > MOST_WAKES && !self.is_joint()
+    }
+
+    fn needs_splitting(&self) -> bool {
+        let mut tries =
+            self.earlier.iter().chain(&self.sent).flat_map(|(message, _)| &message.parts).map(|it| it.0);
+        self.wakes_often() && tries.next().is_some_and(|first| tries.any(|other| other != first))
     }
 
     pub fn into_flight(mut self, this: Ref<Escrow>, round: &Round) -> Option<Flight> {
         let (is_joint, is_split) = (self.is_joint(), self.needs_splitting());
+        let is_wide = self.wakes_often() && !is_split;
         self.sent.append(&mut self.earlier);
         while is_split && self.sent.len() > MOST_WAKES {
             let some = self.sent.split_off(self.sent.len() - MOST_WAKES);
@@ -127,7 +142,7 @@ impl Aloft {
             0 => false,
             count => count == 1 || !is_joint || has_only_votes(),
         };
-        Some(Flight::new(self.sent, self.timeouts, is_joint, is_patient))
+        Some(Flight { is_wide, ..Flight::new(self.sent, self.timeouts, is_joint, is_patient) })
     }
 }
 

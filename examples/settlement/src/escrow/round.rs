@@ -94,8 +94,9 @@ impl Escrow {
         for InHand { number, attempt, .. } in round {
             let has_outcome = attempt.outcome != Outcome::Pending;
             if let Some(answer) = (attempt.has_reply || !has_outcome).then(|| attempt.answer()).flatten() {
+                attempt.is_refused = answer.is_err();
                 let key = || attempt.id.key(self.counts.salt);
-                if answer.is_err() && self.numbers.get(&key()) == Some(*number) {
+                if attempt.is_refused && self.numbers.get(&key()) == Some(*number) {
                     self.numbers.remove(&key());
                 }
                 if let Some(reply) =

@@ -9,7 +9,7 @@ use siphasher::sip::SipHasher24;
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, attempt::Terms};
-use crate::{id::Id, packing::pack, wire::End};
+use crate::{id::Id, packing::Fixed, wire::End};
 
 /// A key for seals, and then one for tags.
 pub(super) struct Secret([u8; 48]);
@@ -29,8 +29,11 @@ impl Secret {
         ChaCha20Poly1305::new_from_slice(&self.0[..32]).expect("a key has 32 bytes")
     }
 
-    pub fn seal(&self, number: u64, id: &Id, terms: &Terms) -> Bytes {
-        let (mut sealed, salt) = (pack(terms).into_vec(), (terms.submitted.0 as u32).to_le_bytes());
+    pub fn seal(&self, number: u64, id: &Id, terms: &Fixed<Terms>) -> Bytes {
+        const TAG_BYTES: usize = 16;
+        let salt = (terms.submitted.0 as u32).to_le_bytes();
+        let mut sealed = Vec::with_capacity(terms.packed().len() + TAG_BYTES + salt.len());
+        sealed.extend_from_slice(terms.packed());
         self.cipher()
             .encrypt_in_place(&nonce(number, salt), id.as_bytes(), &mut sealed)
             .expect("terms are short");
@@ -83,7 +86,7 @@ mod tests {
             is_early: true,
         };
         let (secret, other, id) = (Secret([1; 48]), Secret([2; 48]), Id::of("x"));
-        let sealed = secret.seal(7, &id, &terms);
+        let sealed = secret.seal(7, &id, &Fixed::new(terms.clone()));
         assert!(!sealed.windows(6).any(|text| text == b"secret"));
         assert_eq!(secret.unseal(7, &id, &sealed), Some(terms));
         assert_eq!(secret.unseal(8, &id, &sealed), None);

@@ -111,6 +111,31 @@ fn a_try_at_many_ledgers_that_each_decline_ends_and_only_two_keep_its_terms() {
 }
 
 #[test]
+fn a_try_with_a_ledger_for_each_of_its_thousand_legs_fits_in_its_cranks() {
+    let (world, counts) = cost::counted();
+    let market = Market::built(&world);
+    let mandate = |name: u32| market.ledgers[0].mandate(name.to_string(), any_terms()).wait().unwrap();
+    let all: Vec<_> = (0..1000).map(|name| (format!("{name:064}"), mandate(name))).collect();
+    assert_eq!(market.escrow.connect_all(&all).wait(), Ok(Vec::new()));
+    for (account, outcome) in [(1, Outcome::Committed), (9, Outcome::Refunded)] {
+        let [few, many] = [250, 1000].map(|count| {
+            let legs = all[..count].iter().map(|(_, mandate)| Leg::new(*mandate, account, 0)).collect();
+            let settlement = Settlement::new(format!("{account} {count}"), legs);
+            counts.take();
+            let status = market
+                .escrow
+                .settle(Settlement { note: Some(vec![7; 4096].into()), ..settlement })
+                .wait()
+                .unwrap();
+            assert_eq!((status.outcome, status.applied), (outcome, true));
+            counts.get().1
+        });
+        assert!(many < 5 * few, "{few} and {many} fuel");
+    }
+    market.assert_nothing_frozen();
+}
+
+#[test]
 fn a_split_ledger_is_one_name_to_clients_and_in_every_line() {
     let world = World::new();
     let market = Market::native(&world);

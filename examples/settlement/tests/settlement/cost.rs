@@ -119,8 +119,8 @@ fn a_page_of_settlements_is_a_walk_with_few_look_ups() {
     let settle = |n: i64| market.settle(&n.to_string(), if n % 3 == 0 { 5000 } else { 1 }).wait().unwrap();
     let statuses: Vec<_> = (0..100).map(settle).collect();
     assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows[1..], statuses);
-    // A call to the host counts for 96 bytes, and these records have about 60.
-    assert!(charged.get() < 100 * 200, "{}", charged.get());
+    // A call to the host counts for 96 bytes, and these records have about 100.
+    assert!(charged.get() < 100 * 240, "{}", charged.get());
 }
 
 #[test]

@@ -111,6 +111,19 @@ fn a_paid_id_with_other_legs_is_an_error_whichever_ledger_answers_first() {
 }
 
 #[test]
+fn a_repeat_whose_payees_ledger_is_lost_before_it_can_be_asked_is_not_called_committed() {
+    let world = World::new();
+    let [_, spare] = two_escrows(&world);
+    world.cut(spare.hub, spare.banks[0]);
+    let repeat = spare.exchange("x", &[(0, 1, -250), (1, 3, 250)]);
+    world.run();
+    world.wipe(spare.banks[1]);
+    world.heal();
+    assert_eq!(repeat.wait().unwrap_err().data(), Some(Refusal { code: Cause::UnderWay, repeat: true }));
+    assert_eq!(spare.outcome("x"), None);
+}
+
+#[test]
 fn two_payers_may_send_one_payee_the_same_id() {
     let world = World::new();
     let [first, second] = two_escrows(&world);

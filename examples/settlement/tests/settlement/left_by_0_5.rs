@@ -110,6 +110,38 @@ fn an_escrow_that_0_5_left_with_no_name_gets_one() {
     market.assert_nothing_frozen();
 }
 
+#[test]
+fn a_ruling_contradicts_neither_the_outcome_nor_the_ledgers() {
+    for (was_paid, is_pruned) in [(false, false), (true, false), (true, true)] {
+        let world = sandboxed();
+        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        world.cut(market.hub, market.banks[1]);
+        let settling = market.settle("x", 250);
+        world.run();
+        let undecided = world.backup(market.hub);
+        if was_paid {
+            world.heal();
+            settling.wait().unwrap();
+        }
+        market.ledgers.into_iter().filter(|_| is_pruned).for_each(prune);
+        world.restore(market.hub, &undecided);
+        world.heal();
+        world.advance(Duration::from_secs(70));
+        _ = [1, 2, 0].map(|part| market.upgrade(part));
+        let resolve = |leg: u32, decision: Decision| market.escrow.resolve("x", leg, decision, "-").wait();
+        assert!(resolve(0, Decision::Release).unwrap_err().message().contains("`connect` it again"));
+        market.connect(market.escrow);
+
+        let mut decisions = [Decision::Release, Decision::Commit];
+        decisions.rotate_left(was_paid.into());
+        for leg in [0, 1] {
+            resolve(leg, decisions[1]).unwrap_err();
+            resolve(leg, decisions[0]).unwrap();
+        }
+        assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
+    }
+}
+
 #[record]
 struct Parties {
     buyer: Ref,

@@ -21,6 +21,7 @@ mod releases;
 mod room;
 mod settling;
 mod stopped;
+mod storms;
 mod upgrade;
 mod waiting;
 
