@@ -1,7 +1,7 @@
 //! Paying a file's items, a chunk at a time, at a pace that leaves room for other clients.
 //!
-//! A few *lanes* each begin a chunk, and go on to another as soon as any of its items has ended. So a payee's ledger that is
-//! cut off holds up only its own items.
+//! Chunks begin one after another, so that at most one is ahead of any client in the vat's queue. Each has a *lane* until any
+//! of its items has ended. So a slow payer's ledger slows the file, and a payee's that is cut off holds up only its own items.
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
@@ -23,7 +23,8 @@ use crate::{
     wire::Move,
 };
 
-const LANES: u32 = 8;
+/// Enough for the full pace while a settlement takes 0.1 s.
+const LANES: u32 = 50;
 /// Between the beginnings of two chunks.
 const GAP: Duration = Duration::from_millis(2);
 /// How long a lane waits for its chunk, and an item that was refused for now before its next try.
@@ -36,6 +37,8 @@ pub(super) struct Pace {
     begun: u32,
     lanes: u32,
     next_at: Moment,
+    /// A chunk has its lane, and has yet to begin.
+    is_waiting: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -133,9 +136,13 @@ impl Escrow {
         }
         self.gather(this, &round);
         self.put_down(&mut round);
-        if !ends.is_empty() {
-            step.file.update(|file| file.note_ends(this, step.chunk, ends.clone()));
-        }
+        step.file.update(|file| {
+            file.note_ends(this, step.chunk, ends.clone());
+            if step.has_lane {
+                file.pace.is_waiting = false;
+                file.go_on(this, step.file, false);
+            }
+        });
         Step { items, begin_at: None, ..*step }
     }
 
@@ -187,19 +194,21 @@ impl Escrow {
 }
 
 impl File {
-    /// Gives its free lanes the chunks that have come. A file that is sent `anew` once it is done tries its refused items again.
+    /// Gives a free lane the next chunk. A file that is sent `anew` once it is done tries its refused items again.
     pub(super) fn go_on(&mut self, escrow: Ref<Escrow>, this: Ref<Self>, anew: bool) {
         if anew && self.status.done && self.status.refused > 0 {
             self.status =
                 FileStatus { committed: 0, refunded: 0, refused: 0, done: false, ..self.status.clone() };
             self.pace.begun = 0;
         }
-        while self.pace.lanes < LANES
+        if self.pace.lanes < LANES
+            && !self.pace.is_waiting
             && let Some((last, _)) = self.items.iter_from(&self.pace.begun).next()
         {
             let (first, at) =
                 (self.pace.begun, self.pace.next_at.max(Moment(Moment::now().0.saturating_sub(1))));
-            self.pace = Pace { begun: last + 1, lanes: self.pace.lanes + 1, next_at: at + GAP };
+            self.pace =
+                Pace { begun: last + 1, lanes: self.pace.lanes + 1, next_at: at + GAP, is_waiting: true };
             let timeout = Duration::from_millis(self.header.get(&0).map_or(0, |header| header.timeout_ms));
             let (chunk, mut items, mut ends) = ((first, last), Vec::new(), Vec::new());
             let earlier = self.ends.remove(&last).map(|row| unpack::<Vec<Option<Ending>>>(&row));
