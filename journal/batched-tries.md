@@ -47,6 +47,6 @@ The second row also pays for what the first lacks: sealed terms, a tagged end th
 
 ## What it gives up
 
-- A gathered settlement has no call of its own. `vatkeep why` ends at the promise that the escrow left open, and `vat cancel` refunds a whole flight.
+- A gathered settlement has no call of its own. `vatkeep why` finds its flight by its ID, after a second, but not by its idempotency key, and `vat cancel` refunds a whole flight.
 - A commit that only the escrow's own kernel has applied shows as pending.
 - `prune` frees a try's terms only after five days.

@@ -62,8 +62,8 @@ impl Escrow {
             "carry" => Restart::new("carry", (args.take::<Flight>("flight")?,)),
             "run_errand" => Restart::new("run_errand", (args.take::<Task>("task")?,)),
             "await_when" => {
-                let args: (u64, Promise, Promise) =
-                    (args.take("number")?, args.take("answer")?, args.take("when")?);
+                let args: (u64, Promise, Promise, String) =
+                    (args.take("number")?, args.take("answer")?, args.take("when")?, args.take("id")?);
                 Restart::new("await_when", args)
             }
             _ => return Self::take_over_earlier(this, call),

@@ -57,6 +57,9 @@ pub(super) struct Flight {
     until: Option<Moment>,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     is_wide: bool,
+    /// Of its tries, only so that `vatkeep why` finds the call. One of many gets them once it has waited in vain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ids: Vec<String>,
 }
 
 impl Flight {
@@ -70,6 +73,7 @@ impl Flight {
             is_joint,
             until,
             is_wide: false,
+            ids: Vec::new(),
         }
     }
 
@@ -95,6 +99,7 @@ pub(super) struct Aloft {
     earlier: Vec<Sent>,
     sent: Vec<Sent>,
     timeouts: Vec<Timeout>,
+    ids: Vec<String>,
 }
 
 impl Aloft {
@@ -103,6 +108,7 @@ impl Aloft {
         let undecided = round.iter().filter(|it| it.attempt.end.is_none());
         Self {
             earlier: Vec::new(),
+            ids: Vec::new(),
             sent,
             timeouts: undecided.filter_map(|it| Some((it.number, it.attempt.due?))).collect(),
         }
@@ -133,16 +139,16 @@ impl Aloft {
         self.sent.append(&mut self.earlier);
         while is_split && self.sent.len() > MOST_WAKES {
             let some = self.sent.split_off(self.sent.len() - MOST_WAKES);
-            Courier::spawn(this, Task::Carry(Flight::new(some, Vec::new(), false, true)));
+            Courier::spawn(this, Task::Carry(Flight::new(some, Vec::new(), false, false)));
         }
         // Until its timeout, nothing needs the votes of a plain try but all together.
         let has_only_votes = || round.iter().all(|it| it.attempt.end.is_none() && !it.attempt.terms.has_when);
         let is_patient = match self.sent.len() {
             0 if self.timeouts.is_empty() => return None,
             0 => false,
-            count => count == 1 || !is_joint || has_only_votes(),
+            count => !self.ids.is_empty() && (count == 1 || !is_joint || has_only_votes()),
         };
-        Some(Flight { is_wide, ..Flight::new(self.sent, self.timeouts, is_joint, is_patient) })
+        Some(Flight { is_wide, ids: self.ids, ..Flight::new(self.sent, self.timeouts, is_joint, is_patient) })
     }
 }
 
@@ -176,7 +182,7 @@ impl Escrow {
             Some(it) => it.attempt.end.is_none() && now <= due,
             None => !is_checked(due),
         });
-        (round, Aloft { earlier, sent: Vec::new(), timeouts })
+        (round, Aloft { earlier, timeouts, ..Aloft::default() })
     }
 
     fn hear(&mut self, this: Ref<Self>, round: &mut Round, message: &Message, answer: Result<Objections>) {
@@ -209,6 +215,9 @@ impl Escrow {
     pub(super) fn land(&mut self, this: Ref<Self>, flight: &Flight) -> Option<Flight> {
         let (mut round, mut aloft) = self.read_answers(this, flight, Vec::new());
         self.note_votes(&round);
+        if aloft.earlier.len() == flight.answers.len() {
+            aloft.ids = if flight.ids.is_empty() { self.ids_of(&aloft.earlier) } else { flight.ids.clone() };
+        }
         if flight.is_joint {
             aloft.sent = self.post(this, &mut round, None).0;
         } else {
@@ -218,7 +227,12 @@ impl Escrow {
         aloft.into_flight(this, &round)
     }
 
-    /// The same for the call of a lone settlement's client.
+    fn ids_of(&self, sent: &[Sent]) -> Vec<String> {
+        let numbers = sent.iter().flat_map(|(message, _)| &message.parts).map(|(number, _)| *number);
+        self.take_up(numbers.collect()).into_iter().map(|it| it.attempt.id.into()).collect()
+    }
+
+    /// As `land`, for the call of a lone settlement's client.
     pub(super) fn land_alone(&mut self, this: Ref<Self>, number: u64, flight: &Flight) -> Next {
         let (mut round, mut aloft) = self.read_answers(this, flight, vec![number]);
         self.note_votes(&round);
@@ -234,7 +248,7 @@ impl Escrow {
         this: Ref<Self>,
         number: u64,
         mut round: Round,
-        aloft: Aloft,
+        mut aloft: Aloft,
         may_wait: bool,
     ) -> Next {
         self.announce(&mut round);
@@ -245,6 +259,7 @@ impl Escrow {
             return Next::answer(self.attempt(number).and_then(|it| it.answer()).unwrap_or_else(dropped));
         };
         let count = aloft.earlier.len() + aloft.sent.len();
+        aloft.ids.extend((count > 0).then(|| attempt.id.clone().into()));
         let next = match attempt.answer() {
             Some(answer) => Some(Next::answer(answer)),
             None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,

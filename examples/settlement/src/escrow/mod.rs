@@ -267,11 +267,13 @@ impl Escrow {
         task.run(this).await
     }
 
+    /// It has the ID so that `vatkeep why` finds it.
     async fn await_when(
         this: Ref<Self>,
         number: u64,
         answer: Promise<Status>,
         when: Promise,
+        _id: String,
     ) -> Result<Eventual<Status>> {
         when::watch(this, number, answer, when).await;
         Ok(Eventual::Later(answer))

@@ -46,13 +46,15 @@ impl Next {
 
 #[tails]
 impl Next {
-    pub async fn take(self, this: Ref<Escrow>, when: Option<Promise>) -> Result<Eventual<Status>> {
+    pub async fn take(self, this: Ref<Escrow>, given: Option<&Settlement>) -> Result<Eventual<Status>> {
+        let when = given.and_then(|it| it.when);
         match self {
             Self::Now(status) => Ok(Eventual::Now(status)),
             Self::Later(answer) => Ok(Eventual::Later(answer)),
             Self::Fly(number, flight) => tail!(Escrow::settling(this, number, flight)),
             Self::Watch(number, answer) => {
-                tail!(Escrow::await_when(this, number, answer, when.expect("it has one")))
+                let (given, when) = given.zip(when).expect("it has a `when`");
+                tail!(Escrow::await_when(this, number, answer, when, &given.id))
             }
             Self::Known(known) => known.answer(when).await.map(Eventual::Now),
         }
@@ -65,7 +67,7 @@ pub(super) async fn settle(
     settlement: Settlement,
     is_operator: bool,
 ) -> Result<Eventual<Status>> {
-    this.update(|escrow| escrow.begin(this, &settlement, is_operator))?.take(this, settlement.when).await
+    this.update(|escrow| escrow.begin(this, &settlement, is_operator))?.take(this, Some(&settlement)).await
 }
 
 impl Escrow {

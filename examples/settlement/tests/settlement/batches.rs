@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatkeep_testkit::admin::Command;
+use vatkeep_testkit::admin::{Answer, Command, Paging};
 
 use super::*;
 
@@ -86,6 +86,24 @@ fn cancelling_the_call_that_carries_a_batch_refunds_its_tries() {
     world.heal();
     settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().code, Some(Cause::ByOperator)));
     market.assert_nothing_frozen();
+}
+
+#[test]
+fn an_operator_finds_the_call_that_waits_for_a_settlement_by_its_id() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("deal", 1) });
+    world.run();
+    world.cut(market.hub, market.banks[1]);
+    _ = ["alone", "gathered", UUID].map(|id| market.settle(id, 1));
+    world.advance(Duration::from_secs(3));
+    for id in ["deal", "alone", "gathered", UUID] {
+        let (text, paging) = (id.to_owned(), Paging { from: 0, limit: 10 });
+        let awaited = world.admin(market.hub, Command::Find { text: text.clone(), paging });
+        let others = world.admin(market.hub, Command::FindUnawaited { text, paging });
+        let (Ok(Answer::Promises(awaited)), Ok(Answer::Calls(others))) = (awaited, others) else { panic!() };
+        assert_eq!(awaited.rows.len() + others.rows.len(), 1, "{id}");
+    }
 }
 
 #[test]
