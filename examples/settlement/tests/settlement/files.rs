@@ -142,3 +142,33 @@ fn refused_items_are_tried_again_when_the_file_is_and_a_done_file_is_pruned() {
     market.prune_all();
     assert_eq!(market.escrow.file("wages").wait(), Ok(None));
 }
+
+#[test]
+fn an_item_that_another_escrow_has_on_hold_past_the_timeout_is_not_called_refused() {
+    let world = World::new();
+    let first = Market::native(&world);
+    let spare = first.spare(escrow::run);
+    world.cut(first.hub, first.banks[1]);
+    for (market, timeout_ms) in [(&first, 600_000), (&spare, 1000)] {
+        market
+            .escrow
+            .submit_file(PaymentFile { timeout_ms: Some(timeout_ms), ..market.file([1; 2]) })
+            .wait()
+            .unwrap();
+        world.advance(Duration::from_secs(100));
+    }
+    assert_eq!(spare.tally(), ([1, 0, 0], false));
+    world.heal();
+    world.advance(Duration::from_secs(31));
+    assert_eq!((spare.tally(), spare.balances()), (([2, 0, 0], true), [998, 1001]));
+}
+
+#[test]
+fn revoking_the_payers_teller_stops_a_file() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.escrow.submit_file(market.file([1; 900])).wait().unwrap();
+    market.escrow.revoke_teller(market.tellers[0]).wait().unwrap();
+    assert_eq!(market.follow_file()[899].code, Some(Cause::NotAllowed));
+    assert_eq!(market.tally(), ([50, 0, 850], true));
+}

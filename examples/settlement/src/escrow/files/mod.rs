@@ -61,7 +61,7 @@ pub struct FileStatus {
     pub received: u32,
     pub committed: u32,
     pub refunded: u32,
-    /// Those that came to no outcome, and moved nothing.
+    /// Those that came to no outcome here. An earlier sending of the file may have paid them.
     pub refused: u32,
     pub done: bool,
 }
@@ -97,6 +97,8 @@ pub struct File {
     ends: Map<u32, Bytes>,
     /// One row.
     header: Map<u8, Header>,
+    /// The payer's, as it was last submitted. To revoke it stops the file.
+    teller: Ref<Teller>,
     status: FileStatus,
     pace: paying::Pace,
     /// All who follow wait on this one promise.
@@ -195,7 +197,7 @@ impl Escrow {
         };
         let file = match self.files.get(id) {
             Some(file) => file,
-            None => self.open_file(id, &header)?,
+            None => self.open_file(id, &header, payer.ledger)?,
         };
         file.update(|it| {
             ensure!(
@@ -203,12 +205,13 @@ impl Escrow {
                 "the ID `{id}` was used for a file with other terms"
             );
             it.receive(*first, items)?;
+            it.teller = payer.ledger;
             it.go_on(this, file, *first == 0);
             Ok(it.status.clone())
         })
     }
 
-    fn open_file(&mut self, id: &str, header: &Header) -> Result<Ref<File>> {
+    fn open_file(&mut self, id: &str, header: &Header, teller: Ref<Teller>) -> Result<Ref<File>> {
         let currency = self.connected(&header.payer.0)?.currency;
         for ledger in &header.ledgers {
             ensure!(
@@ -218,7 +221,7 @@ impl Escrow {
         }
         let status = FileStatus { id: id.to_owned(), count: header.count, ..FileStatus::default() };
         let (items, ends, pace) = Default::default();
-        let file = Ref::new(File { items, ends, header: Map::new(), status, pace, news: None });
+        let file = Ref::new(File { items, ends, header: Map::new(), teller, status, pace, news: None });
         file.update(|file| file.header.insert(&0, header));
         self.files.insert(id, &file);
         Ok(file)

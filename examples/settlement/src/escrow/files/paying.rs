@@ -8,7 +8,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{File, FileStatus, Header, ItemOutcome, Payment};
 use crate::{
-    Cause, Escrow, Label, Outcome, Refusal, Status,
+    Cause, Escrow, Label, Leg, Outcome, Refusal, Status,
     cause::Reason,
     escrow::{
         attempt::{Terms, Try},
@@ -59,8 +59,8 @@ impl Ending {
         ItemOutcome { item, outcome, code, reason }
     }
 
-    /// `None` if it is to be tried, or looked at, again.
-    fn of(answer: Result<Status>, is_late: bool) -> Option<Self> {
+    /// `None` if it is to be tried, or looked at, again. A refusal that may pass never stands, since the item may have been paid.
+    fn of(answer: Result<Status>) -> Option<Self> {
         match answer {
             Ok(Status { outcome: Outcome::Pending, .. }) => None,
             Ok(Status { outcome: Outcome::Committed, .. }) => Some(Self::Committed),
@@ -68,8 +68,8 @@ impl Ending {
                 Some(Self::Refunded(Reason::new(code.unwrap_or(Cause::Declined), reason.unwrap_or_default())))
             }
             Err(error) => {
-                let code = error.data().map_or(Cause::LedgerUnavailable, |refusal: Refusal| refusal.code);
-                (is_late || !code.is_passing()).then(|| Self::Refused(Reason::new(code, error.to_string())))
+                let code = error.data().map_or(Cause::NotAllowed, |refusal: Refusal| refusal.code);
+                (!code.is_passing()).then(|| Self::Refused(Reason::new(code, error.to_string())))
             }
         }
     }
@@ -86,7 +86,7 @@ pub(in crate::escrow) struct Step {
     items: Vec<(u32, Option<Promise<Status>>)>,
     /// When those with none are to get one. It is `None` once they have.
     begin_at: Option<Moment>,
-    /// From then on, a refusal stands.
+    /// From then on, its items are tried less often.
     late_at: Moment,
     has_lane: bool,
 }
@@ -114,21 +114,28 @@ impl Step {
 impl Escrow {
     fn begin_items(&mut self, this: Ref<Self>, step: &Step) -> Step {
         let (first, last) = step.chunk;
-        let (id, header, row) =
-            step.file.read(|file| (file.status.id.clone(), file.header.get(&0), file.items.get(&last)));
+        let (id, teller, header, row) = step
+            .file
+            .read(|file| (file.status.id.clone(), file.teller, file.header.get(&0), file.items.get(&last)));
         let (header, row) = header.zip(row).expect("a file keeps its header and its items");
         let payments: Vec<Payment> = unpack(&row);
+        let may_pay = self.ledger_of(this, &Leg::new(teller, header.payer.1, -1), true).is_ok();
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
         for &(item, _) in &step.items {
-            match self.draft_item(this, &format!("{id}/{item}"), &header, &payments[(item - first) as usize])
-            {
+            match self.draft_item(
+                this,
+                &format!("{id}/{item}"),
+                &header,
+                &payments[(item - first) as usize],
+                may_pay,
+            ) {
                 Ok(attempt) => {
                     self.counts.admitted += 1;
                     let mut it = self.enter(self.counts.admitted, attempt);
                     items.push((item, Some(self.promise_answer(it.number, &mut it.attempt))));
                     round.push(it);
                 }
-                Err(answer) => match Ending::of(answer, Moment::now() > step.late_at) {
+                Err(answer) => match Ending::of(answer) {
                     Some(end) => ends.push((item, end)),
                     None => items.push((item, None)),
                 },
@@ -153,6 +160,7 @@ impl Escrow {
         text: &str,
         header: &Header,
         payment: &Payment,
+        may_pay: bool,
     ) -> Result<Try, Result<Status>> {
         let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
         let legs =
@@ -171,6 +179,9 @@ impl Escrow {
                         .refusal(format!("the ID `{text}` was used for other legs, or is pruned")))
                 }
             });
+        }
+        if !may_pay {
+            return Err(Err(Cause::NotAllowed.refusal("the payer's teller has been revoked")));
         }
         self.retention.check(&id).map_err(|reason| Err(reason.into()))?;
         let mut routes = Routes::default();
@@ -235,11 +246,14 @@ impl File {
         }
         let (mut ends, is_late) = (Vec::new(), Moment::now() > step.late_at);
         step.items.retain_mut(|(item, answer)| {
-            let end = answer.take().and_then(Promise::settled).and_then(|answer| Ending::of(answer, is_late));
+            let end = answer.take().and_then(Promise::settled).and_then(|answer| Ending::of(answer));
             end.map(|end| ends.push((*item, end))).is_none()
         });
         self.note_ends(escrow, step.chunk, ends);
-        (!step.items.is_empty()).then(|| Step { begin_at: Some(Moment::now() + PAUSE), ..step })
+        (!step.items.is_empty()).then(|| Step {
+            begin_at: Some(Moment::now() + if is_late { 30 * PAUSE } else { PAUSE }),
+            ..step
+        })
     }
 
     fn note_ends(&mut self, escrow: Ref<Escrow>, (first, last): (u32, u32), new: Vec<(u32, Ending)>) {
