@@ -31,7 +31,7 @@ For one swap on three kernels, from `cost.rs`. The last row is one of 50 that co
 |---|---|---|---|---|---|
 | Hold objects | 7 | 177,616 | 783 | 139 | 7,950 |
 | A try is a row | 7 | 278,647 | 648 | 97 | 6,590 |
-| And shares its messages | 1.3 | 140,794 | 191 | 30 | 1,987 |
+| And shares its messages | under 2 | 140,794 | 191 | 30 | 1,987 |
 
 The second row also pays for what the first lacks: sealed terms, a tagged end that each ledger keeps, and both sides' names in each line. A swap has two rows under random keys, where it had four.
 `bench settle` on real processes counted 1.42 cranks a swap at saturation.
@@ -40,10 +40,11 @@ The second row also pays for what the first lacks: sealed terms, a tagged end th
 
 - Fuel was expected to fall, since a probe that could only commit took 30,000. It rose by half. Fuel counts each byte that is copied, and a profile by instruction is flat: of
   250,000 for a lone swap, the allocator has 40,000, packing and unpacking about as much, and the seal under 10,000. Taking it down needs rows that are read in place, with ledgers as numbers.
+  In one harness a lone swap's guest instructions rose from 139,000 to 236,000, and the host's fell from 706,000 to 651,000. So a swap with no company is a little dearer than it was.
 - A wide try was made linear by splitting its flight in sixteens. But each wake still rewrote the try's row, so 1,000 declines took 2,206 million fuel, against 124 million for 250. Such a
   flight now lets answers gather for 50 ms.
 - A file had 8 chunks of 50 under way, which made 1,359 items a second on a machine where a swap's p99 was 144 ms. More at once would all have queued ahead of other clients. Chunks now begin one
-  after another, up to 50 under way.
+  after another, up to 50 under way. That made 2,902 on the same machine, which had a load of about 50 and a kernel that was barely optimised.
 
 ## What it gives up
 
