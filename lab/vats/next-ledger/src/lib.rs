@@ -60,7 +60,7 @@ old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
         counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
-        unkeyed, retention, swept
+        unkeyed, retention, swept, listens_in, only_debtor
     }
 }
 
@@ -85,7 +85,7 @@ pub struct Ledger {
 }
 
 impl Vat for Ledger {
-    const DROPPED: &[&str] = &["Ledger", "Teller", "Hold", "LedgerReader"];
+    const DROPPED: &[&str] = &["Ledger", "Teller", "Hold", "LedgerReader", "SettlementParty", "LedgerAgent"];
 
     fn start(_: Args) -> Result<Ref<Self>> {
         bail!("only an upgrade leads here")

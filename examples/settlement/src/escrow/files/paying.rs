@@ -246,7 +246,7 @@ impl File {
         }
         let (mut ends, is_late) = (Vec::new(), Moment::now() > step.late_at);
         step.items.retain_mut(|(item, answer)| {
-            let end = answer.take().and_then(Promise::settled).and_then(|answer| Ending::of(answer));
+            let end = answer.take().and_then(Promise::settled).and_then(Ending::of);
             end.map(|end| ends.push((*item, end))).is_none()
         });
         self.note_ends(escrow, step.chunk, ends);
