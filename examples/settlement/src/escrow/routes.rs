@@ -93,6 +93,7 @@ impl Escrow {
         let keeper =
             split.into_iter().rfind(|(first, _)| *first <= leg.account).filter(|(_, it)| *it != ledger);
         let named = keeper.map(|(_, keeper)| std::mem::replace(&mut ledger, keeper));
+        named.as_deref().map(|name| self.connected(name)).transpose()?;
         let part = match routes.find(&ledger) {
             Some(part) => {
                 ensure!(

@@ -187,3 +187,32 @@ fn a_page_of_wide_mandates_fits_in_a_message() {
     let pages = std::iter::successors(Some(page(None)), |last| last.next.clone().map(Some).map(page));
     assert_eq!(pages.map(|page| page.rows.len()).sum::<usize>(), 601);
 }
+
+#[test]
+#[should_panic = "the sound one was refunded"]
+fn known_issue_a_payment_with_no_funds_takes_up_its_payees_limit() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.ledgers[1].mandate("hub", Terms { limit: 5000, ..any_terms() }).wait().unwrap();
+    let (unfunded, sound) = (market.settle("unfunded", 5000), market.settle("sound", 1));
+    assert_eq!(unfunded.wait().unwrap().code, Some(Cause::InsufficientFunds));
+    assert_ne!(sound.wait().unwrap().code, Some(Cause::OverLimit), "the sound one was refunded");
+}
+
+#[test]
+#[should_panic = "it reads again"]
+fn known_issue_a_restore_revives_a_revoked_reader() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ([home], ledger) = (world.kernels(), market.ledgers[0]);
+    world.deploy::<Directory>(home, "directory", directory::run, ());
+    ledger.enrol(home.address_of("directory"), None).wait().unwrap();
+    let reader = world.remote(ledger.reader().wait().unwrap());
+    let backup = world.backup(market.banks[0]);
+    ledger.revoke_given(reader.reference().cast()).wait().unwrap();
+    reader.balance(1).wait().unwrap_err();
+    world.restore(market.banks[0], &backup);
+    world.advance(recovery::A_WHILE);
+    assert!(recovery::recovery(ledger).open);
+    assert!(reader.balance(1).wait().is_err(), "it reads again");
+}

@@ -76,3 +76,19 @@ fn a_refusal_says_whether_to_repeat() {
         assert_eq!(refusal(market.exchange("x", &[(0, 1, -5), (0, 2, 5)])), (Cause::LedgerUnavailable, true));
     }
 }
+
+#[test]
+fn a_true_repeat_is_to_be_sent_again_while_a_restored_payee_lacks_its_leg() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let spare = market.spare(escrow::run);
+    let backup = world.backup(market.banks[1]);
+    market.settle("paid", 5).wait().unwrap();
+    world.crash(market.hub);
+    world.restore(market.banks[1], &backup);
+    world.advance(recovery::A_WHILE);
+    assert_eq!(refusal(spare.settle("paid", 5)), (Cause::UnderWay, true));
+    world.restart(market.hub);
+    world.advance(recovery::A_WHILE);
+    assert_eq!(spare.settle("paid", 5).wait().unwrap().outcome, Outcome::Committed);
+}

@@ -103,3 +103,34 @@ fn a_deal_that_0_5_funded_at_unconnected_ledgers_commits_only_if_they_all_answer
         assert_eq!(market.outcome("x"), Some(outcome));
     }
 }
+
+/// The second ledger's accounts from 100 on are kept by another, where the first of them has 20.
+fn split_market(world: &World) -> Market<'_> {
+    let market = Market::native(world);
+    market.another_ledger("upper", 100);
+    market.escrow.split(NAMES[1], vec![(100, "upper".to_owned())]).wait().unwrap();
+    market.exchange("funds", &[(0, 1, -20), (1, 100, 20)]).wait().unwrap();
+    market
+}
+
+const FROM_THE_UPPER_RANGE: [(usize, u64, i64); 2] = [(1, 100, -5), (0, 1, 5)];
+
+#[test]
+fn a_disconnected_ledgers_tellers_reach_none_of_its_ranges() {
+    let world = World::new();
+    let market = split_market(&world);
+    assert_eq!(market.exchange("x", &FROM_THE_UPPER_RANGE).wait().unwrap().outcome, Outcome::Committed);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    let refusal = market.exchange("y", &FROM_THE_UPPER_RANGE).wait().unwrap_err();
+    assert_eq!(refusal.message(), "leg 0: no ledger `west` is connected");
+}
+
+#[test]
+#[should_panic = "it was paid"]
+fn known_issue_an_escrow_that_lacks_a_split_calls_a_paid_id_refunded() {
+    let world = World::new();
+    let market = split_market(&world);
+    assert_eq!(market.exchange("x", &FROM_THE_UPPER_RANGE).wait().unwrap().outcome, Outcome::Committed);
+    let repeat = market.spare(escrow::run).exchange("x", &FROM_THE_UPPER_RANGE).wait();
+    assert_ne!(repeat.map(|it| it.outcome), Ok(Outcome::Refunded), "it was paid");
+}

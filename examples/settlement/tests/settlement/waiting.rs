@@ -124,3 +124,17 @@ fn a_condition_that_releases_many_settlements_holds_up_no_other() {
         statement(market.ledgers[0]).iter().position(|line| line.id.as_deref() == Some("bystander")).unwrap();
     assert!(ahead < 1000, "{ahead}");
 }
+
+#[test]
+#[should_panic = "no one ruled"]
+fn known_issue_a_restored_escrow_refunds_a_deal_whose_when_is_another_kernels() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let when = Market { hub: market.banks[1], ..market }.condition("when");
+    market.escrow.settle(Settlement { when: Some(when), ..market.swap("deal", 5) });
+    world.run();
+    world.restore(market.hub, &world.backup(market.hub));
+    world.advance(recovery::A_WHILE);
+    market.escrow.open_without("directory").wait().unwrap();
+    assert_ne!(market.outcome("deal"), Some(Outcome::Refunded), "no one ruled");
+}
