@@ -130,7 +130,9 @@ fn a_condition_that_releases_many_settlements_holds_up_no_other() {
 fn known_issue_a_restored_escrow_refunds_a_deal_whose_when_is_another_kernels() {
     let world = World::new();
     let market = Market::native(&world);
-    let when = Market { hub: market.banks[1], ..market }.condition("when");
+    let [near, far] =
+        [market.hub, market.banks[1]].map(|kernel| world.deploy::<Any>(kernel, "when", conditions::run, ()));
+    let (when,) = near.call::<(Promise,)>("open_at", (far.reference(),)).wait().unwrap();
     market.escrow.settle(Settlement { when: Some(when), ..market.swap("deal", 5) });
     world.run();
     world.restore(market.hub, &world.backup(market.hub));
