@@ -62,8 +62,9 @@ impl Escrow {
     /// Whether one of the try's ledgers is being resynced.
     pub(in crate::escrow) fn may_be_booked(&self, number: u64) -> bool {
         let is_recovering = |standing: super::Standing| standing.has_session() && !standing.is_gone;
-        let parts = self.attempt(number).map(|attempt| attempt.terms.parts).unwrap_or_default();
-        parts.iter().any(|part| is_recovering(self.link(&part.ledger).standing))
+        self.attempt(number).is_some_and(|attempt| {
+            attempt.terms.parts.iter().any(|part| is_recovering(self.link(&part.ledger).standing))
+        })
     }
 
     /// A ledger that lacks this try can no longer be given it.
