@@ -89,7 +89,10 @@ async fn a_store_that_was_moved_by_copying_carries_on_once_its_peer_confirms_it(
     bank.network.ready(1).await.unwrap();
     assert!(matches!(mode(&bank, 1).await, Mode::Unconfirmed { .. }));
     bank.network.start_all().await.unwrap();
-    bank.network.client(1).call::<serde_json::Value>(bank.ledgers[1], "reopen", &()).await.unwrap();
+    let (client, ledger) = (bank.network.client(1), bank.ledgers[1]);
+    client.call::<serde_json::Value>(ledger, "open_without", &("directory",)).await.unwrap();
+    let recovery = async || client.read::<serde_json::Value>(ledger, "recovery", &()).await.unwrap();
+    until(recovery, |recovery| recovery["open"] == true).await;
     bank.pay().await;
     bank.check_balances().await;
 }
