@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Findings, Run};
 use crate::{
     history::{Event, PeerTable, Tables},
-    workload::REFS_IN_A_BATCH,
+    workload::{Kind, REFS_IN_A_BATCH},
 };
 
 pub fn check(run: &Run, findings: &mut Findings) {
@@ -24,13 +24,14 @@ pub fn check(run: &Run, findings: &mut Findings) {
         stocked(run, &standing, findings);
     }
     // By ledger kernel and escrow kernel: the test vat's ledger, and one of 0.5, keeps a reference to each escrow that has
-    // reserved in it.
+    // reserved in it. Today's ledger keeps one only to each that has reserved for a `when`.
+    let has_when = |kind| matches!(kind, Kind::LongHold | Kind::Throw);
     let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
     for op in run
         .tracks
         .iter()
         .map(|track| &track.op)
-        .filter(|op| op.kind.is_settlement() && run.directory.is_none())
+        .filter(|op| has_when(op.kind) || (op.kind.is_settlement() && run.directory.is_none()))
     {
         for leg in &op.legs {
             escrows_known.entry((leg.kernel, op.origin)).or_default().insert(op.escrow);
