@@ -53,4 +53,17 @@ Independent readings found these, and they have not been tightened.
 
 | Check | What it lets pass | The cure |
 |---|---|---|
-| `replay.rs` | Captured values that are swapped, and a step that pays for its arguments | Port both to real modules |
+| Mixed networks | An escrow of 0.6 at a ledger of 0.5, which is now refused. The drill, the witness and the cases avoid that pair. | Make it on real processes, and check the refusal |
+| `money/recovery`, `upgrade-load` | An escrow that is restored from before its upgrade | Restore one |
+| The drill | An overdraft on the way at a restored ledger; a party that never recovers, if any kernel is gone; a fifth message for a `throw`; more texts of errors | Tie each to the party that was lost |
+| The drill, the witness and `money/recovery` | An overdraft of up to the credits that were lost | |
+| The witness | A settlement that is half applied across three ledgers after a joint wipe; a replacement ledger that is changed while closed | |
+| The command's `upgrade.rs` and `stuck.rs` | Any number of waiting calls, where it counted 10,000; no call that finishes on old code | Use a vat that still suspends a call for each |
+| A swap's cost | 275,000 of fuel for a lone one | Read a try's row in place |
+
+No second reader has checked these: the tests of the escrow, the ledger and the SDK that the redesigns replaced, and the drill's allowance for
+a ledger's watch on an escrow that has made a deal.
+
+`door.rs` was left as strict as it was, and fails if the store's thread is starved. That thread finds a full disk as it prepares the next segment, and the log does not
+wait for it, so a call is in doubt where it should be refused. Repeating the test more slowly until it passed was tried, and rejected. The cure may be to hold new calls
+while the log has no spare segment.

@@ -67,6 +67,22 @@ fn an_escrow_of_0_5_gets_an_error_from_an_upgraded_ledger_for_anothers_id() {
 }
 
 #[test]
+#[should_panic = "it was paid"]
+fn known_issue_an_escrow_of_0_5_calls_refunded_what_an_upgraded_one_paid() {
+    let world = sandboxed();
+    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let spare = first.spare(ESCROW_0_5);
+    _ = [1, 2, 0].map(|part| first.upgrade(part));
+    world.advance(Duration::from_secs(5));
+    assert_eq!(first.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
+    spare.cut_off_the_hub();
+    let repeat = spare.escrow.settle(Settlement { timeout_ms: Some(1000), ..spare.swap("x", 100) });
+    world.advance(Duration::from_secs(2));
+    world.heal();
+    assert!(!repeat.wait().is_ok_and(|it| it.outcome == Outcome::Refunded), "it was paid");
+}
+
+#[test]
 fn a_refund_does_not_hide_what_0_5_let_another_escrow_pay_under_the_same_key() {
     let world = sandboxed();
     let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
