@@ -9,7 +9,7 @@ info:
 servers:
   - url: "{address}"
     variables:
-      address: { default: "http://127.0.0.1:7400", description: The address at the start of a capability URL. }
+      address: { default: "http://127.0.0.1:7401", description: The address at the start of a capability URL. }
 security: []
 
 paths:
@@ -181,7 +181,7 @@ components:
     TooLarge: { description: "`TooLarge`.", content: *failure }
     Rejected: { description: The final outcome of the call or promise is a rejection., content: *failure }
     Backpressure:
-      description: "`Busy`, `OutboxFull` or `QueueFull`. Nothing was recorded: repeat the request later."
+      description: "`Busy`, `OutboxFull` or `QueueFull`. Repeat the request later, under the same key. `effect` says whether the call may be running."
       headers: &retryAfter
         Retry-After: { schema: { type: integer } }
       content: *failure
@@ -214,7 +214,8 @@ components:
       properties:
         code:
           description: Stable. Later versions may add more.
-          enum:
+          type: string
+          examples:
             - Threw
             - Trapped
             - OutOfFuel

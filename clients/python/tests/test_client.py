@@ -105,7 +105,7 @@ def test_a_read_stores_nothing_and_waits_and_refusals_are_counted(cluster: Clust
     assert "absent" not in cluster.get(0, "/metrics")
 
 
-def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster) -> None:
+def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     probe, home = cluster.deploy_probe(), cluster.slots[0]["dir"]
     request = "openssl req -x509 -newkey ed25519 -nodes -keyout port.key -out port.crt -subj /CN=test"
     subprocess.run([*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=home, check=True)
@@ -117,3 +117,6 @@ def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster) -> None:
         assert client.call(client.call(probe, "make"), "add", 1) == 1
     with pytest.raises(Refused, match="cannot trust"):
         Client(address).call(probe, "add", 1)
+    monkeypatch.setenv("VATKEEP_CA", f"{home}/port.crt")
+    with Client(address) as client:
+        assert client.call(client.call(probe, "make"), "add", 1) == 1

@@ -129,8 +129,10 @@ impl FromStr for Json {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        serde_json::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| Error::refused(Code::BadRequest, format!("malformed JSON: {error}")))
+        let text = text.trim_start_matches('\u{feff}');
+        let hint = if text.trim_start().starts_with(['/', '#']) { "; JSON has no comments" } else { "" };
+        serde_json::from_str(text)
+            .map_err(|error| Error::refused(Code::BadRequest, format!("malformed JSON: {error}{hint}")))
     }
 }
 

@@ -9,21 +9,20 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 pub struct Aside {
     store: PathBuf,
-    /// Beside the store; or inside it, if that is a link or a mount point.
+    /// Beside the store; or inside it, if that is a link or may be a mount point.
     pub path: PathBuf,
 }
 
 impl Aside {
-    pub fn of(store: &Path) -> Result<Self> {
-        let attributes = statx(CWD, store, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
-        let stays = store.is_symlink() || attributes.contains(StatxAttributes::MOUNT_ROOT);
+    pub fn of(store: &Path) -> Self {
+        let is_no_mount_point = statx(CWD, store, AtFlags::empty(), StatxFlags::empty()).is_ok_and(|it| {
+            (it.stx_attributes_mask - it.stx_attributes).contains(StatxAttributes::MOUNT_ROOT)
+        });
+        let stays = store.is_symlink() || !is_no_mount_point;
         let name = |number| format!("replaced-{number}");
         let mut paths =
             (1..).map(name).map(|name| if stays { store.join(name) } else { store.with_extension(name) });
-        Ok(Self {
-            path: paths.find(|path| !path.exists()).expect("the numbers never end"),
-            store: store.into(),
-        })
+        Self { path: paths.find(|path| !path.exists()).expect("the numbers never end"), store: store.into() }
     }
 
     pub fn take(&self) -> Result<()> {

@@ -63,6 +63,7 @@ impl Init {
             addresses: vec![self.address.to_string()],
         }]);
         roster.check()?;
+        roster.members[0].check_changes(None)?;
         roster.save(&Dir::init(path, &config, &key)?.roster_path(&config))?;
         eprintln!(
             "Made {0}. Start it with `vatkeep run {0}`. Its public card, for other members:\n",
@@ -108,6 +109,7 @@ pub async fn stop(operator: &Operator) -> Result<()> {
 }
 
 pub async fn backup(operator: &Operator, to: &Path, consent: Consent) -> Result<()> {
+    ensure!(to != "-", "a backup is a file, and cannot go to standard output");
     let command = NodeCommand::Backup { to: std::path::absolute(to)? };
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
     if let Ok(info) = operator.admin.info().await {
@@ -159,7 +161,7 @@ impl Restore {
         let lock = stopped(operator)?;
         let store = operator.dir.store_path();
         // A store that cannot be read may still be worth something.
-        let aside = (!is_empty(operator).unwrap_or(false)).then(|| Aside::of(&store)).transpose()?;
+        let aside = (!is_empty(operator).unwrap_or(false)).then(|| Aside::of(&store));
         if let Some(aside) = &aside {
             self.consent.ask(format_args!(
                 "This takes {} back to the backup, and undoes whatever it has done since.\n\

@@ -139,6 +139,7 @@ impl Operator {
 
     /// Makes the changes by which `roster` differs from the one that was `seen`.
     pub async fn save_roster(&self, seen: &History, roster: &Roster, withdrawn: Withdrawn) -> Result<()> {
+        check_changes(Some(seen), roster)?;
         self.edit(async || History::change(&self.dir, &self.config, Some(seen), roster, withdrawn)).await?;
         let (before, after) = (seen.in_force().owners(), roster.owners());
         let in_force = self.roster_in_force().await?.owners();
@@ -160,6 +161,7 @@ impl Operator {
         roster: Option<&Roster>,
         config: Option<&Config>,
     ) -> Result<()> {
+        roster.map_or(Ok(()), |roster| check_changes(seen, roster))?;
         self.edit(async || {
             let config = config.map(|config| config.stage(&self.dir.config_path())).transpose()?;
             if let Some(roster) = roster {
@@ -189,4 +191,12 @@ impl Operator {
             ),
         }
     }
+}
+
+fn check_changes(seen: Option<&History>, roster: &Roster) -> Result<()> {
+    let before = seen.map(History::in_force);
+    roster
+        .members
+        .iter()
+        .try_for_each(|it| it.check_changes(before.as_ref().and_then(|before| before.member(it.id))))
 }

@@ -24,9 +24,7 @@ impl Place {
         if let Ok(ip) = host.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
             return Ok(Self { host: format!("[{ip}]"), port });
         }
-        let is_name =
-            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
-        ensure!(is_name, "{host:?} is not a host name or an IP address");
+        ensure!(vatkeep_node::is_host(host), "{host:?} is not a host name or an IP address");
         Ok(Self { host: host.to_ascii_lowercase(), port })
     }
 

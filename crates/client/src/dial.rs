@@ -71,10 +71,11 @@ pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> 
     }
     upgrade(address, trust.filter(|_| address.tls), ask).await.unwrap_or_else(|error| {
         let untrusted = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
-        Err(Error {
-            retry: !untrusted,
-            ..Error::refused(Code::Unavailable, format!("cannot reach {address}: {error}"))
-        })
+        let mut why = format!("cannot reach {address}: {error}");
+        if why.contains("CaUsedAsEndEntity") {
+            why += ". Its certificate is marked as an authority's; make it with `-addext basicConstraints=CA:FALSE`";
+        }
+        Err(Error { retry: !untrusted, ..Error::refused(Code::Unavailable, why) })
     })
 }
 

@@ -28,6 +28,7 @@ use vatkeep_wire::Token;
 use crate::{
     answer::{Asked, Outcome},
     health,
+    manners::{self, Objection, no_route},
     patience::{LINGER, PATIENCE},
     places::Place,
     port::Charge,
@@ -73,18 +74,26 @@ impl Http {
         answer
     }
 
-    async fn respond(self: Arc<Self>, mut request: hyper::Request<Incoming>, staged: &Notify) -> Response {
-        if request.method() == Method::GET && request.uri().path() == vatkeep_api::stream::PATH {
-            match self.clone().upgrade(&mut request).await {
-                Ok(response) => return response,
-                Err(error) => {
-                    return self.json(&request.into_parts().0, Outcome::of(Err(error), Asked::Change));
-                }
-            }
-        }
+    async fn respond(self: Arc<Self>, request: hyper::Request<Incoming>, staged: &Notify) -> Response {
         let (head, body) = request.into_parts();
+        if let Some(Objection { status, error, allow }) = manners::objection(&head) {
+            discard(body);
+            let mut response = self.json(&head, refusal(&head, error));
+            *response.status_mut() = status;
+            response
+                .headers_mut()
+                .extend(allow.map(|allow| (header::ALLOW, HeaderValue::from_static(allow))));
+            return response;
+        }
+        if head.uri.path() == vatkeep_api::stream::PATH {
+            let mut request = hyper::Request::from_parts(head, body);
+            return match self.clone().upgrade(&mut request).await {
+                Ok(response) => response,
+                Err(error) => self.json(&request.into_parts().0, Outcome::of(Err(error), Asked::Change)),
+            };
+        }
         let context = &self.place.context;
-        let reads = matches!(head.method, Method::GET | Method::HEAD);
+        let reads = manners::reads(&head);
         let outcome = match head.uri.path() {
             "/metrics" if reads => {
                 return respond(200, "text/plain; version=0.0.4", health::scrape(context).await);
@@ -112,14 +121,7 @@ impl Http {
                 outcome
             }
         };
-        let outcome = outcome.unwrap_or_else(|error| {
-            let asked = match Options::read(&head) {
-                _ if reads && error.code != Code::NoSuchRoute => Asked::KeyLookUp,
-                Ok(Options { key: None, .. }) => Asked::Change,
-                _ => Asked::KeyedCall,
-            };
-            Outcome::of(Err(error), asked)
-        });
+        let outcome = outcome.unwrap_or_else(|error| refusal(&head, error));
         self.json(&head, outcome)
     }
 
@@ -132,8 +134,10 @@ impl Http {
     }
 
     async fn upgrade(self: Arc<Self>, request: &mut hyper::Request<Incoming>) -> Result<Response, Error> {
-        if request.headers().get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
-            return Err(bad(format!("a stream needs the header `Upgrade: {PROTOCOL}`")));
+        if !manners::offers_stream(request) {
+            return Err(bad(format!(
+                "a stream needs the header `Upgrade: {PROTOCOL}`, which a proxy must pass on in HTTP/1.1"
+            )));
         }
         let uri = request.uri().clone();
         self.serving_term(&uri).await?;
@@ -160,11 +164,6 @@ impl Http {
         let shared = &self.place.context.shared;
         // The body comes first: closing a socket with unread bytes resets it, and the refusal would be lost.
         let (body, room) = self.read_body(head, target, body).await?;
-        let no_route = || {
-            let help =
-                "call a method with POST URL/METHOD; look up, pin or revoke with GET, PUT or DELETE URL";
-            Error::refused(Code::NoSuchRoute, help)
-        };
         let (_, method) = split_path(head).ok_or_else(no_route)?;
         let target = target.ok_or(Refusal::UnknownUrl)?;
         let Options { key, wait } = Options::read(head)?;
@@ -182,14 +181,14 @@ impl Http {
                 let args = str::from_utf8(&body).map_err(|_| bad("the body is not UTF-8"))?;
                 requests::call(target, &method, args, key)?
             }
-            (&Method::GET, None) => requests::look_up(target, key, wait.is_some())?,
+            (&Method::GET | &Method::HEAD, None) => requests::look_up(target, key, wait.is_some())?,
             (&Method::PUT, None) => Request::Pin(target),
             (&Method::DELETE, None) => Request::Revoke(target),
             _ => return Err(no_route()),
         };
         drop((body, room));
 
-        let waits = matches!(head.method, Method::POST | Method::GET);
+        let waits = matches!(head.method, Method::POST | Method::GET | Method::HEAD);
         let mut session = Session::new(self.place.context.clone());
         session.stage(0, request)?;
         staged.notify_one();
@@ -201,7 +200,7 @@ impl Http {
             if session.stage(1, requests::look_up(target, key, false)?).is_ok() {
                 let (tag, outcome) = session.next().await;
                 // A call may have been passed by its look-up, or have been refused and left no key.
-                if tag == 0 || head.method == Method::GET || matches!(outcome.reply, Ok(Reply::Pending)) {
+                if tag == 0 || manners::reads(head) || matches!(outcome.reply, Ok(Reply::Pending)) {
                     return Ok(session
                         .take()
                         .filter(|(tag, _)| *tag == 0)
@@ -253,17 +252,14 @@ impl Http {
             Ok(())
         };
         if let Err(error) = timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(slow())) {
-            tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
+            discard(body);
             return Err(error);
         }
         Ok((bytes, room))
     }
 
     fn json(&self, head: &Parts, mut outcome: Outcome) -> Response {
-        let host = head.headers.get(header::HOST).and_then(|host| host.to_str().ok()).filter(|host| {
-            (1..=260).contains(&host.len())
-                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
-        });
+        let host = manners::host(head);
         let url_prefix = match &self.public_address {
             Some(address) => [address, REFS_PATH].concat(),
             None => [self.scheme, "://", host.unwrap_or(&self.own_host), REFS_PATH].concat(),
@@ -291,6 +287,19 @@ impl Http {
         }
         response
     }
+}
+
+fn refusal(head: &Parts, error: Error) -> Outcome {
+    let asked = match Options::read(head) {
+        _ if manners::reads(head) && error.code != Code::NoSuchRoute => Asked::KeyLookUp,
+        Ok(Options { key: None, .. }) => Asked::Change,
+        _ => Asked::KeyedCall,
+    };
+    Outcome::of(Err(error), asked)
+}
+
+fn discard(mut body: Incoming) {
+    tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
 }
 
 /// A capability URL's token, and the method after it.

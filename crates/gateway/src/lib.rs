@@ -12,6 +12,8 @@ mod answer;
 mod backend;
 mod health;
 mod http;
+mod listen;
+mod manners;
 mod metrics;
 mod patience;
 mod places;
@@ -25,6 +27,7 @@ mod throttle;
 mod uploads;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};
+pub use listen::listen;
 pub use metrics::{Family, Metrics};
 pub use port::Port;
 pub use server::{BindError, Config, Gateway, Limits};

@@ -7,14 +7,14 @@ use std::{
     net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::TcpKeepalive;
 use tokio::{
     io::{AsyncRead, AsyncWrite, DuplexStream},
     net::{TcpListener, TcpStream},
@@ -51,6 +51,14 @@ pub struct Limits {
     pub reply_bytes: usize,
     /// How many requests over 64 KiB are read at once, besides those that fit in a pool of as much room again.
     pub large_requests: usize,
+}
+
+impl Limits {
+    /// None of them may be 0.
+    pub fn key_at_zero(&self) -> Option<String> {
+        let keys = serde_json::json!(self);
+        keys.as_object()?.iter().find(|(_, limit)| **limit == 0).map(|(key, _)| key.clone())
+    }
 }
 
 impl Default for Limits {
@@ -103,12 +111,11 @@ impl Gateway {
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(BindError::NeedsTls(listen));
         }
-        let Limits { connections, open_requests, untaken_bytes, reply_bytes, large_requests } = limits;
-        if [connections, open_requests, untaken_bytes, reply_bytes, large_requests].contains(&0) {
+        if limits.key_at_zero().is_some() {
             return Err(BindError::ZeroLimit);
         }
         let files = getrlimit(Resource::Nofile).current.and_then(|files| usize::try_from(files).ok());
-        limits.connections = connections.min(files.map_or(usize::MAX, |files| files / 2));
+        limits.connections = limits.connections.min(files.map_or(usize::MAX, |files| files / 2));
         let (listener, address) = listen_on(listen).map_err(|error| BindError::ClientPort(listen, error))?;
         let admin =
             AdminSocket::bind(&admin_socket).map_err(|error| BindError::AdminSocket(admin_socket, error))?;
@@ -199,16 +206,12 @@ impl Drop for Stop {
 }
 
 fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAddr)> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
+    let socket = crate::listen(address)?;
     // Accepted sockets inherit these. Keepalives free the places of clients whose machines have died.
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
-    socket.bind(&address.into())?;
-    socket.listen(4096)?;
     let listener = std::net::TcpListener::from(socket);
-    let address = listener.local_addr()?;
+    let address = SocketAddr::new(address.ip(), listener.local_addr()?.port());
     Ok((listener, address))
 }
 
@@ -217,14 +220,26 @@ async fn serve_client(route: Arc<Route>, socket: TcpStream, tls: Option<TlsAccep
     let serve = async {
         match tls {
             None => serve_http(route.clone(), socket).await,
-            Some(tls) => {
-                if let Ok(Ok(socket)) = timeout(PATIENCE, tls.accept(socket)).await {
-                    serve_http(route.clone(), socket).await;
-                }
-            }
+            Some(tls) => match timeout(PATIENCE, tls.accept(socket)).await {
+                Ok(Ok(socket)) => serve_http(route.clone(), socket).await,
+                Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => log_failed_handshake(&error),
+                _ => {}
+            },
         }
     };
     route.http.place.hold(serve).await;
+}
+
+/// At most once a minute, since anyone can cause one.
+fn log_failed_handshake(error: &io::Error) {
+    static LAST: parking_lot::Mutex<Option<Instant>> = parking_lot::Mutex::new(None);
+    let mut last = LAST.lock();
+    if last.is_none_or(|last| last.elapsed() >= Duration::from_mins(1)) {
+        *last = Some(Instant::now());
+        tracing::info!(
+            "a client's TLS handshake failed; it needs TLS 1.3, and to trust this port's certificate: {error}"
+        );
+    }
 }
 
 async fn serve_http(route: Arc<Route>, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {

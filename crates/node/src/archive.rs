@@ -8,7 +8,7 @@ use vatkeep_archive::{Archive, Credentials, Key, Place, S3};
 
 use crate::{
     Dir,
-    config::check_url,
+    address::check_url,
     files::{self, Mistake},
 };
 

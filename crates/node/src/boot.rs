@@ -181,7 +181,8 @@ pub(crate) fn boot(
     let (mut kernel, reader) = recovered.map_err(|error| match error {
         BootError::Empty => anyhow!(
             "the store in {} is empty, but this kernel has run before. Bring the store back, restore a backup, or \
-             start a new incarnation, which breaks every reference that peers hold",
+             start a new incarnation, which breaks every reference that peers hold. If it has never run, bring the file \
+             `first-run` from where `init` made it",
             dir.store_path().display()
         ),
         other => anyhow!("cannot use the store in {}: {other}", dir.store_path().display()),

@@ -12,6 +12,7 @@ pub use vatkeep_engine::Settings as LinkSettings;
 use vatkeep_kernel::Limits;
 use vatkeep_wire::KernelId;
 
+use crate::address::check_url;
 use crate::files::{self, Mistake};
 use crate::{ArchiveSettings, LEAST_MEMORY_BYTES, Memory};
 
@@ -179,6 +180,9 @@ impl Config {
         if let Some(bytes @ ..LEAST_MEMORY_BYTES) = self.memory_bytes {
             return Err(Mistake::new("memory_bytes", format!("{bytes} is less than {LEAST_MEMORY_BYTES}")));
         }
+        if let Some(key) = self.clients.key_at_zero() {
+            return Err(Mistake::new(format!("clients.{key}"), "must be at least 1"));
+        }
         check_limits(&self.limits)?;
         self.archive.as_ref().map_or(Ok(()), ArchiveSettings::check)?;
         self.copies.as_ref().map_or(Ok(()), Copies::check)
@@ -288,20 +292,6 @@ pub(crate) fn check_address(address: &str) -> Result<(), String> {
     match address.rsplit_once(':') {
         Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(()),
         _ => Err(format!("{address:?} is not HOST:PORT")),
-    }
-}
-
-pub(crate) fn check_url(url: &str) -> Result<(), String> {
-    let host = url.strip_prefix("http://").or(url.strip_prefix("https://"));
-    // Client libraries keep only the host and port.
-    match host.map(|host| host.trim_end_matches('/')) {
-        Some(host)
-            if !host.is_empty()
-                && host.bytes().all(|byte| byte.is_ascii_graphic() && !b"\"/?#@".contains(&byte)) =>
-        {
-            Ok(())
-        }
-        _ => Err(format!("{url:?} is not http://HOST:PORT or https://HOST:PORT, with no path")),
     }
 }
 

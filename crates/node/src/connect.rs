@@ -27,7 +27,6 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls alone would read 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
-const LISTEN_BACKLOG: u32 = 4096;
 /// Each port has this many handshakes at once, within this share of the files that the process may open.
 const MAX_HANDSHAKES: u64 = 2048;
 const HANDSHAKES_SHARE: u64 = 8;
@@ -210,9 +209,7 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = socket_for(address)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    TcpListener::from_std(vatkeep_gateway::listen(address)?.into())
 }
 
 /// Passes on each connection that proves a member's key. Those that `admit` does not give back are closed.

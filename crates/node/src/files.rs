@@ -4,12 +4,13 @@
 use std::{
     fs::{self, File, Permissions},
     io::Write,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::process::geteuid;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
@@ -29,10 +30,16 @@ pub fn read_text(path: &Path) -> Result<String> {
         .map_err(|_| anyhow!("{} is not UTF-8 text; save it as UTF-8", path.display()))
 }
 
-/// Reads a file that only its owner may see.
+/// Root may let a group read a secret, which is how one is mounted for another user.
+fn is_private(mode: u32, owner: u32, reader: u32) -> bool {
+    mode & if owner == 0 && reader != 0 { 0o037 } else { 0o077 } == 0
+}
+
+/// Reads a file that others may not see.
 pub fn read_secret(path: &Path) -> Result<String> {
     let text = read_text(path)?;
-    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+    let metadata = fs::metadata(path)?;
+    if !is_private(metadata.mode(), metadata.uid(), geteuid().as_raw()) {
         bail!("{0} holds a secret, but others can use it; run `chmod 600 {0}`", path.display());
     }
     Ok(text)
@@ -49,7 +56,13 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
             error.span().map(|span| format!(", line {}", line_of(text, span.start))).unwrap_or_default();
         anyhow!("{}{place}{key}: {}", path.display(), error.message())
     };
-    let document = toml::Deserializer::parse(text).map_err(|error| describe(&error, String::new()))?;
+    let document = toml::Deserializer::parse(text).map_err(|error| {
+        let line = error.span().and_then(|span| text.lines().nth(line_of(text, span.start) - 1));
+        let is_unseen = |c: &char| !c.is_ascii() && c.is_whitespace() || "\u{200b}\u{feff}".contains(*c);
+        let unseen = line.unwrap_or_default().chars().find(is_unseen);
+        let hint = unseen.map(|c| format!(", which has the special space U+{:04X}", c as u32));
+        describe(&error, hint.unwrap_or_default())
+    })?;
     serde_path_to_error::deserialize(document).map_err(|error| {
         let key = error.path().iter().next().map(|_| format!(", key `{}`", error.path()));
         describe(error.inner(), key.unwrap_or_default())
@@ -174,4 +187,17 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
 
 pub(crate) fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_private;
+
+    #[test]
+    fn only_root_may_share_a_secret_and_only_for_a_group_to_read() {
+        assert!(is_private(0o600, 7, 7) && is_private(0o440, 0, 7) && is_private(0o640, 0, 7));
+        for (mode, owner, reader) in [(0o640, 7, 7), (0o640, 0, 0), (0o660, 0, 7), (0o644, 0, 7)] {
+            assert!(!is_private(mode, owner, reader));
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! A kernel as a process: its directory, threads, sockets and TLS around one [`vatkeep_engine::Engine`].
 
+mod address;
 mod appender;
 mod archive;
 mod archiving;
@@ -41,6 +42,7 @@ mod stalls;
 mod tls;
 mod turns;
 
+pub use address::is_host;
 pub use archive::ArchiveSettings;
 pub use backup::{backup_stopped, restore, restore_with};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};

@@ -109,7 +109,8 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         members: watch::Sender::new(Arc::new(roster.members())),
         roster,
         copies: Mutex::new(config.copies.clone()),
-        compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
+        compiler: Compiler::within(config.memory().budget_bytes, Some(dir.path().join(&config.code_cache)))
+            .map_err(|error| anyhow!(error))?,
         certificate: config
             .client_tls
             .as_ref()

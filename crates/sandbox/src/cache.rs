@@ -4,12 +4,12 @@
 //! holds a checksum, keyed by that name, and then the code. One that is torn, damaged or misplaced is compiled
 //! again, so nothing here needs a sync. The files are native code, so no other user may be able to write them.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, FileTimes};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
 use vatkeep_abi::CodeId;
@@ -19,16 +19,16 @@ use crate::rewrite;
 
 /// The kernel that holds a file's lock may have been paused, so no one waits for it for ever.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+/// Code that has not been loaded for this long is removed when other code is added.
+const KEPT: Duration = Duration::from_hours(90 * 24);
 
 pub struct Cache {
     dir: PathBuf,
 }
 
 impl Cache {
-    pub fn open(dir: PathBuf) -> Result<Self, String> {
-        make_private(&dir)
-            .map_err(|error| format!("cannot use the code cache {}: {error}", dir.display()))?;
-        Ok(Self { dir })
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir }
     }
 
     /// A cache that cannot be read or written, as on a full disk, costs only time.
@@ -54,9 +54,23 @@ impl Cache {
         if let Some(file) = file {
             let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
             let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));
-            written.unwrap_or_else(|error| warn(&error));
+            written.and_then(|()| self.trim()).unwrap_or_else(|error| warn(&error));
         }
         Ok(code)
+    }
+
+    fn trim(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let unused_for =
+                entry.metadata().and_then(|it| it.accessed()).ok().and_then(|at| at.elapsed().ok());
+            if unused_for > Some(KEPT) && blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()).is_ok()
+            {
+                // Another kernel may have got there first.
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Ok(())
     }
 
     /// Of many kernels that start at once, one compiles and the others wait for it here.
@@ -78,6 +92,8 @@ impl Cache {
                 && blake3::keyed_hash(name.as_bytes(), code) == *checksum
             {
                 contents.drain(..checksum.len());
+                // A volume may be mounted so that reading does not do this.
+                _ = file.set_times(FileTimes::new().set_accessed(SystemTime::now()));
                 return Ok(Found::Code(contents));
             }
             if locked {
@@ -102,7 +118,7 @@ fn make_private(dir: &Path) -> io::Result<()> {
     let metadata = fs::metadata(dir)?;
     if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
         return Err(io::Error::other(
-            "it holds native code, so this user must own it and be its only writer",
+            "its folder holds native code, so this user must own it and be its only writer; delete it, and one is made",
         ));
     }
     Ok(())

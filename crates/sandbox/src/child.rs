@@ -6,7 +6,7 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio, exit};
+use std::process::{Command, Output, Stdio, exit};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -40,7 +40,14 @@ pub(crate) fn is_in_use() -> bool {
 /// Fails if no child could ever be started.
 pub(crate) fn check() -> Result<(), String> {
     let failed = |error| format!("a kernel needs /proc, to start its compiler as {PROGRAM}: {error}");
-    std::fs::read_link(PROGRAM).map(drop).map_err(failed)
+    let program = std::fs::read_link(PROGRAM).map_err(failed)?;
+    if run(b"").is_ok_and(|output| output.status.code().is_some_and(|code| code != REFUSED)) {
+        return Err(format!(
+            "a kernel runs itself again to compile, but this process's program is {}; start it directly",
+            program.display()
+        ));
+    }
+    Ok(())
 }
 
 fn serve() -> Result<Vec<u8>, String> {
@@ -56,20 +63,26 @@ fn serve() -> Result<Vec<u8>, String> {
     native_code(&module)
 }
 
-pub(crate) fn compile(module: &[u8]) -> Result<Vec<u8>, String> {
-    let failed = |error: io::Error| format!("cannot run the compiler: {error}");
+fn run(module: &[u8]) -> io::Result<Output> {
     let mut command = Command::new(PROGRAM);
-    command.arg0(NAME).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-    let mut child = command.spawn().map_err(failed)?;
+    let mut child =
+        command.arg0(NAME).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     // It writes nothing until it has read all. If it has ended, its status says why.
     _ = child.stdin.take().expect("it was piped").write_all(module);
-    let output = child.wait_with_output().map_err(failed)?;
+    child.wait_with_output()
+}
+
+pub(crate) fn compile(module: &[u8]) -> Result<Vec<u8>, String> {
+    let output = run(module).map_err(|error| format!("cannot run the compiler: {error}"))?;
+    let complaint =
+        String::from_utf8_lossy(&output.stderr).trim().lines().next().map(|line| format!(" ({line})"));
     match output.status.code() {
         Some(0) => Ok(output.stdout),
         Some(REFUSED) => Err(String::from_utf8_lossy(&output.stdout).into_owned()),
         _ => Err(format!(
-            "its compiler ended with {}; a module may take {MAX_MEMORY_MIB} MiB of memory and {MAX_CPU_S} s to compile",
-            output.status
+            "its compiler ended with {}{}; a module may take {MAX_MEMORY_MIB} MiB of memory and {MAX_CPU_S} s to compile",
+            output.status,
+            complaint.unwrap_or_default()
         )),
     }
 }

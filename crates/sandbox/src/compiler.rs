@@ -11,6 +11,7 @@ use crate::cache::Cache;
 use crate::instance::{State, initial_image};
 use crate::memory::Image;
 use crate::pages::Pages;
+use crate::places::Places;
 use crate::{MAX_MODULE_BYTES, MAX_STACK_BYTES, check, child, imports, program, rewrite};
 
 #[derive(Clone)]
@@ -26,6 +27,7 @@ pub struct Compiler(Arc<Shared>);
 struct Shared {
     linker: Linker<State>,
     cache: Option<Cache>,
+    places: Places,
     /// Never held while compiling, so a deploy does not hold up the kernel's thread.
     ready: Mutex<HashMap<CodeId, Compiled>>,
 }
@@ -60,14 +62,19 @@ impl Compiler {
     /// Kernels that run as one user should share `cache_dir`. It is made if it is missing, and may be emptied at
     /// any time.
     pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
+        Self::within(u64::MAX, cache_dir)
+    }
+
+    /// It compiles only as many modules at once as this much memory and the cores allow, but at least one.
+    pub fn within(memory_bytes: u64, cache_dir: Option<PathBuf>) -> Result<Self, String> {
         if child::is_in_use() {
             child::check()?;
         }
         let linker = Engine::new(&config())
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
-        let cache = cache_dir.map(Cache::open).transpose()?;
-        Ok(Self(Arc::new(Shared { linker, cache, ready: Mutex::default() })))
+        let (cache, places) = (cache_dir.map(Cache::new), Places::within(memory_bytes));
+        Ok(Self(Arc::new(Shared { linker, cache, places, ready: Mutex::default() })))
     }
 
     /// Does the slow part of [`vatkeep_abi::Vm::load`] on the calling thread, or says what is wrong with the module.
@@ -97,9 +104,12 @@ impl Compiler {
 
     fn compile(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
         check::check(module)?;
-        let Shared { linker, cache, .. } = &*self.0;
+        let Shared { linker, cache, places, .. } = &*self.0;
         let engine = linker.engine();
-        let compile = || if child::is_in_use() { child::compile(module) } else { native_code(module) };
+        let compile = || {
+            let _place = places.take();
+            if child::is_in_use() { child::compile(module) } else { native_code(module) }
+        };
         let native = match cache {
             Some(cache) => cache.get_or_compile(engine, code, compile),
             None => compile(),

@@ -16,6 +16,7 @@ mod imports;
 mod instance;
 mod memory;
 mod pages;
+mod places;
 mod program;
 mod rewrite;
 mod seals;

@@ -60,7 +60,8 @@ class Client:
     """A client of one kernel, which threads may share. A forked process makes connections of its own.
 
     `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries; `None` waits
-    for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities.
+    for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities,
+    and those in the file that `VATKEEP_CA` names.
     """
 
     def __init__(
@@ -74,9 +75,9 @@ class Client:
         self.timeout_s = timeout_s
 
     @classmethod
-    def for_url(cls, url: str) -> tuple["Client", Ref]:
+    def for_url(cls, url: str, *, tls: ssl.SSLContext | None = None) -> tuple["Client", Ref]:
         """A client of the kernel that a capability URL names, and that URL's reference."""
-        return cls(url), Ref(url)
+        return cls(url, tls=tls), Ref(url)
 
     def close(self) -> None:
         self._transport.close()

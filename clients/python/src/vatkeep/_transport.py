@@ -245,7 +245,7 @@ class Transport:
 
     def _link(self, address: Address, is_relayed: bool = False) -> _Link:
         if address.tls and self._tls is None:
-            self._tls = ssl.create_default_context()
+            self._tls = _default_trust()
         return _Link(address, self._tls if address.tls else None, is_relayed)
 
     def _post_standbys(self) -> None:
@@ -390,3 +390,10 @@ def _leave_parent() -> None:
 _TRANSPORTS: "weakref.WeakSet[Transport]" = weakref.WeakSet()
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_leave_parent)
+
+
+def _default_trust() -> ssl.SSLContext:
+    trust = ssl.create_default_context()
+    if authorities := os.environ.get("VATKEEP_CA"):
+        trust.load_verify_locations(authorities)
+    return trust

@@ -21,6 +21,7 @@ pub fn arguments(json: &str) -> Result<ClientValue, Error> {
     match reader.peek() {
         None => reader.head(ARRAY, 0),
         Some(b'[') => reader.value(1)?,
+        Some(b'/' | b'#') => return Err(*reader.malformed("JSON has no comments")),
         Some(_) => return Err(*reader.malformed("arguments are an array, such as [] or [\"alice\", 100]")),
     }
     if reader.peek().is_some() {

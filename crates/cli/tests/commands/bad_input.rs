@@ -17,6 +17,7 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
     at.put("empty.wasm", b"\0asm\x01\0\0\0");
     at.put("deep.json", "[".repeat(100) + &"]".repeat(100));
     at.put("large.json", format!("[\"{}\"]", "x".repeat(5 << 20)));
+    at.put("noted.json", "// The first account\n[1]");
     let forged = "0123456789abcdef0123456789abcdef";
     for (line, why) in [
         ("run", "already open"),
@@ -32,6 +33,7 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
         ("call ledger no_such_method", "NoSuchMethod"),
         ("call ledger balance '\"one\"'", "BadArguments"),
         ("call ledger balance one", "argument 1"),
+        ("call ledger balance --args-file noted.json", "no comments"),
         ("call ledger balance --args-file deep.json", "TooDeep"),
         ("call ledger balance --args-file large.json", "TooLarge"),
         (&format!("call {forged} balance 1"), "UnknownUrl"),

@@ -8,6 +8,7 @@ mod alarms;
 mod archive;
 mod bad_input;
 mod copies;
+mod deployments;
 mod disks;
 mod docs;
 mod dropped;

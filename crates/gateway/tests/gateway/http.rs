@@ -27,7 +27,7 @@ async fn a_bad_request_never_reaches_the_kernel() {
     let stage = Stage::new();
     let long_key = format!("POST URL/m?key={}", "k".repeat(257));
     let huge = vec![b' '; 2 * MAX_REQUEST_BYTES];
-    let cases: [(&str, &str, &[u8], &str); 11] = [
+    let cases: [(&str, &str, &[u8], &str); 17] = [
         ("POST URL/m", "", b"[1,", "400 BadRequest"),
         ("POST URL/m", "", b"[\"\xff\"]", "400 BadRequest"),
         ("POST URL/", "", b"", "400 BadRequest"),
@@ -38,7 +38,13 @@ async fn a_bad_request_never_reaches_the_kernel() {
         (&long_key, "", b"", "400 BadRequest"),
         ("POST URL/m", "", &huge, "413 TooLarge"),
         ("POST /v1/refs/guess/m", "", b"", "404 UnknownUrl"),
-        ("GET URL/m", "", b"", "404 NoSuchRoute"),
+        ("GET /v2", "", b"", "404 NoSuchRoute"),
+        ("GET URL/m", "", b"", "405 NoSuchRoute"),
+        ("POST URL", "", b"[]", "405 NoSuchRoute"),
+        ("DELETE /metrics", "", b"", "405 NoSuchRoute"),
+        ("POST URL/m", "Content-Encoding: gzip\r\n", b"[]", "415 BadRequest"),
+        ("POST URL/m", "Transfer-Encoding: gzip, chunked\r\n", b"0\r\n\r\n", "501 BadRequest"),
+        ("POST URL/m", "Host: another\r\n", b"[]", "400 BadRequest"),
     ];
     for (line, headers, body, expected) in cases {
         // With a key, even a misspelt one, it may repeat a call that ran.
@@ -216,5 +222,33 @@ fn the_openapi_description_lists_every_code_that_the_port_can_send() {
     for code in Code::ALL {
         let never_sent = matches!(code, Code::TimedOut | Code::AdminRefused | Code::Unknown);
         assert_eq!(description.contains(&format!("- {code}\n")), !never_sent, "{code}");
+    }
+}
+
+#[tokio::test]
+async fn balancers_and_proxies_may_ask_in_any_way_that_http_allows() {
+    let mut stage = Stage::new();
+    assert_eq!(stage.http("OPTIONS /health/live", "", b"").await.unwrap().status, 200);
+    assert!(stage.http("GET URL/m", "", b"").await.unwrap().head.contains("allow: POST\r\n"));
+
+    let head = stage.http("HEAD URL?key=k", "", b"");
+    let (id, Request::Outcome { .. }) = stage.request().await else { panic!("expected a look-up") };
+    stage.port.reply([(id, Reply::Pending)]);
+    assert_eq!(head.await.unwrap().status, 202);
+
+    let args = format!(r#"[{{"$ref":"{}"}}]"#, TARGET.0);
+    let absolute = stage.http("POST http://pay.example:81URL/echo", "", args.as_bytes());
+    stage.echo().await;
+    assert!(absolute.await.unwrap().body.contains("http://pay.example:81/v1/refs/"));
+
+    for (version, offer, status) in
+        [("1.1", "h2c, Vatkeep-Stream/1", "101"), ("1.0", "vatkeep-stream/1", "400")]
+    {
+        let (mut socket, mut line) = (TcpStream::connect(stage.address).await.unwrap(), [0; 12]);
+        let request =
+            format!("GET /v1/stream HTTP/{version}\r\nConnection: upgrade\r\nUpgrade: {offer}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        tokio::io::AsyncReadExt::read_exact(&mut socket, &mut line).await.unwrap();
+        assert_eq!(str::from_utf8(&line[9..]), Ok(status));
     }
 }

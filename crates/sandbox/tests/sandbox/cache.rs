@@ -2,6 +2,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::UNIX_EPOCH;
 
 use vatkeep_sandbox::Compiler;
 
@@ -51,9 +52,25 @@ fn a_damaged_torn_or_misplaced_file_is_compiled_again() {
 }
 
 #[test]
-fn a_cache_that_others_can_write_is_refused() {
+fn a_cache_that_others_can_write_is_not_used() {
     let dir = tempfile::tempdir().unwrap();
     fs::set_permissions(dir.path(), Permissions::from_mode(0o777)).unwrap();
-    let error = Compiler::new(Some(dir.path().into())).err().unwrap();
-    assert!(error.contains("native code"), "{error}");
+    assert_runs(dir.path(), "one");
+    assert_eq!(files(dir.path()).len(), 0);
+}
+
+#[test]
+fn code_that_no_kernel_has_loaded_for_a_long_time_makes_way() {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = dir.path().join("cache");
+    assert_runs(&cache, "one");
+    let unused = files(&cache).remove(0);
+    assert_runs(&cache, "two");
+    fs::write(cache.join("notes"), "").unwrap();
+    for file in files(&cache) {
+        fs::File::open(file).unwrap().set_times(fs::FileTimes::new().set_accessed(UNIX_EPOCH)).unwrap();
+    }
+    assert_runs(&cache, "two");
+    assert_runs(&cache, "new");
+    assert!(!unused.exists() && files(&cache).len() == 3);
 }
