@@ -148,6 +148,8 @@ pub trait Host {
     fn address(&mut self) -> Result<&str, Fault>;
     /// The address of the vat that sent this call, if it came by a grant. Only a call's first crank may ask.
     fn caller(&mut self) -> Result<Option<&str>, Fault>;
+    /// The ID, a slash and the name of the member that the roster lists by this name or ID.
+    fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault>;
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
     /// Says that the crank will read this entry. If that is not in memory, the crank may end at its next [`Host::map_get`],

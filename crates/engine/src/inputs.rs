@@ -72,6 +72,10 @@ impl Engine {
         self.kernel_mut().set_roster_amendments(bytes);
     }
 
+    pub fn set_names(&mut self, members: &[(KernelId, &str)]) {
+        self.kernel_mut().set_names(members);
+    }
+
     pub fn recall_retirement(&mut self, peer: KernelId) {
         self.kernel_mut().recall_retirement(peer);
     }

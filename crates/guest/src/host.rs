@@ -167,6 +167,14 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault> {
+        let wanted = span(name_or_id.as_bytes());
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.reply.ask(|at, room| unsafe { imports::member(&wanted, at, room) });
+        Ok(reply.and_then(|mut reply| crate::text(reply.value().body)))
+    }
+
+    #[inline]
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         Ok(self.reply.record(object))
     }

@@ -71,6 +71,7 @@ unsafe extern "C" {
     /// Each reply is a value whose body is the text.
     pub unsafe fn address(reply: *mut u32, room_bytes: usize) -> usize;
     pub unsafe fn caller(reply: *mut u32, room_bytes: usize) -> usize;
+    pub unsafe fn member(name_or_id: &Span<'_, u8>, reply: *mut u32, room_bytes: usize) -> usize;
 
     pub unsafe fn map_get(key: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
     pub safe fn map_prefetch(key: &RawKey<'_>);

@@ -367,6 +367,12 @@ impl Host for Asker {
         Ok(self.lent.address.insert(address))
     }
 
+    fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault> {
+        let wanted = name_or_id.to_owned();
+        self.lent.address = self.ask(move |host| Ok(host.member(&wanted)?.map(str::to_owned)))?;
+        Ok(self.lent.address.as_deref())
+    }
+
     fn caller(&mut self) -> Result<Option<&str>, Fault> {
         self.lent.address = self.ask(|host| Ok(host.caller()?.map(str::to_owned)))?;
         Ok(self.lent.address.as_deref())

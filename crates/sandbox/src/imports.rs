@@ -334,6 +334,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         granted(address: u32, name: u32) => act(|args, host| Ok(host.granted(args.text(address)?, args.text(name)?)?.0));
         address(to: u32, room: u32) => ask((to, room), |_, host| Ok(Some(text_reply(host.address()?))));
         caller(to: u32, room: u32) => ask((to, room), |_, host| Ok(host.caller()?.map(text_reply)));
+        member(name: u32, to: u32, room: u32) => ask((to, room), |args, host| Ok(host.member(args.text(name)?)?.map(text_reply)));
 
         map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;

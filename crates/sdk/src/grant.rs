@@ -44,3 +44,18 @@ pub fn address() -> String {
 pub fn caller() -> Option<String> {
     history::own_step(|| crank::host(|host| Ok(host.caller()?.map(str::to_owned))))
 }
+
+/// A kernel on the roster.
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Member {
+    /// The first part of its vats' addresses.
+    pub id: String,
+    pub name: String,
+}
+
+/// The member that this kernel's roster now lists by this name or ID, which may be this kernel.
+pub fn member(name_or_id: &str) -> Option<Member> {
+    history::trace(|trail| _ = trail.bytes(name_or_id.as_bytes()));
+    let found = history::own_step(|| crank::host(|host| Ok(host.member(name_or_id)?.map(str::to_owned))))?;
+    found.split_once('/').map(|(id, name)| Member { id: id.into(), name: name.into() })
+}

@@ -65,7 +65,7 @@ pub use args::{Args, Arguments};
 pub use clock::{Moment, Time, incarnation, kernel_may_have_lost_state, now, random};
 pub use data::{AsWritten, Data, Sendable};
 pub use error::{Error, Result};
-pub use grant::{address, caller, granted, withdraw_grant};
+pub use grant::{Member, address, caller, granted, member, withdraw_grant};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};
 pub use promise::{Promise, Resolver};

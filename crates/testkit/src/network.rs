@@ -122,6 +122,12 @@ impl Network {
         self.all().filter(|&other| other != of).map(Kernel::id).collect()
     }
 
+    /// They are `k0`, `k1` and so on.
+    fn name_members(&mut self, at: Kernel) {
+        let names = Vec::from_iter(self.all().map(|it| (it.id(), format!("k{}", it.0))));
+        self.input(at).set_names(&Vec::from_iter(names.iter().map(|(id, name)| (*id, &**name))));
+    }
+
     pub fn add(&mut self) -> Kernel {
         let added = Kernel(self.members.len());
         self.members.push(Member {
@@ -136,6 +142,7 @@ impl Network {
             if self.is_up(kernel) {
                 let roster = self.roster(kernel);
                 self.input(kernel).set_roster(&roster);
+                self.name_members(kernel);
             }
         }
         self.reincarnate(added, Disk::default());
@@ -163,6 +170,7 @@ impl Network {
         }
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
+        self.name_members(kernel);
         self.commit(kernel);
         self.members[kernel.0].due = true;
         for (id, (to, request)) in self.unanswered.clone() {

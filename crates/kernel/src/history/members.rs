@@ -4,7 +4,7 @@ use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 use vatkeep_wire::{Incarnation, KernelId, Retirement};
 
-use super::{History, HistoryStep};
+use super::{History, HistoryStep, names::Names};
 use crate::{
     LinkError,
     state::{HistoryTables, PeerRow},
@@ -22,6 +22,7 @@ pub(super) struct Member {
 #[derive(Default)]
 pub(crate) struct Members {
     roster: IndexSet<KernelId, FixedState>,
+    pub(super) names: Names,
     /// Those that have been met or retired.
     pub(super) known: IndexMap<KernelId, Member, FixedState>,
 }
@@ -97,6 +98,10 @@ impl HistoryStep<'_> {
         let newcomers = self.own.members.set_roster(self.own.identity.id, roster);
         self.await_newcomers(&newcomers);
         newcomers
+    }
+
+    pub fn set_names(&mut self, members: &[(KernelId, &str)]) {
+        self.own.members.names = Names::new(members);
     }
 
     /// The peer has itself shown a later incarnation.

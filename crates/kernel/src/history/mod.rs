@@ -8,6 +8,7 @@ mod contests;
 mod hello;
 mod marks;
 mod members;
+mod names;
 mod past;
 mod start;
 mod succession;

@@ -28,6 +28,10 @@ impl<'a> Past<'a> {
         self.history.members.is_member(peer)
     }
 
+    pub fn find_member(self, name_or_id: &str) -> Option<(KernelId, &'a str)> {
+        self.history.members.names.find(name_or_id)
+    }
+
     pub fn party(self) -> Party {
         Party { id: self.history.identity.id, incarnation: self.history.identity.incarnation }
     }

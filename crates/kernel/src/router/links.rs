@@ -127,6 +127,11 @@ impl Kernel {
         self.with_pairs(|pairs| pairs.welcome(newcomers));
     }
 
+    /// What vats are told that each member is called, this kernel included.
+    pub fn set_names(&mut self, members: &[(KernelId, &str)]) {
+        self.with_history(|history| history.set_names(members));
+    }
+
     /// Damages one row of the tables with `peer`. Returns false if there is nothing to damage.
     pub fn plant_difference(&mut self, peer: KernelId, plant: Plant) -> bool {
         let planted = self.with_pairs(|pairs| pairs.plant(peer, plant));

@@ -264,6 +264,8 @@ impl Row {
             amendments
         });
         shared.note_retirements(engine.kernel().history().retired_peers());
+        let members = shared.members();
+        engine.set_names(&Vec::from_iter(members.roster().members.iter().map(|it| (it.id, &*it.name))));
         let amendments = shared.roster.amendments();
         amendments.retired.iter().for_each(|peer| engine.recall_retirement(*peer));
         if *stored != amendments {

@@ -113,6 +113,7 @@ impl Host for OneObject {
     fn granted(&mut self, _: &str, _: &str) -> Result<Handle, Fault> { refused() }
     fn address(&mut self) -> Result<&str, Fault> { refused() }
     fn caller(&mut self) -> Result<Option<&str>, Fault> { refused() }
+    fn member(&mut self, _: &str) -> Result<Option<&str>, Fault> { refused() }
     fn has_open_calls(&mut self) -> Result<bool, Fault> { refused() }
     fn write(&mut self, _: Handle, _: Value<'_>) -> Result<(), Fault> { Ok(()) }
     fn create(&mut self, _: u32, _: Value<'_>) -> Result<Handle, Fault> { refused() }

@@ -451,6 +451,13 @@ impl Host for Crank<'_, '_> {
         Ok(&self.draft.lent_address)
     }
 
+    fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault> {
+        self.charge_name(name_or_id)?;
+        let Some((id, name)) = self.step.past.find_member(name_or_id) else { return Ok(None) };
+        self.draft.lent_address = address(id, name);
+        Ok(Some(&self.draft.lent_address))
+    }
+
     fn caller(&mut self) -> Result<Option<&str>, Fault> {
         self.charge(0)?;
         match &self.draft.caller {
