@@ -1,79 +1,26 @@
 //! A member's Ed25519 keys. The private key is a PKCS #8 PEM file that only its owner can read; it is never printed.
 
-use std::{fmt, path::Path, str::FromStr, sync::Arc};
+use std::{fmt, path::Path, sync::Arc};
 
 use anyhow::{Result, anyhow};
 use rustls::{
+    SignatureScheme,
     crypto::ring::sign::any_eddsa_type,
     pki_types::{PrivatePkcs8KeyDer, pem::PemObject},
     sign::SigningKey,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use vatkeep_charter::{PublicKey, Signature, Signer};
 
 use crate::files;
 
-/// What RFC 8410 puts before the 32 bytes of a private key, and of a public one.
+/// What RFC 8410 puts before the 32 bytes of a private key.
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 /// Bytes from the system's generator.
 pub fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     getrandom::fill(&mut bytes).expect("the system has a random number generator");
     bytes
-}
-
-/// As text, `ed25519:` and 64 hex digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PublicKey([u8; 32]);
-
-impl PublicKey {
-    pub(crate) fn from_spki(der: &[u8]) -> Option<Self> {
-        der.strip_prefix(SPKI_PREFIX)?.try_into().ok().map(Self)
-    }
-
-    pub(crate) fn to_spki(self) -> Vec<u8> {
-        [SPKI_PREFIX, &self.0].concat()
-    }
-}
-
-impl fmt::Display for PublicKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "ed25519:{}", hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for PublicKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, f)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Debug, thiserror::Error)]
-#[error("not a valid public key (`ed25519:` and 64 hex digits)")]
-pub struct ParseKeyError;
-
-impl FromStr for PublicKey {
-    type Err = ParseKeyError;
-
-    fn from_str(text: &str) -> Result<Self, ParseKeyError> {
-        let mut bytes = [0; 32];
-        let digits = text.trim().strip_prefix("ed25519:").ok_or(ParseKeyError)?;
-        hex::decode_to_slice(digits, &mut bytes).map_err(|_| ParseKeyError)?;
-        Ok(Self(bytes))
-    }
-}
-
-impl Serialize for PublicKey {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_str(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for PublicKey {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        String::deserialize(from)?.parse().map_err(de::Error::custom)
-    }
 }
 
 /// A private key.
@@ -123,6 +70,18 @@ impl Key {
 
     pub(crate) fn signer(&self) -> Arc<dyn SigningKey> {
         self.signer.clone()
+    }
+}
+
+impl Signer for Key {
+    fn public(&self) -> PublicKey {
+        self.public
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        let signer = self.signer.choose_scheme(&[SignatureScheme::ED25519]);
+        let bytes = signer.and_then(|signer| signer.sign(message).ok()?.try_into().ok());
+        Signature(bytes.expect("an Ed25519 key signs any message, in 64 bytes"))
     }
 }
 

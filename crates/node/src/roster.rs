@@ -18,7 +18,7 @@ use vatkeep_wire::KernelId;
 pub(crate) use self::live::{Live, Row};
 pub use self::{amendments::Withdrawn, editing::Editing, history::History};
 use crate::{
-    PublicKey,
+    Member, PublicKey,
     config::{FORMAT_VERSION, check_address, check_name, check_version, format_version},
     files::{self, Mistake, Replacement},
 };
@@ -30,19 +30,6 @@ pub struct Roster {
     pub version: u32,
     #[serde(default, rename = "member")]
     pub members: Vec<Member>,
-}
-
-#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    /// Outlasts the name, the keys and the addresses.
-    pub id: KernelId,
-    pub name: String,
-    /// Two while a key is being replaced. With none, the member is locked out but keeps its references.
-    pub keys: Vec<PublicKey>,
-    /// `HOST:PORT` of each copy's peer port. All are dialled at once, and the one that leads answers. With none,
-    /// the member is never dialled.
-    pub addresses: Vec<String>,
 }
 
 impl Roster {

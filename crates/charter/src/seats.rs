@@ -1,0 +1,197 @@
+//! What a set of statements says of each member. Nothing here depends on their order.
+//!
+//! A member's keys descend from its latest admission: each later one was added by an earlier. A withdrawal names the keys that
+//! the withdrawn one had rightly added, so whatever a thief adds with it, before or after, is cut off with it. Where statements
+//! contradict each other, less is admitted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use vatkeep_wire::KernelId;
+
+use crate::{Change, Digest, Member, PublicKey, Subject, charter::Held};
+
+/// In one generation. It bounds what a member can make every kernel store.
+pub(crate) const MOST_OWN_STATEMENTS: usize = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    Suspended,
+    Expelled,
+    /// Its admission has lapsed.
+    Lapsed,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Seat {
+    /// With the keys that it has while it is active.
+    pub card: Member,
+    pub standing: Standing,
+    pub withdrawn: BTreeSet<PublicKey>,
+    /// Whether it has ever had other addresses.
+    pub has_moved: bool,
+    /// A lapsed decision has expelled it or withdrawn a key, so other kernels may admit what this one does not.
+    pub is_disputed: bool,
+    pub(crate) generation: u32,
+    pub(crate) version: u32,
+    pub(crate) suspensions: BTreeSet<Digest>,
+    /// Each key and one that it has rightly added.
+    pub(crate) descents: BTreeSet<(PublicKey, PublicKey)>,
+}
+
+impl Seat {
+    pub fn is_on_the_roster(&self) -> bool {
+        matches!(self.standing, Standing::Active | Standing::Suspended)
+    }
+
+    /// Whether the key is or was rightly its own.
+    pub fn has_had(&self, key: PublicKey) -> bool {
+        self.card.keys.contains(&key) || self.withdrawn.contains(&key)
+    }
+}
+
+/// The statements about one member.
+#[derive(Default)]
+struct File<'a> {
+    /// Each with its generation.
+    cards: Vec<(&'a Held, &'a Member, u32)>,
+    statements: Vec<&'a Held>,
+}
+
+pub(crate) fn seats(held: &[Held]) -> BTreeMap<KernelId, Seat> {
+    let mut files = BTreeMap::<KernelId, File>::new();
+    for held in held {
+        let (cards, generation) = held.signed.change().cards();
+        cards.iter().for_each(|card| files.entry(card.id).or_default().cards.push((held, card, generation)));
+        held.signed.change().member().inspect(|id| files.entry(*id).or_default().statements.push(held));
+    }
+    let mut seats = BTreeMap::from_iter(files.iter().filter_map(|(id, file)| Some((*id, file.seat()?))));
+    settle_clashes(&mut seats);
+    seats
+}
+
+/// Admissions that knew nothing of each other may give two members one name or key. Then neither has it.
+fn settle_clashes(seats: &mut BTreeMap<KernelId, Seat>) {
+    let (mut names, mut keys) = (BTreeMap::<String, usize>::new(), BTreeMap::<PublicKey, usize>::new());
+    for seat in seats.values().filter(|seat| seat.standing != Standing::Lapsed) {
+        *names.entry(seat.card.name.clone()).or_default() += usize::from(seat.is_on_the_roster());
+        seat.card.keys.iter().chain(&seat.withdrawn).for_each(|key| *keys.entry(*key).or_default() += 1);
+    }
+    for Seat { card, .. } in seats.values_mut().filter(|seat| seat.is_on_the_roster()) {
+        card.keys.retain(|key| keys[key] == 1);
+        if names[&card.name] > 1 || card.name.parse::<KernelId>().is_ok() {
+            card.name = card.id.to_string();
+        }
+    }
+}
+
+impl File<'_> {
+    fn seat(&self) -> Option<Seat> {
+        let rank = |(held, _, generation): &&(&Held, &Member, u32)| (held.counts, *generation, held.digest);
+        let &(admission, admitted, generation) = self.cards.iter().max_by_key(rank)?;
+        let mut card = admitted.clone();
+        for (_, rival, _) in self.cards.iter().filter(|it| it.0.counts && it.2 == generation) {
+            card.keys.retain(|key| rival.keys.contains(key));
+            if rival.name != admitted.name {
+                card.name = card.id.to_string();
+            }
+        }
+        let is_own = |held: &&Held| held.signed.change().author().is_some_and(|by| by.generation == generation);
+        let own = Vec::from_iter(self.statements.iter().copied().filter(is_own));
+        if own.len() > MOST_OWN_STATEMENTS {
+            card.keys.clear();
+        }
+        let (descents, withdrawn) = (descend(&mut card.keys, &own), self.withdrawn(|_| true));
+        let agreed = self.withdrawn(|held| held.counts);
+        let is_disputed = card.keys.iter().any(|key| withdrawn.contains(key) && !agreed.contains(key));
+        card.keys.retain(|key| !withdrawn.contains(key));
+
+        let revisions = own.iter().filter_map(|held| match held.signed.change() {
+            Change::Revise { by, version, addresses, .. } => Some((*version, held.digest, addresses, by.key)),
+            _ => None,
+        });
+        let latest = revisions.clone().filter(|(.., key)| card.keys.contains(key)).max();
+        latest.inspect(|(_, _, addresses, _)| card.addresses.clone_from(addresses));
+        let mut places = self.cards.iter().map(|it| &it.1.addresses).chain(revisions.map(|it| it.2));
+        let has_moved = places.any(|addresses| *addresses != card.addresses);
+
+        let (suspensions, expulsion) = (self.suspensions(), self.expulsion());
+        let standing = match expulsion {
+            Some(_) => Standing::Expelled,
+            None if !admission.counts => Standing::Lapsed,
+            None if suspensions.is_empty() => Standing::Active,
+            None => Standing::Suspended,
+        };
+        let is_disputed = admission.counts && expulsion.map_or(is_disputed, |counts| !counts);
+        let version = latest.map_or(0, |it| it.0);
+        Some(Seat { card, standing, withdrawn, has_moved, is_disputed, generation, version, suspensions, descents })
+    }
+
+    /// A member can withdraw only keys of the same generation, so a new admission ends the power of every earlier key.
+    fn withdrawn(&self, heeds: impl Fn(&Held) -> bool) -> BTreeSet<PublicKey> {
+        let admitted = self.cards.iter().flat_map(|(_, card, generation)| card.keys.iter().map(|key| (*generation, *key)));
+        let added = self.statements.iter().flat_map(|held| held.signed.change().new_authors());
+        let had = BTreeSet::from_iter(admitted.chain(added.map(|it| (it.generation, it.key))));
+        let mut all = BTreeSet::new();
+        for held in self.statements.iter().filter(|held| heeds(held)) {
+            match held.signed.change() {
+                Change::Admit { withdrawn, .. } => all.extend(withdrawn),
+                Change::Revise { by, withdrawn, .. } => {
+                    all.extend(withdrawn.iter().filter(|key| had.contains(&(by.generation, **key))))
+                }
+                _ => {}
+            }
+        }
+        all
+    }
+
+    fn is_about(&self, Subject { id, name }: &Subject) -> bool {
+        *name == id.to_string() || self.cards.iter().any(|(_, card, _)| card.name == *name)
+    }
+
+    fn suspensions(&self) -> BTreeSet<Digest> {
+        let (mut imposed, mut lifted) = (BTreeSet::new(), BTreeSet::new());
+        for held in self.statements.iter().filter(|held| held.counts) {
+            match held.signed.change() {
+                Change::Suspend { member } if self.is_about(member) => _ = imposed.insert(held.digest),
+                Change::Reinstate { member, lifts } if self.is_about(member) => lifted.extend(lifts),
+                _ => {}
+            }
+        }
+        &imposed - &lifted
+    }
+
+    /// If there is one, whether it counts.
+    fn expulsion(&self) -> Option<bool> {
+        let expels = |held: &&&Held| matches!(held.signed.change(), Change::Expel { member } if self.is_about(member));
+        self.statements.iter().filter(expels).map(|held| held.counts).max()
+    }
+}
+
+/// Adds to `keys` all that rightly descend from them, and returns each step.
+fn descend(keys: &mut Vec<PublicKey>, own: &[&Held]) -> BTreeSet<(PublicKey, PublicKey)> {
+    let mut added = BTreeMap::<PublicKey, BTreeSet<PublicKey>>::new();
+    for held in own {
+        if let Change::AddKey { by, key } = held.signed.change() {
+            added.entry(by.key).or_default().insert(*key);
+        }
+    }
+    for held in own {
+        if let Change::Revise { withdrawn, heirs, .. } = held.signed.change() {
+            for key in withdrawn {
+                added.get_mut(key).into_iter().for_each(|added| added.retain(|it| heirs.contains(it)));
+            }
+        }
+    }
+    let (mut known, mut descents, mut next) = (BTreeSet::from_iter(keys.clone()), BTreeSet::new(), 0);
+    while let Some(&elder) = keys.get(next) {
+        for heir in added.remove(&elder).unwrap_or_default() {
+            descents.insert((elder, heir));
+            keys.extend(known.insert(heir).then_some(heir));
+        }
+        next += 1;
+    }
+    descents
+}
