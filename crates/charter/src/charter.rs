@@ -57,7 +57,9 @@ pub enum Refusal {
     TooFewGovernors { signed: usize, needed: u32 },
     #[error("it is not signed with a key of that member")]
     NotTheMember,
-    #[error("that member has made {MOST_OWN_STATEMENTS} changes since its admission, and must be admitted again")]
+    #[error(
+        "that member has made {MOST_OWN_STATEMENTS} changes since its admission, and must be admitted again"
+    )]
     TooManyChanges,
     #[error("other governors have already been appointed for term {0}")]
     RivalAppointment(u32),
@@ -78,7 +80,8 @@ impl PartialEq for Charter {
 }
 
 pub(crate) fn check_quorum(governors: &Governors, signed: &Signed) -> Result<(), Refusal> {
-    let refusal = || Refusal::TooFewGovernors { signed: governors.among(signed).len(), needed: governors.quorum };
+    let refusal =
+        || Refusal::TooFewGovernors { signed: governors.among(signed).len(), needed: governors.quorum };
     governors.have_passed(signed).then_some(()).ok_or_else(refusal)
 }
 
@@ -118,11 +121,14 @@ impl Charter {
     /// Takes those that are new and valid. A false signature ends it, since checking costs more than sending.
     pub fn take(&mut self, mut statements: Vec<Signed>) -> Taken {
         // Appointments come first, so that nothing is taken from the governors that they replace.
-        statements.sort_by_key(|it| (it.change().author().is_some(), it.change().is_decision(), it.change().term()));
+        statements.sort_by_key(|it| {
+            (it.change().author().is_some(), it.change().is_decision(), it.change().term())
+        });
         let mut taken = Taken::default();
         for signed in statements {
             let digest = signed.statement.digest();
-            let may_revive = |held: &Held| signed.change().is_decision() && !self.upholds(digest, &held.signed);
+            let may_revive =
+                |held: &Held| signed.change().is_decision() && !self.upholds(digest, &held.signed);
             if self.places.get(&digest).is_some_and(|&place| !may_revive(&self.held[place])) {
                 continue;
             }
@@ -203,7 +209,8 @@ impl Charter {
             admitted.extend(cards.iter().filter(|_| counts).map(|card| (card.id, generation)));
         }
         for held in &mut self.held {
-            held.counts |= held.signed.change().author().is_some_and(|by| admitted.contains(&(by.id, by.generation)));
+            held.counts |=
+                held.signed.change().author().is_some_and(|by| admitted.contains(&(by.id, by.generation)));
         }
         // Kernels that followed rival appointments agree again once they have the same latest one.
         let mut hasher = blake3::Hasher::new();

@@ -106,14 +106,21 @@ impl Charter {
         require!(*standing != Standing::Expelled, "{name} was expelled, and can return only as a new kernel");
         let was = &card.name;
         require!(was == name || *was == id.to_string(), "the member with that ID is named {was}, for good");
-        require!(!keys.iter().any(|key| withdrawn.contains(key)), "a key on the card of {name} was withdrawn");
+        require!(
+            !keys.iter().any(|key| withdrawn.contains(key)),
+            "a key on the card of {name} was withdrawn"
+        );
         Ok(())
     }
 
     fn seat(&self, id: KernelId) -> Result<&Seat, Refusal> {
         let seat = self.seats().get(&id).filter(|seat| seat.standing != Standing::Lapsed);
         let seat = seat.ok_or_else(|| Refusal::Unsound(format!("the governors have not admitted {id}")))?;
-        require!(seat.standing != Standing::Expelled || seat.is_disputed, "{} has been expelled", seat.card.name);
+        require!(
+            seat.standing != Standing::Expelled || seat.is_disputed,
+            "{} has been expelled",
+            seat.card.name
+        );
         Ok(seat)
     }
 
@@ -148,9 +155,11 @@ impl Charter {
     ) -> Result<Signed, Refusal> {
         let (by, seat) = self.author(id, key.public())?;
         require!(!withdrawn.contains(&by.key), "this kernel still uses the key {}", by.key);
-        let heirs = seat.descents.iter().filter(|(elder, _)| withdrawn.contains(elder)).map(|it| it.1).collect();
+        let heirs =
+            seat.descents.iter().filter(|(elder, _)| withdrawn.contains(elder)).map(|it| it.1).collect();
         let addresses = addresses.unwrap_or_else(|| seat.card.addresses.clone());
-        let change = Change::Revise { by, version: seat.version.saturating_add(1), addresses, withdrawn, heirs };
+        let change =
+            Change::Revise { by, version: seat.version.saturating_add(1), addresses, withdrawn, heirs };
         Ok(Signed::new(Some(self.network()), 0, change).signed_by(key))
     }
 }

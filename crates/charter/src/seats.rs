@@ -98,7 +98,8 @@ impl File<'_> {
                 card.name = card.id.to_string();
             }
         }
-        let is_own = |held: &&Held| held.signed.change().author().is_some_and(|by| by.generation == generation);
+        let is_own =
+            |held: &&Held| held.signed.change().author().is_some_and(|by| by.generation == generation);
         let own = Vec::from_iter(self.statements.iter().copied().filter(is_own));
         if own.len() > MOST_OWN_STATEMENTS {
             card.keys.clear();
@@ -126,12 +127,25 @@ impl File<'_> {
         };
         let is_disputed = admission.counts && expulsion.map_or(is_disputed, |counts| !counts);
         let version = latest.map_or(0, |it| it.0);
-        Some(Seat { card, standing, withdrawn, has_moved, is_disputed, generation, version, suspensions, descents })
+        Some(Seat {
+            card,
+            standing,
+            withdrawn,
+            has_moved,
+            is_disputed,
+            generation,
+            version,
+            suspensions,
+            descents,
+        })
     }
 
     /// A member can withdraw only keys of the same generation, so a new admission ends the power of every earlier key.
     fn withdrawn(&self, heeds: impl Fn(&Held) -> bool) -> BTreeSet<PublicKey> {
-        let admitted = self.cards.iter().flat_map(|(_, card, generation)| card.keys.iter().map(|key| (*generation, *key)));
+        let admitted = self
+            .cards
+            .iter()
+            .flat_map(|(_, card, generation)| card.keys.iter().map(|key| (*generation, *key)));
         let added = self.statements.iter().flat_map(|held| held.signed.change().new_authors());
         let had = BTreeSet::from_iter(admitted.chain(added.map(|it| (it.generation, it.key))));
         let mut all = BTreeSet::new();
@@ -165,7 +179,8 @@ impl File<'_> {
 
     /// If there is one, whether it counts.
     fn expulsion(&self) -> Option<bool> {
-        let expels = |held: &&&Held| matches!(held.signed.change(), Change::Expel { member } if self.is_about(member));
+        let expels =
+            |held: &&&Held| matches!(held.signed.change(), Change::Expel { member } if self.is_about(member));
         self.statements.iter().filter(expels).map(|held| held.counts).max()
     }
 }

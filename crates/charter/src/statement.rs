@@ -63,17 +63,38 @@ pub struct Author {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
     /// Term 0, and admissions of generation 0.
-    Found { governors: Governors, members: Vec<Member> },
+    Found {
+        governors: Governors,
+        members: Vec<Member>,
+    },
     /// Ends the power of earlier governors. Of their decisions, only those that it `upholds` still count.
-    Appoint { term: u32, governors: Governors, upholds: BTreeSet<Digest> },
+    Appoint {
+        term: u32,
+        governors: Governors,
+        upholds: BTreeSet<Digest>,
+    },
     /// A later generation replaces all the keys and addresses of earlier ones.
-    Admit { member: Member, generation: u32, withdrawn: BTreeSet<PublicKey> },
-    Suspend { member: Subject },
+    Admit {
+        member: Member,
+        generation: u32,
+        withdrawn: BTreeSet<PublicKey>,
+    },
+    Suspend {
+        member: Subject,
+    },
     /// It ends only the suspensions that it names, so a replay cannot end a later one.
-    Reinstate { member: Subject, lifts: BTreeSet<Digest> },
-    Expel { member: Subject },
+    Reinstate {
+        member: Subject,
+        lifts: BTreeSet<Digest>,
+    },
+    Expel {
+        member: Subject,
+    },
     /// The new key signs too, so no member can claim another's.
-    AddKey { by: Author, key: PublicKey },
+    AddKey {
+        by: Author,
+        key: PublicKey,
+    },
     /// Of the keys that the `withdrawn` ones have added, only the `heirs` stand. The addresses count while their author's key does.
     Revise {
         by: Author,
@@ -147,8 +168,11 @@ impl Signed {
         }
         if let Change::Revise { addresses, withdrawn, heirs, .. } = self.change() {
             require(
-                addresses.len() <= MOST_ADDRESSES && addresses.iter().all(|it| it.len() <= MOST_ADDRESS_BYTES),
-                format!("a member has at most {MOST_ADDRESSES} addresses, of {MOST_ADDRESS_BYTES} bytes each"),
+                addresses.len() <= MOST_ADDRESSES
+                    && addresses.iter().all(|it| it.len() <= MOST_ADDRESS_BYTES),
+                format!(
+                    "a member has at most {MOST_ADDRESSES} addresses, of {MOST_ADDRESS_BYTES} bytes each"
+                ),
             )?;
             let problem = format!("withdraw at most {MOST_KEYS} keys at once");
             require(withdrawn.len().max(heirs.len()) <= MOST_KEYS, problem)?;
@@ -196,7 +220,9 @@ impl Change {
     pub fn member(&self) -> Option<KernelId> {
         match self {
             Self::Admit { member, .. } => Some(member.id),
-            Self::Suspend { member } | Self::Reinstate { member, .. } | Self::Expel { member } => Some(member.id),
+            Self::Suspend { member } | Self::Reinstate { member, .. } | Self::Expel { member } => {
+                Some(member.id)
+            }
             _ => self.author().map(|by| by.id),
         }
     }

@@ -32,7 +32,11 @@ fn card(number: u32, its_key: u32) -> Member {
 }
 
 fn two_of(numbers: [u32; 3]) -> Governors {
-    Governors { quorum: 2, keys: numbers.map(|it| (it.to_string(), key(it).public())).into(), directory: None }
+    Governors {
+        quorum: 2,
+        keys: numbers.map(|it| (it.to_string(), key(it).public())).into(),
+        directory: None,
+    }
 }
 
 fn sign(proposal: Signed, keys: &[u32]) -> Signed {
@@ -133,7 +137,13 @@ fn a_member_speaks_only_for_itself_and_cannot_claim_or_withdraw_anothers_key() {
     let (network, theirs) = (Some(charter.network()), key(2).public());
     let say = |change| sign(Signed::new(network, 0, change), &[1]);
     let by = Author { id: id(1), generation: 0, key: key(1).public() };
-    let revise = |by| Change::Revise { by, version: 1, addresses: vec![], withdrawn: [theirs].into(), heirs: [].into() };
+    let revise = |by| Change::Revise {
+        by,
+        version: 1,
+        addresses: vec![],
+        withdrawn: [theirs].into(),
+        heirs: [].into(),
+    };
     assert_eq!(give(&mut charter, &say(revise(Author { id: id(2), ..by }))), [Refusal::NotTheMember]);
     assert_eq!(give(&mut charter, &say(Change::AddKey { by, key: theirs })), [Refusal::NotTheMember]);
     enact(&mut charter, say(revise(by)));
@@ -240,8 +250,10 @@ fn an_appointment_that_both_sides_sign_unites_the_followers_of_rival_ones() {
 fn a_member_that_floods_the_charter_is_locked_out_and_no_more_is_stored() {
     let (mut charter, its_key) = (founded(), key(1));
     let by = Author { id: id(1), generation: 0, key: its_key.public() };
-    let revise = |version| Change::Revise { by, version, addresses: vec![], withdrawn: [].into(), heirs: [].into() };
-    let flood = (0..1100).map(|version| Signed::new(Some(charter.network()), 0, revise(version)).signed_by(&its_key));
+    let revise =
+        |version| Change::Revise { by, version, addresses: vec![], withdrawn: [].into(), heirs: [].into() };
+    let flood =
+        (0..1100).map(|version| Signed::new(Some(charter.network()), 0, revise(version)).signed_by(&its_key));
     let flood = flood.collect();
     assert_eq!(charter.take(flood).new.len(), 1001);
     assert_keys(&charter, 1, &[]);
@@ -296,8 +308,16 @@ fn kernels_agree_in_the_end_and_none_ever_brings_back_a_withdrawn_key() {
         }
         for charter in &kernels {
             let recalled = Charter::recall(charter.statements().map(|it| it.1.clone())).unwrap();
-            assert_eq!((charter.summary(), charter.seats()), (kernels[0].summary(), kernels[0].seats()), "seed {seed}");
-            assert_eq!((recalled.summary(), recalled.seats()), (charter.summary(), charter.seats()), "seed {seed}");
+            assert_eq!(
+                (charter.summary(), charter.seats()),
+                (kernels[0].summary(), kernels[0].seats()),
+                "seed {seed}"
+            );
+            assert_eq!(
+                (recalled.summary(), recalled.seats()),
+                (charter.summary(), charter.seats()),
+                "seed {seed}"
+            );
         }
     }
 }

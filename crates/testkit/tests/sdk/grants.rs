@@ -26,6 +26,10 @@ impl Office {
         address()
     }
 
+    pub fn look_up(&self, name_or_id: String) -> Option<(String, String)> {
+        vatkeep_sdk::member(&name_or_id).map(|member| (member.id, member.name))
+    }
+
     pub fn who(&self) -> Option<String> {
         caller()
     }
@@ -175,4 +179,14 @@ fn calls_to_a_grant_expire_meet_backpressure_and_leave_no_rows() {
     for rows in kernels.map(|kernel| world.status(kernel).rows) {
         assert_eq!((rows.objects, rows.imports, rows.exports, rows.in_flight), (2, 0, 0, 0));
     }
+}
+
+#[test]
+fn a_vat_finds_a_member_by_its_name_or_its_id() {
+    let world = World::new();
+    let [here, there] = world.kernels().map(|kernel| world.deploy::<Office>(kernel, "office", run, ()));
+    let (id, name) = here.look_up("k1").wait().unwrap().unwrap();
+    assert_eq!(there.own_address().wait(), Ok(format!("{id}/office")));
+    assert_eq!(there.look_up(&id).wait(), Ok(Some((id, name))));
+    assert_eq!(here.look_up("k2").wait(), Ok(None));
 }
