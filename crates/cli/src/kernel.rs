@@ -63,7 +63,7 @@ impl Init {
             addresses: vec![self.address.to_string()],
         }]);
         roster.check()?;
-        roster.members[0].check_changes(None)?;
+        vatkeep_node::check_member(&roster.members[0], None)?;
         roster.save(&Dir::init(path, &config, &key)?.roster_path(&config))?;
         eprintln!(
             "Made {0}. Start it with `vatkeep run {0}`. Its public card, for other members:\n",

@@ -37,18 +37,16 @@ pub(crate) fn check_url(url: &str) -> Result<(), String> {
     }
 }
 
-impl Member {
-    /// For a name or an address that is new. One member's mistake in a stored roster must not keep a kernel from starting.
-    pub fn check_changes(&self, before: Option<&Self>) -> anyhow::Result<()> {
-        let Self { name, addresses, .. } = self;
-        let is_kept = before.is_some_and(|before| before.name == *name);
-        anyhow::ensure!(is_kept || name.trim() == name, "the name {name:?} begins or ends with a space");
-        for address in addresses {
-            anyhow::ensure!(
-                is_address(address) || before.is_some_and(|before| before.addresses.contains(address)),
-                "{address:?} is not HOST:PORT, with one name or IP address; IPv6 needs brackets"
-            );
-        }
-        Ok(())
+/// For a name or an address that is new. One member's mistake in a stored roster must not keep a kernel from starting.
+pub fn check_member(member: &Member, before: Option<&Member>) -> anyhow::Result<()> {
+    let Member { name, addresses, .. } = member;
+    let is_kept = before.is_some_and(|before| before.name == *name);
+    anyhow::ensure!(is_kept || name.trim() == name, "the name {name:?} begins or ends with a space");
+    for address in addresses {
+        anyhow::ensure!(
+            is_address(address) || before.is_some_and(|before| before.addresses.contains(address)),
+            "{address:?} is not HOST:PORT, with one name or IP address; IPv6 needs brackets"
+        );
     }
+    Ok(())
 }

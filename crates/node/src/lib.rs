@@ -42,7 +42,7 @@ mod stalls;
 mod tls;
 mod turns;
 
-pub use address::is_host;
+pub use address::{check_member, is_host};
 pub use archive::ArchiveSettings;
 pub use backup::{backup_stopped, restore, restore_with};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};

@@ -62,6 +62,10 @@ impl Roster {
         self.members.iter().find(|member| member.id == id)
     }
 
+    pub fn by_id(&self) -> BTreeMap<KernelId, &Member> {
+        self.members.iter().map(|member| (member.id, member)).collect()
+    }
+
     pub fn owners(&self) -> BTreeMap<PublicKey, KernelId> {
         self.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id))).collect()
     }
