@@ -5,12 +5,18 @@
 //! what it asks. The buyer's ledger sees to it that an account pays a deal once, whichever arbiter opens it.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id, earlier_deal_name};
+use vatkeep_settlement::{
+    Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id, deal_name, earlier_deal_name,
+    escrow::CONDITIONS_GRANT,
+};
 
-vat!(Arbiter, Buyer, Seller);
+vat!(Arbiter, Buyer, Seller, Verdicts);
 export!(run);
 
 pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
+
+/// With their pauses, these take 20 s.
+const MOST_LOOKS: u32 = 11;
 
 const UNLISTED_ADVICE: &str = "The arbiter may lack deals that a version before 0.6 opened, and would pay them again, so it opens \
     none. Call `exclude` with their settlements' IDs, which are in the ledgers' statements and holds, or with `[]` if it has them all.";
@@ -47,6 +53,9 @@ struct Open {
     /// Tells its parties from those of an earlier try.
     #[serde(default)]
     attempt: u64,
+    /// What `resolver` settles, unless a version before 0.6 opened it.
+    #[serde(default, rename = "when")]
+    when: Option<Promise<()>>,
 }
 
 impl Open {
@@ -100,11 +109,15 @@ impl Vat for Arbiter {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;
         args.finish()?;
-        Ok(Ref::new(Self { escrow, deals: Map::new(), earlier: Earlier::Unasked, excluded: Map::new() }))
+        let this =
+            Ref::new(Self { escrow, deals: Map::new(), earlier: Earlier::Unasked, excluded: Map::new() });
+        Ref::new(Verdicts { arbiter: this }).grant_as(CONDITIONS_GRANT);
+        Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         Alarm::new("keyless_arbiter", "").clear("arbiter");
+        Ref::new(Verdicts { arbiter: this }).grant_as(CONDITIONS_GRANT);
         this.update(|arbiter| {
             if arbiter.earlier == Earlier::MayBeLost {
                 arbiter.note_earlier_deals(true);
@@ -180,13 +193,13 @@ impl Arbiter {
         settlement.check()?;
         let expires = now() + TERM;
         let (verdict, resolver) = Promise::open_for(TERM);
-        settlement.when = Some(verdict.cast());
+        (settlement.when, settlement.when_from) = (Some(verdict.cast()), Some(vatkeep_sdk::address()));
         let (outcome, status) = (self.escrow.settle(&settlement), self.escrow.status(&settlement.id));
         if let Some(Err(refusal)) = outcome.cast().settled().or(status.settled()) {
             return Err(refusal);
         }
         let deal = Deal { settlement: settlement.id, expires, verdict: None };
-        let open = Open { deal, resolver, outcome, attempt: random() };
+        let open = Open { deal, resolver, outcome, attempt: random(), when: Some(verdict) };
         self.deals.insert(id, &open);
         Ok((open, status))
     }
@@ -236,8 +249,15 @@ impl Arbiter {
         self.deals.get(id).ok_or_else(|| format!("there is no deal `{id}`").into())
     }
 
-    /// Returns the escrow's answer.
-    fn decide(&mut self, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<Promise<Status>> {
+    /// Returns the escrow's first answer, which is out of date if the deal `is_funded` all the same.
+    fn decide(
+        &mut self,
+        id: &str,
+        ruling: Ruling,
+        by: &str,
+        reason: &str,
+        is_funded: bool,
+    ) -> Result<Promise<Status>> {
         let mut open = self.find(id)?;
         if let Some(earlier) = &open.deal.verdict {
             ensure!(earlier.ruling == ruling, "the {} has already decided otherwise", earlier.by);
@@ -249,7 +269,7 @@ impl Arbiter {
         };
         ensure!(in_time, "the deal has expired");
         // A ruling that comes after the escrow has done otherwise is not recorded.
-        open.outcome.settled().map_or(Ok(()), |outcome| check(ruling, outcome))?;
+        open.outcome.settled().filter(|_| !is_funded).map_or(Ok(()), |outcome| check(ruling, outcome))?;
         open.deal.verdict = Some(Verdict { ruling, by: by.to_owned(), reason: reason.to_owned(), at: now() });
         self.deals.insert(id, &open);
         Ok(open.outcome)
@@ -276,11 +296,24 @@ async fn ask_again(arbiter: Ref<Arbiter>, id: &str) -> Result<Option<Promise<Sta
 }
 
 async fn carry_out(arbiter: Ref<Arbiter>, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
-    if let Some(outcome) = ask_again(arbiter, id).await? {
+    if let Some(mut outcome) = ask_again(arbiter, id).await? {
+        // The escrow gets the verdict again by itself, but has no way left to answer.
+        if outcome.await.is_ok_and(|status| status.funded) {
+            arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason, true))?;
+            for nth in 0..MOST_LOOKS {
+                sleep(Duration::from_millis(10 << nth)).await;
+                outcome = ask_again(arbiter, id)
+                    .await?
+                    .map_or_else(|| arbiter.read(|it| Ok::<_, Error>(it.find(id)?.outcome)), Ok)?;
+                if !outcome.await.is_ok_and(|status| status.outcome == Outcome::Pending) {
+                    break;
+                }
+            }
+        }
         check(ruling, outcome.await)?;
         arbiter.update(|arbiter| _ = arbiter.deals.update(id, |open| open.outcome = outcome));
     }
-    check(ruling, arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason))?.await)
+    check(ruling, arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason, false))?.await)
 }
 
 fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
@@ -288,7 +321,8 @@ fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
     let problem = match (ruling, status.outcome) {
         (Ruling::Release, Outcome::Committed) | (Ruling::Refund, Outcome::Refunded) => return Ok(()),
         (_, Outcome::Pending) => {
-            "the settlement is in doubt, until the escrow's operator resolves it".to_owned()
+            "the settlement is in doubt, until the escrow has recovered or its operator resolves it"
+                .to_owned()
         }
         (_, Outcome::Committed) => "the escrow has paid the seller".to_owned(),
         (_, Outcome::Refunded) => {
@@ -296,6 +330,23 @@ fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
         }
     };
     Err(Error::new(problem).with_data(&status))
+}
+
+/// Where an escrow gets a deal's verdict again, once a lost disk has broken that promise. Any member's vat can call it, but
+/// needs the settlement's secret, and gets no power.
+#[object(name = "Verdicts")]
+pub struct Verdicts {
+    arbiter: Ref<Arbiter>,
+}
+
+#[methods]
+impl Verdicts {
+    pub fn when(&self, settlement: String) -> Result<(Promise<()>,)> {
+        let when = self.arbiter.read(|arbiter| {
+            arbiter.deals.get(deal_name(&settlement)?).filter(|open| open.deal.settlement == settlement)?.when
+        });
+        Ok((when.ok_or("there is no such deal")?,))
+    }
 }
 
 #[object]

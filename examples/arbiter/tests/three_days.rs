@@ -299,3 +299,38 @@ fn it_says_so_if_the_escrow_has_forgotten_one() {
     sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
     assert!(sale.arbiter.outcome("bell").wait().unwrap_err().message().contains("has no record of `bell`"));
 }
+
+#[test]
+fn a_funded_deal_waits_for_its_ruling_or_its_term_through_a_restore_of_the_escrow_or_the_arbiter() {
+    for (lost, ruling) in
+        (0..3).flat_map(|it| [Some(Ruling::Release), Some(Ruling::Refund), None].map(|r| (it, r)))
+    {
+        let world = World::new();
+        let Sale { kernels: [court, ..], banks, .. } = Sale::open(&world);
+        let [hub] = world.kernels();
+        let escrow = world.deploy::<Escrow>(hub, "escrow", escrow::run, ());
+        let arbiter = world.deploy::<Arbiter>(court, "second", run, (escrow.desk().wait().unwrap(),));
+        let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
+            Leg::new(escrow.connect(name, banks[side].reference().cast()).wait().unwrap(), 1, amount)
+        });
+        let before = world.backup(hub);
+        arbiter.open("bell", Vec::from(legs)).wait().unwrap();
+        world.run();
+        match lost {
+            0 => world.restore(hub, &before),
+            1 => world.restore(hub, &world.backup(hub)),
+            _ => world.restore(court, &world.backup(court)),
+        }
+        world.advance(2 * DAY);
+        let status =
+            || escrow.status(arbiter.deal("bell").wait().unwrap().settlement).wait().unwrap().unwrap();
+        assert!(status().funded, "{lost}: {:?}", status());
+        arbiter.connect(escrow.desk().wait().unwrap()).wait().unwrap();
+        match ruling {
+            Some(ruling) => arbiter.rule("bell", ruling, "-").wait().unwrap(),
+            None => world.advance(DAY + Duration::from_secs(60)),
+        }
+        let outcome = if ruling == Some(Ruling::Release) { Outcome::Committed } else { Outcome::Refunded };
+        assert_eq!(status().outcome, outcome);
+    }
+}

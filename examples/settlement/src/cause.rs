@@ -45,7 +45,7 @@ pub struct Refusal {
 impl Cause {
     /// Whether a settlement that was refused for this should be sent again later.
     pub(crate) fn is_passing(self) -> bool {
-        !matches!(self, Self::NotAllowed | Self::IdUsed | Self::TooOld)
+        !matches!(self, Self::NoAccount | Self::NotAllowed | Self::IdUsed | Self::TooOld)
     }
 
     pub(crate) fn refusal(self, message: impl Into<String>) -> Error {
@@ -74,6 +74,11 @@ impl Reason {
     #[cold]
     pub(crate) fn at(self, leg: u32) -> Self {
         Self::new(self.code, format!("leg {leg}: {}", self.text))
+    }
+
+    /// Undoes `at`, for an escrow that adds the leg itself.
+    pub(crate) fn bare(self) -> Self {
+        Self::new(self.code, self.text.split_once(": ").map_or(&*self.text, |(_, rest)| rest))
     }
 
     pub(crate) fn timed_out() -> Self {

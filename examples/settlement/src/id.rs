@@ -23,6 +23,11 @@ pub fn deal_id(name: &str, secret: u64) -> String {
     format!("{name}{DEAL}{:0SECRET_DIGITS$x}", secret >> (64 - 4 * SECRET_DIGITS))
 }
 
+/// The name in a deal's ID, of either form.
+pub fn deal_name(id: &str) -> Option<&str> {
+    earlier_deal_name(id).or_else(|| id.rsplit_once(DEAL).map(|(name, _)| name))
+}
+
 /// The deal's name, if this ID ends as arbiters' did before version 0.6: in a hyphen and 16 hex digits.
 pub fn earlier_deal_name(id: &str) -> Option<&str> {
     let (name, digits) = id.rsplit_once('-')?;

@@ -23,7 +23,7 @@ pub use escrow::{
     Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
 pub use feed::{Cursor, Parted, Pruned};
-pub use id::{deal_id, earlier_deal_name};
+pub use id::{deal_id, deal_name, earlier_deal_name};
 pub use ledger::{
     Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
     Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,
@@ -102,6 +102,13 @@ impl<Row, Cursor> Page<Row, Cursor> {
 /// Leaving out a field that has its default keeps records and answers short.
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+/// Many libraries write a field that was left out as `null`.
+fn or_default<'de, T: Default + serde::Deserialize<'de>, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
+    <Option<T> as serde::Deserialize>::deserialize(from).map(Option::unwrap_or_default)
 }
 
 /// How many rows a job in the background, one `prune` or a page of outcomes deals with in a crank. A settlement needs

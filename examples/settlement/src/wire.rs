@@ -91,11 +91,13 @@ impl Owner {
 
 #[derive(Serialize, Deserialize)]
 pub enum Item<'a> {
-    /// Holds all of the share's legs, or none. The timeout only sets an alarm.
+    /// Holds all of the share's legs, or none. The timeout only sets an alarm. It `is_firm` if no other ledger is likely to
+    /// decline the try, and only then may it take most of what a limit has left.
     Reserve {
         number: u64,
         share: Share,
         timeout_ms: Option<u64>,
+        is_firm: bool,
         #[serde(with = "serde_bytes")]
         memo: &'a [u8],
     },
@@ -140,6 +142,8 @@ pub enum Objection {
     Paid(Owner),
     /// The ledger has no hold to commit, or has ended the try otherwise.
     Lost,
+    /// The ledger has done nothing, since it would hold so much only for a firm reserve.
+    Deferred,
 }
 
 /// Each with its item's place in the batch, in order.

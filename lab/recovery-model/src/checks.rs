@@ -65,6 +65,8 @@ impl Model<'_> {
                         if (self.is_unsure(w, me, t) || me.missing[escrow].meets(ledgers))
                             && self.keeps(Rule::UnsureConfirmsNoRefund) => {}
                     (true, Refunded) if self.is_too_old(me.store, t) => {}
+                    (true, Refunded)
+                        if self.lacks_payer(t, party) && self.keeps(Rule::RefundNeedsTheAccount) => {}
                     (false, Committed) if !ledgers.iter().all(is_apart) => {}
                     (true, Committed) if self.scenario.denier != Some(party) => ghost.said_committed.add(t),
                     (true, Refunded) if self.amount(t, party) < 0 && is_alone() && is_heard() => {
@@ -145,7 +147,7 @@ impl Model<'_> {
                 let shares = (A..PARTIES).any(|ledger| self.must_exclude(w, t, u, ledger));
                 require(!(shares && w.ghost.said_committed.has(u)), "an ID is paid twice")?;
                 let (one, other) = (&self.scenario.requests[t], &self.scenario.requests[u]);
-                let is_same = (one.id, one.legs) == (other.id, other.legs);
+                let is_same = (one.id, one.meant()) == (other.id, other.meant());
                 require(
                     !(is_same && w.ghost.said_refunded.has(u)),
                     "one settlement is both committed and refunded",

@@ -14,6 +14,7 @@ pub enum Rule {
     CommitIsSaidByALedger,
     CommitIsSaidElsewhere,
     RefundIsSaidByThePayer,
+    RefundNeedsTheAccount,
     RefundIsKeptElsewhere,
     LossBeginsAnEpoch,
     Fence,
@@ -96,6 +97,11 @@ impl Model<'_> {
         self.scenario.requests.get(t).map_or(0, |request| request.legs[ledger - A])
     }
 
+    /// Whether the try's escrow sends this ledger a debit that is meant for another's account.
+    pub fn lacks_payer(&self, t: usize, ledger: usize) -> bool {
+        self.amount(t, ledger) < 0 && self.scenario.requests[t].meant()[ledger - A] >= 0
+    }
+
     /// Whether both tries debit this ledger's account under one ID.
     pub fn share_a_key(&self, t: usize, u: usize, ledger: usize) -> bool {
         let id = |t: usize| self.scenario.requests[t].id;
@@ -164,6 +170,12 @@ impl Model<'_> {
         let is_unsure = self.is_unsure(w, me, t) && self.keeps(Rule::AbsenteesAreRefused);
         let is_too_old = self.is_too_old(me.store, t) && self.keeps(Rule::OldIdIsRefused);
         if !me.open || is_unsure || is_too_old || rivals.iter().any(blocks) {
+            return Dropped;
+        }
+        if self.lacks_payer(t, ledger) {
+            return if self.keeps(Rule::RefundNeedsTheAccount) { Dropped } else { Refunded };
+        }
+        if self.scenario.requests[t].deferred_at == Some(ledger) {
             return Dropped;
         }
         if self.amount(t, ledger) < 0 && self.spendable(me) + self.amount(t, ledger) < 0 {

@@ -19,6 +19,16 @@ pub struct Request {
     pub mode: Mode,
     /// The escrows to which the client may send it.
     pub at: &'static [usize],
+    /// The legs that its client means, if its escrow lacks a split and so sends others.
+    pub astray_from: Option<[i8; 3]>,
+    /// A ledger that puts it off, since it would take up a limit.
+    pub deferred_at: Option<usize>,
+}
+
+impl Request {
+    pub fn meant(&self) -> [i8; 3] {
+        self.astray_from.unwrap_or(self.legs)
+    }
 }
 
 #[derive(Clone)]
@@ -74,7 +84,8 @@ const THREE: &[usize] = &[E, A, B];
 const FOUR: &[usize] = &[E, F, A, B];
 const FIVE: &[usize] = &[E, F, A, B, C];
 
-const PAY: Request = Request { id: 'x', legs: [-1, 1, 0], mode: Mode::Plain, at: &[E] };
+const PAY: Request =
+    Request { id: 'x', legs: [-1, 1, 0], mode: Mode::Plain, at: &[E], astray_from: None, deferred_at: None };
 const REPEAT: Request = Request { at: &[E, F], ..PAY };
 const EARLY: Request = Request { mode: Mode::Early, ..PAY };
 const WHEN: Request = Request { mode: Mode::When, ..PAY };
@@ -87,6 +98,7 @@ const BACK: Request = Request { id: 'w', legs: [2, -2, 0], at: &[F], ..PAY };
 const AGAIN: Request = Request { id: 'v', legs: [-3, 3, 0], ..PAY };
 const ASIDE: Request = Request { id: 'u', legs: [-2, 0, 2], ..PAY };
 const JOINT: Request = Request { legs: [-1, -1, 2], ..REPEAT };
+const ASTRAY: Request = Request { legs: [0, 1, -1], astray_from: Some(PAY.legs), at: &[F], ..PAY };
 
 fn new(
     name: &'static str,
@@ -153,6 +165,8 @@ pub fn exhaustive() -> Vec<Scenario> {
         Scenario { slow_greetings: true, ..new("slow-greetings-1", TWO, &[PAY, REPEAT], &[FOUR]) },
         Scenario { denier: Some(A), ..new("denier-1", ONE, &[PAY], &[&[E]]) },
         late("late-1", &[FOUR]),
+        new("astray-1", FULL, &[PAY, ASTRAY], &[FIVE]),
+        new("deferred-2", ONE, &[Request { deferred_at: Some(B), ..WHEN }, WHEN], &[THREE; 2]),
         new("one-escrow-2", ONE, &[PAY, PAY], &[THREE; 2]),
         new("one-try-3", ONE, &[PAY], &[THREE; 3]),
         Scenario { run_on: 2, ..new("run-on-2", ONE, &[EARLY], &[THREE; 2]) },
@@ -254,6 +268,7 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::CommitNeedsEveryHold, "rule 4", "spend-1"),
     (Rule::CommitIsSaidByALedger, "rule 5", "repeat-1"),
     (Rule::RefundIsSaidByThePayer, "rule 5", "repeat-1"),
+    (Rule::RefundNeedsTheAccount, "rule 5", "astray-1"),
     (Rule::LossBeginsAnEpoch, "amendment 1", "repeat-1"),
     (Rule::Fence, "amendment 1", "repeat-1"),
     (Rule::DirectoryHasEpochs, "amendment 1", "in-turn-3"),

@@ -20,7 +20,13 @@ fn the_small_scenarios_have_no_violation() {
 
 #[test]
 fn each_rule_about_ids_is_needed() {
-    holds(&["remove", "KeyIsThePayers", "RefundUsesUpTheKey", "RefundIsSaidByThePayer"]);
+    holds(&[
+        "remove",
+        "KeyIsThePayers",
+        "RefundUsesUpTheKey",
+        "RefundIsSaidByThePayer",
+        "RefundNeedsTheAccount",
+    ]);
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub(super) struct Terms {
     pub has_when: bool,
     /// Its client is answered at the decision.
     pub is_early: bool,
+    pub when_from: Option<String>,
 }
 
 /// The legs at one ledger.
@@ -87,6 +88,9 @@ pub(super) enum Bar {
         owner: Owner,
         is_asked: bool,
     },
+    /// A ledger wants a firm reserve, and the others have agreed. Once its holds are freed, a firm try takes its place. A
+    /// second reserve under its own number would follow later ones, and a restored ledger would not ask for it.
+    Deferred,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +114,8 @@ pub(super) struct Try {
     pub has_reply: bool,
     /// Its client has had an error, and its ID may be another try's. So it never has an outcome.
     pub is_refused: bool,
+    /// Its ledgers have just agreed to the same legs, or it has only one.
+    pub is_firm: bool,
 }
 
 /// What a part's ledger must be sent next.
@@ -134,6 +140,7 @@ impl Try {
         let progress = terms.parts.iter().map(|_| Progress::default()).collect();
         Self {
             id,
+            is_firm: terms.parts.len() == 1,
             terms: Fixed::new(terms),
             progress,
             note,
@@ -178,7 +185,13 @@ impl Try {
     pub fn abort(&mut self, end: End, reason: Reason) {
         if self.end.is_none() {
             (self.end, self.reason) = (Some(end), Some(reason.into()));
+        } else if self.is_deferred() {
+            (self.reason, self.bar) = (Some(reason.into()), None);
         }
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.bar.as_deref(), Some(Bar::Deferred)) && !self.is_refused
     }
 
     /// Does what follows from the answers so far. The clock is read in the crank that decides, since those may have waited
@@ -190,6 +203,15 @@ impl Try {
             } else if self.all(Stage::Held) {
                 self.end = Some(End::Committed);
             }
+        }
+        let has_voted = |it: &Progress| matches!(it.stage, Stage::Held | Stage::Absent);
+        if self.end.is_none()
+            && now.is_some()
+            && self.progress.iter().all(has_voted)
+            && !self.all(Stage::Held)
+        {
+            self.abort(End::Dropped, Reason::new(Cause::Busy, "a ledger has put it off"));
+            self.bar = Some(Bar::Deferred.into());
         }
         if matches!(self.end, None | Some(End::Committed)) {
             return;
@@ -236,8 +258,12 @@ impl Try {
                 self.doubt_repeat(Reason::new(Cause::UnderWay, "and has not said how it ended"))
             }
             (Stage::Asked, Objection::Declined(reason)) => self.abort(End::Refunded, trimmed(reason)),
+            (Stage::Asked, Objection::Deferred) if !self.is_firm => self.progress[part].stage = Stage::Absent,
             _ if self.end == Some(End::Committed) => self.progress[part].stage = Stage::Unknown,
             (_, Objection::Refused(reason)) => self.refuse(part, trimmed(reason)),
+            (_, Objection::Deferred) => {
+                self.refuse(part, Reason::new(Cause::Busy, "a ledger has put it off"))
+            }
             (_, Objection::Paid(owner))
                 if self.is_refused || !self.terms.parts[part].pays() || !owner.is_short() =>
             {
@@ -330,7 +356,8 @@ impl Try {
     /// What its client is told, once no more is to be waited for.
     pub fn answer(&self) -> Option<Result<Status>> {
         let has_outcome = self.outcome != Outcome::Pending;
-        if !(self.is_over() && self.end.is_some() || has_outcome && self.terms.is_early) {
+        let is_due = self.is_over() && self.end.is_some() || has_outcome && self.terms.is_early;
+        if !is_due || self.is_deferred() && self.is_finished() && self.has_reply {
             return None;
         }
         let may_yet_have_one = self.end != Some(End::Dropped) && self.bar.is_none();
@@ -350,7 +377,7 @@ impl Try {
                 (last.code, format!("{}, and it cannot be called refunded ({})", first.text, last.text))
             }
             Some(Bar::Refused(last)) => (last.code, last.text.clone()),
-            None => (first.code, first.text.clone()),
+            None | Some(Bar::Deferred) => (first.code, first.text.clone()),
         };
         let advice = if code.is_passing() { ", and may be repeated" } else { "" };
         code.refusal(format!("{text}; this try moved nothing{advice}"))

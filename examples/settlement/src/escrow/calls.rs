@@ -21,19 +21,15 @@ impl Escrow {
             }
             "await_when" => {
                 let number: u64 = call.args.take("number")?;
-                this.update(|escrow| {
-                    escrow.forget_condition(number);
-                    if escrow.may_decide(number) {
-                        escrow.revise(this, number, |attempt| attempt.abort(End::Refunded, cancelled()));
-                    }
-                });
+                this.update(|escrow| escrow.cancel_deal(this, number));
                 call.args.take("answer")?
             }
             "run_errand" => {
                 match call.args.take("task")? {
-                    Task::AwaitRepeat(number, ..) => {
-                        this.update(|escrow| escrow.refund_unless_repeated(this, number))
+                    Task::AwaitRepeat(vigil) => {
+                        this.update(|escrow| escrow.refund_unless_repeated(this, vigil.number))
                     }
+                    Task::Watch(number, ..) => this.update(|escrow| escrow.cancel_deal(this, number)),
                     task => Courier::spawn(this, task),
                 }
                 None
@@ -41,6 +37,13 @@ impl Escrow {
             _ => return Self::cancel_earlier(this, call),
         };
         Ok(answer.map_or_else(|| Reply::new(&()), |answer| Reply::new(&answer)))
+    }
+
+    fn cancel_deal(&mut self, this: Ref<Self>, number: u64) {
+        self.forget_condition(number);
+        if self.may_decide(number) {
+            self.revise(this, number, |attempt| attempt.abort(End::Refunded, cancelled()));
+        }
     }
 
     /// [`Vat::TAKE_OVER`], also for a vat that has an escrow inside it.

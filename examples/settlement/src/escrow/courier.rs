@@ -7,7 +7,7 @@ use super::{
     files::Step,
     flight::Flight,
     links::LONGEST_PAUSE_MS,
-    recovery::{self, Session},
+    recovery::{self, Session, Vigil},
 };
 
 #[record]
@@ -22,8 +22,9 @@ pub(super) enum Task {
     Meet(String),
     Resync(Session),
     EndStrays,
-    /// Refunds this deal then, unless a repeat has given it a `when`.
-    AwaitRepeat(u64, Promise<Status>, Moment),
+    AwaitRepeat(Vigil),
+    /// Waits for a deal's `when` in its client's place. The last is its ID.
+    Watch(u64, Promise<Status>, Promise, String),
     Pay(Step),
     /// Notes that this file is done.
     Shelve(String),
@@ -76,8 +77,12 @@ impl Task {
                 tail!(Escrow::run_errand(this, Self::EndStrays))
             }
             Self::EndStrays => return,
-            Self::AwaitRepeat(number, answer, until) => {
-                return recovery::await_repeat(this, number, answer, until).await;
+            Self::AwaitRepeat(vigil) => match vigil.step(this).await {
+                Some(task) => tail!(Escrow::run_errand(this, task)),
+                None => return,
+            },
+            Self::Watch(number, answer, when, _) => {
+                return super::when::watch(this, number, answer, when).await;
             }
         };
         if let Some(flight) = flight {

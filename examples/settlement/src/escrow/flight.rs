@@ -260,7 +260,7 @@ impl Escrow {
         };
         let count = aloft.earlier.len() + aloft.sent.len();
         aloft.ids.extend((count > 0).then(|| attempt.id.clone().into()));
-        let next = match attempt.answer() {
+        let next = match attempt.answer().filter(|_| !attempt.is_deferred()) {
             Some(answer) => Some(Next::answer(answer)),
             None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,
             None => Some(Next::Later(self.promise_answer(number, attempt))),

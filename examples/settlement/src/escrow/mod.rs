@@ -45,7 +45,7 @@ use open::Newest;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use recovery::{Act, Epoch};
-pub use recovery::{EscrowAgent, EscrowAgentCalls};
+pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
 use routes::Split;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
@@ -115,9 +115,6 @@ pub struct Escrow {
     /// The latest try at each ledger that has been pruned.
     #[map(name = "forgotten")]
     forgotten: Map<String, u64>,
-    /// The fingerprints of tellers that were revoked in a history that was lost.
-    #[map(name = "revoked_tellers")]
-    revoked_tellers: Map<u64, ()>,
     outcomes: Map<u64, Announcement>,
     /// The settlements whose outcome's row has been pruned, by when they were decided.
     #[map(name = "exported")]
@@ -207,7 +204,6 @@ impl Escrow {
             unjudged: Map::new(),
             strays: Map::new(),
             forgotten: Map::new(),
-            revoked_tellers: Map::new(),
             outcomes: Map::new(),
 
             exported: Map::new(),
@@ -241,7 +237,7 @@ impl Escrow {
     /// Answers once every ledger has applied the outcome or been lost, or at the decision if the settlement asks for that.
     /// A known ID is answered at once.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
-        settle::settle(this, settlement, true).await
+        settle::settle(this, settlement, None).await
     }
 
     /// A lone settlement's call, while it waits for its ledgers.
@@ -329,11 +325,11 @@ impl Escrow {
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
-        Ref::new(Desk { escrow: this })
+        party::give(self, Desk { escrow: this })
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<EscrowReader> {
-        Ref::new(EscrowReader { escrow: this })
+        party::give(self, EscrowReader { escrow: this })
     }
 
     /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
@@ -428,13 +424,9 @@ impl Escrow {
         this.update(|escrow| {
             escrow.connected_for(this, given.cast()).inspect(|ledger| escrow.end_connection(ledger));
             escrow.end_teller(this, given.cast());
+            party::take_back(escrow, given.cast::<Desk>());
+            party::take_back(escrow, given.cast::<EscrowReader>());
         });
-        let (desk, reader) = (given.cast::<Desk>(), given.cast::<EscrowReader>());
-        if desk.is_own() {
-            desk.revoke();
-        } else if reader.is_own() {
-            reader.revoke();
-        }
         recorded(this).await
     }
 
@@ -561,20 +553,22 @@ pub struct Desk {
 impl Desk {
     /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
-        settle::settle(this.read(|desk| desk.escrow), settlement, false).await
+        settle::settle(this.read(|desk| desk.escrow), settlement, Some(this)).await
     }
 
-    pub fn status(&self, id: String) -> Option<Status> {
-        self.escrow.read(|escrow| escrow.status(id.clone()))
+    pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
+        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
     }
 
     /// As [`Escrow::submit_file`], with only tellers.
-    pub fn submit_file(&self, file: PaymentFile) -> Result<FileStatus> {
-        self.escrow.update(|escrow| escrow.take_file(self.escrow, &file, false))
+    pub fn submit_file(&self, this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
+        self.escrow.update(|escrow| {
+            escrow.check_gift(this).and_then(|()| escrow.take_file(self.escrow, &file, false))
+        })
     }
 
-    pub fn file(&self, id: String) -> Option<FileStatus> {
-        self.escrow.read(|escrow| escrow.file_status(&id))
+    pub fn file(&self, this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
+        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.file_status(&id)))
     }
 
     /// As [`Escrow::file_outcomes`].
@@ -584,7 +578,9 @@ impl Desk {
         after: Option<u32>,
         limit: Option<usize>,
     ) -> Result<Page<ItemOutcome, u32>> {
-        files::outcomes(this.read(|desk| desk.escrow), &id, after, limit).await
+        let escrow = this.read(|desk| desk.escrow);
+        escrow.read(|escrow| escrow.check_gift(this))?;
+        files::outcomes(escrow, &id, after, limit).await
     }
 
     /// Whether a version before 0.6 has run the escrow, or any ledger that it has connected.

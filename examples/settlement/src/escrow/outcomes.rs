@@ -138,11 +138,14 @@ pub struct EscrowReader {
 impl EscrowReader {
     pub fn outcomes(
         &self,
+        this: Ref<Self>,
         after: Option<Cursor>,
         limit: Option<usize>,
         filter: Option<Filter>,
     ) -> Result<Page<Decided, Cursor>> {
-        self.escrow.read(|escrow| escrow.outcomes(after.clone(), limit, filter.clone()))
+        self.escrow.read(|escrow| {
+            escrow.check_gift(this).and_then(|()| escrow.outcomes(after.clone(), limit, filter.clone()))
+        })
     }
 
     /// As `outcomes`, but if there is nothing new it waits a while for something.
@@ -154,14 +157,18 @@ impl EscrowReader {
     ) -> Result<Page<Decided, Cursor>> {
         let (escrow, filter) = (this.read(|reader| reader.escrow), filter.unwrap_or_default());
         let news = |escrow: &mut Escrow| -> Result<_> {
+            escrow.check_gift(this)?;
             let start = escrow.start_of_outcomes(after.as_ref(), &filter)?;
             Ok(escrow.feed.news(start))
         };
         feed::wait_for(escrow.update(news)?).await;
-        escrow.read(|escrow| escrow.list_outcomes(after.as_ref(), limit, &filter))
+        ensure!(this.is_own(), "this reference has been revoked");
+        escrow.read(|escrow| {
+            escrow.check_gift(this).and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter))
+        })
     }
 
-    pub fn status(&self, id: String) -> Option<Status> {
-        self.escrow.read(|escrow| escrow.status(id.clone()))
+    pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
+        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
     }
 }

@@ -178,7 +178,13 @@ impl Escrow {
                 let item = match owed {
                     Owed::Reserve => {
                         let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
-                        Item::Reserve { number, share: share(), timeout_ms, memo: &progress.memo }
+                        Item::Reserve {
+                            number,
+                            share: share(),
+                            timeout_ms,
+                            is_firm: attempt.is_firm,
+                            memo: &progress.memo,
+                        }
                     }
                     Owed::End(end) => {
                         let may_lack_keys = progress.stage != Stage::Held && attempt.terms.parts[part].pays();

@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Outcome, Status, attempt::Try};
+use super::{Courier, Escrow, Outcome, Status, Task, attempt::Try};
 use crate::{
     packing::{pack, unpack},
     wire::End,
@@ -111,12 +111,34 @@ impl Escrow {
                 attempt.note.clear();
             }
             if is_finished && !has_outcome {
+                if attempt.is_deferred() && attempt.has_reply {
+                    self.try_firmly(*number, attempt);
+                }
                 self.tries.remove(number);
             } else {
                 self.tries.insert(number, &pack(attempt));
             }
         }
         self.note_finished(&finished);
+    }
+
+    /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
+    #[cold]
+    fn try_firmly(&mut self, first: u64, deferred: &Try) {
+        let Try { when, due, .. } = *deferred;
+        let fresh = Try::new(deferred.id.clone(), deferred.terms.clone());
+        self.counts.admitted += 1;
+        let (this, number) = (self.this(), self.counts.admitted);
+        let mut round = vec![self.enter(number, Try { when, due, is_firm: true, ..fresh })];
+        let answer = self.promise_answer(number, &mut round[0].attempt);
+        self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
+        self.gather(this, &round);
+        self.put_down(&mut round);
+        match self.conditions.get(&first) {
+            _ if due.is_some() => {}
+            Some(when) => Courier::spawn(this, Task::Watch(number, answer, when, deferred.id.to_string())),
+            None => self.lose_when(number),
+        }
     }
 
     /// The promise of a try's answer. It has no deadline, which would count as a way out of any cycle through a `when`.

@@ -84,6 +84,7 @@ mod tests {
             timeout_ms: 1,
             has_when: false,
             is_early: true,
+            when_from: None,
         };
         let (secret, other, id) = (Secret([1; 48]), Secret([2; 48]), Id::of("x"));
         let sealed = secret.seal(7, &id, &Fixed::new(terms.clone()));

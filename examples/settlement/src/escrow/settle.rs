@@ -3,7 +3,7 @@
 use vatkeep_sdk::{Eventual, prelude::*};
 
 use super::{
-    Escrow, Settlement, Status, WaitUntil,
+    Desk, Escrow, Settlement, Status, WaitUntil,
     attempt::{Terms, Try},
     flight::{Aloft, Flight},
     known::Known,
@@ -65,14 +65,15 @@ impl Next {
 pub(super) async fn settle(
     this: Ref<Escrow>,
     settlement: Settlement,
-    is_operator: bool,
+    desk: Option<Ref<Desk>>,
 ) -> Result<Eventual<Status>> {
-    this.update(|escrow| escrow.begin(this, &settlement, is_operator))?.take(this, Some(&settlement)).await
+    this.update(|escrow| escrow.begin(this, &settlement, desk))?.take(this, Some(&settlement)).await
 }
 
 impl Escrow {
-    fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, is_operator: bool) -> Result<Next> {
-        let id = Id::of(&settlement.id);
+    fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, desk: Option<Ref<Desk>>) -> Result<Next> {
+        desk.map_or(Ok(()), |desk| self.check_gift(desk))?;
+        let (id, is_operator) = (Id::of(&settlement.id), desk.is_none());
         if let Some(found) = self.find_by(&settlement.id, &id) {
             if let Some(next) = self.take_when(this, &found, settlement, is_operator)? {
                 return Ok(next);
@@ -121,8 +122,18 @@ impl Escrow {
         }
         let (parts, reference, is_early) =
             (routes.into_parts()?, reference.clone(), *wait_until == WaitUntil::Decided);
-        let mut attempt =
-            Try::new(id, Terms { submitted: now(), parts, reference, timeout_ms, has_when, is_early });
+        let mut attempt = Try::new(
+            id,
+            Terms {
+                submitted: now(),
+                parts,
+                reference,
+                timeout_ms,
+                has_when,
+                is_early,
+                when_from: settlement.when_from.clone(),
+            },
+        );
         memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
         attempt.note = note.clone().unwrap_or_default();
         attempt.when = when.map(fingerprint);

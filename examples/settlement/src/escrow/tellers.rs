@@ -5,8 +5,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Escrow, Leg};
-use crate::{Accounts, Cause, Mandate, party::Role};
+use super::{Escrow, Leg};
+use crate::{
+    Accounts, Cause, Mandate,
+    party::{self, Role},
+};
 
 const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
 const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
@@ -55,25 +58,27 @@ impl Escrow {
         ledger: String,
         debit: Option<Accounts>,
     ) -> Ref<Teller> {
-        let teller = Ref::new(Teller { escrow, ledger, debit });
-        // A restore may give it the fingerprint of one that was lost.
-        self.revoked_tellers.remove(&teller.fingerprint());
-        teller
+        party::give(self, Teller { escrow, ledger, debit })
     }
 
     pub(super) fn is_live(&self, teller: Ref<Teller>) -> bool {
         teller.is_own()
-            && !(self.epoch.has_revoked_tellers && self.revoked_tellers.contains(&teller.fingerprint()))
+            && !(self.epoch.has_revoked && self.party().read(|party| party.has_revoked(teller.cast())))
+    }
+
+    /// For a desk or a reader, which a restore may have brought back.
+    pub(super) fn check_gift<T>(&self, given: Ref<T>) -> Result<()> {
+        if self.is_open() && !self.epoch.has_revoked {
+            return Ok(());
+        }
+        self.party().read(|party| party.check_gift(given.cast()))
     }
 
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
         if let Some(ledger) = Self::name_of(this, teller) {
             self.names.insert(&teller.fingerprint(), &ledger);
         }
-        if teller.is_own() {
-            self.log(&Act::RevokeTeller(teller.fingerprint()));
-            teller.revoke();
-        }
+        party::take_back(self, teller);
     }
 
     /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.

@@ -28,11 +28,14 @@ pub struct Settlement {
     /// Travels with each commit and release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Bytes>,
-    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub wait_until: WaitUntil,
     /// Shown in each of its lines.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The address of a vat that can [give the `when` again](super::CONDITIONS_GRANT), if a lost disk breaks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub when_from: Option<String>,
 }
 
 /// When `settle` answers.
@@ -91,6 +94,7 @@ impl Settlement {
             note: None,
             wait_until: WaitUntil::Applied,
             reference: None,
+            when_from: None,
         }
     }
 
@@ -109,6 +113,10 @@ impl Settlement {
             memo_bytes <= MAX_MEMO_BYTES,
             "a settlement's memos are at most {MAX_MEMO_BYTES} bytes in all"
         );
+        if let Some(address) = &self.when_from {
+            ensure!(self.when.is_some(), "`when_from` needs a `when`");
+            crate::party::check_address(address)?;
+        }
         check_reference(self.reference.as_deref())
     }
 }

@@ -36,7 +36,13 @@ pub(super) async fn watch(this: Ref<Escrow>, number: u64, answer: Promise<Status
         _ = first(&[gate.cast::<Unread>(), answer.cast()]).await;
     }
     _ = first(&[when.cast::<Unread>(), answer.cast()]).await;
-    let due = this.update(|escrow| escrow.heed(this, number, when));
+    let due = this.update(|escrow| match answer.settled() {
+        None => escrow.heed(this, number, when),
+        // The try may have been given another `when`.
+        Some(_) => {
+            (escrow.conditions.get(&number) == Some(when)).then(|| escrow.forget_condition(number)).and(None)
+        }
+    });
     if let Some(due) = due
         && timeout_at(Moment(due.0.saturating_add(1)), answer).await.is_err()
     {
@@ -53,6 +59,10 @@ impl Escrow {
         }
         self.forget_condition(number);
         let verdict = verdict?;
+        if verdict.as_ref().is_err_and(|error| self.is_loss(number, error)) {
+            self.lose_when(number);
+            return None;
+        }
         let due = self.revise(this, number, |attempt| {
             match verdict {
                 Ok(()) => {

@@ -27,6 +27,10 @@ pub struct Balance {
     pub incoming: i64,
 }
 
+pub(super) fn overflow(account: u64) -> Reason {
+    Reason::new(Cause::Overflow, format!("the amount would overflow account {account}"))
+}
+
 impl Account {
     pub fn open(balance: i64, unlimited: bool) -> Self {
         Self { balance, held: 0, incoming: 0, unlimited }
@@ -37,7 +41,7 @@ impl Account {
     }
 
     pub fn reserve(&mut self, number: u64, amount: i64) -> Result<(), Reason> {
-        let overflow = || Reason::new(Cause::Overflow, format!("the amount would overflow account {number}"));
+        let overflow = || overflow(number);
         if amount < 0 {
             let held = self.held.checked_sub(amount).ok_or_else(overflow)?;
             let lowest = self.balance.checked_sub(held).ok_or_else(overflow)?;
@@ -54,6 +58,11 @@ impl Account {
             self.incoming = incoming;
         }
         Ok(())
+    }
+
+    /// How much more it could receive, and how much of that is on hold.
+    pub fn room(&self) -> (i128, i128) {
+        (i128::from(i64::MAX - self.balance.max(0)), self.incoming.into())
     }
 
     /// As `reserve`, though that overdraws it.

@@ -94,30 +94,24 @@ impl Terms {
         }
         Err(Reason::new(Cause::NotAllowed, format!("the mandate `{name}` may not debit account {account}")))
     }
+
+    pub(super) fn check_credit(&self, name: &str, account: u64) -> Result<(), Reason> {
+        if self.credit.as_ref().is_none_or(|credit| credit.contains(account)) {
+            return Ok(());
+        }
+        Err(Reason::new(Cause::NotAllowed, format!("the mandate `{name}` may not credit account {account}")))
+    }
+
+    pub(super) fn check_leg(&self, name: &str, account: u64, amount: i64) -> Result<(), Reason> {
+        if amount < 0 { self.check_debit(name, account) } else { self.check_credit(name, account) }
+    }
 }
 
 impl Sums {
-    /// Adds a hold of the mandate `name`.
-    pub fn reserve(&mut self, name: &str, terms: &Terms, account: u64, amount: i64) -> Result<(), Reason> {
-        let Terms { credit, limit, .. } = terms;
-        let furthest = if amount < 0 {
-            self.held -= i128::from(amount);
-            self.held - self.net
-        } else {
-            if credit.as_ref().is_some_and(|credit| !credit.contains(account)) {
-                let text = format!("the mandate `{name}` may not credit account {account}");
-                return Err(Reason::new(Cause::NotAllowed, text));
-            }
-            self.incoming += i128::from(amount);
-            self.net + self.incoming
-        };
-        if furthest > i128::from(*limit) {
-            return Err(Reason::new(
-                Cause::OverLimit,
-                format!("the mandate `{name}` would pass its limit of {limit}"),
-            ));
-        }
-        Ok(())
+    /// How far it could yet move in this amount's direction, and how much of that is on hold.
+    pub fn room(&self, limit: u64, amount: i64) -> (i128, i128) {
+        let limit = i128::from(limit);
+        if amount < 0 { (limit + self.net, self.held) } else { (limit - self.net, self.incoming) }
     }
 
     /// How far from zero its open holds could take it.
@@ -326,10 +320,19 @@ impl Mandate {
         })
     }
 
-    /// As [`Ledger::recall`].
+    /// As [`Ledger::recall`], which shows no account or amount outside the mandate.
     pub fn recall(&self, id: String, escrow: String, terms: Vec<(u64, i64)>) -> Result<Recalled> {
         self.check_current()?;
-        self.ledger.read(|ledger| ledger.recall(self.ledger, id.clone(), escrow.clone(), terms.clone()))
+        self.ledger.read(|ledger| {
+            ledger.check_has_log()?;
+            let name = self.name.as_deref().unwrap_or(OLD_TELLERS);
+            let scope = ledger.terms_in_force(name, None)?;
+            let within = terms
+                .iter()
+                .copied()
+                .filter(|&(account, amount)| scope.check_leg(name, account, amount).is_ok());
+            ledger.recall(self.ledger, id.clone(), escrow.clone(), within.collect())
+        })
     }
 
     fn check_current(&self) -> Result<()> {

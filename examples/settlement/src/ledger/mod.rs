@@ -12,6 +12,7 @@ mod keys;
 mod mandate;
 mod overdue;
 mod recovery;
+mod room;
 mod statement;
 mod tries;
 
@@ -317,7 +318,7 @@ impl Ledger {
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
-        Ref::new(LedgerReader { ledger: this })
+        party::give(self, LedgerReader { ledger: this })
     }
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
@@ -344,7 +345,7 @@ impl Ledger {
             let reader = given.cast::<LedgerReader>();
             if reader.is_own() {
                 ledger.revoked.insert(&given, &None);
-                reader.revoke();
+                party::take_back(ledger, reader);
             }
             ledger.drop_mandate(given.cast())
         })?;

@@ -10,6 +10,7 @@ use crate::{
     feed::{self, Row, Stamp},
     id::Id,
     is_default,
+    party::Role,
 };
 
 #[record(compact)]
@@ -144,8 +145,13 @@ pub struct LedgerReader {
 
 #[methods]
 impl LedgerReader {
-    pub fn statement(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<Entry, Cursor>> {
-        self.ledger.read(|ledger| ledger.statement(after.clone(), limit))
+    pub fn statement(
+        &self,
+        this: Ref<Self>,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+    ) -> Result<Page<Entry, Cursor>> {
+        self.look(this, |ledger| ledger.statement(after.clone(), limit))
     }
 
     /// As `statement`, but if there is nothing new it waits a while for something.
@@ -154,24 +160,43 @@ impl LedgerReader {
         after: Option<Cursor>,
         limit: Option<usize>,
     ) -> Result<Page<Entry, Cursor>> {
-        let ledger = this.read(|reader| reader.ledger);
+        let ledger = this.read(|reader| reader.look(this, |_| Ok(reader.ledger)))?;
         let news = |ledger: &mut Ledger| -> Result<_> {
             let start = ledger.feed.start(&ledger.statement, after.as_ref())?;
             Ok(ledger.feed.news(start))
         };
         feed::wait_for(ledger.update(news)?).await;
-        ledger.read(|ledger| ledger.statement(after.clone(), limit.or(Some(SLICE_ROWS))))
+        // It may have been revoked meanwhile.
+        ensure!(this.is_own(), "this reference has been revoked");
+        this.read(|reader| reader.statement(this, after.clone(), limit.or(Some(SLICE_ROWS))))
     }
 
-    pub fn balance(&self, account: u64) -> Result<Balance> {
-        self.ledger.read(|ledger| ledger.balance(account))
+    pub fn balance(&self, this: Ref<Self>, account: u64) -> Result<Balance> {
+        self.look(this, |ledger| ledger.balance(account))
     }
 
-    pub fn balances(&self, after: Option<u64>, limit: Option<usize>) -> Page<Balance, u64> {
-        self.ledger.read(|ledger| ledger.balances(after, limit))
+    pub fn balances(
+        &self,
+        this: Ref<Self>,
+        after: Option<u64>,
+        limit: Option<usize>,
+    ) -> Result<Page<Balance, u64>> {
+        self.look(this, |ledger| Ok(ledger.balances(after, limit)))
     }
 
-    pub fn summary(&self) -> Summary {
-        self.ledger.read(Ledger::summary)
+    pub fn summary(&self, this: Ref<Self>) -> Result<Summary> {
+        self.look(this, |ledger| Ok(ledger.summary()))
+    }
+
+    /// Every method reads by way of this, since a restore may have brought back a reader that was revoked.
+    pub(super) fn look<R: vatkeep_sdk::Data>(
+        &self,
+        this: Ref<Self>,
+        look: impl Fn(&Ledger) -> Result<R> + Sync,
+    ) -> Result<R> {
+        self.ledger.read(|ledger| {
+            ledger.party().read(|party| party.check_gift(this.cast()))?;
+            look(ledger)
+        })
     }
 }

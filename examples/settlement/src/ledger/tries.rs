@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Change, Connection, ConnectionNo, Ledger, Terms, earlier::STILL_READING, keys::Key, mandate::Sums,
-    recovery::IS_CLOSED,
+    Change, Connection, ConnectionNo, Ledger, Terms, account::overflow, earlier::STILL_READING, keys::Key,
+    mandate::Sums, recovery::IS_CLOSED, room::Fit,
 };
 use crate::{
     Cause, Decision, MAX_NAME_BYTES,
@@ -95,16 +95,16 @@ impl Ledger {
         let (mut session, mut objections) = (self.begin_session(connection), Objections::new());
         for (place, item) in (0..).zip(wire::items(batch)) {
             let done = match item? {
-                Item::Reserve { number, share, timeout_ms, .. } => {
+                Item::Reserve { number, share, timeout_ms, is_firm, .. } => {
                     check_size(&share)?;
-                    self.reserve_try(&mut session, number, share, timeout_ms)
+                    self.reserve_try(&mut session, number, share, timeout_ms, is_firm)
                 }
                 Item::End { number, end, tag, share, .. } => {
                     share.as_ref().map_or(Ok(()), check_size)?;
                     self.end_try(&mut session, number, end, tag, share)
                 }
                 Item::Recall { owner, id, leg_count, terms } => {
-                    self.recall_try(&owner, &id, leg_count, terms).map_err(Objection::Refused)
+                    self.recall_try(&mut session, &owner, &id, leg_count, terms).map_err(Objection::Refused)
                 }
             };
             if let Err(objection) = done {
@@ -115,6 +115,18 @@ impl Ledger {
         Ok(objections)
     }
 
+    fn read_terms(&self, session: &mut Session) {
+        if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
+            session.terms = Some(self.terms_in_force(name, Some(*generation)));
+        }
+    }
+
+    /// Only the ledger that has an account owns its IDs, and can say that one was not paid.
+    fn check_payers(&self, share: &Share) -> Result<(), Objection> {
+        let lacking = Vec::from_iter(share.debits().filter(|it| !self.accounts.contains(&it.account)));
+        lacking.first().map_or(Ok(()), |it| Err(Objection::Refused(no_account(it.account).at(it.leg))))
+    }
+
     /// Whether the try may have its keys. It is declined only if none of them has paid.
     fn check_keys(&self, session: &mut Session, share: &Share, is_deal: bool) -> Result<(), Objection> {
         let refused = |leg: u32, reason: Reason| Objection::Refused(reason.at(leg));
@@ -122,9 +134,7 @@ impl Ledger {
             let why = if self.is_open() { STILL_READING } else { IS_CLOSED };
             return Err(refused(share.moves[0].leg, Reason::new(Cause::LedgerUnavailable, why)));
         }
-        if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
-            session.terms = Some(self.terms_in_force(name, Some(*generation)));
-        }
+        self.read_terms(session);
         let mut verdict = Ok(());
         for &Move { leg, account, .. } in share.debits() {
             if self.only_debtor.is_some_and(|escrow| escrow != session.connection.escrow) {
@@ -151,6 +161,7 @@ impl Ledger {
         number: u64,
         share: Share,
         timeout_ms: Option<u64>,
+        is_firm: bool,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
         if self.held.contains(&name) {
@@ -160,8 +171,14 @@ impl Ledger {
             )));
         }
         let checked = self.check_keys(session, &share, timeout_ms.is_none());
-        let verdict =
-            checked.and_then(|()| self.set_all_aside(session, &share.moves).map_err(Objection::Declined));
+        let verdict = checked.and_then(|()| {
+            let scope =
+                session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
+            self.set_aside(&share.moves, scope, session.sums, is_firm).map(|sums| session.sums = sums)
+        });
+        if let Err(Objection::Declined(_)) = verdict {
+            self.check_payers(&share)?;
+        }
         match &verdict {
             Ok(()) => self.keep_hold(session, number, share, timeout_ms),
             // A revoked mandate stores nothing, and has come this far only if it debits nothing.
@@ -171,35 +188,62 @@ impl Ledger {
         verdict
     }
 
-    /// Changes nothing if it fails.
-    fn set_all_aside(&mut self, session: &mut Session, moves: &[Move]) -> Result<(), Reason> {
-        let (scope, mut sums) = (session.scope().map_err(|reason| reason.at(moves[0].leg))?, session.sums);
-        for (done, it) in moves.iter().enumerate() {
-            if let Err(reason) = self.set_aside(it.account, it.amount, scope, &mut sums) {
-                moves[..done]
-                    .iter()
-                    .for_each(|it| _ = self.end_funds(it.account, it.amount, Decision::Release));
-                return Err(reason.at(it.leg));
-            }
-        }
-        session.sums = sums;
-        Ok(())
-    }
-
-    /// If it fails, only `sums` may have changed.
+    /// Returns the mandate's sums with these holds. It changes nothing if it fails.
     pub(super) fn set_aside(
         &mut self,
-        account: u64,
-        amount: i64,
+        moves: &[Move],
         scope: Option<(&str, &Terms)>,
-        sums: &mut Sums,
-    ) -> Result<(), Reason> {
-        if let Some((name, terms)) = scope {
-            sums.reserve(name, terms, account, amount)?;
+        mut sums: Sums,
+        is_firm: bool,
+    ) -> Result<Sums, Objection> {
+        if moves.len() > 1 {
+            self.accounts.prefetch(moves.iter().map(|it| it.account));
         }
-        let reserved = self.accounts.update(&account, |funds| funds.reserve(account, amount));
-        reserved
-            .unwrap_or_else(|| Err(Reason::new(Cause::NoAccount, format!("there is no account {account}"))))
+        let (mut fit, mut own, mut done) = (Fit::default(), [0; 2], 0);
+        let mut reserve = |&Move { leg, account, amount }: &Move| {
+            let own = &mut own[usize::from(amount < 0)];
+            *own += i128::from(amount).abs();
+            if let Some((name, terms @ Terms { limit, .. })) = scope {
+                if amount >= 0 {
+                    terms.check_credit(name, account)?;
+                }
+                sums.add(amount);
+                let (room, all) = sums.room(*limit, amount);
+                fit.weigh(room, all, *own, || {
+                    Reason::new(
+                        Cause::OverLimit,
+                        format!("the mandate `{name}` would pass its limit of {limit}"),
+                    )
+                    .at(leg)
+                });
+            }
+            let reserved = self.accounts.update(&account, |funds| {
+                let (room, others) = funds.room();
+                let all = others + i128::from(amount);
+                if amount >= 0 {
+                    fit.weigh(room, all, all.min(*own), || overflow(account).at(leg));
+                }
+                if amount >= 0 && all > room {
+                    Ok(false)
+                } else {
+                    funds.reserve(account, amount).map(|()| true)
+                }
+            });
+            reserved.unwrap_or_else(|| Err(no_account(account)))
+        };
+        let mut verdict = Ok(());
+        for it in moves {
+            match reserve(it) {
+                Ok(true) => done += 1,
+                stop => {
+                    verdict = stop.map(drop).map_err(|reason| Objection::Declined(reason.at(it.leg)));
+                    break;
+                }
+            }
+        }
+        verdict.and_then(|()| fit.verdict(is_firm)).map(|()| sums).inspect_err(|_| {
+            moves[..done].iter().for_each(|it| _ = self.end_funds(it.account, it.amount, Decision::Release));
+        })
     }
 
     /// Returns the balance.
@@ -258,6 +302,7 @@ impl Ledger {
             (None, End::Refunded, Some(_)) if !self.is_open() => Err(Objection::Lost),
             (None, End::Refunded, Some(share)) => match self.check_keys(session, &share, false) {
                 Ok(()) | Err(Objection::Declined(_)) => {
+                    self.check_payers(&share)?;
                     if session.scope().is_ok() {
                         self.keep_refund(name, share, Some(tag));
                     }
@@ -322,21 +367,27 @@ impl Ledger {
         self.leave_group(*group);
     }
 
-    /// Fails unless the owner has applied just these `terms` here, as part of so many legs. It shows nothing else.
+    /// Fails unless the owner has applied just these `terms` here, as part of so many legs. It shows nothing else, and
+    /// only to an escrow that could have made those legs itself.
     fn recall_try(
         &self,
+        session: &mut Session,
         owner: &Owner,
         id: &Id,
         leg_count: u32,
         mut terms: Vec<(u64, i64)>,
     ) -> Result<(), Reason> {
+        self.read_terms(session);
+        if let Some((name, scope)) = session.scope()? {
+            terms.iter().try_for_each(|&(account, amount)| scope.check_leg(name, account, amount))?;
+        }
         let mut paid = match &owner.attempt {
             Some((address, number)) => self.paid_by_try(address, *number, id, leg_count)?,
             None => self.paid_by_marks(&owner.escrow, id, leg_count, &terms)?,
         };
         paid.sort_unstable();
         terms.sort_unstable();
-        match paid == terms {
+        match paid == terms && !terms.is_empty() {
             true => Ok(()),
             false if self.is_whole() => Err(other_legs()),
             false => Err(Reason::new(Cause::UnderWay, "which a restored ledger may have yet to get back")),
@@ -359,14 +410,21 @@ impl Ledger {
                 {
                     paid.extend(share.moves.iter().map(|it| (it.account, it.amount)));
                 }
-                Some(_) => return Err(other_legs()),
-                None if self.held.contains(&name) => return Err(still_held()),
+                Some(Ended { share, .. }) if share.id == *id => return Err(other_legs()),
+                Some(_) => {}
+                None if self.held.get(&name).is_some_and(|row| unpack::<Held>(&row).share.id == *id) => {
+                    return Err(still_held());
+                }
                 None if self.forgotten.get(&name.0) >= Some(number) => return Err(pruned()),
                 None => {}
             }
         }
         Ok(paid)
     }
+}
+
+pub(super) fn no_account(account: u64) -> Reason {
+    Reason::new(Cause::NoAccount, format!("there is no account {account}"))
 }
 
 pub(super) fn other_legs() -> Reason {

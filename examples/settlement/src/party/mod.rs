@@ -6,10 +6,12 @@
 //! If no directory can vouch for its acts, it also waits for its operator's word.
 
 mod consult;
+mod gifts;
 mod log;
 mod waits;
 
 pub(crate) use consult::{Turn, enrol, notice, record_again, roll, take_turn, trust_operator};
+pub(crate) use gifts::{Gift, give, take_back};
 pub(crate) use log::recorded;
 use vatkeep_sdk::{
     Object,
@@ -33,7 +35,7 @@ pub(crate) type Tie = (String, String);
 
 /// The root of an escrow or a ledger.
 pub(crate) trait Role: Object {
-    type Act: Serialize + DeserializeOwned;
+    type Act: Serialize + DeserializeOwned + From<Gift>;
 
     fn party(&self) -> Ref<Party>;
     /// Has [`take_turn`] called in a crank of its own.
@@ -78,6 +80,8 @@ pub struct Party {
     /// Acts since a restore, which must come after those that are yet to be fetched.
     late_acts: Map<u64, Bytes>,
     waits: Map<Tie, waits::Wait>,
+    /// The fingerprints of [objects](gifts) that were revoked in a history that was lost.
+    revoked: Map<u64, ()>,
     directory: Option<String>,
     /// An object of the directory's, which is watched for as long as it is held.
     witness: Option<Ref>,

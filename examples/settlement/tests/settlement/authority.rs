@@ -1,6 +1,7 @@
 //! What each reference can and cannot do to the money.
 
-use vatkeep_sdk::Code;
+use vatkeep_sdk::{Bytes, Code};
+use vatkeep_settlement::wire::{Id, Item, Owner};
 
 use super::{
     conditions::{Conditions, ConditionsCalls},
@@ -115,7 +116,11 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
             .escrow
             .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, amount) });
     }
-    assert_eq!([code("d", 1), code("e", -1)], [Some(Cause::OverLimit); 2]);
+    world.run();
+    for amount in [1, -1] {
+        let refusal = market.settle("d", amount).wait().unwrap_err();
+        assert_eq!(refusal.data(), Some(Refusal { code: Cause::OverLimit, repeat: true }));
+    }
     keeper.refuse().wait().unwrap();
     keeper.fulfil(Vec::new()).wait().unwrap();
     world.run();
@@ -189,30 +194,96 @@ fn a_page_of_wide_mandates_fits_in_a_message() {
 }
 
 #[test]
-#[should_panic = "the sound one was refunded"]
-fn known_issue_a_payment_with_no_funds_takes_up_its_payees_limit() {
-    let world = World::new();
-    let market = Market::native(&world);
-    market.ledgers[1].mandate("hub", Terms { limit: 5000, ..any_terms() }).wait().unwrap();
-    let (unfunded, sound) = (market.settle("unfunded", 5000), market.settle("sound", 1));
-    assert_eq!(unfunded.wait().unwrap().code, Some(Cause::InsufficientFunds));
-    assert_ne!(sound.wait().unwrap().code, Some(Cause::OverLimit), "the sound one was refunded");
+fn a_payment_with_no_funds_takes_up_neither_its_payees_limit_nor_its_account() {
+    for (limit, amount) in [(5000, 5000), (u64::MAX, i64::MAX - OPENING)] {
+        let world = World::new();
+        let market = Market::native(&world);
+        market.ledgers[1].mandate("hub", Terms { limit, ..any_terms() }).wait().unwrap();
+        world.cut(market.hub, market.banks[0]);
+        let unfunded =
+            [amount, amount / 2, amount / 2 - 1, 1001].map(|it| market.settle(&it.to_string(), it));
+        world.run();
+        let sound = market.exchange("sound", &[(1, 1, -900), (1, 2, 900)]);
+        assert_eq!(sound.wait().unwrap().outcome, Outcome::Committed);
+        world.heal();
+        assert_eq!(unfunded.map(|it| it.wait().unwrap().code), [Some(Cause::InsufficientFunds); 4]);
+        market.assert_nothing_frozen();
+    }
 }
 
 #[test]
-#[should_panic = "it reads again"]
-fn known_issue_a_restore_revives_a_revoked_reader() {
+fn a_sound_payment_or_deal_may_take_all_of_a_limit_whenever_its_condition_is_met() {
+    for steps in 0..30 {
+        let world = World::new();
+        let market = Market::native(&world);
+        market.ledgers[1].mandate("hub", Terms { limit: 500, ..any_terms() }).wait().unwrap();
+        assert_eq!(market.settle("x", 500).wait().unwrap().outcome, Outcome::Committed);
+        let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        let deal = market.escrow.settle(Settlement { when, ..market.swap("deal", -1000) });
+        (0..steps).for_each(|_| _ = world.step());
+        keeper.fulfil(Vec::new());
+        assert_eq!(deal.wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.balances(), [1500, 500]);
+        assert_eq!(market.escrow.outcomes(None, None, None).wait().unwrap().rows.len(), 3);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn a_restore_revives_no_revoked_reader_or_desk_and_spoils_no_new_one() {
+    for (kind, method) in [(0, "summary"), (1, "status"), (2, "status")] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let ([home], kernel) = (world.kernels(), if kind == 0 { market.banks[0] } else { market.hub });
+        let root: Ref =
+            if kind == 0 { market.ledgers[0].reference().cast() } else { market.escrow.reference().cast() };
+        let root = world.remote(root);
+        world.deploy::<Directory>(home, "directory", directory::run, ());
+        root.call::<()>("enrol", (home.address_of("directory"),)).wait().unwrap();
+        let make = || root.call::<Ref>(if kind == 2 { "desk" } else { "reader" }, ()).wait().unwrap();
+        let works = |given: Ref| match method {
+            "status" => world.remote(given).call::<Any>(method, ("-",)).wait().is_ok(),
+            _ => world.remote(given).call::<Any>(method, ()).wait().is_ok(),
+        };
+        let (kept, revoked) = (make(), make());
+        let backup = world.backup(kernel);
+        for given in [(); 30].map(|()| make()).into_iter().chain([revoked]) {
+            root.call::<()>("revoke_given", (given,)).wait().unwrap();
+        }
+        world.cut(kernel, home);
+        world.restore(kernel, &backup);
+        let early = [(); 5].map(|()| make());
+        assert!(!works(revoked));
+        world.heal();
+        world.advance(recovery::A_WHILE);
+        assert!(!works(revoked) && works(kept) && works(make()) && early.into_iter().all(works));
+        if kind == 2 {
+            world.remote(revoked.cast::<Desk>()).settle(market.swap("x", 1)).wait().unwrap_err();
+        }
+    }
+}
+
+#[test]
+fn an_escrow_recalls_only_legs_that_its_mandate_allows() {
     let world = World::new();
     let market = Market::native(&world);
-    let ([home], ledger) = (world.kernels(), market.ledgers[0]);
-    world.deploy::<Directory>(home, "directory", directory::run, ());
-    ledger.enrol(home.address_of("directory"), None).wait().unwrap();
-    let reader = world.remote(ledger.reader().wait().unwrap());
-    let backup = world.backup(market.banks[0]);
-    ledger.revoke_given(reader.reference().cast()).wait().unwrap();
-    reader.balance(1).wait().unwrap_err();
-    world.restore(market.banks[0], &backup);
-    world.advance(recovery::A_WHILE);
-    assert!(recovery::recovery(ledger).open);
-    assert!(reader.balance(1).wait().is_err(), "it reads again");
+    market.settle("x", 7).wait().unwrap();
+    let (ledger, other) =
+        (market.ledgers[0], world.deploy::<Conditions>(market.hub, "other", conditions::run, ()));
+    let address = ledger.address().wait().unwrap();
+    let allow = |debit| ledger.mandate("other", Terms { debit, ..any_terms() }).wait().unwrap();
+    other.knock(&address, NAMES[0], Some(allow(Accounts::all()))).wait().unwrap();
+    let is_confirmed = || {
+        let owner = Owner { escrow: String::new(), attempt: Some((market.hub.address_of("escrow"), 2)) };
+        let batch: Bytes =
+            wire::pack(&Item::Recall { owner, id: Id::of("x"), leg_count: 2, terms: vec![(1, -7)] });
+        other.exchange(&address, NAMES[0], batch).wait().is_ok()
+    };
+    assert!(is_confirmed());
+    allow(Accounts::range(2, 3));
+    assert!(!is_confirmed());
+    allow(Accounts::all());
+    ledger.revoke_mandate("other").wait().unwrap();
+    assert!(!is_confirmed());
 }

@@ -60,6 +60,10 @@ impl Conditions {
         )
     }
 
+    pub fn exchange(&self, address: String, name: String, batch: Bytes) -> Promise<Any> {
+        vatkeep_sdk::granted::<Door>(&address, wire::GRANT).exchange(&name, batch).cast()
+    }
+
     pub fn fulfil(&mut self, list: Vec<u8>) -> bool {
         self.resolvers.pop().is_some_and(|resolver| resolver.fulfil(list))
     }

@@ -126,11 +126,22 @@ fn a_disconnected_ledgers_tellers_reach_none_of_its_ranges() {
 }
 
 #[test]
-#[should_panic = "it was paid"]
-fn known_issue_an_escrow_that_lacks_a_split_calls_a_paid_id_refunded() {
+fn an_escrow_that_lacks_a_split_calls_no_id_of_that_range_refunded() {
     let world = World::new();
     let market = split_market(&world);
+    let spare = market.spare(escrow::run);
     assert_eq!(market.exchange("x", &FROM_THE_UPPER_RANGE).wait().unwrap().outcome, Outcome::Committed);
-    let repeat = market.spare(escrow::run).exchange("x", &FROM_THE_UPPER_RANGE).wait();
-    assert_ne!(repeat.map(|it| it.outcome), Ok(Outcome::Refunded), "it was paid");
+    for times_out in [false, true] {
+        if times_out {
+            spare.cut_off_the_hub();
+        }
+        let repeat = spare.exchange("x", &FROM_THE_UPPER_RANGE);
+        world.advance(Duration::from_secs(61));
+        world.heal();
+        assert_eq!(
+            repeat.wait().unwrap_err().data(),
+            Some(Refusal { code: Cause::NoAccount, repeat: false })
+        );
+    }
+    assert_eq!(market.open_holds(0), 0);
 }

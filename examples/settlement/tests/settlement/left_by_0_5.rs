@@ -67,8 +67,33 @@ fn an_escrow_of_0_5_gets_an_error_from_an_upgraded_ledger_for_anothers_id() {
 }
 
 #[test]
+fn no_ledgers_answer_makes_an_escrow_of_0_5_call_refunded_what_an_upgraded_one_paid() {
+    let world = sandboxed();
+    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let spare = first.spare(ESCROW_0_5);
+    _ = [1, 2, 0].map(|part| first.upgrade(part));
+    world.advance(Duration::from_secs(5));
+    let other = || Accounts::range(3, 3);
+    for (id, side, terms) in [
+        ("limit", 1, Terms { limit: 100, ..any_terms() }),
+        ("credit", 1, Terms { credit: Some(other()), ..any_terms() }),
+        ("debit", 0, Terms { debit: other(), ..any_terms() }),
+    ] {
+        assert_eq!(first.settle(id, 100).wait().unwrap().outcome, Outcome::Committed);
+        first.ledgers[side].mandate("hub", terms).wait().unwrap();
+        world.cut(spare.hub, spare.banks[1 - side]);
+        let repeat = spare.settle(id, 100);
+        world.run();
+        world.heal();
+        assert!(repeat.wait().is_err(), "{id}");
+        first.ledgers[side].mandate("hub", any_terms()).wait().unwrap();
+    }
+    spare.assert_nothing_frozen();
+}
+
+#[test]
 #[should_panic = "it was paid"]
-fn known_issue_an_escrow_of_0_5_calls_refunded_what_an_upgraded_one_paid() {
+fn known_issue_an_escrow_of_0_5_that_hears_from_no_ledger_calls_refunded_what_an_upgraded_one_paid() {
     let world = sandboxed();
     let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
     let spare = first.spare(ESCROW_0_5);

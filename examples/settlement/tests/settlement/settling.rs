@@ -271,3 +271,20 @@ fn a_revoked_teller_or_a_stray_reference_passes_for_no_other_ledger() {
         assert_eq!(repeat(others).unwrap_err().data(), Some(paid.clone()));
     }
 }
+
+#[test]
+fn a_field_that_is_null_has_its_default() {
+    #[vatkeep_sdk::record]
+    #[derive(Default)]
+    struct Spelt {
+        id: String,
+        legs: Vec<Leg>,
+        wait_until: (),
+        timeout_ms: (),
+        when: (),
+    }
+    let world = World::new();
+    let market = Market::native(&world);
+    let spelt = Spelt { id: "x".into(), legs: market.swap("x", 5).legs, ..Spelt::default() };
+    assert!(market.escrow.call::<Status>("settle", (spelt,)).wait().unwrap().applied);
+}

@@ -126,17 +126,22 @@ fn a_condition_that_releases_many_settlements_holds_up_no_other() {
 }
 
 #[test]
-#[should_panic = "no one ruled"]
-fn known_issue_a_restored_escrow_refunds_a_deal_whose_when_is_another_kernels() {
+fn a_deal_whose_when_breaks_with_its_escrows_restores_stays_funded_for_a_repeat() {
     let world = World::new();
     let market = Market::native(&world);
-    let [near, far] =
-        [market.hub, market.banks[1]].map(|kernel| world.deploy::<Any>(kernel, "when", conditions::run, ()));
-    let (when,) = near.call::<(Promise,)>("open_at", (far.reference(),)).wait().unwrap();
-    market.escrow.settle(Settlement { when: Some(when), ..market.swap("deal", 5) });
+    let [near, far] = [market.hub, market.banks[1]]
+        .map(|kernel| world.deploy::<Conditions>(kernel, "when", conditions::run, ()));
+    let deal = |(when,)| market.escrow.settle(Settlement { when: Some(when), ..market.swap("x", 5) });
+    deal(near.open_at(far.reference()).wait().unwrap());
     world.run();
-    world.restore(market.hub, &world.backup(market.hub));
-    world.advance(recovery::A_WHILE);
-    market.escrow.open_without("directory").wait().unwrap();
-    assert_ne!(market.outcome("deal"), Some(Outcome::Refunded), "no one ruled");
+    for _ in 0..2 {
+        world.restore(market.hub, &world.backup(market.hub));
+        world.advance(recovery::A_WHILE);
+        market.escrow.open_without("directory").wait().unwrap();
+        assert!(market.status().funded);
+    }
+    let repeat = deal(near.open().wait().unwrap());
+    near.fulfil(Vec::new()).wait().unwrap();
+    assert_eq!(repeat.wait().unwrap().outcome, Outcome::Committed);
+    market.assert_nothing_frozen();
 }

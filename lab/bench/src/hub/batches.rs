@@ -104,7 +104,16 @@ impl Protocol for Batches {
             *number += 1;
             (
                 *number,
-                exchange(pair, &Item::Reserve { number: *number, share, timeout_ms: Some(TIMEOUT_MS), memo }),
+                exchange(
+                    pair,
+                    &Item::Reserve {
+                        number: *number,
+                        share,
+                        timeout_ms: Some(TIMEOUT_MS),
+                        is_firm: false,
+                        memo,
+                    },
+                ),
             )
         });
         if let Err(refusal) = vote.await? {

@@ -69,6 +69,12 @@ class Outcome:
         return self.body["error"]["code"] if "error" in self.body else None
 
     @property
+    def is_ledgers_refusal(self) -> bool:
+        """A ledger lacks the payer, or other holds take up its limit. `judge_money` checks that."""
+        data = self.body.get("error", {}).get("data")
+        return isinstance(data, dict) and "repeat" in data and data["code"] in ("no_account", "over_limit")
+
+    @property
     def result(self) -> Json:
         return self.body.get("result")
 

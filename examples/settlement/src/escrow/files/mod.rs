@@ -33,7 +33,7 @@ pub struct PaymentFile {
     /// For a file that comes in parts: how many items it has in all, and the place of the first of these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub count: Option<u32>,
-    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub first: u32,
     /// For each item, from when it is begun.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -194,8 +194,15 @@ impl Escrow {
         }
         let (parts, reference, timeout_ms) =
             (routes.into_parts().map_err(Err)?, reference.clone(), header.timeout_ms);
-        let terms =
-            Terms { submitted: now(), parts, reference, timeout_ms, has_when: false, is_early: false };
+        let terms = Terms {
+            submitted: now(),
+            parts,
+            reference,
+            timeout_ms,
+            has_when: false,
+            is_early: false,
+            when_from: None,
+        };
         Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), ..Try::new(id, terms) })
     }
 

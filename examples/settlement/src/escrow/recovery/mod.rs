@@ -9,7 +9,8 @@ mod reports;
 mod session;
 
 pub use agent::{EscrowAgent, EscrowAgentCalls};
-pub(super) use deals::await_repeat;
+pub use deals::CONDITIONS_GRANT;
+pub(super) use deals::Vigil;
 pub(super) use reports::end_a_stray;
 use serde::{Deserialize, Serialize};
 pub(super) use session::Session;
@@ -19,7 +20,7 @@ use super::{Escrow, attempt::Stage, links::Link};
 use crate::{
     SLICE_ROWS,
     packing::{pack, unpack},
-    party::{self, DIRECTORY, Party, Role, SILENT, Tie},
+    party::{self, DIRECTORY, Gift, Party, Role, SILENT, Tie},
 };
 
 const CLOSED: Alarm = Alarm::new(
@@ -43,7 +44,8 @@ pub(super) struct Epoch {
     pub after: u64,
     /// How many cranks have changed a try.
     pub changes: u64,
-    pub has_revoked_tellers: bool,
+    /// The log has given back the revocation of a desk, a reader or a teller.
+    pub has_revoked: bool,
 }
 
 /// What recovery keeps of a link.
@@ -71,9 +73,15 @@ pub(crate) enum Act {
     Disconnect(String),
     Suspect(Tie),
     Gone(String),
-    RevokeTeller(u64),
+    Gift(Gift),
     KeepFor(u64),
     Split(String, Vec<(u64, String)>),
+}
+
+impl From<Gift> for Act {
+    fn from(gift: Gift) -> Self {
+        Self::Gift(gift)
+    }
 }
 
 impl Standing {
@@ -120,9 +128,9 @@ impl Role for Escrow {
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),
-            Act::RevokeTeller(fingerprint) => {
-                self.revoked_tellers.insert(&fingerprint, &());
-                self.epoch.has_revoked_tellers = true;
+            Act::Gift(gift) => {
+                self.party().update(|party| party.replay_gift(&gift));
+                self.epoch.has_revoked |= matches!(gift, Gift::Revoked(_));
             }
             Act::Split(ledger, split) => {
                 self.splits.insert(&ledger, &split);
@@ -198,7 +206,7 @@ impl Escrow {
         self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
     }
 
-    fn this(&self) -> Ref<Self> {
+    pub(super) fn this(&self) -> Ref<Self> {
         self.helpers().2
     }
 

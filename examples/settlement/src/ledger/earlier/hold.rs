@@ -5,11 +5,12 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Earlier, UNNAMED, once::LegName};
 use crate::{
-    Decision,
+    Cause, Decision,
+    cause::Reason,
     id::{Id, check_id},
     is_default,
     ledger::{Change, EscrowNo, Ledger, OpenHold, keys::Key, recovery::IS_CLOSED},
-    wire::Objection,
+    wire::{Move, Objection},
 };
 
 /// The arguments of a reserve, and the mandate through which it came.
@@ -161,6 +162,11 @@ pub(in crate::ledger) fn for_now(refusal: String) -> Error {
     Error::new(refusal).with_data(&"closed")
 }
 
+/// One after which it says "refunded".
+fn never(reason: Reason) -> Error {
+    Error::new(reason.text).with_data(&Earlier::Never)
+}
+
 /// Escrows before version 0.5 sent no count of legs, and that one sent none to a ledger that a leg named directly.
 fn too_old() -> Error {
     let advice = "a reserve must give its escrow's name, and `legs` unless that has connected the ledger; upgrade the escrow";
@@ -195,25 +201,34 @@ impl Ledger {
         let id = Id::of(id);
         let leg_name = LegName { escrow, id: &id, leg };
         let has_sole_mark = !self.check_new(leg_name, (account, amount), known)?;
-        let never = |text: String| Error::new(text).with_data(&Earlier::Never);
         let terms =
-            mandate.map(|name| self.terms_in_force(name, None)).transpose().map_err(|it| never(it.text))?;
+            mandate.map(|name| self.terms_in_force(name, None)).transpose().map_err(|it| self.decline(it))?;
         let scope = mandate.zip(terms.as_ref());
         let needs_key = amount < 0 && !self.has_key(leg_name, account);
         if needs_key {
             scope
                 .map_or(Ok(()), |(name, terms)| terms.check_debit(name, account))
-                .map_err(|it| never(it.text))?;
+                .map_err(|it| self.decline(it))?;
             self.check_key(&id, account, Some(escrow), timeout_ms.is_none()).map_err(|objection| {
                 match objection {
-                    Objection::Declined(reason) => never(reason.text),
+                    Objection::Declined(reason) => never(reason),
                     _ => Error::new(format!("account {account} has paid `{id}`, or may have"))
                         .with_data(&Earlier::Other),
                 }
             })?;
         }
-        let mut sums = mandate.map(|name| self.sums(name)).unwrap_or_default();
-        self.set_aside(account, amount, scope, &mut sums).map_err(|it| never(it.text))?;
+        let sums = mandate.map(|name| self.sums(name)).unwrap_or_default();
+        let sums =
+            self.set_aside(&[Move { leg, account, amount }], scope, sums, true).map_err(|objection| {
+                match objection {
+                    Objection::Declined(reason) if amount < 0 && reason.code != Cause::NoAccount => {
+                        never(reason.bare())
+                    }
+                    Objection::Declined(reason) => self.decline(reason.bare()),
+                    Objection::Refused(reason) => for_now(reason.bare().text),
+                    _ => unreachable!("it is firm"),
+                }
+            })?;
         mandate.inspect(|name| self.positions.insert(*name, &sums));
         self.counts.reserved += 1;
         let number = self.counts.reserved;
@@ -242,6 +257,12 @@ impl Ledger {
         };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
+    }
+
+    /// For a refusal that does not show that the ID is unpaid. An escrow of 0.5 refunds on any one ledger's word, which is
+    /// wrong once an ID may have been paid through an escrow that shares it.
+    fn decline(&self, reason: Reason) -> Error {
+        if self.connected > 0 { for_now(reason.text) } else { never(reason) }
     }
 
     fn decline_while_closed(&self, request: Request<'_>) -> Result<Ref<Hold>> {

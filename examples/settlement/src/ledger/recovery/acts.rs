@@ -10,7 +10,7 @@ use crate::{
         tries::Held,
     },
     packing::unpack,
-    party::{Role, Tie},
+    party::{Gift, Role, Tie},
     wire::{End, Move},
 };
 
@@ -36,6 +36,13 @@ pub(crate) enum Act {
     /// An escrow, and its last try here.
     Gone(String, u64),
     Resolve(TryName, Decision, String),
+    Gift(Gift),
+}
+
+impl From<Gift> for Act {
+    fn from(gift: Gift) -> Self {
+        Self::Gift(gift)
+    }
 }
 
 impl Ledger {
@@ -45,6 +52,7 @@ impl Ledger {
                 insists || self.counts.opened >= accounts,
                 "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
             ),
+            Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Currency(currency) => self.currency = Some(currency),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
             Act::Open(first, count, balance, unlimited) => {

@@ -29,11 +29,7 @@ const CONFLICT: Alarm = Alarm::new(
 
 /// `None` is the scope of the ledger's root.
 fn allows(scope: Option<&[Terms]>, &Move { account, amount, .. }: &Move) -> bool {
-    let allows = |Terms { debit, credit, .. }: &Terms| match amount {
-        ..0 => debit.contains(account),
-        _ => credit.as_ref().is_none_or(|credit| credit.contains(account)),
-    };
-    scope.is_none_or(|all| all.iter().any(allows))
+    scope.is_none_or(|all| all.iter().any(|terms| terms.check_leg("", account, amount).is_ok()))
 }
 
 impl Ledger {
@@ -86,6 +82,11 @@ impl Ledger {
         });
         let (mut session, mut fetched, mut lack) = (self.begin_session(connection), 0, None);
         let before = session.sums;
+        for entry in &run {
+            if let Booked::Try { share, .. } | Booked::Earlier { share, .. } = entry {
+                self.accounts.prefetch(share.moves.iter().map(|it| it.account));
+            }
+        }
         for entry in run {
             if !self.lacks(&session.connection, gap, &entry) {
                 continue;
