@@ -158,12 +158,12 @@ impl Admin {
     }
 
     pub async fn root(&self, vat: &str) -> Result<Ref, Error> {
-        self.url(Command::Root { vat: vat.into(), for_key: false }).await
+        self.url(Command::Root { vat: vat.into(), for_key: false, stand_in: false }).await
     }
 
     /// Where to repeat or look up a key that was used by the vat's name. That may be a URL which has been revoked.
     pub async fn root_for_key(&self, vat: &str) -> Result<Ref, Error> {
-        self.url(Command::Root { vat: vat.into(), for_key: true }).await
+        self.url(Command::Root { vat: vat.into(), for_key: true, stand_in: false }).await
     }
 
     /// The name by which another kernel's operator can import this object.

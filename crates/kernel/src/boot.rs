@@ -222,6 +222,11 @@ impl Recovery {
         kernel.db.anchor.keep_resident(&0);
         kernel.operator.load();
         kernel.with_vats(|vats| vats.load(&meta));
+        kernel
+            .vats
+            .by_name
+            .values()
+            .for_each(|vat| kernel.operator.recall_routine(kernel.vats[*vat].row.root));
         kernel.with_pairs(|pairs| pairs.load());
         kernel.recall_room();
         kernel.start(boot.start);

@@ -209,6 +209,7 @@ pub(crate) struct ToClients {
 /// For work that runs alone.
 pub(crate) enum ToKernel {
     Job(Work),
+    Deed(Box<crate::operate::Deed>),
     /// The kernel has been fenced, and must be cut off from everyone.
     Fence,
     /// What it wants of any member may have changed.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
+pub use crate::record::{Action, Head, UrlId, UrlInfo};
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
 
@@ -48,6 +49,9 @@ pub enum Command {
         /// A key belongs to one URL, so give the revoked one for as long as a key may have been used there.
         #[serde(default)]
         for_key: bool,
+        /// Give its [`UrlId::stand_in`], so that whoever asks learns no secret.
+        #[serde(default)]
+        stand_in: bool,
     },
     /// [`Answer::Vats`].
     Vats,
@@ -99,8 +103,16 @@ pub enum Command {
     DeleteDeadLetters { through: u64 },
     /// [`Answer::Breaks`]: references and promises that broke when an incarnation ended or a peer was retired.
     Breaks { paging: Paging },
-    /// [`Answer::Actions`]: every command that changed something.
+    /// [`Answer::Actions`]: the record of actions.
     Actions { paging: Paging },
+    /// [`Answer::Head`] of that record.
+    Head,
+    /// [`Answer::Done`]: adds to that record something that its sender did outside the kernel.
+    Note { what: String },
+    /// [`Answer::Urls`].
+    Urls { paging: Paging },
+    /// [`Answer::Done`].
+    RevokeUrl { id: UrlId },
     /// [`Answer::Audit`], once it has finished: compares this kernel's tables with one peer's or every peer's,
     /// entry by entry and both ways. With `recount` it also recounts local references. It waits for peers that
     /// are away; [`Status::jobs`] shows progress.
@@ -128,6 +140,8 @@ pub enum Answer {
     DeadLetters(Page<DeadLetter>),
     Breaks(Page<Break>),
     Actions(Page<Action>),
+    Head(Head),
+    Urls(Page<UrlInfo>),
     Audit(AuditReport),
     Path(Vec<String>),
     Waits(Vec<WaitHistogram>),
@@ -369,7 +383,13 @@ pub struct VatInfo {
     /// It was restored with code from before 0.5, and runs nothing until its upgrade.
     #[serde(default)]
     pub stopped: bool,
+    /// Its module lists [`EVIDENCE`] among its reads.
+    #[serde(default)]
+    pub has_evidence: bool,
 }
+
+/// The method that describes a settlement, given its ID. It is the only one whose answer a kernel signs.
+pub const EVIDENCE: &str = "evidence";
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct CallInfo {
@@ -458,13 +478,6 @@ pub struct Break {
     pub kind: String,
     /// The local ID of the object or promise.
     pub local: u64,
-}
-
-#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
-pub struct Action {
-    pub id: u64,
-    pub at: Time,
-    pub what: String,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]

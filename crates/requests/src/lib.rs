@@ -3,8 +3,10 @@
 
 pub mod admin;
 mod key;
+mod record;
 
 pub use key::plain_key;
+pub use record::without_secrets;
 mod waits;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,8 @@ pub enum Request {
     Revoke(Token),
     /// Only the owner's socket may send these.
     Admin(Box<Command>),
+    /// A request of the operator with this name, which the record of actions gives.
+    By(Box<(String, Request)>),
 }
 
 impl Request {
@@ -48,6 +52,7 @@ impl Request {
         match *self {
             Self::Call { target, .. } | Self::Outcome { target, .. } => target,
             Self::Promise { promise: url, .. } | Self::Pin(url) | Self::Revoke(url) => url,
+            Self::By(ref by) => by.1.target(),
             Self::Admin(_) => unreachable!("a command has the socket's authority"),
         }
     }

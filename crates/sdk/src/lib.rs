@@ -53,6 +53,7 @@ mod packed;
 mod promise;
 mod reference;
 mod returns;
+mod routine;
 mod schema;
 mod stored;
 mod tail;

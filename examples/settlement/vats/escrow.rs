@@ -1,1 +1,8 @@
 vatkeep_sdk::export!(vatkeep_settlement::escrow::run);
+vatkeep_sdk::routine! {
+    payments: [settle, submit_file],
+    reads: [
+        status, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
+        resolutions, drift_of_*, successor_of
+    ],
+}

@@ -1,1 +1,8 @@
 vatkeep_sdk::export!(vatkeep_settlement::ledger::run);
+vatkeep_sdk::routine! {
+    payments: [reserve, reserve_after_roll_call, receipt, recall, greet],
+    reads: [
+        balance, balances, summary, statement, address, recovery, conflicts, mandates, holds, in_doubt, resolutions,
+        drift_of_*, successor_of
+    ],
+}

@@ -80,6 +80,7 @@ pub(super) fn under_key(outcome: ClientOutcome) -> Reply {
 impl ClientStep<'_> {
     /// Every result comes by [`Self::reply_to_all`] or [`Self::with_new_urls`], which keep to the bound.
     pub(super) fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.clients.deeds.take_operator(id);
         if self.clients.waiters.close(id) {
             let (bytes, leaving) = (reply_bytes(&reply), &mut self.clients.leaving);
             if bytes > SMALL_BYTES {
@@ -103,6 +104,7 @@ impl ClientStep<'_> {
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn take_mail(&mut self, ToClients { promise, key, since_s, owner, outcome }: ToClients) {
         let outcome = &*outcome;
+        self.note_end(promise, outcome.as_ref().err());
         let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
             return;

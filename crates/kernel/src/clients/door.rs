@@ -34,6 +34,8 @@ const SHORT_LINE_SHARE: u64 = 128;
 const KEPT_LINES: usize = 256;
 
 struct Waiting {
+    /// It may have been cancelled, and have left `ids`.
+    first: RequestId,
     /// The request's own, then those of its repeats.
     ids: SmallVec<[RequestId; 2]>,
     request: Request,
@@ -169,7 +171,7 @@ impl ClientStep<'_> {
         if place.is_none() && (is_slow || !is_live) {
             let is_known = places_of(&request).iter().flatten().any(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                self.serve(&[id], request, now_us, false);
+                self.serve(id, &[id], request, now_us, false);
                 return self.evict_excess();
             }
             if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, &request)) {
@@ -194,7 +196,7 @@ impl ClientStep<'_> {
         door.queued_bytes += size_bytes(&request);
         door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, pin });
+        door.queue.insert(own_place, Waiting { first: id, ids, request, since_us: now_us, pin });
         self.waits.wake(Source::Clients);
     }
 
@@ -233,9 +235,11 @@ impl ClientStep<'_> {
         {
             return Step::Blocked(reason);
         }
-        let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return Step::Idle };
+        let Some(Waiting { first, ids, request, pin, .. }) = self.clients.door.pop() else {
+            return Step::Idle;
+        };
         self.clients.door.is_serving_slowly = is_slow;
-        self.serve(&ids, request, since_us, is_late);
+        self.serve(first, &ids, request, since_us, is_late);
         self.clients.pins.unpin(pin);
         Step::Done
     }
@@ -258,9 +262,15 @@ impl ClientStep<'_> {
     }
 
     /// A new call that `is_late` is refused.
-    fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64, is_late: bool) {
+    fn serve(&mut self, first: RequestId, ids: &[RequestId], request: Request, since_us: u64, is_late: bool) {
+        let (operator, url) = (self.clients.deeds.take_operator(first), request.target());
+        let verb = if matches!(request, Request::Pin(_)) { "pin" } else { "revoke" };
         match self.judge(request, is_late) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
+            Ok(Verdict::Reply(Reply::Done)) => {
+                self.note_change_of_url(operator, verb, url);
+                self.reply_to_all(ids, Reply::Done);
+            }
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
             Ok(Verdict::Wait(promise, callee)) => {
                 self.wait_for(ids, promise);
@@ -272,6 +282,7 @@ impl ClientStep<'_> {
                 }
             }
             Ok(Verdict::Run { result: promise, way, call, key, is_announced }) => {
+                self.note_call(operator, url, way, &call, promise);
                 self.clients.crowd.call_began(self.clock.uptime_s(), self.counters.resolutions_sent);
                 self.wait_for(ids, promise);
                 self.clients.waiters.set_unannounced(promise, !is_announced);

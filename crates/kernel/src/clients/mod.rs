@@ -5,6 +5,7 @@
 
 mod answers;
 mod crowd;
+mod deeds;
 mod door;
 mod keys;
 mod lanes;
@@ -76,6 +77,7 @@ step! {
     } sees {
         vats: &'a Vats = &kernel.vats,
         peers: &'a Peers = &kernel.peers,
+        routines: &'a crate::operate::Routines = &kernel.operator.routines,
     }
 }
 
@@ -96,6 +98,7 @@ pub(crate) struct Clients {
     waiters: waiters::Waiters,
     timings: waits::Timings,
     leaving: answers::Leaving,
+    deeds: deeds::Deeds,
 
     filling: keys::Filling,
     pins: keys::Pins,
@@ -235,7 +238,7 @@ impl ClientStep<'_> {
                 Ok(()) | Err(Refusal::UrlRevoked) => Ok(Verdict::Reply(Reply::Done)),
                 Err(refusal) => Err(refusal),
             },
-            Request::Admin(_) => unreachable!("commands are not queued"),
+            Request::Admin(_) | Request::By(_) => unreachable!("commands are not queued"),
         }
     }
 

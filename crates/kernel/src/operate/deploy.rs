@@ -3,7 +3,7 @@
 use vatkeep_abi::CodeId;
 use vatkeep_wire::Token;
 
-use super::{Answered, old_code::check_not_withdrawn, refuse};
+use super::{Answered, describe_arguments, old_code::check_not_withdrawn, refuse};
 use crate::{
     ClientValue, Kernel, Refusal,
     admin::{AdminError, Answer},
@@ -72,8 +72,7 @@ impl Kernel {
             self.with_vats(|vats| vats.remove_last_vat());
             return Err(error);
         }
-        self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.vats.code_of(vat).0)));
-
+        self.record_install(format!("deploy vat {name} with"), vat, args)?;
         self.note_arguments(vat, DEPLOYED, args)?;
         self.note_code(vat, module);
         Ok(self.root_url(vat))
@@ -86,10 +85,7 @@ impl Kernel {
         if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
-            self.record_action(format!(
-                "upgrade vat {name} to code {}",
-                hex::encode(self.vats.code_of(vat).0)
-            ));
+            self.record_install(format!("upgrade vat {name} to"), vat, args)?;
         }
         // Also for the same module, since a kernel of version 0.4 may have installed it, and offered nothing.
         self.with_vats(|vats| vats.offer_open_calls(vat));
@@ -100,6 +96,12 @@ impl Kernel {
             self.record_action(format!("keep the code of vat {name} after a restore"));
         }
         Ok(Answer::Done)
+    }
+
+    fn record_install(&mut self, what: String, vat: VatId, args: &ClientValue) -> Result<(), AdminError> {
+        let args = describe_arguments(&ClientStep::of(self).client_message(args.clone())?);
+        self.record_action(format!("{what} code {} and {args}", hex::encode(self.vats.code_of(vat).0)));
+        Ok(())
     }
 
     pub(super) fn is_of_an_earlier_release(&mut self, vat: VatId) -> bool {
@@ -189,6 +191,7 @@ impl Kernel {
 
     fn note_code(&mut self, vat: VatId, module: &[u8]) {
         self.operator.note_code(Past::new(&self.history), vat, module);
+        self.operator.note_routine(self.vats[vat].row.root, module);
         self.with_vats(|vats| vats.unpark_changed(vat));
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     },
 };
 
-const MAX_PAGE_ROWS: usize = 1000;
+pub(super) const MAX_PAGE_ROWS: usize = 1000;
 /// How many rows a filtered listing may pass over for each page.
 const MAX_READ_ROWS: usize = 4000;
 const MAX_PAGE_BYTES: usize = 4 << 20;
@@ -349,10 +349,10 @@ impl Survey<'_> {
 
     pub(super) fn list_actions(&mut self, paging: Paging) -> Page<Action> {
         let mut filling = Filling::new(paging);
-        self.operator_db
-            .rows()
-            .actions
-            .scan(&paging.from, |id, action| filling.offer(*id, || Some(action.clone())));
+        self.operator_db.rows().actions.scan(&paging.from, |id, action| {
+            filling.bytes += action.what.len();
+            filling.offer(*id, || Some(action.clone()))
+        });
         filling.page
     }
 }

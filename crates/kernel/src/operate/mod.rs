@@ -7,14 +7,19 @@ mod deploy;
 mod listings;
 
 mod old_code;
+mod record;
 mod references;
+mod routine;
 
 mod status;
 mod survey;
+mod urls;
 mod walk;
 
 pub(crate) use audit::{AuditStep, Audits};
 pub(crate) use old_code::STOPPED_ADVICE;
+pub(crate) use record::{Deed, describe_arguments};
+pub(crate) use routine::Routines;
 use std::rc::Rc;
 
 use vatkeep_abi::{Code, Effect};
@@ -25,7 +30,7 @@ use self::{
 };
 use crate::{
     Kernel, Lookup, Output, Reply, RequestId,
-    admin::{Action, AdminError, Answer, Command, PeerInfo, Status},
+    admin::{AdminError, Answer, Command, PeerInfo, Status},
     clients::ClientStep,
     history::Past,
     peers::PairStep,
@@ -38,11 +43,19 @@ use crate::{
 pub(crate) struct Operator {
     db: OperatorTables,
     commands: Commands,
+    pub routines: Routines,
+    /// Who gave the command that is running, if they said.
+    acting: Option<String>,
 }
 
 impl Operator {
     pub fn new(backing: &Rc<Backing>) -> Self {
-        Self { db: OperatorTables::new(backing), commands: Commands::default() }
+        Self {
+            db: OperatorTables::new(backing),
+            commands: Commands::default(),
+            routines: Routines::default(),
+            acting: None,
+        }
     }
 
     /// For logging, replaying and evicting rows.
@@ -53,6 +66,8 @@ impl Operator {
     pub fn load(&mut self) {
         self.db.roster.keep_resident(&0);
         self.db.installs.keep_resident(&Default::default());
+        self.db.routines.keep_resident(&Default::default());
+        self.load_record();
     }
 }
 
@@ -60,9 +75,9 @@ impl Operator {
 #[derive(Default)]
 struct Commands {
     /// For rows or a module.
-    cold: Lookup<RequestId, Command>,
+    cold: Lookup<RequestId, (Option<String>, Command)>,
     /// For what a full step has left to later ones.
-    behind_consequences: Vec<(RequestId, Command)>,
+    behind_consequences: Vec<(RequestId, Option<String>, Command)>,
 }
 
 type Answered = Result<Answer, AdminError>;
@@ -88,13 +103,13 @@ fn runs_a_vat(command: &Command) -> bool {
 }
 
 impl Kernel {
-    pub(crate) fn command(&mut self, id: RequestId, command: Command) {
+    pub(crate) fn command(&mut self, id: RequestId, by: Option<String>, command: Command) {
         if runs_a_vat(&command) && self.vats.has_put_off() && self.is_running() {
             if self.is_stalled() && self.is_space_low() {
                 return self
                     .answer(id, refuse("the disk is too full to finish earlier work; make room first"));
             }
-            return self.operator.commands.behind_consequences.push((id, command));
+            return self.operator.commands.behind_consequences.push((id, by, command));
         }
         if matches!(command, Command::Outbox { .. }) {
             PairStep::of(self).close_chunks();
@@ -108,7 +123,9 @@ impl Kernel {
             listing
         } else {
             VatStep::of(self).bar_asides(true);
+            self.operator.acting.clone_from(&by);
             let obeyed = self.obey(id, &command);
+            self.operator.acting = None;
             VatStep::of(self).bar_asides(false);
             assert!(obeyed.is_err() || !self.waits.misses().any(), "a command that has run is not put off");
             obeyed.transpose()
@@ -117,19 +134,19 @@ impl Kernel {
             self.finish_step();
             answered.into_iter().for_each(|answered| self.answer(id, answered));
         } else {
-            self.operator.commands.cold.insert(id, command);
+            self.operator.commands.cold.insert(id, (by, command));
         }
     }
 
     pub(crate) fn resume_command(&mut self, id: RequestId) {
-        let command = self.operator.commands.cold.remove(&id).expect("it was put off");
-        self.command(id, command);
+        let (by, command) = self.operator.commands.cold.remove(&id).expect("it was put off");
+        self.command(id, by, command);
     }
 
     /// Those that still cannot go on wait again, in the same order.
     pub(crate) fn resume_commands_behind_consequences(&mut self) {
-        for (id, command) in std::mem::take(&mut self.operator.commands.behind_consequences) {
-            self.command(id, command);
+        for (id, by, command) in std::mem::take(&mut self.operator.commands.behind_consequences) {
+            self.command(id, by, command);
         }
     }
 
@@ -137,17 +154,11 @@ impl Kernel {
         self.outputs.push(reply(id, answered));
     }
 
-    /// Adds something that the node did, such as a backup, to the record of admin actions.
-    pub fn record_action(&mut self, what: String) {
-        let id = self.ids.draw();
-        self.operator.db.actions.create(id, Action { id, at: self.wall(), what });
-    }
-
     /// Answers a command that only reads.
     fn list(&mut self, command: &Command) -> Result<Option<Answer>, AdminError> {
         Ok(Some(match *command {
             Command::Status => Answer::Status(Box::new(self.status())),
-            Command::Vats => Answer::Vats(status::list_vats(&self.vats)),
+            Command::Vats => Answer::Vats(status::list_vats(&self.vats, &self.operator.routines)),
             Command::Peers => Answer::Peers(self.peers()),
             Command::Calls { ref vat, stuck, paging } => {
                 let vat = vat.as_ref().map(|name| self.vat_named(name)).transpose()?;
@@ -166,6 +177,8 @@ impl Kernel {
             }
             Command::Breaks { paging } => Answer::Breaks(self.survey().list_breaks_page(paging)),
             Command::Actions { paging } => Answer::Actions(self.survey().list_actions(paging)),
+            Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
+            Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
             _ => return Ok(None),
         }))
     }
@@ -183,6 +196,11 @@ impl Kernel {
             _ if !self.is_running() => {
                 return Err(self.past().unavailable().expect("it is not running").into());
             }
+            Command::Note { .. } if self.is_space_low() => return refuse("the disk is full"),
+            Command::Note { ref what } => {
+                self.record_action(crate::clipped(what).into());
+                Answer::Done
+            }
             Command::Audit { peer, recount } => {
                 return AuditStep::of(self).begin_audit(id, peer, recount).map(|()| None);
             }
@@ -191,6 +209,7 @@ impl Kernel {
             Command::Upgrade { ref vat, ref module, ref args } => self.upgrade(vat, module, args)?,
             Command::Terminate { ref vat } => {
                 let named = self.vat_named(vat)?;
+                self.operator.forget_routine(self.vats[named].row.root);
                 self.with_vats(|vats| vats.terminate(named));
                 self.record_action(format!("terminate vat {vat}"));
                 Answer::Done
@@ -204,10 +223,21 @@ impl Kernel {
                 self.record_action(format!("delete dead letters through {through}"));
                 Answer::Done
             }
-            Command::Root { ref vat, for_key } => {
+            Command::Root { ref vat, for_key, stand_in } => {
                 let vat = self.vat_named(vat)?;
                 let url = self.root_url(vat);
+                let url = if stand_in { crate::admin::UrlId::of(url).stand_in() } else { url };
                 Answer::Url(self.revoked_root_url(vat).filter(|_| for_key).unwrap_or(url))
+            }
+            Command::RevokeUrl { id } => {
+                let Some(token) = self.survey().find_url(id) else {
+                    return refuse(format!("no URL has the ID {id}; see `vatkeep url list`"));
+                };
+                // It fails only if that has been done.
+                if self.with_clients(|clients| clients.revoke_url(token)).is_ok() {
+                    self.record_action(format!("revoke {id}"));
+                }
+                Answer::Done
             }
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
@@ -295,6 +325,9 @@ impl Kernel {
                 _ = self.survey().pair_db.rows().dead_letters.get(&through)
             }
             Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
+            Command::RevokeUrl { id } => {
+                self.survey().find_url(id).inspect(|token| ClientStep::of(self).need_to_end_url(*token));
+            }
             Command::Import { name } => {
                 if let Some(Slot::Object(id)) = PairStep::of(self).need_name(name) {
                     self.clients.rows().introductions.get(&id);

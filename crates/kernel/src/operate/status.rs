@@ -157,7 +157,7 @@ impl Survey<'_> {
     }
 }
 
-pub(super) fn list_vats(vats: &VatPart) -> Vec<VatInfo> {
+pub(super) fn list_vats(vats: &VatPart, routines: &super::Routines) -> Vec<VatInfo> {
     let describe = |(name, id): (&String, &crate::state::VatId)| {
         let vat = &vats[*id];
         VatInfo {
@@ -169,6 +169,7 @@ pub(super) fn list_vats(vats: &VatPart) -> Vec<VatInfo> {
             rolled_back: vat.rolled_back,
             slow: vat.is_slow(),
             stopped: vat.is_stopped(),
+            has_evidence: routines.only_reads(vat.row.root, crate::admin::EVIDENCE),
         }
     };
     vats.by_name.iter().map(describe).collect()

@@ -108,6 +108,7 @@ impl Kernel {
     fn take_mail(&mut self, mail: ToKernel) {
         match mail {
             ToKernel::Job(work) => self.add_job(work),
+            ToKernel::Deed(deed) => self.record(*deed),
             ToKernel::Fence => {
                 PairStep::of(self).close_every_link();
                 ClientStep::of(self).refuse_open_requests();
@@ -160,7 +161,13 @@ impl Kernel {
 
     pub fn request_on(&mut self, stream: crate::StreamId, id: RequestId, request: Request) {
         match request {
-            Request::Admin(command) => self.command(id, *command),
+            Request::Admin(command) => self.command(id, None, *command),
+            Request::By(by) => match *by {
+                (operator, Request::Admin(command)) => self.command(id, Some(operator), *command),
+                (operator, request) => {
+                    self.with_clients(|clients| clients.request_by(operator, stream, id, request))
+                }
+            },
             request => self.with_clients(|clients| clients.request(stream, id, request)),
         }
     }

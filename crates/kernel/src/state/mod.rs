@@ -299,7 +299,13 @@ tables! {
 
 tables! {
     OperatorTables, read as OperatorRows;
-    36 actions: u64 => Action, ordered false;
+    /// Only until the first boot in format 5, which chains them.
+    36 earlier_actions: u64 => EarlierAction, ordered false;
+    74 actions: u64 => Action, ordered false;
+    /// One row, at 0.
+    75 head: u8 => crate::admin::Head, ordered false;
+    /// What the module of each root lists as routine.
+    76 routines: ObjectId => String, ordered false;
     /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given. The kernel reads
     /// inside neither.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;

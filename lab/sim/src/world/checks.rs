@@ -165,7 +165,9 @@ impl World {
             let Answer::Vats(vats) = self.admin(kernel, Command::Vats) else { panic!("no list of vats") };
             for vat in vats.into_iter().map(|info| info.name) {
                 let number: usize = vat[1..].parse().expect("vats are named by number");
-                let Answer::Url(token) = self.admin(kernel, Command::Root { vat, for_key: false }) else {
+                let Answer::Url(token) =
+                    self.admin(kernel, Command::Root { vat, for_key: false, stand_in: false })
+                else {
                     panic!("no root")
                 };
                 let root = self.stage.borrow().vats[number].1.expect("a deployed vat has started");

@@ -53,3 +53,10 @@ pub(crate) struct Branch {
     pub id: u64,
     pub start: u64,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EarlierAction {
+    pub id: u64,
+    pub at: vatkeep_abi::Time,
+    pub what: String,
+}

@@ -1,0 +1,126 @@
+//! The requests that go in the record of actions: operators', and those on a root that are not routine.
+
+use vatkeep_abi::Rejection;
+use vatkeep_wire::Token;
+
+use super::ClientStep;
+use crate::{
+    Lookup, Request, RequestId, StreamId,
+    admin::UrlId,
+    graph::Way,
+    mail::ToKernel,
+    operate::{Deed, describe_arguments},
+    state::{Call, PromiseId},
+    without_secrets,
+};
+
+/// A call with no key whose caller has gone ends unseen, so those that are watched are forgotten at this many.
+const MOST_WATCHED: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Deeds {
+    /// Who made each request of an operator's that has yet to be served.
+    operators: Lookup<RequestId, String>,
+    /// Who made each recorded call that is open.
+    watched: Lookup<PromiseId, String>,
+}
+
+impl Deeds {
+    #[inline]
+    pub fn take_operator(&mut self, id: RequestId) -> Option<String> {
+        if self.operators.is_empty() { None } else { self.operators.remove(&id) }
+    }
+}
+
+impl ClientStep<'_> {
+    pub fn request_by(&mut self, operator: String, stream: StreamId, id: RequestId, mut request: Request) {
+        if let Request::Call { target, .. }
+        | Request::Outcome { target, .. }
+        | Request::Promise { promise: target, .. }
+        | Request::Pin(target)
+        | Request::Revoke(target) = &mut request
+            && let Some(url) = self.root_urls().find(|url| UrlId::of(*url).stand_in() == *target)
+        {
+            *target = url;
+        }
+        self.clients.deeds.operators.insert(id, operator);
+        self.request(stream, id, request);
+    }
+
+    fn root_urls(&self) -> impl Iterator<Item = Token> {
+        self.vats.by_name.values().map(|vat| self.vats[*vat].row.url)
+    }
+
+    fn post_deed(&mut self, deed: Deed) {
+        self.mail.kernel.push_back(ToKernel::Deed(deed.into()));
+    }
+
+    /// The call has been admitted.
+    #[inline]
+    pub(super) fn note_call(
+        &mut self,
+        operator: Option<String>,
+        url: Token,
+        way: Way,
+        call: &Call,
+        result: PromiseId,
+    ) {
+        let is_recorded = match (way, &operator) {
+            (Way::Vat(_, object), None) => self.routines.is_notable(object, &call.method),
+            (Way::Vat(_, object), Some(_)) => !self.routines.only_reads(object, &call.method),
+            (_, operator) => operator.is_some(),
+        };
+        if is_recorded {
+            self.record_call(operator, url, way, call, result);
+        }
+    }
+
+    #[cold]
+    fn record_call(
+        &mut self,
+        operator: Option<String>,
+        url: Token,
+        way: Way,
+        call: &Call,
+        result: PromiseId,
+    ) {
+        let (target, root) = match way {
+            Way::Vat(vat, object) if self.vats[vat].row.root == object => {
+                (self.vats[vat].row.name.clone(), Some(object))
+            }
+            _ => (UrlId::of(url).to_string(), None),
+        };
+        let what = format!("call {}: {target}.{} {}", result.0, call.method, describe_arguments(&call.args));
+        let counted = root.filter(|_| operator.is_none()).map(|root| (root, call.method.clone()));
+        let (by, watched) = (operator.unwrap_or_else(|| holder_of(url)), &mut self.clients.deeds.watched);
+        if watched.len() == MOST_WATCHED {
+            watched.clear();
+        }
+        watched.insert(result, by.clone());
+        self.post_deed(Deed { by, what, call: counted });
+    }
+
+    #[inline]
+    pub(super) fn note_end(&mut self, result: PromiseId, failure: Option<&Rejection>) {
+        let watched = &mut self.clients.deeds.watched;
+        if !watched.is_empty()
+            && let Some((by, error)) = watched.remove(&result).zip(failure)
+        {
+            let what = format!("call {} failed: {}", result.0, without_secrets(&error.to_string(), ""));
+            self.post_deed(Deed { by, what, call: None });
+        }
+    }
+
+    /// The URL has been pinned or revoked.
+    pub(super) fn note_change_of_url(&mut self, operator: Option<String>, verb: &str, url: Token) {
+        if let Some(by) =
+            operator.or_else(|| self.root_urls().any(|root| root == url).then(|| holder_of(url)))
+        {
+            self.post_deed(Deed { by, what: format!("{verb} {}", UrlId::of(url)), call: None });
+        }
+    }
+}
+
+fn holder_of(url: Token) -> String {
+    format!("a holder of {}", UrlId::of(url))
+}

@@ -1,0 +1,79 @@
+//! The record of actions. Each is a row of the step that it describes, so the two are durable together or not at all.
+
+use smol_str::SmolStr;
+
+use super::{Operator, routine::RECORDED_CALLS};
+use crate::{
+    Kernel,
+    state::{EarlierAction, Message, ObjectId},
+    without_secrets,
+};
+
+/// Whoever can change the kernel's directory or start its process, and has not said who they are.
+pub(super) const OWNER: &str = "the owner";
+/// Longer arguments are recorded by their hash.
+const SHOWN_BYTES: usize = 64 << 10;
+
+/// An action that a step has seen.
+pub(crate) struct Deed {
+    pub by: String,
+    pub what: String,
+    /// The root and the method, if it is a client's or a peer's call.
+    pub call: Option<(ObjectId, SmolStr)>,
+}
+
+/// As JSON, followed by what each `$ref` stands for.
+pub(crate) fn describe_arguments(args: &Message) -> String {
+    let body = &args.body[..];
+    let value = (body.len() <= SHOWN_BYTES).then(|| ciborium::from_reader::<ciborium::Value, _>(body).ok());
+    let text = match value.flatten() {
+        Some(value) => {
+            without_secrets(&serde_json::to_string(&value).unwrap_or_else(|_| format!("{value:?}")), "")
+        }
+        None => format!("[{} bytes with the hash {}]", body.len(), blake3::hash(body)),
+    };
+    match Vec::from_iter(args.slots.iter().map(|slot| slot.number())) {
+        numbers if numbers.is_empty() => text,
+        numbers => format!("{text} with the objects {numbers:?}"),
+    }
+}
+
+impl Operator {
+    pub(super) fn load_record(&mut self) {
+        self.db.head.keep_resident(&0);
+        for id in self.db.earlier_actions.keys(&0, usize::MAX, |_| true) {
+            let EarlierAction { at, what, .. } = self.db.earlier_actions.remove(&id).expect("it was listed");
+            self.append(at, OWNER.into(), what);
+        }
+    }
+
+    fn append(&mut self, at: vatkeep_abi::Time, by: String, what: String) {
+        let mut head = self.db.head.get(&0).cloned().unwrap_or_default();
+        let action = head.append(at, by, what);
+        self.db.actions.create(action.id, action);
+        self.db.head.put(0, head);
+    }
+}
+
+impl Kernel {
+    /// Records what the command that is running has done, or else something that the node did, such as a backup.
+    pub fn record_action(&mut self, what: String) {
+        let by = self.operator.acting.clone().unwrap_or_else(|| OWNER.into());
+        self.record(Deed { by, what, call: None });
+    }
+
+    pub(crate) fn record(&mut self, Deed { by, what, call }: Deed) {
+        let at = self.wall();
+        self.log.count_written(what.len() as u64);
+        self.operator.append(at, by, what);
+        if let Some((root, method)) = call
+            && self.operator.routines.count(root, &method)
+        {
+            let what = format!(
+                "take {method} at object {} for routine after {RECORDED_CALLS} calls, until the next start",
+                root.0
+            );
+            self.operator.append(at, "the kernel".into(), what);
+        }
+    }
+}

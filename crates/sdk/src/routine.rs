@@ -1,0 +1,23 @@
+//! Tells the kernel which calls to leave out of its record of actions.
+
+/// Lists the root's methods that are everyday traffic. The kernel records every other call on the root, with who made it,
+/// and an operator's `payments` too. A name that ends in `*` stands for all that begin so. Write it once, beside `export!`.
+///
+/// ```
+/// vatkeep_sdk::routine! { payments: [pay], reads: [balance, drift_of_*] }
+/// ```
+#[macro_export]
+macro_rules! routine {
+    (payments: [$($payments:tt)*], reads: [$($reads:tt)*] $(,)?) => {
+        #[cfg(target_arch = "wasm32")]
+        const _: () = {
+            /// Only its name matters.
+            #[unsafe(export_name = concat!(
+                "vatkeep_routine:", $($crate::routine!(@text $payments),)* "|", $($crate::routine!(@text $reads),)* ";"
+            ))]
+            extern "C" fn routine() {}
+        };
+    };
+    (@text ,) => { " " };
+    (@text $part:tt) => { stringify!($part) };
+}
