@@ -9,8 +9,12 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
     let at = shop.init("alpha").await;
     let _running = shop.run(&at).await;
     open_bank(&at).await;
-    let state =
-        async || (at.ok("call ledger summary").await, at.ok("action list").await, at.ok("member list").await);
+    let state = async || {
+        let mut actions = at.rows("action list").await;
+        // A call is recorded though it fails.
+        actions.retain(|action| !action["what"].as_str().unwrap().starts_with("call "));
+        (at.ok("call ledger summary").await, actions, at.ok("member list").await)
+    };
     let before = state().await;
 
     at.put("text.wasm", "not a module");

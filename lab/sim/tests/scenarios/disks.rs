@@ -189,7 +189,11 @@ fn a_call_that_began_before_the_disk_filled_may_still_send_to_its_own_vat() {
 #[test]
 fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
     let mut detected = 0;
-    for seed in 0..100 {
+    for seed in 0..400 {
+        // Which flips land on live bytes changes with every change to the rows.
+        if seed >= 100 && detected > 10 {
+            break;
+        }
         let (mut world, [a]) = World::of(seed);
         let objects = [(); 60].map(|()| create(&mut world, a));
 
