@@ -20,7 +20,7 @@ fn a_call_its_result_and_its_reply_each_wait_for_their_own_sync() {
 
     let call = world.call(0);
     for member in [0, 1] {
-        assert_eq!(world.intercept(wire, member), [0u8; 0]);
+        assert_eq!(world.intercept(wire, member), []);
         sync(&mut world, member);
         world.carry(wire, member);
     }

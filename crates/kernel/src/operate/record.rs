@@ -1,5 +1,6 @@
 //! The record of actions. Each is a row of the step that it describes, so the two are durable together or not at all.
 
+use ciborium::Value;
 use smol_str::SmolStr;
 
 use super::{Operator, routine::RECORDED_CALLS};
@@ -22,14 +23,28 @@ pub(crate) struct Deed {
     pub call: Option<(ObjectId, SmolStr)>,
 }
 
-/// As JSON, followed by what each `$ref` stands for.
+/// CBOR's diagnostic notation, which is JSON where that has a form for the value.
+fn show(value: &Value) -> String {
+    let pair = |(key, value): &(Value, Value)| format!("{}:{}", show(key), show(value));
+    match value {
+        Value::Integer(number) => i128::from(*number).to_string(),
+        Value::Float(number) => format!("{number:?}"),
+        Value::Text(text) => format!("{text:?}"),
+        Value::Bytes(bytes) => format!("h'{}'", hex::encode(bytes)),
+        Value::Bool(truth) => truth.to_string(),
+        Value::Tag(tag, inner) => format!("{tag}({})", show(inner)),
+        Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(show)).join(",")),
+        Value::Map(pairs) => format!("{{{}}}", Vec::from_iter(pairs.iter().map(pair)).join(",")),
+        _ => "null".into(),
+    }
+}
+
+/// They are followed by what each `$ref` stands for.
 pub(crate) fn describe_arguments(args: &Message) -> String {
     let body = &args.body[..];
-    let value = (body.len() <= SHOWN_BYTES).then(|| ciborium::from_reader::<ciborium::Value, _>(body).ok());
+    let value = (body.len() <= SHOWN_BYTES).then(|| ciborium::from_reader::<Value, _>(body).ok());
     let text = match value.flatten() {
-        Some(value) => {
-            without_secrets(&serde_json::to_string(&value).unwrap_or_else(|_| format!("{value:?}")), "")
-        }
+        Some(value) => without_secrets(&show(&value), ""),
         None => format!("[{} bytes with the hash {}]", body.len(), blake3::hash(body)),
     };
     match Vec::from_iter(args.slots.iter().map(|slot| slot.number())) {
