@@ -187,8 +187,8 @@ pub enum Progress {
 
 /// Runs vats' code. It keeps nothing from one crank to the next, so vats with the same code may share an instance.
 pub trait Vm {
-    /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this once a boot for each
-    /// module, before it first runs it. If a module that it has stored fails, that is the machine's failure, and the
+    /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this for each
+    /// module before it first runs it. If a module that it has stored fails, that is the machine's failure, and the
     /// kernel tries again.
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String>;
 
@@ -196,6 +196,9 @@ pub trait Vm {
     fn prepare(&mut self, _code: CodeId, _module: &[u8]) -> Option<SlowWork> {
         None
     }
+
+    /// No vat has the module now. The kernel loads it again before any further crank of it.
+    fn unload(&mut self, _code: CodeId) {}
 
     /// Runs one crank. Returns its end and the fuel that it used.
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);

@@ -21,6 +21,7 @@ pub struct MachineTime {
     pub us: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct Clock {
     pub now: Now,
     boot_steady_us: u64,

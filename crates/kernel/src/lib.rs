@@ -50,6 +50,7 @@ pub use history::History;
 pub use limits::Limits;
 pub use schedule::{Meter, Pace};
 pub use vatkeep_requests::*;
+pub use vats::{Crew, Stint, Tools};
 
 /// Not `Send`: make it on the thread that runs it.
 pub struct Kernel {

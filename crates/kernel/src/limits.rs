@@ -105,6 +105,9 @@ pub(crate) const GROUP_END_ROUNDS: usize = 4;
 pub(crate) const GROUP_END_NS: u64 = 4_000_000;
 /// After each round, a kernel that had nothing else to do works for this long on what they have set off.
 pub(crate) const GROUP_END_WORK_US: u64 = 250;
+/// What the cranks of one round may read, write and send before any of them commits, and those of one vat.
+pub(crate) const ROUND_BYTES: usize = 64 << 20;
+pub(crate) const STINT_BYTES: usize = 4 << 20;
 /// How many epochs' volume may wait for a checkpoint.
 pub(crate) const STALL_EPOCHS: usize = 5;
 pub(crate) const BEHIND_EPOCHS: usize = 2;

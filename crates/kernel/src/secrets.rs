@@ -13,12 +13,36 @@ pub(crate) const VOUCHER: u64 = (1 << 24) - 1;
 pub(crate) const NONCE_BITS: u32 = 20;
 pub(crate) const NONCE: u32 = (1 << NONCE_BITS) - 1;
 
-pub(crate) struct Secrets {
+pub(crate) struct Dice {
     /// Keyed by this boot's entropy, so that no two branches of history draw the same numbers.
-    random: SipHasher24,
+    stream: SipHasher24,
     drawn: u64,
     /// The system's entropy, which differs after a machine is rolled back or cloned with its memory.
     entropy: Option<fn() -> [u8; 16]>,
+}
+
+impl Dice {
+    fn next_of_stream(&mut self) -> [u8; 16] {
+        self.drawn += 1;
+        self.stream.hash(&self.drawn.to_le_bytes()).as_bytes()
+    }
+
+    fn random_bytes(&mut self) -> [u8; 16] {
+        self.entropy.map_or_else(|| self.next_of_stream(), |entropy| entropy())
+    }
+
+    pub fn random(&mut self) -> u64 {
+        u128::from_le_bytes(self.random_bytes()) as u64
+    }
+
+    /// For another thread.
+    pub fn fork(&mut self) -> Self {
+        Self { stream: SipHasher24::new_with_key(&self.next_of_stream()), drawn: 0, entropy: self.entropy }
+    }
+}
+
+pub(crate) struct Secrets {
+    pub dice: Dice,
     /// Shared by every incarnation that runs with the same key.
     lasting_key: [u8; 32],
     /// The position of the last record that a mark was made for, and its nonce.
@@ -30,24 +54,25 @@ pub(crate) struct Secrets {
 impl Secrets {
     pub fn new(entropy: &[u8; 32], lasting_key: [u8; 32]) -> Self {
         let key = blake3::derive_key("vatkeep random numbers", entropy);
-        let random = SipHasher24::new_with_key(key.first_chunk().expect("32 bytes hold 16"));
-        Self { random, drawn: 0, entropy: None, nonce: None, lasting_key, branches: Vec::new() }
+        let stream = SipHasher24::new_with_key(key.first_chunk().expect("32 bytes hold 16"));
+        Self {
+            dice: Dice { stream, drawn: 0, entropy: None },
+            nonce: None,
+            lasting_key,
+            branches: Vec::new(),
+        }
     }
 
     pub fn set_entropy(&mut self, entropy: fn() -> [u8; 16]) {
-        self.entropy = Some(entropy);
+        self.dice.entropy = Some(entropy);
     }
 
     pub fn random_bytes(&mut self) -> [u8; 16] {
-        if let Some(entropy) = self.entropy {
-            return entropy();
-        }
-        self.drawn += 1;
-        self.random.hash(&self.drawn.to_le_bytes()).as_bytes()
+        self.dice.random_bytes()
     }
 
     pub fn random(&mut self) -> u64 {
-        u128::from_le_bytes(self.random_bytes()) as u64
+        self.dice.random()
     }
 
     pub fn new_branch(&mut self, identity: &Identity) -> u64 {

@@ -20,7 +20,7 @@ pub(crate) use self::standby::Standby;
 use crate::{Config, outlets::Outlets, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
-struct Rows(Reader);
+pub(crate) struct Rows(pub Reader);
 
 /// The sandbox, which with copies also tells them of each module that it loads.
 struct Runner {
@@ -61,6 +61,10 @@ impl Vm for Runner {
         host: &mut dyn Host,
     ) -> Progress {
         self.sandbox.run_on_thread(vat, code, fuel, delivery, host)
+    }
+
+    fn unload(&mut self, code: CodeId) {
+        self.sandbox.unload(code);
     }
 
     fn abandon(&mut self, vat: u32) {
@@ -195,6 +199,7 @@ pub(crate) fn boot(
     }
     kernel.set_entropy(random);
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
+    kernel.set_crew(Box::new(crate::crew::Helpers::new(config, shared.compiler.clone(), reader.clone())));
     kernel.set_row_cache_bytes(config.memory().row_cache_bytes());
     let incarnation = kernel.status().incarnation;
     ensure!(

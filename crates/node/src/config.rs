@@ -41,6 +41,8 @@ pub struct Config {
     pub code_cache: PathBuf,
     /// What the kernel may grow to. See [`Memory::new`] for the default.
     pub memory_bytes: Option<u64>,
+    /// The most cores that run vats at once. By default, a busy kernel takes most of those that its process may use.
+    pub vat_cores: Option<std::num::NonZeroUsize>,
     pub client_tls: Option<ClientTls>,
     pub copies: Option<Copies>,
     pub archive: Option<ArchiveSettings>,
@@ -129,6 +131,7 @@ impl Config {
             roster: default_roster(),
             code_cache: default_code_cache(),
             memory_bytes: None,
+            vat_cores: None,
             client_tls: None,
             copies: None,
             archive: None,

@@ -11,6 +11,7 @@ mod carrier;
 mod config;
 pub mod connect;
 mod cores;
+mod crew;
 mod dir;
 mod errands;
 mod event_loop;

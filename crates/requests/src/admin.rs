@@ -323,6 +323,13 @@ pub struct Counters {
     /// Cranks that ran on another thread, since their methods had lately been long.
     #[serde(default)]
     pub cranks_run_aside: u64,
+    /// How often several vats have run side by side, how many cranks have run so, and how many were meant to and did not.
+    #[serde(default)]
+    pub crank_rounds: u64,
+    #[serde(default)]
+    pub cranks_run_ahead: u64,
+    #[serde(default)]
+    pub cranks_left_by_stints: u64,
     pub records: u64,
     pub record_bytes: u64,
     /// Rows that records have put or deleted.

@@ -87,6 +87,10 @@ impl Compiler {
         self.ready().contains_key(&code)
     }
 
+    pub(crate) fn forget(&self, code: CodeId) {
+        self.ready().remove(&code);
+    }
+
     pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());

@@ -80,6 +80,11 @@ impl Sandbox {
         }
     }
 
+    /// Loads a module that another sandbox with the same compiler has. Returns false if none has.
+    pub fn share(&mut self, code: CodeId) -> bool {
+        self.modules.contains_key(&code) || self.compiler.has(code) && self.load(code, &[]).is_ok()
+    }
+
     /// For [`Vm::prepare`], where there is another thread to do it. [`Vm::load`] then gives its result.
     pub fn compile_aside(&mut self, code: CodeId, module: &[u8]) -> Option<SlowWork> {
         if self.prepared.contains_key(&code) || self.compiler.has(code) {
@@ -164,6 +169,11 @@ impl Vm for Sandbox {
         let outcome = instance.crank(fuel, &delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome
+    }
+
+    fn unload(&mut self, code: CodeId) {
+        self.modules.remove(&code);
+        self.compiler.forget(code);
     }
 
     fn abandon(&mut self, vat: u32) {

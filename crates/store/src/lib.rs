@@ -36,7 +36,7 @@ pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;
 pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
 pub use store::{Lineage, Restoring, Snapshot, Stats, Store};
-pub use tree::{Miss, Reader};
+pub use tree::{Miss, Reader, SharedView};
 
 /// The version of a store's files. Every earlier one is read too.
 pub const FORMAT_VERSION: u32 = 3;

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::reader::{Miss, Reader};
+pub use self::reader::{Miss, Reader, SharedView};
 use self::{
     block::Pointer,
     runs::Layout,

@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation. They have a process of their own, since the watchdog counts all its memory.
 
-use vatkeep_sim::{FIRST_WIDE_SEED, run_seed, run_seeds};
+use vatkeep_sim::{FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -94,4 +94,15 @@ fn a_member_is_heard_again_once_its_acknowledged_answers_are_trimmed() {
 #[test]
 fn seeds_with_calls_by_name_and_open_results_keep_every_promise() {
     assert_eq!(run_seeds(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 60, 1, 2, 1).failures, []);
+}
+
+#[test]
+fn seeds_on_several_cores_keep_every_promise() {
+    for (copies, seeds) in [(1, 60), (3, 20)] {
+        let report = run_seeds(FIRST_SEED_WITH_CORES..FIRST_SEED_WITH_CORES + seeds, copies, 2, 1);
+
+        assert_eq!(report.failures, []);
+        assert!(report.counters.get("cranks run ahead") > report.counters.get("cranks") / 4);
+        assert!(report.counters.get("stints cut short") > 0);
+    }
 }

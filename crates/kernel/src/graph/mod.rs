@@ -18,8 +18,8 @@ use barrier::Barrier;
 use vatkeep_abi::Rejection;
 
 use crate::state::{
-    Backing, Counts, Decider, GraphTables, Group, Holds, Node, Object, ObjectId, Outcome, Pending, Promise,
-    PromiseId, PromiseState, Reader, Report, Slot, promise_in,
+    Backing, Counts, Decider, GraphTables, Group, Holds, Lent, Node, Object, ObjectId, Outcome, Pending,
+    Promise, PromiseId, PromiseState, Reader, Reads, Report, Slot, promise_in,
 };
 
 pub(crate) use barrier::Watch;
@@ -91,6 +91,21 @@ impl Graph {
 
     pub fn promises(&mut self) -> Reader<'_, PromiseId, Promise> {
         self.db.promises.reader()
+    }
+
+    /// The graph must not be used until [`Self::take_back`].
+    pub fn lend_nodes(&mut self) -> (Lent<ObjectId, Object>, Lent<PromiseId, Promise>) {
+        (self.db.objects.lend(), self.db.promises.lend())
+    }
+
+    pub fn take_back(&mut self, objects: Lent<ObjectId, Object>, promises: Lent<PromiseId, Promise>) {
+        self.db.objects.take_back(objects);
+        self.db.promises.take_back(promises);
+    }
+
+    pub fn learn(&mut self, objects: &mut Reads<ObjectId, Object>, promises: &mut Reads<PromiseId, Promise>) {
+        self.db.objects.learn(objects);
+        self.db.promises.learn(promises);
     }
 
     #[inline]

@@ -22,7 +22,7 @@ pub(super) struct Member {
 #[derive(Default)]
 pub(crate) struct Members {
     roster: IndexSet<KernelId, FixedState>,
-    pub(super) names: Names,
+    pub(super) names: std::sync::Arc<Names>,
     /// Those that have been met or retired.
     pub(super) known: IndexMap<KernelId, Member, FixedState>,
 }
@@ -101,7 +101,7 @@ impl HistoryStep<'_> {
     }
 
     pub fn set_names(&mut self, members: &[(KernelId, &str)]) {
-        self.own.members.names = Names::new(members);
+        self.own.members.names = Names::new(members).into();
     }
 
     /// The peer has itself shown a later incarnation.

@@ -25,6 +25,7 @@ use crate::{
     state::{Group, HistoryTables, Identity},
 };
 
+pub(crate) use self::names::Names;
 pub(crate) use self::{hello::Verdict, members::Members, past::Past};
 
 pub struct History {

@@ -1,16 +1,16 @@
 //! The kernel's identity and history, as other owners see them.
 
-use std::hash::Hasher;
+use std::{hash::Hasher, sync::Arc};
 
 use siphasher::sip128::Hasher128;
 use vatkeep_wire::{Export, KernelId, Name, Receipt, Tag, trace::Party};
 
-use super::History;
+use super::{History, Names};
 use crate::{
     ClientValue, Refusal,
     admin::Mode,
     secrets::{Purpose, Secrets},
-    state::{Import, ObjectId, PairId, PromiseId, VatId},
+    state::{Identity, Import, ObjectId, PairId, PromiseId, VatId},
 };
 
 #[derive(Clone, Copy)]
@@ -28,8 +28,12 @@ impl<'a> Past<'a> {
         self.history.members.is_member(peer)
     }
 
-    pub fn find_member(self, name_or_id: &str) -> Option<(KernelId, &'a str)> {
-        self.history.members.names.find(name_or_id)
+    pub fn names(self) -> &'a Arc<Names> {
+        &self.history.members.names
+    }
+
+    pub fn identity(self) -> &'a Identity {
+        &self.history.identity
     }
 
     pub fn party(self) -> Party {
@@ -91,18 +95,6 @@ impl<'a> Past<'a> {
         }))
     }
 
-    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
-    pub fn fingerprint(self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
-        let mut hasher = self.history.identity.signer(Purpose::Fingerprint);
-        hasher.write_u32(vat.0.to_le());
-        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
-        if let Some(Import { pair, export, .. }) = import {
-            hasher.write_u32(pair.0.to_le());
-            hasher.write(&export.tag.0);
-        }
-        hasher.finish()
-    }
-
     /// Tells a repeat of a client's call from another call under the same key.
     pub fn call_hash(self, method: &str, args: &ClientValue) -> Tag {
         let mut hasher = self.history.identity.signer(Purpose::Call);
@@ -112,5 +104,19 @@ impl<'a> Past<'a> {
         }
         args.refs.iter().for_each(|token| hasher.write(&token.0));
         Tag(hasher.finish128().as_bytes())
+    }
+}
+
+impl Identity {
+    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
+    pub fn fingerprint(&self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
+        let mut hasher = self.signer(Purpose::Fingerprint);
+        hasher.write_u32(vat.0.to_le());
+        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
+        if let Some(Import { pair, export, .. }) = import {
+            hasher.write_u32(pair.0.to_le());
+            hasher.write(&export.tag.0);
+        }
+        hasher.finish()
     }
 }

@@ -164,7 +164,21 @@ impl Policy<'_> {
 
     #[inline]
     pub fn runs_at_once(&self, way: Way) -> bool {
-        matches!(way, Way::Vat(id, _) if self.vats[id].queue().entries == 0 && self.is_brisk(id))
+        matches!(way, Way::Vat(id, _) if self.vats[id].queue().entries == 0 && self.is_brisk(id) && !self.gathers(id))
+    }
+
+    /// Whether its tasks wait for the next round, to run beside other vats'.
+    #[inline]
+    pub fn gathers(&self, id: VatId) -> bool {
+        self.vats.round.least_ns.is_some_and(|least_ns| self.vats[id].average_ns >= least_ns)
+            && self.is_brisk(id)
+            && !self.may_decline_cranks()
+    }
+
+    /// Whether a crank may be undone for what it would store or send.
+    #[inline]
+    pub fn may_decline_cranks(&self) -> bool {
+        self.is_short_of_room() || self.may_owe_too_many_answers()
     }
 
     /// Whether `load` fits within `1 / share` of the vat's queue. A call always fits an empty one.

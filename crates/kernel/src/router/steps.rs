@@ -26,6 +26,10 @@ impl Kernel {
         {
             // Running only one would leave a queue as long as it ever was, and every task in it stored and reread.
             for _ in 0..2 {
+                if self.policy().gathers(id) {
+                    VatStep::of(self).give_ticket(id);
+                    continue;
+                }
                 if self.log.is_batch_full()
                     || self.vats.has_put_off()
                     || self.vats[id].queue().entries == 0

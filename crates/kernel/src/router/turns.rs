@@ -1,17 +1,25 @@
 //! Giving each source the turns that the [scheduler](crate::schedule) chooses.
 
 use crate::{
-    Kernel, Meter, Pace,
+    Crew, Kernel, Meter, Pace,
     limits::{GROUP_END_NS, GROUP_END_ROUNDS, GROUP_END_WORK_US},
     schedule::{Demand, Outlook, ScheduleStep, Source, TURN_NS},
+    state::VatId,
+    vats::VatStep,
     waits::{Reason, Step},
 };
 
 const EVICTED_AT_ONCE: usize = 128;
+/// A round waits this long for what one of its cranks has put off. Then the rest of it is left for the next.
+const CATCH_UP_NS: u64 = 200_000;
 
 impl Kernel {
     pub fn set_meter(&mut self, meter: Box<dyn Meter>) {
         self.stopwatch.meter = meter;
+    }
+
+    pub fn set_crew(&mut self, crew: Box<dyn Crew>) {
+        self.vats.set_crew(crew);
     }
 
     pub fn pace(&self) -> Pace {
@@ -23,6 +31,7 @@ impl Kernel {
     pub fn work(&mut self, budget_us: u64) -> bool {
         self.stopwatch.lap_ns();
         self.evict(budget_us);
+        self.vats.review_demand(self.clock.now.steady_us);
         if !self.is_running() || self.is_stalled() {
             self.resume_commands_behind_consequences();
             while self.is_running() && self.refuses_while_stalled() && self.take_request() == Step::Done {
@@ -39,13 +48,54 @@ impl Kernel {
             && let Some((source, demand)) = self.scheduler.begin_turn()
         {
             self.take_turn(source, demand, until_ns);
+            if self.vats.round.is_due || self.vats.round.has_tickets() && Outlook::of(self).is_idle() {
+                self.run_round();
+            }
             if Outlook::of(self).is_idle() {
                 self.wake_sources();
             } else if demand.is_short() && self.scheduler.has_answers_waiting() {
                 break;
             }
         }
+        self.run_round();
         Outlook::of(self).is_ready() || self.eviction_is_due()
+    }
+
+    /// Runs the tasks that have tickets.
+    fn run_round(&mut self) {
+        if !self.vats.round.has_tickets() || self.vats.has_put_off() || self.log.is_batch_full() {
+            return;
+        }
+        let mut began_ns = self.stopwatch.clock_ns;
+        let mut may_go_on = true;
+        for (vat, mut tickets) in VatStep::of(self).begin_round() {
+            while tickets > 0 && may_go_on {
+                tickets = if self.run_ticketed_task(vat) { tickets - 1 } else { 0 };
+                self.scheduler.charge(Source::Vat(vat), self.stopwatch.clock_ns - began_ns);
+                may_go_on = self.catch_up(self.stopwatch.clock_ns + CATCH_UP_NS);
+                began_ns = self.stopwatch.clock_ns;
+            }
+            VatStep::of(self).end_stint(vat);
+            if tickets > 0 {
+                VatStep::of(self).add_tickets(vat, tickets);
+            } else if self.vats[vat].queue().entries > 0 {
+                self.waits.wake(Source::Vat(vat));
+            }
+        }
+        VatStep::of(self).end_round();
+        ScheduleStep::of(self).line_up();
+    }
+
+    /// Returns false if the vat must be left to its own turns.
+    fn run_ticketed_task(&mut self, vat: VatId) -> bool {
+        let began_ns = self.stopwatch.clock_ns;
+        let has_run = self.policy().is_brisk(vat)
+            && self.with_vats(|vats| vats.following_stint(vat, |vats| vats.run_next_task(vat))) == Step::Done;
+        self.finish_step();
+        self.log.footprints().end_step();
+        self.stopwatch.lap_ns();
+        self.vats.note_adoption(vat, self.stopwatch.clock_ns - began_ns);
+        has_run
     }
 
     /// Wakes the objects that asked for the end of this batch, and queues any that there is no time or room for.
@@ -59,18 +109,29 @@ impl Kernel {
         };
         for _ in 0..GROUP_END_ROUNDS {
             let (due, was_idle) = (self.vats.due_wake_ups(), Outlook::of(self).is_idle());
-            for (vat, object) in due {
+            if let Some(&(vat, _)) = due.first().filter(|_| may_go_on(self)) {
+                let began_ns = self.stopwatch.clock_ns;
+                self.vats.gather(true);
+                VatStep::of(self).wake_ahead(&due);
+                self.scheduler.charge(Source::Vat(vat), self.stopwatch.clock_ns - began_ns);
+            }
+            for &(vat, object) in &due {
                 if !may_go_on(self) {
                     break;
                 }
                 let began_ns = self.stopwatch.clock_ns;
                 self.vats.forget_queued();
-                self.with_vats(|vats| vats.wake_at_group_end(object));
+                self.with_vats(|vats| vats.following_stint(vat, |vats| vats.wake_at_group_end(object)));
                 self.vats.note_woken(object);
                 self.pay_for_queued();
                 self.log.footprints().end_step();
                 self.stopwatch.lap_ns();
                 self.scheduler.charge(Source::Vat(vat), self.stopwatch.clock_ns - began_ns);
+            }
+            self.vats.gather(false);
+            due.iter().for_each(|(vat, _)| VatStep::of(self).end_stint(*vat));
+            if may_go_on(self) {
+                self.run_round();
             }
             ScheduleStep::of(self).line_up();
             if was_idle && !Outlook::of(self).is_idle() && may_go_on(self) {
@@ -114,9 +175,12 @@ impl Kernel {
         let until_ns = until_ns.min(began_ns + TURN_NS);
         self.log.footprints().begin_turn(demand.entries);
         let (mut last, mut steps) = (Step::Done, 0);
+        let charged_ns = self.vats.round.charged_ns;
+        // A source that is paced must see what its cranks send.
+        self.vats.gather(matches!(source, Source::Peer(_) | Source::Vat(_) | Source::Clients));
 
         while last == Step::Done
-            && self.stopwatch.clock_ns < until_ns
+            && self.stopwatch.clock_ns + (self.vats.round.charged_ns - charged_ns) < until_ns
             && !self.log.is_batch_full()
             && !self.vats.has_put_off()
         {
@@ -129,12 +193,17 @@ impl Kernel {
             self.stopwatch.lap_ns();
         }
         let spent_ns = self.stopwatch.clock_ns - began_ns;
-        ScheduleStep::of(self).end_turn(source, spent_ns, steps, last);
+        let tickets_ns = self.vats.round.charged_ns - charged_ns;
+        self.vats.gather(false);
+        ScheduleStep::of(self).end_turn(source, spent_ns, tickets_ns, steps, last);
     }
 
     fn step(&mut self, source: Source) -> Step {
         let has_worked = match source {
             Source::Peer(pair) => return self.take_entry(pair),
+            Source::Vat(vat) if self.policy().gathers(vat) => {
+                return if VatStep::of(self).give_ticket(vat) { Step::Done } else { Step::Idle };
+            }
             Source::Vat(vat) => return self.with_vats(|vats| vats.run_next_task(vat)),
             Source::Clients => return self.take_request(),
             Source::Timers => self.fire_timers(),
@@ -163,6 +232,7 @@ impl Kernel {
         let upkeep = [
             self.eviction_is_due().then_some(now),
             self.idle_epoch_end_at(),
+            self.vats.rest_at_us(),
             self.peers.trim_at,
             self.peers.next_roll_call_us(),
         ];

@@ -44,6 +44,12 @@ impl Stopwatch {
     }
 }
 
+impl Meter for Stopwatch {
+    fn lap_ns(&mut self) -> u64 {
+        Self::lap_ns(self)
+    }
+}
+
 pub(super) fn account_of(time: &mut TimeSpent, source: Source) -> &mut u64 {
     match source {
         Source::Peer(_) => &mut time.peers_ns,

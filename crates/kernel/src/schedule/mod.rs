@@ -147,11 +147,16 @@ impl<'a> ScheduleStep<'a> {
         self.line_up();
     }
 
-    /// The source has taken so many steps, and would have taken more if `last` is done.
-    pub fn end_turn(&mut self, source: Source, spent_ns: u64, steps: u64, last: Step) {
+    /// The source has taken so many steps, and would have taken more if `last` is done. It also pays for the tickets that it has given.
+    pub fn end_turn(&mut self, source: Source, spent_ns: u64, tickets_ns: u64, steps: u64, last: Step) {
         self.scheduler.pacers.running = None;
         self.scheduler.charge(source, spent_ns);
-        let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more: last == Step::Done };
+        let turn = Turn {
+            spent_ns: spent_ns + tickets_ns,
+            steps,
+            demand: self.demand(source),
+            has_more: last == Step::Done,
+        };
         self.scheduler.lanes.end_turn(source, turn);
         self.line_up();
     }
@@ -187,7 +192,9 @@ impl<'a> ScheduleStep<'a> {
                 let (is_catching_up, pair) = (self.is_catching_up(pair), &self.peers[pair]);
                 (if is_catching_up { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
             }
-            Source::Vat(vat) => (Lane::Live, self.vats[vat].queue().entries),
+            Source::Vat(vat) => {
+                (Lane::Live, self.vats[vat].queue().entries.saturating_sub(self.vats[vat].share.tickets))
+            }
             Source::Clients if self.scheduler.lanes.is_behind() && self.clients.are_a_crowd() => {
                 (Lane::Crowd, 0)
             }

@@ -107,7 +107,11 @@ impl<'a> Outlook<'a> {
     }
 
     pub fn is_ready(&self) -> bool {
-        if self.vats.has_put_off() { !self.waits.is_waiting(Source::Consequences) } else { !self.is_idle() }
+        if self.vats.has_put_off() {
+            !self.waits.is_waiting(Source::Consequences)
+        } else {
+            !self.is_idle() || self.vats.round.has_tickets()
+        }
     }
 
     fn timers_at(&self) -> Option<u64> {

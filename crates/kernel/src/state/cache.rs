@@ -5,7 +5,7 @@
 //! numbers go round in order, and enters the large hash index only if it is still alive when a newer row needs its
 //! entry there.
 
-use std::{cell::Cell, hash::BuildHasher, num::NonZeroU32};
+use std::{hash::BuildHasher, num::NonZeroU32};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -47,7 +47,7 @@ pub(super) struct Cache<K, R> {
     hasher: FixedState,
     /// The place found last. A step usually uses one row several times running.
     last: Place,
-    last_entry: Cell<Print>,
+    last_entry: Print,
 }
 
 /// The index wants well-mixed bits at both ends of a 64-bit hash.
@@ -64,16 +64,18 @@ fn shard_of(hash: NonZeroU32) -> usize {
 impl<K: Key, R> Cache<K, R> {
     pub fn new(hasher: FixedState, serial_shift: u32) -> Self {
         Self {
-            blocks: Vec::new(),
-            free: Vec::new(),
             index: vec![HashTable::new(); SHARDS].into(),
-            family: None,
             ring: vec![None],
             serial_shift,
             hasher,
-            last: Place(0),
-            last_entry: Cell::default(),
+            ..Self::hollow()
         }
+    }
+
+    /// Stands in for one that has been lent. It allocates nothing, and cannot be used.
+    pub fn hollow() -> Self {
+        let (blocks, free, index, family, ring, serial_shift, hasher, last, last_entry) = Default::default();
+        Self { blocks, free, index, family, ring, serial_shift, hasher, last, last_entry }
     }
 
     /// It must be empty.
@@ -149,8 +151,13 @@ impl<K: Key, R> Cache<K, R> {
 
     #[inline]
     pub fn search(&self, key: &K) -> Option<Place> {
+        self.entry(key).map(|entry| entry.1)
+    }
+
+    #[inline]
+    fn entry(&self, key: &K) -> Option<&Entry> {
         let recent = self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref());
-        let entry = recent.filter(|entry| self.holds(entry.1, key)).or_else(|| {
+        recent.filter(|entry| self.holds(entry.1, key)).or_else(|| {
             let hash = self.hash(key);
             // An older row is likely to be cold, and its other lines need not wait for the one with its key.
             self.index[self.shard(key, hash)].find(widen(hash), |entry| {
@@ -159,9 +166,7 @@ impl<K: Key, R> Cache<K, R> {
                     self.holds(entry.1, key)
                 }
             })
-        })?;
-        self.last_entry.set(Print::of(entry));
-        Some(entry.1)
+        })
     }
 
     /// Has the processor begin to fetch a place that will be needed soon.
@@ -175,7 +180,7 @@ impl<K: Key, R> Cache<K, R> {
     /// For the row that was last found or inserted, and the entry that leads to it.
     #[inline]
     pub fn leave_footprint(&self, footprints: &Footprints) {
-        footprints.leave(self.last_entry.get());
+        footprints.leave(self.last_entry);
         footprints.leave(Print::of(&self.blocks[self.last.0 as usize / BLOCK][self.last.0 as usize % BLOCK]));
     }
 
@@ -198,7 +203,7 @@ impl<K: Key, R> Cache<K, R> {
     #[inline]
     pub fn find(&mut self, key: &K) -> Option<Place> {
         if !self.holds(self.last, key) {
-            self.last = self.search(key)?;
+            (self.last, self.last_entry) = self.entry(key).map(|entry| (entry.1, Print::of(entry)))?;
         }
         Some(self.last)
     }
@@ -221,7 +226,7 @@ impl<K: Key, R> Cache<K, R> {
             }
             None => Print::of(self.add_to_index(self.shard(&key, hash), entry)),
         };
-        self.last_entry.set(print);
+        self.last_entry = print;
         if let Some(next) = self.free.last() {
             self.prefetch(*next);
         }

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use super::{
     Key, Scope,
-    table::{Frozen, Row, Table, decode, write_key},
+    cache::Cache,
+    table::{Cached, Frozen, Row, Table, decode, write_key},
+    tombstones::Tombstones,
 };
 
 /// Keeping an index costs every write, and building one is a pause, so it outlasts a scan by this many eviction passes.
@@ -19,26 +21,25 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     /// The same, up to the end of the scope.
-    pub fn scan_within(&mut self, scope: Scope, from: &K, mut visit: impl FnMut(&K, &V) -> bool) {
+    pub fn scan_within(&mut self, scope: Scope, from: &K, visit: impl FnMut(&K, &V) -> bool) {
         if self.is_empty() {
             return;
         }
         self.build_index();
         self.sort_new_rows(scope, Some(from));
-        let (gap_start, start) = match self.gap.take() {
-            Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
-            _ => (from.clone(), from.clone()),
-        };
-        let mut first = None;
-        self.merge(&start, |key, value| {
-            // Rows beyond the scope may be missed, so the gap must end before them.
-            let is_within = self.unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key));
-            if is_within {
-                first.get_or_insert_with(|| key.clone());
-            }
-            is_within && visit(key, value)
-        });
-        self.gap = Some((gap_start, first.unwrap_or(start)));
+        let Self { tag, backing, cache, tombstones, index, unsorted, gap, .. } = self;
+        let index = index.as_ref().expect("the index was built");
+        Memory { tag: *tag, cache, tombstones }.scan(
+            (from, gap),
+            |key| unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key)),
+            |start| index.range(start..),
+            |start, visit| {
+                let mut bytes = backing.key_buffer.borrow_mut();
+                write_key(&mut bytes, *tag, start);
+                backing.scan(&bytes, visit)
+            },
+            visit,
+        );
     }
 
     /// Up to `limit` keys from `from` on, for as long as `within` holds.
@@ -122,15 +123,41 @@ impl<K: Key, V: Row> Table<K, V> {
         // Building a tree from sorted keys is several times quicker than adding them to one.
         if index.is_empty() { *index = keys.collect() } else { index.extend(keys) }
     }
+}
 
-    fn merge(&self, start: &K, mut visit: impl FnMut(&K, &V) -> bool) {
+/// What a table has in memory.
+pub(super) struct Memory<'a, K, V> {
+    pub tag: u8,
+    pub cache: &'a Cache<K, Cached<V>>,
+    pub tombstones: &'a Tombstones<K>,
+}
+
+impl<'a, K: Key, V: Row> Memory<'a, K, V> {
+    /// Merges the `recent` keys, which the storage may lack, with the `stored` rows. It passes over `gap`, and leaves there the
+    /// one that it has found. Returns false if the storage missed.
+    pub fn scan<I: Iterator<Item = &'a K>>(
+        &self,
+        (from, gap): (&K, &mut Option<(K, K)>),
+        is_within: impl Fn(&K) -> bool,
+        recent: impl FnOnce(&K) -> I,
+        stored: impl FnOnce(&K, &mut dyn FnMut(&[u8], &[u8]) -> bool) -> bool,
+        mut visit: impl FnMut(&K, &V) -> bool,
+    ) -> bool {
+        let (gap_start, start) = match gap.take() {
+            Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
+            _ => (from.clone(), from.clone()),
+        };
+        let (mut first, mut going, mut recent) = (None, true, recent(&start).peekable());
+        // Rows beyond the scope may be missed, so the gap must end before them.
+        let mut visit = |key: &K, value: &V| {
+            is_within(key) && {
+                first.get_or_insert_with(|| key.clone());
+                visit(key, value)
+            }
+        };
         let cached = |key: &K| Some(&self.cache.row(self.cache.search(key)?).value);
         let indexed = |key: &K| cached(key).expect("indexed rows are live and in memory");
-        let mut recent = self.index.as_ref().expect("the index was built").range(start..).peekable();
-        let mut going = true;
-        let mut start_bytes = self.backing.key_buffer.borrow_mut();
-        write_key(&mut start_bytes, self.tag, start);
-        let is_read = self.backing.scan(&start_bytes, &mut |key, value| {
+        let is_read = stored(&start, &mut |key, value| {
             let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else {
                 return false;
             };
@@ -152,5 +179,7 @@ impl<K: Key, V: Row> Table<K, V> {
         {
             going = visit(key, indexed(key));
         }
+        *gap = Some((gap_start, first.unwrap_or(start)));
+        is_read
     }
 }

@@ -124,6 +124,14 @@ pub(super) struct Cached<V> {
 }
 
 impl<V> Cached<V> {
+    /// A row of so many bytes that has just been read from the storage.
+    pub fn loaded<K: Key>(backing: &Backing, tag: u8, key: &K, value: V, bytes: usize) -> Self {
+        let weight = bytes + ROW_OVERHEAD_BYTES;
+        backing.loaded_bytes.update(|loaded| loaded + weight);
+        let life = backing.budget.first_life(read_hash(&backing.hasher, tag, key));
+        Self { weight: weight as u32, life, ..Self::new(value) }
+    }
+
     fn new(value: V) -> Self {
         Self {
             value,
@@ -160,14 +168,14 @@ pub(crate) struct Table<K, V> {
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
     pub(super) cached_rows: u64,
-    absences: Absences<K>,
+    pub(super) absences: Absences<K>,
     /// Every live row that the storage may lack, but for those that are `unsorted`. Unless the table is `ordered`, it is
     /// built on the first scan and dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
     pub(super) unsorted: Option<Unsorted<K>>,
     ordered: bool,
     /// Its keys' serial numbers are local IDs.
-    is_numbered: bool,
+    pub(super) is_numbered: bool,
     /// All of it stays in memory.
     is_resident: bool,
     /// The last heavy row that was read while the budget was overrun.
@@ -470,14 +478,10 @@ impl<K: Key, V: Row> Table<K, V> {
         let mut buffer = backing.key_buffer.borrow_mut();
         write_key(&mut buffer, self.tag, key);
         let is_read = backing.get(&buffer, &mut |bytes| {
-            let weight = bytes.len() + ROW_OVERHEAD_BYTES;
-            backing.loaded_bytes.update(|loaded| loaded + weight);
-            let life = backing.budget.first_life(read_hash(&backing.hasher, buffer[0], key));
-            place =
-                Some(cache.insert(
-                    key.clone(),
-                    Cached { weight: weight as u32, life, ..Cached::new(decode(bytes)) },
-                ));
+            place = Some(
+                cache
+                    .insert(key.clone(), Cached::loaded(backing, buffer[0], key, decode(bytes), bytes.len())),
+            );
         });
         match place {
             Some(_) => self.cached_rows += 1,

@@ -54,6 +54,11 @@ impl<K: Key> Tombstones<K> {
         Self { groups: Cache::new(hasher, GROUP_BITS), changed: Vec::new(), fleeting: Vec::new() }
     }
 
+    /// See [`Cache::hollow`].
+    pub fn hollow() -> Self {
+        Self { groups: Cache::hollow(), changed: Vec::new(), fleeting: Vec::new() }
+    }
+
     pub fn groups(&self) -> usize {
         self.groups.len()
     }

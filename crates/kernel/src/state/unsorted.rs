@@ -53,6 +53,11 @@ impl<K> Unsorted<K> {
         }
     }
 
+    /// Every place that may hold a new row of this key's family.
+    pub fn near(&self, key: &K) -> impl Iterator<Item = Place> {
+        self.bins[self.bin(key)].iter().map(|(place, _)| *place)
+    }
+
     /// Takes out every place that may hold a new row within the scope.
     pub fn take(&mut self, scope: Scope, from: Option<&K>) -> impl Iterator<Item = Place> + use<'_, K> {
         let count = match scope {

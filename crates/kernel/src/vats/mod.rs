@@ -40,6 +40,7 @@ use crate::{
     step::{ReadOnly, step},
 };
 
+pub use self::crank::{Crew, Stint, Tools};
 pub(crate) use self::{
     crank::{Cause, Obstacle},
     grants::{address, no_such_grant},

@@ -10,6 +10,7 @@ use vatkeep_wire::Question;
 
 use super::VatStep;
 use crate::{
+    clock::Clock,
     graph::By,
     limits::SHORT_BYTES,
     mail::{ToClients, ToKernel, ToPairs},
@@ -37,6 +38,17 @@ pub(crate) fn overdue() -> Rejection {
 fn restarted() -> Rejection {
     let text = "the kernel that held the promise open restarted";
     Rejection::new(Code::PeerRestarted { state_lost: false }, Effect::Ran, text)
+}
+
+impl Expiry {
+    /// `own_branch` is this boot's.
+    pub(super) fn due_rejection(self, clock: &Clock, own_branch: u32) -> Option<Rejection> {
+        match self {
+            Self::Default { branch, .. } if branch != own_branch => Some(restarted()),
+            Self::Default { uptime_ms, .. } => (uptime_ms <= clock.uptime_ms()).then(overdue),
+            Self::Stated(_) | Self::Span(_) => (clock.ms_until(self.deadline()?) == 0).then(overdue),
+        }
+    }
 }
 
 impl VatStep<'_> {
@@ -84,13 +96,7 @@ impl VatStep<'_> {
     /// What a promise that was left open is about to be rejected with, by a timer or a job that has yet to run.
     pub(crate) fn due_rejection(&mut self, id: PromiseId) -> Option<Rejection> {
         let &Decider::Open { expiry, .. } = self.graph.decider(id)? else { return None };
-        match expiry {
-            Expiry::Default { branch, .. } if branch != self.secrets.branch() => Some(restarted()),
-            Expiry::Default { uptime_ms, .. } => (uptime_ms <= self.clock.uptime_ms()).then(overdue),
-            Expiry::Stated(_) | Expiry::Span(_) => {
-                (self.clock.ms_until(expiry.deadline()?) == 0).then(overdue)
-            }
-        }
+        expiry.due_rejection(self.clock, self.secrets.branch())
     }
 
     /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.

@@ -15,8 +15,13 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::Token;
 
 use super::{
-    VatPart, VatStep, crank::Rehearsals, group_end::GroupEnd, overtaking::Overtaking, sent_method,
-    shedding::Shedding, withheld::Withheld,
+    VatPart, VatStep,
+    crank::{Rehearsals, Round, Share},
+    group_end::GroupEnd,
+    overtaking::Overtaking,
+    sent_method,
+    shedding::Shedding,
+    withheld::Withheld,
 };
 use crate::{
     graph::{By, Way, undeliverable},
@@ -34,11 +39,14 @@ const DELAY_GRACE_US: u64 = 10_000;
 pub(crate) struct Vat {
     pub row: VatRow,
     /// The tasks after the stored ones.
-    unstored: VecDeque<Task>,
+    pub(super) unstored: VecDeque<Task>,
     changed: bool,
     /// Until its operator upgrades it. See `operate::old_code`.
     pub(super) is_stopped: bool,
     pub rehearsals: Rehearsals,
+    pub share: Share,
+    /// What it was last upgraded from. Calls may be open on it.
+    pub(super) former_code: Option<CodeNo>,
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
     /// How much more than that of a slow vat they have cost, since it last had no queue. Quick ones pay it off.
@@ -59,6 +67,8 @@ impl Vat {
             changed: false,
             is_stopped: false,
             rehearsals: Rehearsals::default(),
+            share: Share::default(),
+            former_code: None,
             average_ns: 0,
             excess_ns: 0,
             shedding: None,
@@ -146,6 +156,7 @@ pub(crate) struct Vats {
     /// The vat at which each peer's latest calls may be [overtaken](crate::vats::overtaking).
     pub loose_at: BTreeMap<PairId, VatId>,
     pub trapped_calls: u64,
+    pub round: Round,
     pub(super) withheld: Withheld,
     pub(super) group_end: GroupEnd,
     /// A call that has woken waits for room in the store.
@@ -348,6 +359,7 @@ impl VatStep<'_> {
         self.vats.by_name.remove(&name);
         self.graph.release(root, By::Root);
         self.unpark_changed(id);
+        self.unload_unused_code();
         self.waits.wake(Source::Vat(id));
         self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
     }

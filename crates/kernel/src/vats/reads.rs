@@ -17,10 +17,13 @@ impl VatStep<'_> {
     /// Takes in a call with no key, whose `result` has no row yet.
     pub(super) fn admit_keyless(&mut self, result: PromiseId, way: Way, call: Call) {
         self.agenda.unstored_result = Some(result);
+        // In a round, a read would be all that its batch had to log.
+        let gathering = self.vats.round.least_ns.take_if(|_| !self.log.has_changes());
         if !self.policy().runs_at_once(way) {
             self.store_result();
         }
         self.admit_for_client(way, call);
+        self.vats.round.least_ns = self.vats.round.least_ns.or(gathering);
         let has_failed = |last: &mut Consequence| matches!(last, Consequence::Settle(id, _) if *id == result);
         if self.agenda.unstored_result.is_some()
             && let Some(Consequence::Settle(_, outcome)) = self.agenda.consequences.pop_back_if(has_failed)

@@ -45,6 +45,21 @@ pub struct Reader {
     latest: Latest,
 }
 
+/// The checkpoint that a [`Reader`] shows, for other threads.
+#[derive(Clone)]
+pub struct SharedView {
+    version: Arc<Version>,
+    latest: Latest,
+}
+
+impl SharedView {
+    /// `last` serves again if it shows the same checkpoint.
+    pub fn reader(&self, last: Option<Reader>) -> Reader {
+        last.filter(|last| Arc::ptr_eq(&last.view.borrow().version, &self.version))
+            .unwrap_or_else(|| Reader::new(self.version.clone(), self.latest.clone()))
+    }
+}
+
 /// A read that would have waited for the disk.
 pub struct Miss {
     version: Arc<Version>,
@@ -123,6 +138,10 @@ impl Reader {
     /// How much more could be logged, and then checkpointed, at the end of the last round of maintenance.
     pub fn room_bytes(&self) -> u64 {
         self.view.borrow().source.pages.room_bytes.load(Relaxed)
+    }
+
+    pub fn share(&self) -> SharedView {
+        SharedView { version: self.view.borrow().version.clone(), latest: self.latest.clone() }
     }
 
     /// Moves to the newest checkpoint. Returns whether that is a move.

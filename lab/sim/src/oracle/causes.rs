@@ -29,15 +29,19 @@ impl Oracle {
         let Some(from) = call.sender.filter(|_| call.target.kind == Kind::Object) else { return };
         let source = if from.kernel == to.kernel { Source::Vat(from) } else { Source::Peer(from.kernel) };
         let carried = call.past.clone().unwrap_or_default();
-        let later = self.pasts.get(&to).and_then(|past| past.get(&source)).filter(|known| **known > id);
+        let later = self
+            .pasts
+            .get(&to)
+            .and_then(|past| past.get(&source))
+            .filter(|known| self.call(**known).turn > call.turn);
         assert!(
             later.is_none(),
             "causal order: {id:?} reached {to:?} after what {source:?} caused by {later:?}"
         );
         for (&source, &call) in carried.iter().chain([(&source, &id)]) {
-            let past = self.pasts.entry(to).or_default();
-            if past.get(&source) < Some(&call) {
-                let was = Rc::make_mut(past).insert(source, call);
+            let known = self.pasts.get(&to).and_then(|past| past.get(&source));
+            if known.is_none_or(|known| self.call(*known).turn < self.call(call).turn) {
+                let was = Rc::make_mut(self.pasts.entry(to).or_default()).insert(source, call);
                 self.note(to.kernel, Fact::Caused(to, source, was));
             }
         }

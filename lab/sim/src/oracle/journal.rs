@@ -17,6 +17,8 @@ pub enum Fact {
     Delivered(Id),
     Declined(Id),
     Opened,
+    /// In place of one that has been undone.
+    Void,
     Decided(Id),
     Seen(Id, Seen),
     Revoked(Id),
@@ -83,6 +85,23 @@ impl Oracle {
         }
     }
 
+    /// A crank that ran ahead has committed. Its calls come after all that have been sent so far.
+    pub fn send_now(&mut self, kernel: usize, savepoints: std::ops::Range<usize>) {
+        for index in savepoints {
+            if let Fact::Sent(id) = self.kernels[kernel].journal.facts[index] {
+                self.call_mut(id).turn = self.next_turn();
+            }
+        }
+    }
+
+    /// Undoes cranks that ran ahead and were dropped. Other vats' have run since.
+    pub fn strike_out(&mut self, kernel: usize, savepoints: std::ops::Range<usize>) {
+        for index in savepoints.rev() {
+            let fact = std::mem::replace(&mut self.kernels[kernel].journal.facts[index], Fact::Void);
+            self.undo(fact, false);
+        }
+    }
+
     /// Everything that the kernel has done so far is in its log, which ends at `position`.
     pub fn sealed(&mut self, kernel: usize, position: u64) {
         let journal = &mut self.kernels[kernel].journal;
@@ -128,7 +147,7 @@ impl Oracle {
                 call.ran_in_lost_history |= call.delivery.take().is_some_and(|was| was.committed && lost);
             }
             Fact::Declined(id) => self.call_mut(id).declined = lost.then_some(Declined::InLostHistory),
-            Fact::Opened => {}
+            Fact::Opened | Fact::Void => {}
             Fact::Decided(id) => {
                 let promise = self.promise_mut(id);
                 let decision = promise.decision.take().filter(|_| lost);

@@ -53,6 +53,7 @@ pub struct Oracle {
     /// The kernel that each forged name gives as its home.
     forged_homes: BTreeMap<Id, usize>,
     versions: u32,
+    turns: u64,
     /// For each version that a cell has had, the lengths of its body and of its references.
     sizes: BTreeMap<u32, [usize; 2]>,
     /// What the last crank made.
@@ -298,6 +299,7 @@ impl Oracle {
         let call = Call {
             sender,
             sent,
+            turn: self.next_turn(),
             past: self.past_of(sender, target.id, target.kind),
             target,
             method,
@@ -319,6 +321,11 @@ impl Oracle {
             None => self.severance.goes_with(id, target.id),
         }
         self.add_promise(Origin::Call(Box::new(call)))
+    }
+
+    fn next_turn(&mut self) -> u64 {
+        self.turns += 1;
+        self.turns
     }
 
     pub fn set_expiry(&mut self, id: Id, expiry: Option<Due>) {
@@ -412,7 +419,10 @@ impl Oracle {
             _ => Lane::Peer { from: from.kernel, to },
         };
         let last = self.lanes.insert(lane, id);
-        assert!(last < Some(id), "order: {id:?} ran after {last:?}, which was sent later on {lane:?}");
+        assert!(
+            last.is_none_or(|last| self.call(last).turn < self.call(id).turn),
+            "order: {id:?} ran after {last:?}, which was sent later on {lane:?}"
+        );
         self.note(to.kernel, Fact::Ordered(lane, last));
     }
 

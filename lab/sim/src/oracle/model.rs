@@ -110,6 +110,8 @@ pub struct Call {
     /// `None` is a client.
     pub sender: Option<Vat>,
     pub sent: Sent,
+    /// Its place among all calls, in the order that their cranks committed.
+    pub turn: u64,
     pub(super) past: Option<super::causes::Past>,
     pub target: Label,
     pub method: &'static str,

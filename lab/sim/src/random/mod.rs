@@ -15,6 +15,8 @@ use crate::{
 
 /// Vats do more kinds of thing from this seed on, so that each earlier seed still tells the story that it always has.
 pub const FIRST_WIDE_SEED: u64 = 1_000_000_000;
+/// And from this one, kernels have more vats, and run them on several cores.
+pub const FIRST_SEED_WITH_CORES: u64 = 2_000_000_000;
 const FEWEST_CRANKS: u64 = 2000;
 
 /// What a run's clients and operators remember.
@@ -33,7 +35,8 @@ struct Run {
 
 pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let mut world = World::new(rng.u64(..), Setup { copies, trace, ..Setup::draw(&mut rng) });
+    let cores = if seed < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
+    let mut world = World::new(rng.u64(..), Setup { copies, cores, trace, ..Setup::draw(&mut rng) });
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
     world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;
@@ -53,7 +56,7 @@ pub fn run(world: &mut World) {
     });
     let run = Run { memory: Rc::default(), befriend };
     for kernel in world.all_kernels() {
-        for _ in 0..[1, 1, 2, 3][world.rng.usize(..4)] {
+        for _ in 0..[1, 1, 2, 3][world.rng.usize(..4)] + world.setup.cores / 3 {
             world.deploy(kernel);
         }
     }

@@ -13,6 +13,7 @@ impl Leader {
             ("cranks rolled back", kernel.cranks_rolled_back),
             ("steps put off", kernel.steps_put_off),
             ("cranks run aside", kernel.cranks_run_aside),
+            ("cranks run ahead", kernel.cranks_run_ahead),
             ("cranks rehearsed", kernel.cranks_rehearsed),
             ("reads that waited", waited.len() as u64),
             ("entries received", kernel.entries_received),

@@ -17,6 +17,7 @@ use super::{
     World,
     checks::Quiet,
     cold::{ColdRows, PageCache},
+    crew::SimCrew,
     kernel_id, kernel_of,
     machine::Chore,
     meter::SimMeter,
@@ -133,6 +134,13 @@ impl World {
         let options = Options { read_barrier: !is_only_copy, is_only_copy, ..self.setup.engine };
         let seed = self.rng.u64(..);
         let meter = SimMeter { stage: self.stage.clone(), rng: self.rng.fork() };
+        let crew = (self.setup.cores > 1).then(|| SimCrew {
+            stage: self.stage.clone(),
+            kernel,
+            threads: self.setup.cores,
+            rng: self.rng.fork(),
+            savepoints: Default::default(),
+        });
         let pages = PageCache::default();
         let (incarnation, engine) = reading(|| {
             let mut recovery = Recovery::new(
@@ -145,6 +153,7 @@ impl World {
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
             booted.set_meter(Box::new(meter));
+            crew.into_iter().for_each(|crew| booted.set_crew(Box::new(crew)));
             (booted.status().incarnation, Engine::new(booted, id, &roster, options, now, seed))
         })?;
         if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {

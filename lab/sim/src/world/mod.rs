@@ -7,6 +7,7 @@ mod checks;
 mod cold;
 mod copies;
 mod counting;
+mod crew;
 mod faults;
 mod leader;
 mod machine;

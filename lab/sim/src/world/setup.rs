@@ -22,6 +22,8 @@ pub struct Setup {
     pub checkpoint_us: u64,
     /// The most work that a kernel does between two looks at its inputs.
     pub budget_us: u64,
+    /// With more than one, vats run in rounds.
+    pub cores: usize,
     /// The share of stored rows that are not in memory until they are fetched. If any, modules are compiled aside too.
     pub cold_percent: u64,
     /// The chance that a checkpoint leaves all that was fetched cold again.
@@ -49,6 +51,7 @@ impl Default for Setup {
             sync_us: 500,
             checkpoint_us: 2000,
             budget_us: 500,
+            cores: 1,
             cold_percent: 0,
             eviction_percent: 0,
             has_cold_meta: false,

@@ -8,6 +8,7 @@ mod bystanders;
 mod clocks;
 mod cold;
 mod copies;
+mod cores;
 mod cycles;
 mod deadlocks;
 mod disks;

@@ -63,6 +63,11 @@ pub(super) enum Venue {
 }
 
 impl Venue {
+    #[inline]
+    pub fn of(method: &str, long_methods: &[(SmolStr, Self)]) -> Self {
+        long_methods.iter().find(|(name, _)| name == method).map_or(Self::Trial, |(_, venue)| *venue)
+    }
+
     /// The most that a crank may burn there, if it is on trial.
     pub fn trial_fuel(self, delivered_bytes: u64) -> Option<u64> {
         let fuel = match self {
@@ -116,8 +121,17 @@ impl Asides {
         if self.are_barred || !self.given_up.is_empty() && self.given_up.contains_key(&vat) {
             return Venue::Here { until_us: 0 };
         }
-        let mut methods = self.long_methods.get(vat.0 as usize).into_iter().flatten();
-        methods.find(|(name, _)| name == method).map_or(Venue::Trial, |(_, venue)| *venue)
+        Venue::of(method, self.long_methods(vat))
+    }
+
+    #[inline]
+    pub fn long_methods(&self, vat: VatId) -> &[(SmolStr, Venue)] {
+        self.long_methods.get(vat.0 as usize).map_or(&[], |methods| methods)
+    }
+
+    /// Whether the vat's first task is running aside, or has been.
+    pub fn has_begun(&self, vat: VatId) -> bool {
+        self.runs.contains_key(&vat) || self.given_up.contains_key(&vat)
     }
 
     /// The vat has got past the task at its head.
@@ -214,12 +228,10 @@ impl VatStep<'_> {
     /// Whether such a crank would begin on the kernel's thread, and disturb none of the vat's that is aside.
     pub(crate) fn runs_here(&self, vat: VatId, method: &str) -> bool {
         let asides = &self.runner.asides;
-        !asides.runs.contains_key(&vat)
-            && !asides.given_up.contains_key(&vat)
-            && !matches!(asides.venue(vat, method), Venue::Aside { .. })
+        !asides.has_begun(vat) && !matches!(asides.venue(vat, method), Venue::Aside { .. })
     }
 
-    fn is_up_to_date(&mut self, draft: &Draft) -> bool {
+    pub(super) fn is_up_to_date(&mut self, draft: &Draft) -> bool {
         let is_old = |id: &&PromiseId| id.0 < draft.first_new_id;
         let mut resolved = draft.acts.iter().filter_map(|act| act.resolves()).filter(is_old);
         draft.seen_pending.iter().all(|id| self.graph.pending(*id).is_some())

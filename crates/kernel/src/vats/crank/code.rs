@@ -1,5 +1,7 @@
 //! Loading modules, and making one a vat's code.
 
+use std::collections::BTreeSet;
+
 use vatkeep_abi::CodeId;
 
 use super::{Cause, Obstacle};
@@ -35,6 +37,7 @@ impl VatStep<'_> {
         let failed =
             |error| AdminError(format!("the code's first crank failed, so nothing changed: {error}"));
         if let Err(error) = ran.and_then(|ran| ran.map_err(failed)) {
+            self.unload_unused_code();
             self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
             return Err(error);
         }
@@ -42,8 +45,25 @@ impl VatStep<'_> {
             self.db.codes.create(code, id);
             self.db.modules.create(code, module.to_vec().into());
         }
-        self.vat_mut(vat).row.code = code;
+        let former = std::mem::replace(&mut self.vat_mut(vat).row.code, code);
+        if former != code && matches!(cause, Cause::Upgrade { .. }) {
+            self.vats[vat].former_code = Some(former);
+            self.unload_unused_code();
+        }
         Ok(())
+    }
+
+    /// A call that is open on older code has that loaded again as it resumes.
+    pub(crate) fn unload_unused_code(&mut self) {
+        let live = self.vats.by_name.values().map(|id| &self.vats[*id]);
+        let used =
+            BTreeSet::from_iter(live.flat_map(|vat| vat.former_code.into_iter().chain([vat.row.code])));
+        for (number, (id, is_loaded)) in (0..).zip(&mut self.runner.codes) {
+            if !used.contains(&CodeNo(number)) && std::mem::take(is_loaded) {
+                self.runner.vm.as_mut().expect("no crank is running").unload(*id);
+                self.runner.helpers.crew.iter_mut().for_each(|crew| crew.rest());
+            }
+        }
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! What a running crank has been given and has done so far.
 
+use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use vatkeep_abi::{
@@ -154,10 +155,24 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
-        (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
+    pub fn begin(
+        &mut self,
+        vat: VatId,
+        cause: Cause<'_>,
+        reply: ReplyTo,
+        first_new_id: u64,
+        hasher: &FixedState,
+    ) {
+        (self.vat, self.finishing, self.first_new_id) = (vat, cause.is_finishing(), first_new_id);
         (self.refusal, self.bytes, self.questions) = (None, 0, 0);
         (self.queued_in_outboxes, self.last_own) = (Load::default(), None);
+        self.is_upgrade = matches!(cause, Cause::Upgrade { .. });
+        self.maps.hasher = hasher.clone();
+        self.caller = if let Cause::Call { caller, .. } = cause { Some(caller.map(Box::from)) } else { None };
+        self.new_result = match (cause, reply) {
+            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
+            _ => None,
+        };
     }
 
     pub fn has_only_read(&self) -> bool {
@@ -202,6 +217,14 @@ impl Draft {
             self.update_index();
         }
         Handle(self.handles.len() as u32 - 1)
+    }
+
+    /// The slots of its handles have changed.
+    pub fn reindex(&mut self) {
+        if !self.index.is_empty() {
+            self.index.clear();
+            self.update_index();
+        }
     }
 
     #[cold]

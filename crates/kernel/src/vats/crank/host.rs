@@ -9,24 +9,26 @@ use vatkeep_abi::{
     Rejection, Settled, Time, Value,
 };
 
-use super::draft::{Act, Change, Draft, too_many_bytes};
+use super::{
+    draft::{Act, Change, Draft, too_many_bytes},
+    ground::Ground,
+};
 use crate::{
     clipped,
-    graph::{Graph, Way, undeliverable},
-    policy::{Class, Cost, Queue},
+    graph::undeliverable,
     state::{
-        AlarmKind, Call, Cold, Decider, Granted, Kind, Load, MapKey, Message, Object, ObjectId, Outcome,
-        PromiseId, PromiseState, ReplyTo, Report, Scope, Slot, Tail, key_slot,
+        AlarmKind, Call, Cold, Decider, Granted, Kind, MapKey, Message, ObjectId, Outcome, Pending,
+        PromiseId, PromiseState, ReplyTo, Report, Slot, Tail, key_slot, promise_in,
     },
-    vats::{VatStep, address, grants::grant_key},
+    vats::{address, grants::grant_key},
 };
 
 /// What any host call counts for against the crank's bytes, which so bound its number of calls too.
 const CALL_BYTES: usize = 96;
 const MAX_LOG_LINES: usize = 100;
 
-pub(super) struct Crank<'a, 'step> {
-    pub step: &'a mut VatStep<'step>,
+pub(super) struct Crank<'a, G> {
+    pub ground: &'a mut G,
     pub draft: &'a mut Draft,
 }
 
@@ -34,26 +36,22 @@ fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
     Err(Fault(text.into()))
 }
 
-impl Crank<'_, '_> {
+impl<G: Ground> Crank<'_, G> {
     fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
         self.draft.bytes += CALL_BYTES + bytes;
-        let limit = self.step.limits.crank_bytes;
-        if self.draft.bytes > limit { Err(too_many_bytes(limit)) } else { Ok(()) }
-    }
-
-    /// Runs a read whose answer means nothing if it has missed.
-    #[inline]
-    fn unless_cold<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T, Fault> {
-        let misses = self.step.waits.misses().count();
-        let found = read(self);
-        if self.step.waits.misses().count() > misses { Err(Fault::COLD) } else { Ok(found) }
+        let limit = self.ground.limits().crank_bytes;
+        if self.draft.bytes > limit {
+            Err(too_many_bytes(limit))
+        } else {
+            Ok(self.ground.afford(self.draft.bytes)?)
+        }
     }
 
     #[inline(always)]
     fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
         let message = self.draft.message(value)?;
         self.charge(message.size_bytes() as usize)?;
-        message.leave_footprint(self.step.log.footprints());
+        self.ground.leave_footprint(&message);
         Ok(message)
     }
 
@@ -98,18 +96,18 @@ impl Crank<'_, '_> {
         if key.0.0 >= self.draft.first_new_id {
             return Ok(None);
         }
-        Ok(self.step.db.maps.read(key)?.map(|stored| lend(self.draft, stored)))
+        Ok(self.ground.map_entry(key)?.map(|stored| lend(self.draft, stored)))
     }
 
     /// The first key at or after `from` in the same map.
-    fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Option<MapKey> {
+    fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Result<Option<MapKey>, Cold> {
         let mut skipped = 0;
         let writes = self.draft.maps.starting_at(from, inclusive);
         let mut next = writes
             .inspect(|_| skipped += 1)
             .find(|write| write.value.is_some())
             .map(|write| write.key.clone());
-        self.step.db.maps.scan_within(Scope::Family, from, |key, _| {
+        let walked = self.ground.walk_map(from, |key| {
             if next.as_ref().is_some_and(|drafted| drafted <= key) {
                 return false;
             }
@@ -121,69 +119,13 @@ impl Crank<'_, '_> {
             hidden
         });
         self.draft.bytes += 8 * skipped;
-        next
-    }
-
-    /// The bounded queue that a send to `target` would join.
-    fn queue_for(&mut self, target: Handle) -> Result<Option<Queue>, Fault> {
-        Ok(match self.draft.entry(target)? {
-            (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
-            (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
-            (_, Change::Granted(granted)) => self.step.queue_of_grant(granted),
-            (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
-            &mut (slot, _) => {
-                self.unless_cold(|crank| crank.step.graph.need_way(slot))?;
-                match self.step.way_even_if_cold(slot) {
-                    Way::Vat(vat, _) => Some(Queue::Vat(vat)),
-                    Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
-                    Way::Broken(_) => {
-                        self.step.stored_grant(slot).and_then(|it| self.step.queue_of_grant(&it))
-                    }
-                    Way::Behind(_) => None,
-                }
-            }
-        })
-    }
-
-    /// Makes room for a send, or says why there is none. Returns the queue that it will join.
-    fn reserve(&mut self, target: Handle, bytes: u64) -> Result<Result<Option<Queue>, Code>, Fault> {
-        let Some(queue) = self.queue_for(target)? else { return Ok(Ok(None)) };
-        let draft = &mut *self.draft;
-        let place = *draft.queue_index.entry(queue).or_insert(draft.queued.len());
-        if place == draft.queued.len() {
-            draft.queued.push((queue, Load::default()));
-        }
-        let one = Load { entries: 1, bytes };
-        let load = draft.queued[place].1 + one;
-        let class = match draft.finishing {
-            true => Class::Finishing(draft.vat),
-            false if draft.is_upgrade => Class::Upgrade,
-            false => Class::New,
-        };
-        let cost = Cost { load, in_outboxes: draft.queued_in_outboxes + one, overdrawn: load };
-        let is_clients = draft.new_result.is_some_and(|result| self.step.clients.awaits(result));
-        let verdict = match queue {
-            Queue::Outbox(pair) if is_clients && self.step.is_peer_swamped(pair) => Err(Code::OutboxFull),
-            _ => self.step.policy().admit(class, queue, cost),
-        };
-        if let Err(code) = verdict {
-            self.step.counters.sends_refused += 1;
-            draft.refusal = Some(code);
-            return Ok(Err(code));
-        }
-        draft.queued[place].1 = load;
-        if matches!(queue, Queue::Outbox(_)) {
-            draft.queued_in_outboxes = draft.queued_in_outboxes + one;
-        }
-        Ok(Ok(Some(queue)))
+        walked.map(|()| next)
     }
 
     /// The place of a name among those of the vat's alarms. With `advice`, a new name is given one.
     fn alarm_kind(&mut self, name: &str, advice: Option<&str>) -> Result<Option<u8>, Fault> {
-        self.unless_cold(|crank| _ = crank.step.db.alarm_kinds.get(&crank.draft.vat))?;
-        let drafted = self.draft.alarm_kinds.as_ref();
-        let kinds =
-            drafted.or_else(|| self.step.db.alarm_kinds.get(&self.draft.vat)).map_or(&[][..], |kinds| kinds);
+        let stored = self.ground.alarm_kinds(self.draft.vat)?;
+        let kinds = self.draft.alarm_kinds.as_ref().or(stored).map_or(&[][..], |kinds| kinds);
         let found = kinds.iter().position(|kind| kind.name == name);
         let Some(advice) = advice.filter(|advice| found.is_none_or(|place| kinds[place].advice != *advice))
         else {
@@ -208,9 +150,7 @@ impl Crank<'_, '_> {
         }
         let user = match self.draft.entry(target)? {
             (_, Change::Granted(granted)) => Some(granted.user),
-            (Slot::Object(id), Change::None)
-                if let Kind::Granted(it) = &object(self.step.graph, *id)?.kind =>
-            {
+            (Slot::Object(id), Change::None) if let Kind::Granted(it) = self.ground.kind(*id)? => {
                 Some(it.user)
             }
             _ => None,
@@ -220,7 +160,7 @@ impl Crank<'_, '_> {
     }
 
     fn own_address(&self) -> Box<str> {
-        address(self.step.past.party().id, &self.step.vats[self.draft.vat].row.name)
+        address(self.ground.identity().id, self.ground.name(self.draft.vat))
     }
 
     fn charge_name(&mut self, text: &str) -> Result<(), Fault> {
@@ -231,14 +171,22 @@ impl Crank<'_, '_> {
         self.charge(text.len())
     }
 
+    /// It is too late as soon as its rejection is due.
+    fn is_open(&mut self, id: PromiseId) -> Result<bool, Cold> {
+        Ok(match self.ground.promise(id)? {
+            Some(&PromiseState::Pending(Pending { decider: Decider::Open { expiry, .. }, .. })) => {
+                expiry.due_rejection(self.ground.clock(), self.ground.branch()).is_none()
+            }
+            _ => false,
+        })
+    }
+
     fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {
         let id = self.draft.object(resolver)?;
         let (promise, open) = match self.draft.entry(resolver)?.1 {
             Change::Resolver(promise) => (promise, true),
-            Change::None => match object(self.step.graph, id)?.kind {
-                Kind::Resolver { vat, promise } if vat == self.draft.vat => {
-                    (promise, self.unless_cold(|crank| crank.step.is_open(promise))?)
-                }
+            Change::None => match *self.ground.kind(id)? {
+                Kind::Resolver { vat, promise } if vat == self.draft.vat => (promise, self.is_open(promise)?),
                 _ => return fault("the reference is not one of this vat's resolvers"),
             },
             _ => return fault("the reference is not a resolver"),
@@ -249,11 +197,6 @@ impl Crank<'_, '_> {
         }
         Ok(in_time)
     }
-}
-
-#[inline]
-fn object(graph: &mut Graph, id: ObjectId) -> Result<&Object, Cold> {
-    Ok(graph.objects().read(&id)?.expect("what a crank has been given exists"))
 }
 
 impl From<Cold> for Fault {
@@ -268,13 +211,13 @@ fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
     Value { body: &message.body, refs: &draft.lent_refs }
 }
 
-impl Host for Crank<'_, '_> {
+impl<G: Ground> Host for Crank<'_, G> {
     fn charged_bytes(&mut self) -> Option<&mut usize> {
         Some(&mut self.draft.bytes)
     }
 
     fn is_idle(&self) -> bool {
-        self.step.clock.now.steady_us >= self.step.runner.asides.idle_from_us
+        self.ground.is_idle()
     }
 
     fn fuel_per_lent_byte(&self) -> u64 {
@@ -282,26 +225,26 @@ impl Host for Crank<'_, '_> {
     }
 
     fn now(&mut self) -> Time {
-        self.step.clock.now.wall
+        self.ground.clock().now.wall
     }
 
     fn moment(&mut self) -> Moment {
-        self.step.clock.moment_rounded_up()
+        self.ground.clock().moment_rounded_up()
     }
 
     fn incarnation(&mut self) -> u64 {
         self.draft.questions += 1;
-        self.step.past.mark()
+        self.ground.mark()
     }
 
     fn random(&mut self) -> u64 {
         self.draft.questions += 1;
-        self.step.secrets.random()
+        self.ground.dice().random()
     }
 
     fn has_open_calls(&mut self) -> Result<bool, Fault> {
         match self.draft.is_upgrade {
-            true => Ok(self.step.has_open_calls(self.draft.vat)),
+            true => Ok(self.ground.has_suspended_calls(self.draft.vat)),
             false => fault("only an upgrade may ask whether calls are open"),
         }
     }
@@ -327,7 +270,7 @@ impl Host for Crank<'_, '_> {
 
     fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
         let state = self.take(state)?;
-        let id = ObjectId(self.step.ids.draw());
+        let id = ObjectId(self.ground.draw_id());
         Ok(self.draft.add(id.into(), Change::Created { class, state, revoked: false }))
     }
 
@@ -338,7 +281,7 @@ impl Host for Crank<'_, '_> {
             (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
                 Some(*class)
             }
-            (Slot::Object(id), Change::None) => match &object(self.step.graph, *id)?.kind {
+            (Slot::Object(id), Change::None) => match self.ground.kind(*id)? {
                 Kind::Local(local) if local.vat == vat => Some(local.class),
                 _ => None,
             },
@@ -356,14 +299,13 @@ impl Host for Crank<'_, '_> {
         self.charge(0)?;
         let (id, import) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
-            (Slot::Object(id), Change::None)
-                if let Kind::Import(import) = object(self.step.graph, id)?.kind =>
-            {
+            (Slot::Object(id), Change::None) if let Kind::Import(import) = *self.ground.kind(id)? => {
                 (id.0, Some(import))
             }
             (Slot::Object(id), _) => (id.0, None),
         };
-        Ok(self.step.past.fingerprint(self.draft.vat, id, import))
+        let id = self.ground.lasting_id(id)?;
+        Ok(self.ground.identity().fingerprint(self.draft.vat, id, import))
     }
 
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
@@ -375,9 +317,7 @@ impl Host for Crank<'_, '_> {
             self.draft.lend(&slots);
         }
         if let Change::None = self.draft.entry(object)?.1 {
-            let Kind::Local(local) = &self.step.graph.object(id).kind else {
-                unreachable!("it is this vat's")
-            };
+            let Kind::Local(local) = self.ground.kind(id)? else { unreachable!("it is this vat's") };
             return Ok(lend(self.draft, &local.state));
         }
         let (Change::Created { state, .. } | Change::Written { state, .. }) =
@@ -402,7 +342,7 @@ impl Host for Crank<'_, '_> {
 
     fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
         self.charge(0)?;
-        if self.own(object)?.0 == self.step.vats[self.draft.vat].row.root {
+        if self.own(object)?.0 == self.ground.root(self.draft.vat) {
             return fault("a vat cannot revoke its root");
         }
         self.draft.last_own = None;
@@ -431,7 +371,7 @@ impl Host for Crank<'_, '_> {
         self.charge_name(name)?;
         let object = object.map(|handle| self.own(handle)).transpose()?;
         let value = object.map(|(id, _)| Message { slots: [id.into()].into(), ..Message::default() });
-        match self.step.vats[self.draft.vat].row.root {
+        match self.ground.root(self.draft.vat) {
             ObjectId(0) => self.draft.first_grants.push((name.into(), value)),
             root => self.draft.maps.set(grant_key(root, name), value),
         }
@@ -442,7 +382,7 @@ impl Host for Crank<'_, '_> {
         self.charge_name(address)?;
         self.charge_name(name)?;
         let granted = Granted::new(self.draft.vat, address, name);
-        Ok(self.draft.add(ObjectId(self.step.ids.draw()).into(), Change::Granted(Box::new(granted))))
+        Ok(self.draft.add(ObjectId(self.ground.draw_id()).into(), Change::Granted(Box::new(granted))))
     }
 
     fn address(&mut self) -> Result<&str, Fault> {
@@ -453,7 +393,7 @@ impl Host for Crank<'_, '_> {
 
     fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault> {
         self.charge_name(name_or_id)?;
-        let Some((id, name)) = self.step.past.find_member(name_or_id) else { return Ok(None) };
+        let Some((id, name)) = self.ground.names().find(name_or_id) else { return Ok(None) };
         self.draft.lent_address = address(id, name);
         Ok(Some(&self.draft.lent_address))
     }
@@ -478,7 +418,7 @@ impl Host for Crank<'_, '_> {
     fn map_prefetch(&mut self, map: MapId, key: Key<'_>) -> Result<(), Fault> {
         self.draft.questions += 1;
         let key = self.map_key(map, key)?;
-        let is_cold = key.0.0 < self.draft.first_new_id && self.step.db.maps.read(&key).is_err();
+        let is_cold = key.0.0 < self.draft.first_new_id && self.ground.map_entry(&key).is_err();
         self.draft.is_doomed |= is_cold && !self.draft.is_aside;
         Ok(())
     }
@@ -500,13 +440,13 @@ impl Host for Crank<'_, '_> {
         let from = self.map_key(map, from)?;
         // A crank aside is given a walk's entries many at a time.
         self.draft.questions -= usize::from(!inclusive && from.3 == self.draft.lent_key);
-        let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
+        let Some(key) = self.next_key(&from, inclusive)? else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
         self.map_value(&key)?;
         self.draft.lent_key.clone_from(&key.3);
         let message = match self.draft.maps.find(&key) {
             Some(place) => self.draft.maps.all[place].value.as_ref(),
-            None => self.step.db.maps.get(&key),
+            None => self.ground.map_entry(&key)?,
         };
         let value = Value { body: &message.expect("it was just found").body, refs: &self.draft.lent_refs };
         Ok(Some(MapEntry { key: Key { object, bytes: &self.draft.lent_key }, value }))
@@ -514,16 +454,14 @@ impl Host for Crank<'_, '_> {
 
     fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
         let call = self.new_call(target, method, args)?;
-        let room = self.reserve(target, call.args.size_bytes())?;
-        let result = PromiseId(self.step.ids.draw());
+        let room = self.ground.make_room(self.draft, target, call.args.size_bytes())?;
+        let result = PromiseId(self.ground.draw_id());
         let change = match room {
-            Ok(queue) => {
+            Ok(outbox) => {
                 let (target, call) =
                     (self.draft.slot(target)?, Call { reply: ReplyTo::Promise(result), ..call });
                 self.draft.acts.push(Act::Send { target, call, report: None, expires_in_ms: None });
-                Change::Result {
-                    outbox: if let Some(Queue::Outbox(pair)) = queue { Some(pair) } else { None },
-                }
+                Change::Result { outbox }
             }
             Err(code) => Change::Refused(Box::new(undeliverable(code))),
         };
@@ -537,15 +475,10 @@ impl Host for Crank<'_, '_> {
         args: Value<'_>,
         span_ms: u64,
     ) -> Result<Handle, Fault> {
-        if let Some(Queue::Outbox(pair)) = self.queue_for(target)?
-            && let Some(refusal) =
-                self.step.policy().refuse_if_late(pair, span_ms, self.step.clients.crowd_is_waiting())
-        {
-            self.step.counters.sends_refused += 1;
-            self.step.counters.sends_refused_as_late += 1;
+        if let Some(refusal) = self.ground.refuse_if_late(self.draft, target, span_ms)? {
             self.new_call(target, method, args)?;
             self.draft.refusal = Some(refusal.code);
-            let result = PromiseId(self.step.ids.draw());
+            let result = PromiseId(self.ground.draw_id());
             return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
         }
         let place = self.draft.acts.len();
@@ -564,7 +497,7 @@ impl Host for Crank<'_, '_> {
         label: u64,
     ) -> Result<Option<Code>, Fault> {
         let call = self.new_call(target, method, args)?;
-        if let Err(code) = self.reserve(target, call.args.size_bytes())? {
+        if let Err(code) = self.ground.make_room(self.draft, target, call.args.size_bytes())? {
             return Ok(Some(code));
         }
         let (target, vat) = (self.draft.slot(target)?, self.draft.vat);
@@ -580,7 +513,7 @@ impl Host for Crank<'_, '_> {
 
     fn open(&mut self, deadline: Option<Deadline>) -> Result<(Handle, Handle), Fault> {
         self.charge(CALL_BYTES)?;
-        let (promise, resolver) = (PromiseId(self.step.ids.draw()), ObjectId(self.step.ids.draw()));
+        let (promise, resolver) = (PromiseId(self.ground.draw_id()), ObjectId(self.ground.draw_id()));
         Ok((
             self.draft.add(promise.into(), Change::Opened { deadline }),
             self.draft.add(resolver.into(), Change::Resolver(promise)),
@@ -614,14 +547,18 @@ impl Host for Crank<'_, '_> {
                 None
             });
         }
-        if let Some(PromiseState::Pending(pending)) =
-            self.step.graph.promises().read(&id)?.map(|it| &it.state)
-        {
-            let is_noted = self.draft.is_aside || matches!(pending.decider, Decider::Dormant(_));
-            self.draft.seen_pending.extend(is_noted.then_some(id));
-            return Ok(None);
-        }
-        let (_, outcome) = self.step.graph.value(id).ok_or(Fault::COLD)?;
+        let owner = match self.ground.promise(id)?.ok_or(Fault::COLD)? {
+            PromiseState::Pending(pending) => {
+                let is_noted =
+                    self.draft.is_aside || G::IS_AHEAD || matches!(pending.decider, Decider::Dormant(_));
+                self.draft.seen_pending.extend(is_noted.then_some(id));
+                return Ok(None);
+            }
+            PromiseState::Settled(outcome) => promise_in(outcome).unwrap_or(id),
+        };
+        let Some(PromiseState::Settled(outcome)) = self.ground.promise(owner)? else {
+            return Err(Fault::COLD);
+        };
         Ok(Some(match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
             Err(error) => Settled::Rejected(error),

@@ -17,6 +17,8 @@ pub(super) struct MapWrite {
     pub value: Option<Message>,
     /// The entry that it replaces. That is looked up once the crank has ended.
     pub stored: Option<Place>,
+    /// It is known already that there is none.
+    pub is_new: bool,
     /// Whether it or that entry may have any.
     pub has_references: bool,
 }
@@ -51,6 +53,11 @@ impl MapWrites {
         self.sifted = [0; BINS];
     }
 
+    /// For changing the IDs in them. None can be found or walked afterwards.
+    pub fn renumbered(&mut self) -> &mut [MapWrite] {
+        &mut self.all
+    }
+
     #[inline]
     fn hash(&self, key: &MapKey) -> u64 {
         // A key's own hash leaves out which of its siblings it is.
@@ -79,7 +86,7 @@ impl MapWrites {
         match self.search(&key) {
             Ok(place) => self.all[place].value = value,
             Err(hash) => {
-                self.all.push(MapWrite { key, value, stored: None, has_references: true });
+                self.all.push(MapWrite { key, value, stored: None, is_new: false, has_references: true });
                 if self.all.len() > SEARCHED_WRITES {
                     self.add_to_index(hash);
                 }

@@ -3,10 +3,13 @@
 //! A crank only reads the kernel's tables. What it does gathers in a [`Draft`], which is applied if the crank
 //! commits and thrown away if not. So there is nothing to undo, and no other input can be undone with it.
 
+mod adoption;
 mod apply;
 mod aside;
 mod code;
+mod delivery;
 mod draft;
+mod ground;
 mod handover;
 mod host;
 mod low_space;
@@ -14,18 +17,21 @@ mod map_writes;
 mod needs;
 mod parking;
 mod rehearsal;
+mod round;
+mod stint;
 mod surcharge;
 mod takeover;
 mod throttle;
 
 use vatkeep_abi::{
-    Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY,
-    SCHEMA_MAP, TAKE_OVER_KEY, Value, Vm,
+    Code, CodeId, Effect, End, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY, SCHEMA_MAP,
+    TAKE_OVER_KEY, Vm,
 };
 
 use self::{
     aside::{Venue, Verdict},
-    draft::{Draft, too_many_bytes},
+    delivery::{Buffers, trial_fuel},
+    draft::{Draft, Ending, too_many_bytes},
     host::Crank,
     parking::Parking,
     rehearsal::REHEARSAL_FUEL,
@@ -35,23 +41,23 @@ use crate::{
     Lookup, Output, clipped,
     graph::broken,
     policy::OutboxPressure,
-    state::{CallId, CodeNo, Kind, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
+    state::{CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
     waits::Probing,
 };
 
 pub(crate) use self::draft::Act;
 pub(crate) use self::parking::Obstacle;
 pub(crate) use self::rehearsal::Rehearsals;
-
-/// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
-const COMPARING_FACTOR: u64 = 4;
-const KEPT_LENT_BYTES: u64 = 16 << 10;
+pub use self::round::Crew;
+pub(crate) use self::round::{Round, Share};
+pub use self::stint::{Stint, Tools};
 
 pub(crate) struct Runner {
     /// Both are taken out while a crank runs.
     vm: Option<Box<dyn Vm>>,
     draft: Option<Box<Draft>>,
-    lent: Lent,
+    buffers: Buffers,
+    pub helpers: round::Helpers,
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
     pub parking: Parking,
@@ -63,19 +69,13 @@ pub(crate) struct Runner {
     pressures: Lookup<PairId, OutboxPressure>,
 }
 
-/// What a delivery borrows. The tables may change while it does.
-#[derive(Default)]
-struct Lent {
-    record: Vec<u8>,
-    handles: Vec<Handle>,
-}
-
 impl Runner {
     pub fn new(vm: Box<dyn Vm>) -> Self {
         Self {
             vm: Some(vm),
             draft: Some(Box::default()),
-            lent: Lent::default(),
+            buffers: Buffers::default(),
+            helpers: Default::default(),
             codes: Vec::new(),
             parking: Parking::default(),
             joins: Joins::default(),
@@ -89,6 +89,16 @@ impl Runner {
     pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
         self.vm.as_mut().expect("no crank is running").load(code, module)
     }
+}
+
+/// A crank that has run, and has changed nothing yet.
+struct Ran {
+    draft: Box<Draft>,
+    /// An error is the end to roll it back with.
+    concluded: Result<Ending, End>,
+    fuel: u64,
+    /// How long another thread took over it.
+    elsewhere_ns: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -271,16 +281,15 @@ impl VatStep<'_> {
     ) -> Result<Result<(), Rejection>, Obstacle> {
         let id = self.loaded_code(code)?;
         let venue = self.runner.asides.venue(vat, cause.method());
-        let (mut draft, end, fuel, aside_ns) = if let Venue::Aside { .. } = venue {
-            self.run_aside(vat, id, cause, reply)?
-        } else {
-            self.abandon_aside(vat);
-            let mut draft = self.new_draft(vat, cause, reply);
-            let (end, fuel) = self.run_here(&mut draft, id, cause, How::Here(venue));
-            (draft, end, fuel, 0)
+        // Only a crank that the kernel's own VM has just run has an `end`.
+        let (Ran { mut draft, concluded, fuel, elsewhere_ns }, end) = match self.adopt(vat, venue) {
+            Some(ran) => (ran, None),
+            None => self.run_at(venue, vat, id, cause, reply).map(|(ran, end)| (ran, Some(end)))?,
         };
-        let cost_ns = self.stopwatch.lap_ns().max(aside_ns);
-        let concluded = draft.conclude(cause, &end);
+        let cost_ns = self.stopwatch.lap_ns().max(elsewhere_ns);
+        let (is_adopted, would_commit) = (end.is_none(), concluded.is_ok());
+        let is_out_of_fuel = matches!(concluded, Err(End::OutOfFuel));
+        let is_out_of_memory = matches!(concluded, Err(End::OutOfMemory));
         self.probe(|step| step.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
         let unsendable = self.probe(|step| step.unsendable(&draft, concluded.as_ref().ok()?, reply));
         let limit = self.limits.crank_bytes;
@@ -293,7 +302,7 @@ impl VatStep<'_> {
             )),
             _ => concluded,
         };
-        let used_up = self.trial_fuel(venue, draft.delivered_bytes).filter(|_| end == End::OutOfFuel);
+        let used_up = trial_fuel(self.limits, venue, draft.delivered_bytes).filter(|_| is_out_of_fuel);
         let (needs_more, is_cold) = (used_up.is_some(), self.waits.misses().any());
         let verdict = match concluded {
             Ok(_) => Verdict::Commits,
@@ -311,7 +320,7 @@ impl VatStep<'_> {
         let obstacle = match (&end, &bulk, cause) {
             _ if is_cold => Some(Obstacle::Cold),
             _ if needs_more => Some(Obstacle::Aside),
-            (End::HostFailed(why), ..) => Some(Obstacle::Host(why.clone())),
+            (Some(End::HostFailed(why)), ..) => Some(Obstacle::Host(why.clone())),
             (_, Some(bulk), Cause::Resume { .. } | Cause::TakeOver { .. }) => {
                 self.policy().want_of_room(bulk).map(Obstacle::NoRoom)
             }
@@ -322,13 +331,14 @@ impl VatStep<'_> {
             _ => None,
         };
         if let Some(obstacle) = obstacle {
-            self.runner.vm.as_mut().expect("the crank is over").discard();
+            if !is_adopted {
+                self.runner.vm.as_mut().expect("the crank is over").discard();
+            }
             self.keep_draft(draft);
             return Err(obstacle);
         }
         self.counters.cranks += 1;
-        let ran_away =
-            matches!(end, End::OutOfFuel | End::OutOfMemory) || draft.bytes > self.limits.crank_bytes;
+        let ran_away = is_out_of_fuel || is_out_of_memory || draft.bytes > self.limits.crank_bytes;
         self.charge_crank(vat, cost_ns, ran_away);
 
         let result = match concluded {
@@ -344,11 +354,13 @@ impl VatStep<'_> {
                 if let Cause::Resume { label, .. } = cause {
                     self.runner.wakings.note(vat, label, fuel);
                 }
-                let surcharge = match &end {
-                    End::Wait { label, .. } => self.runner.wakings.entries(vat, label, fuel),
+                let surcharge = match &ending {
+                    Ending::Wait { label, .. } => self.runner.wakings.entries(vat, label, fuel),
                     _ => 0,
                 };
-                self.runner.vm.as_mut().expect("the crank is over").recycle(end);
+                if let Some(end) = end {
+                    self.runner.vm.as_mut().expect("the crank is over").recycle(end);
+                }
                 self.write_log(&mut draft);
                 bulk.inspect(|bulk| self.log.room.note_rows(bulk.added_bytes, bulk.freed_bytes));
                 let method = if let ReplyTo::OneWay { .. } = reply { cause.sent_method() } else { "" };
@@ -363,8 +375,32 @@ impl VatStep<'_> {
                 Err(self.roll_back(vat, end, draft.refusal))
             }
         };
-        self.keep_draft(draft);
+        if is_adopted {
+            self.note_adopted(draft, result.is_ok() == would_commit)
+        } else {
+            self.keep_draft(draft)
+        }
         Ok(result)
+    }
+
+    #[inline]
+    fn run_at(
+        &mut self,
+        venue: Venue,
+        vat: VatId,
+        code: CodeId,
+        cause: Cause<'_>,
+        reply: ReplyTo,
+    ) -> Result<(Ran, End), Obstacle> {
+        let (mut draft, end, fuel, elsewhere_ns) = if let Venue::Aside { .. } = venue {
+            self.run_aside(vat, code, cause, reply)?
+        } else {
+            self.abandon_aside(vat);
+            let mut draft = self.new_draft(vat, cause, reply);
+            let (end, fuel) = self.run_here(&mut draft, code, cause, How::Here(venue));
+            (draft, end, fuel, 0)
+        };
+        Ok((Ran { concluded: draft.conclude(cause, &end), draft, fuel, elsewhere_ns }, end))
     }
 
     /// Whether the vat has saved this entry, and this crank has not replaced it.
@@ -379,15 +415,7 @@ impl VatStep<'_> {
 
     fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
-        draft.begin(vat, cause.is_finishing(), self.ids.last() + 1);
-        draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
-        draft.maps.hasher = self.log.backing().hasher.clone();
-        draft.caller =
-            if let Cause::Call { caller, .. } = cause { Some(caller.map(Box::from)) } else { None };
-        draft.new_result = match (cause, reply) {
-            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
-            _ => None,
-        };
+        draft.begin(vat, cause, reply, self.ids.last() + 1, &self.log.backing().hasher);
         draft
     }
 
@@ -409,90 +437,23 @@ impl VatStep<'_> {
         self.runner.asides.are_barred = are_barred;
     }
 
-    fn fuel_for(&self, delivered_bytes: u64) -> u64 {
-        self.limits.crank_fuel.saturating_add(delivered_bytes.saturating_mul(self.limits.fuel_per_byte))
-    }
-
-    /// The fuel of a trial, if that is less than the crank's own.
-    fn trial_fuel(&self, venue: Venue, delivered_bytes: u64) -> Option<u64> {
-        venue.trial_fuel(delivered_bytes).filter(|fuel| *fuel < self.fuel_for(delivered_bytes))
-    }
-
     fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {
-        let mut lent = std::mem::take(&mut self.runner.lent);
-        let Lent { record, handles } = &mut lent;
-        let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
-        if let Cause::Call { target: object, .. }
-        | Cause::Broken { watcher: object, .. }
-        | Cause::GroupEnd { target: object } = cause
-        {
-            let Kind::Local(local) = &self.graph.object(object).kind else {
-                unreachable!("the caller checked it")
-            };
-            (class, bytes) = (local.class, bytes + local.state.size_bytes());
-            record.extend_from_slice(&local.state.body);
-            handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));
-        }
-        let in_record = handles.len();
-        let (body, slots) =
-            cause.message().map_or((&[][..], &[][..]), |message| (&message.body, &message.slots));
-        handles.extend(slots.iter().map(|slot| draft.handle(*slot)));
-        let (record_refs, refs) = handles.split_at(in_record);
-        let value = Value { body, refs };
-        let root = self.vats[draft.vat].row.root;
-        let mut handle = |id: ObjectId| draft.handle(id.into());
-        let delivery = match cause {
-            Cause::Start { .. } => Delivery::Start { args: value },
-            Cause::Call { target, method, .. } => {
-                let state = Value { body: record, refs: record_refs };
-                Delivery::Call { target: handle(target), class, state, method, args: value }
-            }
-            Cause::Resume { timed_out, .. } => {
-                let current = self.runner.codes[self.vats[draft.vat].row.code.0 as usize].0;
-                Delivery::Resume { state: value, timed_out, old_code: code != current }
-            }
-            Cause::SendFailed { label, method, error } => {
-                Delivery::SendFailed { root: handle(root), label, method, error }
-            }
-            Cause::Broken { watcher, target, error } => {
-                Delivery::Broken { watcher: handle(watcher), class, target: handle(target), error }
-            }
-            Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
-            Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
-            Cause::TakeOver { .. } => Delivery::TakeOver { state: value },
-            Cause::GroupEnd { target } => Delivery::GroupEnd {
-                target: handle(target),
-                class,
-                state: Value { body: record, refs: record_refs },
-            },
-        };
-        (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
-        let trial_fuel = if let How::Here(venue) = how { self.trial_fuel(venue, bytes) } else { None };
-        let fuel = trial_fuel.unwrap_or_else(|| self.fuel_for(bytes));
-        draft.fuel_per_lent_byte = match (how, delivery) {
-            (How::Rehearsal, _) => 0,
-            _ if trial_fuel.is_some() => 0,
-            (_, Delivery::Resume { old_code: true, .. } | Delivery::Upgrade { .. }) => {
-                self.limits.fuel_per_byte.saturating_mul(COMPARING_FACTOR)
-            }
-            _ => self.limits.fuel_per_byte,
-        };
+        let (vat, mut buffers) = (draft.vat, std::mem::take(&mut self.runner.buffers));
+        let is_old = code != self.runner.codes[self.vats[vat].row.code.0 as usize].0;
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
-        let ran = self.probe(|step| {
-            let (vat, host) = (draft.vat, &mut Crank { step, draft });
-            let (end, fuel) = match how {
-                How::Here(_) => vm.run(code, fuel, delivery, host),
-                How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
-                How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
-            };
-            Progress::Ended(end, fuel)
+        let crank = Crank { ground: self, draft };
+        let ran = buffers.deliver(crank, cause, how, is_old, |fuel, delivery, Crank { ground, draft }| {
+            ground.probe(|ground| {
+                let host = &mut Crank { ground, draft };
+                let (end, fuel) = match how {
+                    How::Here(_) => vm.run(code, fuel, delivery, host),
+                    How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
+                    How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
+                };
+                Progress::Ended(end, fuel)
+            })
         });
-        self.runner.vm = Some(vm);
-        if bytes <= KEPT_LENT_BYTES {
-            lent.record.clear();
-            lent.handles.clear();
-            self.runner.lent = lent;
-        }
+        (self.runner.vm, self.runner.buffers) = (Some(vm), buffers);
         ran
     }
 

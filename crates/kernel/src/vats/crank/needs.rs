@@ -71,7 +71,10 @@ impl VatStep<'_> {
     /// Also notes what the write replaces, and charges for the references that it lets go of.
     fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
         let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
-        if write.key.0.0 < draft.first_new_id {
+        if !write.has_references {
+            return; // A stint has looked.
+        }
+        if write.key.0.0 < draft.first_new_id && !write.is_new {
             let stored = self.db.maps.get_with_place(&write.key);
             write.stored = stored.map(|(_, place)| place);
             if let Some((stored, _)) = stored.filter(|(stored, _)| !stored.slots.is_empty()) {

@@ -85,6 +85,7 @@ impl VatStep<'_> {
                 (delay_ns / 1000).min(LONGEST_DELAY_US / self.vats[vat].queue().entries.max(1)),
             );
         }
+        self.note_demand(vat, cost_ns);
         self.vats[vat].note_crank(cost_ns + delay_ns);
     }
 }

@@ -1,0 +1,230 @@
+//! What a crank reads under its draft: the kernel itself, or the rows that it has lent to a [stint](super::stint).
+
+use vatkeep_abi::{Code, Fault, Handle, Rejection};
+
+use super::draft::{Change, Draft};
+use crate::{
+    Limits,
+    clock::Clock,
+    graph::Way,
+    history::Names,
+    policy::{Class, Cost, Queue},
+    secrets::Dice,
+    state::{
+        AlarmKind, Cold, Identity, Kind, Load, MapKey, Message, ObjectId, PairId, PromiseId, PromiseState,
+        Scope, VatId,
+    },
+    vats::VatStep,
+};
+
+/// The outbox that a send will join, if any, or why it is refused.
+pub(super) type Room = Result<Option<PairId>, Code>;
+
+pub(super) trait Ground {
+    /// Other vats' cranks may commit between this one's run and its own commit.
+    const IS_AHEAD: bool;
+
+    fn limits(&self) -> &Limits;
+    fn clock(&self) -> &Clock;
+    fn identity(&self) -> &Identity;
+    fn names(&self) -> &Names;
+    fn mark(&self) -> u64;
+    fn branch(&self) -> u32;
+    fn root(&self, vat: VatId) -> ObjectId;
+    fn name(&self, vat: VatId) -> &str;
+    fn is_idle(&self) -> bool;
+
+    fn dice(&mut self) -> &mut Dice;
+    fn draw_id(&mut self) -> u64;
+    /// The ID as it will be stored.
+    fn lasting_id(&mut self, id: u64) -> Result<u64, Cold>;
+    /// The crank has come to so many bytes.
+    fn afford(&mut self, bytes: usize) -> Result<(), Cold>;
+    fn leave_footprint(&self, message: &Message);
+
+    /// The crank must have been given the object.
+    fn kind(&mut self, id: ObjectId) -> Result<&Kind, Cold>;
+    fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold>;
+    fn map_entry(&mut self, key: &MapKey) -> Result<Option<&Message>, Cold>;
+    /// Shows `visit` each key of a map from `from` on, until it returns false.
+    fn walk_map(&mut self, from: &MapKey, visit: impl FnMut(&MapKey) -> bool) -> Result<(), Cold>;
+    fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold>;
+    fn has_suspended_calls(&mut self, vat: VatId) -> bool;
+
+    fn make_room(&mut self, draft: &mut Draft, target: Handle, bytes: u64) -> Result<Room, Fault>;
+    fn refuse_if_late(
+        &mut self,
+        draft: &mut Draft,
+        target: Handle,
+        span_ms: u64,
+    ) -> Result<Option<Rejection>, Fault>;
+}
+
+impl VatStep<'_> {
+    /// Runs a read whose answer means nothing if it has missed.
+    #[inline]
+    fn unless_missed(&mut self, read: impl FnOnce(&mut Self)) -> Result<(), Cold> {
+        let misses = self.waits.misses().count();
+        read(self);
+        if self.waits.misses().count() > misses { Err(Cold) } else { Ok(()) }
+    }
+
+    /// The bounded queue that a send to `target` would join.
+    fn queue_for(&mut self, draft: &mut Draft, target: Handle) -> Result<Option<Queue>, Fault> {
+        Ok(match draft.entry(target)? {
+            (_, Change::Created { .. }) => Some(Queue::Vat(draft.vat)),
+            (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
+            (_, Change::Granted(granted)) => self.queue_of_grant(granted),
+            (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
+            &mut (slot, _) => {
+                self.unless_missed(|step| _ = step.graph.need_way(slot))?;
+                match self.way_even_if_cold(slot) {
+                    Way::Vat(vat, _) => Some(Queue::Vat(vat)),
+                    Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
+                    Way::Broken(_) => self.stored_grant(slot).and_then(|it| self.queue_of_grant(&it)),
+                    Way::Behind(_) => None,
+                }
+            }
+        })
+    }
+
+    fn is_for_client(&self, draft: &Draft) -> bool {
+        draft.new_result.is_some_and(|result| self.clients.awaits(result))
+    }
+}
+
+impl Ground for VatStep<'_> {
+    const IS_AHEAD: bool = false;
+
+    fn limits(&self) -> &Limits {
+        self.limits
+    }
+
+    fn clock(&self) -> &Clock {
+        self.clock
+    }
+
+    fn identity(&self) -> &Identity {
+        self.past.identity()
+    }
+
+    fn names(&self) -> &Names {
+        self.past.names()
+    }
+
+    fn mark(&self) -> u64 {
+        self.past.mark()
+    }
+
+    fn branch(&self) -> u32 {
+        self.secrets.branch()
+    }
+
+    fn root(&self, vat: VatId) -> ObjectId {
+        self.vats[vat].row.root
+    }
+
+    fn name(&self, vat: VatId) -> &str {
+        &self.vats[vat].row.name
+    }
+
+    fn is_idle(&self) -> bool {
+        self.clock.now.steady_us >= self.runner.asides.idle_from_us
+    }
+
+    fn dice(&mut self) -> &mut Dice {
+        &mut self.secrets.dice
+    }
+
+    #[inline]
+    fn draw_id(&mut self) -> u64 {
+        self.ids.draw()
+    }
+
+    fn lasting_id(&mut self, id: u64) -> Result<u64, Cold> {
+        Ok(id)
+    }
+
+    #[inline]
+    fn afford(&mut self, _: usize) -> Result<(), Cold> {
+        Ok(())
+    }
+
+    #[inline]
+    fn leave_footprint(&self, message: &Message) {
+        message.leave_footprint(self.log.footprints());
+    }
+
+    #[inline]
+    fn kind(&mut self, id: ObjectId) -> Result<&Kind, Cold> {
+        Ok(&self.graph.objects().read(&id)?.expect("what a crank has been given exists").kind)
+    }
+
+    #[inline]
+    fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold> {
+        Ok(self.graph.promises().read(&id)?.map(|promise| &promise.state))
+    }
+
+    #[inline]
+    fn map_entry(&mut self, key: &MapKey) -> Result<Option<&Message>, Cold> {
+        self.db.maps.read(key)
+    }
+
+    fn walk_map(&mut self, from: &MapKey, mut visit: impl FnMut(&MapKey) -> bool) -> Result<(), Cold> {
+        self.unless_missed(|step| step.db.maps.scan_within(Scope::Family, from, |key, _| visit(key)))
+    }
+
+    fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold> {
+        self.db.alarm_kinds.read(&vat)
+    }
+
+    fn has_suspended_calls(&mut self, vat: VatId) -> bool {
+        self.has_open_calls(vat)
+    }
+
+    fn make_room(&mut self, draft: &mut Draft, target: Handle, bytes: u64) -> Result<Room, Fault> {
+        let Some(queue) = self.queue_for(draft, target)? else { return Ok(Ok(None)) };
+        let place = *draft.queue_index.entry(queue).or_insert(draft.queued.len());
+        if place == draft.queued.len() {
+            draft.queued.push((queue, Load::default()));
+        }
+        let one = Load { entries: 1, bytes };
+        let load = draft.queued[place].1 + one;
+        let class = match draft.finishing {
+            true => Class::Finishing(draft.vat),
+            false if draft.is_upgrade => Class::Upgrade,
+            false => Class::New,
+        };
+        let cost = Cost { load, in_outboxes: draft.queued_in_outboxes + one, overdrawn: load };
+        let verdict = match queue {
+            Queue::Outbox(pair) if self.is_for_client(draft) && self.is_peer_swamped(pair) => {
+                Err(Code::OutboxFull)
+            }
+            _ => self.policy().admit(class, queue, cost),
+        };
+        if let Err(code) = verdict {
+            self.counters.sends_refused += 1;
+            draft.refusal = Some(code);
+            return Ok(Err(code));
+        }
+        draft.queued[place].1 = load;
+        let Queue::Outbox(pair) = queue else { return Ok(Ok(None)) };
+        draft.queued_in_outboxes = draft.queued_in_outboxes + one;
+        Ok(Ok(Some(pair)))
+    }
+
+    fn refuse_if_late(
+        &mut self,
+        draft: &mut Draft,
+        target: Handle,
+        span_ms: u64,
+    ) -> Result<Option<Rejection>, Fault> {
+        let Some(Queue::Outbox(pair)) = self.queue_for(draft, target)? else { return Ok(None) };
+        let is_crowded =
+            self.clients.crowd_is_waiting() || self.vats.round.has_crowd && self.is_for_client(draft);
+        Ok(self.policy().refuse_if_late(pair, span_ms, is_crowded).inspect(|_| {
+            self.counters.sends_refused += 1;
+            self.counters.sends_refused_as_late += 1;
+        }))
+    }
+}
