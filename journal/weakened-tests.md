@@ -63,7 +63,3 @@ Independent readings found these, and they have not been tightened.
 
 No second reader has checked these: the tests of the escrow, the ledger and the SDK that the redesigns replaced, and the drill's allowance for
 a ledger's watch on an escrow that has made a deal.
-
-`door.rs` was left as strict as it was, and fails if the store's thread is starved. That thread finds a full disk as it prepares the next segment, and the log does not
-wait for it, so a call is in doubt where it should be refused. Repeating the test more slowly until it passed was tried, and rejected. The cure may be to hold new calls
-while the log has no spare segment.

@@ -123,18 +123,16 @@ impl Bell {
     }
 }
 
-fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
-    let began = Instant::now();
+fn maintain(syncer: &Syncer) -> Result<()> {
+    let (Syncer { store, maintainer: bell, events: report, .. }, began) = (syncer, Instant::now());
     loop {
-        let (was_low, damage) = (store.is_space_low(), store.damage());
+        let damage = store.damage();
         store.set_time(began.elapsed().as_micros() as u64);
         let moved = store.maintain()?;
         if moved {
             report(Event::Checkpointed);
         }
-        if store.is_space_low() != was_low {
-            report(Event::SpaceLow(!was_low));
-        }
+        syncer.report_space();
         if store.damage() != damage {
             report(Event::Damage(store.damage()));
         }
@@ -238,21 +236,22 @@ fn await_room(store: &Store, bytes: u64, bell: &Bell) -> Result<bool> {
 
 /// Runs one tenure.
 fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
-    let base = store.last().index;
+    let (base, is_space_low) = (store.last().index, store.is_space_low());
     bell.state.lock().failure = None;
     let syncer = Arc::new(Syncer {
         store: store.clone(),
         base,
         durable: Mutex::new(Some(base)),
+        was_space_low: Mutex::new(is_space_low),
         events: events.clone(),
         bell: bell.clone(),
         maintainer: Bell::default(),
     });
     let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
-    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low: store.is_space_low(), store, log }));
+    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low, store, log }));
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
-        if let Err(error) = maintain(&its_syncer.store, &its_syncer.maintainer, &*its_syncer.events) {
+        if let Err(error) = maintain(&its_syncer) {
             its_syncer.bell.fail(error);
         }
     }));
@@ -273,6 +272,8 @@ struct Syncer {
     base: u64,
     /// `None` once the tenure has ended, after which the files may belong to another `Store`.
     durable: Mutex<Option<u64>>,
+    /// What the kernel was last told.
+    was_space_low: Mutex<bool>,
     events: Events,
     bell: Arc<Bell>,
     maintainer: Bell,
@@ -285,10 +286,18 @@ impl Syncer {
         }
     }
 
+    fn report_space(&self) {
+        let mut was_low = self.was_space_low.lock();
+        if std::mem::replace(&mut *was_low, self.store.is_space_low()) != *was_low {
+            (self.events)(Event::SpaceLow(*was_low));
+        }
+    }
+
     fn sync(&self) -> Result<()> {
         let Some(durable) = &mut *self.durable.lock() else { return Ok(()) };
         let began = Instant::now();
         let synced = self.store.sync()?;
+        self.report_space();
         if synced > std::mem::replace(durable, synced) {
             // Committed first, so that a backup holds all that anyone has been told.
             self.store.commit(synced);

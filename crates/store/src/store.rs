@@ -229,6 +229,7 @@ impl Store {
                 if has_content && self.is_copied() && self.ballot().is_empty() {
                     self.set_copied(false)?;
                 }
+                self.stay_ahead(bytes)?;
             }
             Ok(self.0.log.durable())
         })

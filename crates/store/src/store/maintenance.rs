@@ -124,10 +124,20 @@ impl Store {
 
     /// Finds out whether space is low without waiting for a round, which a kernel that boots could outrun.
     pub(crate) fn look_for_space(&self) -> Result<()> {
-        match self.0.reserve.fill(&self.needs()?, false) {
-            Err(error) if error.is_disk_full() => self.give_up_reserve(),
-            filled => filled,
+        self.give_up_reserve_if_full(self.0.reserve.fill(&self.needs()?, false))
+    }
+
+    /// After each sync, since the log too can outrun a round.
+    pub(super) fn stay_ahead(&self, group_bytes: u64) -> Result<()> {
+        if self.is_space_low() {
+            Ok(())
+        } else {
+            self.give_up_reserve_if_full(self.0.log.stay_ahead(group_bytes))
         }
+    }
+
+    fn give_up_reserve_if_full(&self, result: Result<()>) -> Result<()> {
+        result.or_else(|error| if error.is_disk_full() { self.give_up_reserve() } else { Err(error) })
     }
 
     fn give_up_reserve(&self) -> Result<()> {

@@ -95,6 +95,33 @@ fn no_kernel_boots_while_another_program_leaves_the_log_no_room() {
 }
 
 #[test]
+fn a_full_disk_is_reported_before_the_log_runs_out_though_the_checkpoints_thread_never_runs() {
+    let (disk, (sender, events)) = (SimDisk::new(1), mpsc::channel());
+    let starved = Arc::new(parking_lot::Mutex::new(()));
+    let its_starved = starved.clone();
+    let report = move |event| {
+        let is_from_that_thread = matches!(event, Event::Checkpointed);
+        _ = sender.send(event);
+        drop(is_from_that_thread.then(|| its_starved.lock()));
+    };
+    let solo = Solo::start(Arc::new(disk.clone()), Options::tiny(), Arc::new(report));
+    let node = Node { events, _solo: solo.unwrap() };
+    let _starving = starved.lock();
+    let mut tenure = node.tenure();
+    tenure.log.append(put(b"first", b"", true));
+    assert!(node.events.iter().any(|event| matches!(event, Event::Checkpointed)));
+
+    disk.set_full(true);
+    let news = (0..).find_map(|number| {
+        tenure.log.append(put(&key(1, number), &[1; 100], false));
+        let event = node.events.recv_timeout(Duration::from_secs(60)).expect("a write failed first");
+        Some(event).filter(|event| !matches!(event, Event::Durable { .. }))
+    });
+    assert!(matches!(news, Some(Event::SpaceLow(true))));
+    assert!(node.confirms(tenure.log.append(put(b"already under way", &[1; 100], false))));
+}
+
+#[test]
 fn a_kernel_that_starts_on_a_full_disk_knows_it_from_the_first() {
     let disk = SimDisk::new(1);
     assert!(!Node::start(disk.clone()).tenure().is_space_low);
