@@ -31,6 +31,12 @@ pub enum Cause {
     IdUsed,
     /// The ID is dated before one that has been forgotten.
     TooOld,
+    Frozen,
+    AccountClosed,
+    /// The account may not pay so much at once, or in a day.
+    OverAccountLimit,
+    /// A ledger's hook has not accepted it.
+    Screened,
 }
 
 /// The data of an error after which nothing is held, and the escrow does not know the ID.

@@ -25,10 +25,11 @@ pub use escrow::{
 pub use feed::{Cursor, Parted, Pruned};
 pub use id::{deal_id, deal_name, earlier_deal_name};
 pub use ledger::{
-    Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
-    Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,
+    Balance, Controls, Entry, Freeze, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader,
+    LedgerReaderCalls, Limits, Mandate, MandateCalls, OpenHold, Position, Proposal, ProposedLeg, Recalled,
+    SCREEN_GRANT, Screening, Summary, Terms, Trace, Verdict,
 };
-pub use party::{Awaited, Party, Recovery};
+pub use party::{Awaited, Notes, Party, Recovery};
 pub use scope::Accounts;
 use vatkeep_sdk::prelude::*;
 pub use wire::Side;

@@ -39,6 +39,8 @@ pub enum Said {
     Held,
     Declined,
     Ended(End, [u8; 8]),
+    /// It holds the try, but has not voted.
+    Unscreened,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -98,6 +98,8 @@ pub enum Item<'a> {
         share: Share,
         timeout_ms: Option<u64>,
         is_firm: bool,
+        /// If funds or a mandate's limit are short, it is refused, and not declined.
+        may_wait: bool,
         #[serde(with = "serde_bytes")]
         memo: &'a [u8],
     },
@@ -144,6 +146,8 @@ pub enum Objection {
     Lost,
     /// The ledger has done nothing, since it would hold so much only for a firm reserve.
     Deferred,
+    /// The ledger holds the share, and gives its vote when it is asked by `vote`.
+    Screening,
 }
 
 /// Each with its item's place in the batch, in order.

@@ -116,6 +116,7 @@ pub(super) struct Try {
     pub is_refused: bool,
     /// Its ledgers have just agreed to the same legs, or it has only one.
     pub is_firm: bool,
+    pub may_wait: bool,
 }
 
 /// What a part's ledger must be sent next.
@@ -141,6 +142,7 @@ impl Try {
         Self {
             id,
             is_firm: terms.parts.len() == 1,
+            may_wait: false,
             terms: Fixed::new(terms),
             progress,
             note,
@@ -273,8 +275,17 @@ impl Try {
                 self.abort(End::Dropped, Reason::new(Cause::IdUsed, "it has been paid"));
                 self.bar = Some(Bar::Paid { owner, is_asked: false }.into());
             }
-            (_, Objection::Declined(_) | Objection::Lost) => self.progress[part].stage = Stage::Unknown,
+            (_, Objection::Declined(_) | Objection::Lost | Objection::Screening) => {
+                self.progress[part].stage = Stage::Unknown
+            }
         }
+    }
+
+    /// Its ledger holds it, whatever became of the call that asked for the vote.
+    #[cold]
+    pub fn lose_vote(&mut self, part: usize, error: &Error) {
+        (self.progress[part].stage, self.progress[part].is_sent) = (Stage::Unknown, false);
+        self.refuse(part, Reason::new(Cause::LedgerUnavailable, error.to_string()));
     }
 
     /// A payee's refusal takes nothing from a refund.

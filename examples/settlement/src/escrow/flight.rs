@@ -16,8 +16,9 @@ use super::{
 use crate::{
     Cause,
     cause::Reason,
+    ledger::DoorCalls,
     packing::{pack, unpack},
-    wire::{self, End, Objections},
+    wire::{self, End, Objection, Objections},
 };
 
 /// How long answers that have come may wait for the rest of their flight's, or a timeout goes unchecked.
@@ -31,6 +32,8 @@ const GATHERING: Duration = Duration::from_millis(50);
 pub(super) struct Message {
     pub ledger: String,
     pub is_remote: bool,
+    /// It asks for the vote on a share that is being screened.
+    pub is_vote: bool,
     /// The try and the part of each item.
     pub parts: Vec<(u64, usize)>,
 }
@@ -176,7 +179,9 @@ impl Escrow {
         if timeouts.iter().any(|(_, due)| now > *due) {
             self.advance(&mut round);
         }
-        answered.into_iter().for_each(|(message, answer)| self.hear(this, &mut round, &message, answer));
+        for (message, answer) in answered {
+            self.hear(this, &mut round, &message, answer, &mut earlier);
+        }
         self.advance(&mut round);
         timeouts.retain(|&(number, due)| match find(&mut round, number) {
             Some(it) => it.attempt.end.is_none() && now <= due,
@@ -185,7 +190,15 @@ impl Escrow {
         (round, Aloft { earlier, timeouts, ..Aloft::default() })
     }
 
-    fn hear(&mut self, this: Ref<Self>, round: &mut Round, message: &Message, answer: Result<Objections>) {
+    /// Adds to `awaited` each vote that is still to come.
+    fn hear(
+        &mut self,
+        this: Ref<Self>,
+        round: &mut Round,
+        message: &Message,
+        answer: Result<Objections>,
+        awaited: &mut Vec<Sent>,
+    ) {
         let mut answer = answer.map(|objections| objections.into_iter().peekable());
         let (mut is_lost, mut is_refused) = (false, false);
         for (place, &(number, part)) in (0..).zip(&message.parts) {
@@ -194,6 +207,12 @@ impl Escrow {
                 continue;
             };
             match said {
+                Ok(Some((_, Objection::Screening)))
+                    if !message.is_vote && it.attempt.progress[part].stage == Stage::Asked =>
+                {
+                    awaited.push(self.ask_for_vote(message, number, part));
+                }
+                Err(error) if message.is_vote => it.attempt.lose_vote(part, error),
                 Ok(objection) => it.attempt.hear(part, objection.map(|(_, objection)| objection)),
                 Err(error) => {
                     is_refused |= error.is_backpressure() && it.attempt.progress[part].stage != Stage::Asked;
@@ -209,6 +228,17 @@ impl Escrow {
         } else if is_lost {
             self.resync(&message.ledger);
         }
+    }
+
+    #[cold]
+    fn ask_for_vote(&self, Message { ledger, is_remote, .. }: &Message, number: u64, part: usize) -> Sent {
+        let message = Message {
+            ledger: ledger.clone(),
+            is_remote: *is_remote,
+            is_vote: true,
+            parts: vec![(number, part)],
+        };
+        (message, self.link(ledger).door().vote(ledger, number))
     }
 
     /// Carries a flight on. While it has more answers to come, its ends wait for the end of the commit group, to share messages.

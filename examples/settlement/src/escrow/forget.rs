@@ -19,6 +19,10 @@ const RESPITE: Duration = Duration::from_secs(1);
 
 impl Escrow {
     pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
+        let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.outcomes, Some(through))?);
+        if let Some(answer) = self.party().read(|party| party.put_off_pruning(pruned, wanted))? {
+            return Ok(answer);
+        }
         let pruned = self.feed.prune(&mut self.outcomes, through, |_, (number, decided)| {
             self.exported.insert(&(decided.0, number), &());
             Ok(())

@@ -56,7 +56,7 @@ use crate::{
     feed::Feed,
     id::IdKey,
     is_default,
-    party::{self, Party, Recovery, Role, recorded},
+    party::{self, Notes, Party, Recovery, Role, recorded},
     retention::Retention,
 };
 
@@ -366,6 +366,20 @@ impl Escrow {
     /// Says that a ledger, by its name or its address, or the directory is gone for good.
     pub fn gone(&mut self, party: String) -> Result<()> {
         self.give_up(&party)
+    }
+
+    /// This and the next two are as the [ledger's](crate::Ledger::note).
+    pub async fn note(this: Ref<Self>, id: u64, body: Bytes) -> Result<()> {
+        party::note(this, id, &body).await
+    }
+
+    pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
+        let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
+        Ok(Notes { notes, more, whole: self.party().read(Party::is_whole), pruned: self.feed.pruned() })
+    }
+
+    pub fn unfollow(&self) {
+        self.party().update(Party::unfollow);
     }
 
     pub fn recovery(&self) -> Recovery {

@@ -123,7 +123,7 @@ impl Escrow {
                         .into_iter()
                         .map(|(place, part)| (note_sent(&mut round[place], part), part))
                         .collect();
-                    sent.push((Message { ledger, is_remote: link.is_remote, parts }, answer));
+                    sent.push((Message { ledger, is_remote: link.is_remote, is_vote: false, parts }, answer));
                     continue;
                 };
                 self.stall(this, &ledger);
@@ -179,6 +179,7 @@ impl Escrow {
                     Owed::Reserve => {
                         let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
                         Item::Reserve {
+                            may_wait: attempt.may_wait,
                             number,
                             share: share(),
                             timeout_ms,

@@ -125,11 +125,11 @@ impl Escrow {
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
-        let Try { when, due, .. } = *deferred;
+        let Try { when, due, may_wait, .. } = *deferred;
         let fresh = Try::new(deferred.id.clone(), deferred.terms.clone());
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
-        let mut round = vec![self.enter(number, Try { when, due, is_firm: true, ..fresh })];
+        let mut round = vec![self.enter(number, Try { when, due, may_wait, is_firm: true, ..fresh })];
         let answer = self.promise_answer(number, &mut round[0].attempt);
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);

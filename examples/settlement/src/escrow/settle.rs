@@ -135,6 +135,7 @@ impl Escrow {
             },
         );
         memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
+        attempt.may_wait = settlement.may_wait;
         attempt.note = note.clone().unwrap_or_default();
         attempt.when = when.map(fingerprint);
         attempt.due = (!has_when).then(|| Moment(Moment::now().0.saturating_add(timeout_ms)));

@@ -33,6 +33,9 @@ pub struct Settlement {
     /// Shown in each of its lines.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// If funds or a mandate's limit are short, fail and leave the ID unused, in place of a refund.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub may_wait: bool,
     /// The address of a vat that can [give the `when` again](super::CONDITIONS_GRANT), if a lost disk breaks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when_from: Option<String>,
@@ -94,6 +97,7 @@ impl Settlement {
             note: None,
             wait_until: WaitUntil::Applied,
             reference: None,
+            may_wait: false,
             when_from: None,
         }
     }

@@ -3,7 +3,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use crate::{Cause, Decision, cause::Reason, is_default};
+use super::Controls;
+use crate::{Cause, Decision, cause::Reason, is_default, wire::Move};
 
 #[record(compact)]
 pub(super) struct Account {
@@ -14,6 +15,8 @@ pub(super) struct Account {
     incoming: i64,
     #[serde(default, skip_serializing_if = "is_default")]
     unlimited: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controls: Option<Controls>,
 }
 
 #[record]
@@ -33,11 +36,18 @@ pub(super) fn overflow(account: u64) -> Reason {
 
 impl Account {
     pub fn open(balance: i64, unlimited: bool) -> Self {
-        Self { balance, held: 0, incoming: 0, unlimited }
+        Self { balance, held: 0, incoming: 0, unlimited, controls: None }
     }
 
     pub fn show(&self, account: u64) -> Balance {
         Balance { account, balance: self.balance, held: self.held, incoming: self.incoming }
+    }
+
+    /// For one of these `moves`.
+    pub fn check_controls(&self, number: u64, amount: i64, moves: &[Move]) -> Result<(), Reason> {
+        let Some(controls) = &self.controls else { return Ok(()) };
+        let own = moves.iter().filter(|it| it.account == number && it.amount < 0);
+        controls.check(number, amount, self.held, own.map(|it| -i128::from(it.amount)).sum())
     }
 
     pub fn reserve(&mut self, number: u64, amount: i64) -> Result<(), Reason> {
@@ -86,6 +96,9 @@ impl Account {
         }
         if decision == Decision::Commit {
             self.balance = self.balance.strict_add(amount);
+            if let Some(controls) = self.controls.as_mut().filter(|_| amount < 0) {
+                controls.count(amount.unsigned_abs());
+            }
         }
         self.balance
     }

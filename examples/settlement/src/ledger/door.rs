@@ -89,6 +89,13 @@ impl Door {
         let key = (caller().ok_or(BY_GRANT)?, name);
         self.ledger.update(|ledger| ledger.exchange(&key, &batch)).map(wire::answer)
     }
+
+    /// For a try that is being screened. It answers as `exchange` would for that reserve alone.
+    pub async fn vote(this: Ref<Self>, name: String, number: u64) -> Result<Option<Bytes>> {
+        let tie = (caller().ok_or(BY_GRANT)?, name);
+        let objection = super::screening::vote(this.read(|door| door.ledger), &tie, number).await?;
+        Ok(objection.map(|it| wire::pack(&wire::Objections::from([(0, it)]))))
+    }
 }
 
 const BY_GRANT: &str = "call this by its grant";

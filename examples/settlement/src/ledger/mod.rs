@@ -4,6 +4,7 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
+mod controls;
 mod door;
 mod earlier;
 mod forget;
@@ -13,11 +14,14 @@ mod mandate;
 mod overdue;
 mod recovery;
 mod room;
+mod screening;
 mod statement;
 mod tries;
 
 use account::Account;
 pub use account::Balance;
+use controls::Control;
+pub use controls::{Controls, Freeze, Limits};
 use door::{Connection, ConnectionNo};
 pub use door::{Door, DoorCalls, Welcome};
 use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Request, Reserved};
@@ -29,6 +33,8 @@ pub use mandate::{Mandate, MandateCalls, Position, Terms};
 use overdue::Group;
 use recovery::Act;
 pub use recovery::{LedgerAgent, LedgerAgentCalls};
+use screening::Unscreened;
+pub use screening::{Proposal, ProposedLeg, SCREEN_GRANT, Screening, Verdict};
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use tries::TryName;
@@ -39,7 +45,7 @@ use crate::{
     feed::Feed,
     id::{Id, check_id},
     is_default,
-    party::{self, Party, Recovery, Role, Tie, recorded},
+    party::{self, Notes, Party, Recovery, Role, Tie, recorded},
     retention::Retention,
 };
 
@@ -112,6 +118,11 @@ pub struct Ledger {
     /// Each reference that it has revoked, with its name if it was a mandate.
     #[map(name = "revoked")]
     revoked: Map<Ref, Option<String>>,
+    /// One row, if it has a hook.
+    #[map(name = "screening")]
+    screening: Map<u8, Screening>,
+    #[map(name = "unscreened")]
+    unscreened: Map<TryName, Unscreened>,
     marks: Map<MarkKey, Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
@@ -161,6 +172,9 @@ pub struct Ledger {
     /// While books lack a ledger's report, only their escrow knows which IDs that one may have. With several, it is no one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     only_debtor: Option<EscrowNo>,
+    /// It has ever had a hook.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_screened: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -283,6 +297,44 @@ impl Ledger {
         Ok(self.account(account)?.show(account))
     }
 
+    /// Declines the account's new legs: by default all.
+    pub async fn freeze(this: Ref<Self>, account: u64, what: Option<Freeze>) -> Result<Controls> {
+        controls::change(this, account, Control::Freeze(what.or(Some(Freeze::All)))).await
+    }
+
+    pub async fn unfreeze(this: Ref<Self>, account: u64) -> Result<Controls> {
+        controls::change(this, account, Control::Freeze(None)).await
+    }
+
+    /// Closes an empty account for good.
+    pub async fn close_account(this: Ref<Self>, account: u64) -> Result<Controls> {
+        controls::change(this, account, Control::Close).await
+    }
+
+    /// These take the place of all its earlier limits.
+    pub async fn limit_account(this: Ref<Self>, account: u64, limits: Limits) -> Result<Controls> {
+        controls::change(this, account, Control::Limit(limits.payment, limits.day, limits.day_starts_ms))
+            .await
+    }
+
+    pub fn controls(&self, account: u64) -> Result<Controls> {
+        self.check_has_log()?;
+        Ok(self.account(account)?.controls.unwrap_or_default().today())
+    }
+
+    /// Has a hook agree to legs from now on.
+    pub async fn screen(this: Ref<Self>, terms: Screening) -> Result<()> {
+        screening::change(this, Some(terms)).await
+    }
+
+    pub async fn end_screening(this: Ref<Self>) -> Result<()> {
+        screening::change(this, None).await
+    }
+
+    pub fn screening(&self) -> Result<Option<Screening>> {
+        self.check_has_log().map(|()| self.screening.get(&0))
+    }
+
     pub fn balances(&self, after: Option<u64>, limit: Option<usize>) -> Page<Balance, u64> {
         Page::of(self.accounts.iter_after(after.as_ref()), limit, |&number, account| {
             Some(account.show(number))
@@ -302,6 +354,10 @@ impl Ledger {
     /// Deletes the oldest entries, up to the one that a page's `next` names. Their legs still cannot be applied again.
     pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
         self.check_marked()?;
+        let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.statement, Some(&through))?);
+        if let Some(answer) = self.party().read(|party| party.put_off_pruning(pruned, wanted))? {
+            return Ok(answer);
+        }
         let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
         let pruned = feed.prune(&mut statement, &through, |number, change| {
             self.keep_terms(number, &change);
@@ -391,6 +447,22 @@ impl Ledger {
     /// The secret with which it can be rebuilt if it has no backup.
     pub fn recovery_key(&self) -> String {
         self.party().read(Party::recovery_key)
+    }
+
+    /// For the vat beside it. Keeps a note in the log, and answers once no restore can undo that.
+    pub async fn note(this: Ref<Self>, id: u64, body: Bytes) -> Result<()> {
+        party::note(this, id, &body).await
+    }
+
+    /// For the vat at `address`, which has the rows up to `read`. `prune` spares the later ones from now on.
+    pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
+        let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
+        Ok(Notes { notes, more, whole: self.is_open(), pruned: self.feed.pruned() })
+    }
+
+    /// Forgets that vat, which is gone for good.
+    pub fn unfollow(&self) {
+        self.party().update(Party::unfollow);
     }
 
     pub fn recovery(&self) -> Recovery {

@@ -95,9 +95,9 @@ impl Ledger {
         let (mut session, mut objections) = (self.begin_session(connection), Objections::new());
         for (place, item) in (0..).zip(wire::items(batch)) {
             let done = match item? {
-                Item::Reserve { number, share, timeout_ms, is_firm, .. } => {
+                Item::Reserve { number, share, timeout_ms, is_firm, may_wait, .. } => {
                     check_size(&share)?;
-                    self.reserve_try(&mut session, number, share, timeout_ms, is_firm)
+                    self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
                 }
                 Item::End { number, end, tag, share, .. } => {
                     share.as_ref().map_or(Ok(()), check_size)?;
@@ -162,6 +162,7 @@ impl Ledger {
         share: Share,
         timeout_ms: Option<u64>,
         is_firm: bool,
+        may_wait: bool,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
         if self.held.contains(&name) {
@@ -180,7 +181,18 @@ impl Ledger {
             self.check_payers(&share)?;
         }
         match &verdict {
-            Ok(()) => self.keep_hold(session, number, share, timeout_ms),
+            Ok(()) => {
+                let is_screened = self.screens(&share.moves);
+                self.keep_hold(session, number, share, timeout_ms);
+                if is_screened {
+                    return Err(self.put_off_vote(name, timeout_ms));
+                }
+            }
+            Err(Objection::Declined(reason))
+                if may_wait && matches!(reason.code, Cause::InsufficientFunds | Cause::OverLimit) =>
+            {
+                return Err(Objection::Refused(reason.clone()));
+            }
             // A revoked mandate stores nothing, and has come this far only if it debits nothing.
             Err(Objection::Declined(_)) if session.scope().is_ok() => self.keep_refund(name, share, None),
             Err(_) => {}
@@ -218,6 +230,7 @@ impl Ledger {
                 });
             }
             let reserved = self.accounts.update(&account, |funds| {
+                funds.check_controls(account, amount, moves)?;
                 let (room, others) = funds.room();
                 let all = others + i128::from(amount);
                 if amount >= 0 {
@@ -327,6 +340,9 @@ impl Ledger {
         end: End,
     ) {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
+        if self.has_screened {
+            self.unscreened.remove(&(session.connection.number, number));
+        }
         for &Move { leg, account, amount } in &share.moves {
             let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision)) else {
                 session.lacks_an_account = true;

@@ -18,7 +18,7 @@ const BLIND_STEP: u64 = 16;
 /// While acts keep coming, as when many escrows connect, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(25);
 
-const REPEAT: &str = "repeat any revocation since the backup, `connect` any newer counterparty again, and call \
+const REPEAT: &str = "repeat any revocation or freeze since the backup, `connect` any newer counterparty again, and call \
                       `open_without` with \"directory\"";
 
 #[record]

@@ -8,11 +8,14 @@
 mod consult;
 mod gifts;
 mod log;
+mod notes;
 mod waits;
 
 pub(crate) use consult::{Turn, enrol, notice, record_again, roll, take_turn, trust_operator};
 pub(crate) use gifts::{Gift, give, take_back};
 pub(crate) use log::recorded;
+pub use notes::Notes;
+pub(crate) use notes::{Note, note};
 use vatkeep_sdk::{
     Object,
     prelude::*,
@@ -35,7 +38,7 @@ pub(crate) type Tie = (String, String);
 
 /// The root of an escrow or a ledger.
 pub(crate) trait Role: Object {
-    type Act: Serialize + DeserializeOwned + From<Gift>;
+    type Act: Serialize + DeserializeOwned + From<Gift> + From<Note>;
 
     fn party(&self) -> Ref<Party>;
     /// Has [`take_turn`] called in a crank of its own.
@@ -82,6 +85,11 @@ pub struct Party {
     waits: Map<Tie, waits::Wait>,
     /// The fingerprints of [objects](gifts) that were revoked in a history that was lost.
     revoked: Map<u64, ()>,
+    /// Those of its companion, from 0, and their IDs.
+    notes: Map<u64, Bytes>,
+    note_ids: Map<u64, ()>,
+    noted: u64,
+    companion: Option<notes::Companion>,
     directory: Option<String>,
     /// An object of the directory's, which is watched for as long as it is held.
     witness: Option<Ref>,

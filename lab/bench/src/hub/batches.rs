@@ -107,6 +107,7 @@ impl Protocol for Batches {
                 exchange(
                     pair,
                     &Item::Reserve {
+                        may_wait: false,
                         number: *number,
                         share,
                         timeout_ms: Some(TIMEOUT_MS),

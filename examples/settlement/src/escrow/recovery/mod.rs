@@ -20,7 +20,7 @@ use super::{Escrow, attempt::Stage, links::Link};
 use crate::{
     SLICE_ROWS,
     packing::{pack, unpack},
-    party::{self, DIRECTORY, Gift, Party, Role, SILENT, Tie},
+    party::{self, DIRECTORY, Gift, Note, Party, Role, SILENT, Tie},
 };
 
 const CLOSED: Alarm = Alarm::new(
@@ -75,7 +75,14 @@ pub(crate) enum Act {
     Gone(String),
     Gift(Gift),
     KeepFor(u64),
+    Note(Note),
     Split(String, Vec<(u64, String)>),
+}
+
+impl From<Note> for Act {
+    fn from(note: Note) -> Self {
+        Self::Note(note)
+    }
 }
 
 impl From<Gift> for Act {
@@ -125,6 +132,7 @@ impl Role for Escrow {
                     .for_each(|(tie, currency, is_old)| self.reconnect(tie, currency.as_ref(), *is_old));
                 return Ok(ledgers.len());
             }
+            Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),

@@ -86,7 +86,7 @@ impl InHand {
                 Stage::Done
             }
             Said::Declined => Stage::Absent,
-            Said::Held | Said::Ended(..) => Stage::Unknown,
+            Said::Held | Said::Unscreened | Said::Ended(..) => Stage::Unknown,
         };
     }
 }
@@ -314,7 +314,7 @@ pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
             escrow.strays.iter().next().filter(|_| escrow.party().read(Party::is_whole))?;
         let (link, secret) = (escrow.link(&ledger), escrow.secret());
         let sent = match unpack::<Stray>(&row).0 {
-            Said::Held if !link.standing.is_gone && escrow.attempt(number).is_none() => {
+            Said::Held | Said::Unscreened if !link.standing.is_gone && escrow.attempt(number).is_none() => {
                 let (end, tag) = (End::Dropped, secret.tag(number, End::Dropped));
                 Some(
                     link.door()

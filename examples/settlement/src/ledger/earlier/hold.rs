@@ -217,6 +217,9 @@ impl Ledger {
                 }
             })?;
         }
+        if self.screens(&[Move { leg, account, amount }]) {
+            return Err(for_now(format!("account {account} is screened; upgrade the escrow")));
+        }
         let sums = mandate.map(|name| self.sums(name)).unwrap_or_default();
         let sums =
             self.set_aside(&[Move { leg, account, amount }], scope, sums, true).map_err(|objection| {

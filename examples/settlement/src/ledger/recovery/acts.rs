@@ -6,11 +6,11 @@ use vatkeep_sdk::prelude::*;
 use crate::{
     Decision,
     ledger::{
-        Connection, ConnectionNo, HoldResolution, Ledger, Terms, TryName, door::Joiner, mandate::State,
-        tries::Held,
+        Connection, ConnectionNo, HoldResolution, Ledger, Screening, Terms, TryName, controls::Control,
+        door::Joiner, mandate::State, tries::Held,
     },
     packing::unpack,
-    party::{Gift, Role, Tie},
+    party::{Gift, Note, Role, Tie},
     wire::{End, Move},
 };
 
@@ -37,6 +37,15 @@ pub(crate) enum Act {
     Gone(String, u64),
     Resolve(TryName, Decision, String),
     Gift(Gift),
+    Note(Note),
+    Control(u64, Control),
+    Screen(Option<Screening>),
+}
+
+impl From<Note> for Act {
+    fn from(note: Note) -> Self {
+        Self::Note(note)
+    }
 }
 
 impl From<Gift> for Act {
@@ -53,6 +62,12 @@ impl Ledger {
                 "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
             ),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
+            Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
+            Act::Control(account, control) => ensure!(
+                self.control(account, control).is_ok() || insists,
+                "its log has a control of account {account}, which this store lacks; restore a backup that has it"
+            ),
+            Act::Screen(screening) => self.set_screening(screening.as_ref()),
             Act::Currency(currency) => self.currency = Some(currency),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
             Act::Open(first, count, balance, unlimited) => {

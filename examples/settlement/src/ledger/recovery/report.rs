@@ -58,7 +58,7 @@ impl Ledger {
     /// Returns a packed page. One that ends for its size has at least one try.
     pub(super) fn report(&self, connection: ConnectionNo, question: &Question) -> Result<Bytes> {
         let forgotten = self.forgotten.get(&connection).unwrap_or(0);
-        let page: Vec<_> = match question {
+        let mut page: Vec<_> = match question {
             Question::About(numbers) => {
                 ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
                 let find = |&number: &u64| {
@@ -85,6 +85,12 @@ impl Ledger {
                 std::iter::from_fn(next).take(PAGE_LEGS).collect()
             }
         };
+        for it in page
+            .iter_mut()
+            .filter(|it| self.has_screened && self.unscreened.contains(&(connection, it.number)))
+        {
+            it.said = Said::Unscreened;
+        }
         Ok(pack(&page))
     }
 }

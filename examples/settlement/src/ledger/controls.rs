@@ -1,0 +1,130 @@
+//! Freezing, closing and limiting one account. They are checked at the reserve, so holds that are open still end. Each change is
+//! in the ledger's log, and is answered only once no restore can undo it.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{Act, Balance, Ledger, recovery::IS_CLOSED};
+use crate::{
+    Cause,
+    cause::Reason,
+    party::{Role, recorded},
+};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Freeze {
+    All,
+    Debits,
+    Credits,
+}
+
+/// The most that an account may pay.
+#[record(compact)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    #[serde(default)]
+    pub payment: Option<u64>,
+    #[serde(default)]
+    pub day: Option<u64>,
+    /// How long after midnight in UTC the account's day begins.
+    #[serde(default)]
+    pub day_starts_ms: u32,
+}
+
+#[record(compact)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
+pub struct Controls {
+    pub frozen: Option<Freeze>,
+    pub closed: bool,
+    pub limits: Limits,
+    /// Since the account first had a control.
+    pub paid_today: u64,
+    /// It only moves on, so a clock that is set back begins no new day.
+    pub day_ends: Time,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Control {
+    Freeze(Option<Freeze>),
+    Close,
+    Limit(Option<u64>, Option<u64>, u32),
+}
+
+impl Controls {
+    fn end_of_day(&self) -> Time {
+        let shift = DAY_MS - u64::from(self.limits.day_starts_ms);
+        Time(((now().0 + shift) / DAY_MS + 1) * DAY_MS - shift)
+    }
+
+    pub(super) fn today(self) -> Self {
+        if now() < self.day_ends { self } else { Self { paid_today: 0, day_ends: self.end_of_day(), ..self } }
+    }
+
+    /// For a leg of a settlement in which the account pays `paying` in all. It has `held` on hold besides this leg.
+    #[cold]
+    pub(super) fn check(&self, account: u64, amount: i64, held: i64, paying: i128) -> Result<(), Reason> {
+        let refuse = |code, what: String| Err(Reason::new(code, format!("account {account} {what}")));
+        let day = i128::from(self.today().paid_today) + i128::from(held) - i128::from(amount);
+        match (self.frozen, self.limits, amount) {
+            _ if self.closed => refuse(Cause::AccountClosed, "is closed".into()),
+            (Some(Freeze::All), ..) | (Some(Freeze::Debits), _, ..0) | (Some(Freeze::Credits), _, 0..) => {
+                refuse(Cause::Frozen, "is frozen".into())
+            }
+            (_, Limits { payment: Some(most), .. }, ..0) if paying > most.into() => {
+                refuse(Cause::OverAccountLimit, format!("may pay at most {most} at once"))
+            }
+            (_, Limits { day: Some(most), .. }, ..0) if day > most.into() => {
+                refuse(Cause::OverAccountLimit, format!("may pay at most {most} in a day"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[cold]
+    pub(super) fn count(&mut self, paid: u64) {
+        *self = self.today();
+        self.paid_today = self.paid_today.saturating_add(paid);
+    }
+}
+
+pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) -> Result<Controls> {
+    let controls = this.update(|ledger| -> Result<_> {
+        match (control, ledger.balance(account)?) {
+            (Control::Close, Balance { balance, held, incoming, .. }) => {
+                ensure!(ledger.is_open(), "{IS_CLOSED}");
+                ensure!(
+                    (balance, held, incoming) == (0, 0, 0),
+                    "account {account} has money or open holds; freeze its credits, pay the rest out, and close it then"
+                );
+            }
+            (Control::Limit(.., starts_ms), _) => ensure!(u64::from(starts_ms) < DAY_MS, "`day_starts_ms` must be less than a day"),
+            (Control::Freeze(_), _) => {}
+        }
+        ledger.log(&Act::Control(account, control));
+        ledger.control(account, control)
+    })?;
+    recorded(this).await.map(|()| controls)
+}
+
+impl Ledger {
+    pub(super) fn control(&mut self, number: u64, control: Control) -> Result<Controls> {
+        let mut account = self.account(number)?;
+        let mut controls = account.controls.unwrap_or_default().today();
+        match control {
+            Control::Freeze(frozen) => controls.frozen = frozen,
+            Control::Close => controls.closed = true,
+            Control::Limit(payment, day, day_starts_ms) => {
+                controls.limits = Limits { payment, day, day_starts_ms };
+                controls.day_ends = controls.end_of_day();
+            }
+        }
+        account.controls = Some(controls);
+        self.accounts.insert(&number, &account);
+        Ok(controls)
+    }
+}

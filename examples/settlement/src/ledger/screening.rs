@@ -1,0 +1,188 @@
+//! Asking the bank's own vat, its *hook*, whether to take a settlement.
+//!
+//! The ledger holds the share in its turn, as recovery needs, but does not vote. The escrow then asks for the vote in a call of
+//! its own, so a slow hook holds up nothing else in the batch. Until it has voted, the ledger never reports the hold as agreed.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{
+    Act, Connection, Ledger, TryName,
+    tries::{Ended, Held},
+};
+use crate::{
+    Accounts, Cause, DEFAULT_TIMEOUT_MS, Side,
+    cause::Reason,
+    packing::{pack, unpack},
+    party::{Role, Tie, check_address, recorded},
+    wire::{End, Move, Objection},
+};
+
+/// The name under which a hook grants an object that has the method `screen(Proposal) -> Verdict`.
+pub const SCREEN_GRANT: &str = "screen";
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Screening {
+    /// Its vat's address.
+    pub hook: String,
+    #[serde(default = "Accounts::all")]
+    pub credits: Accounts,
+    #[serde(default = "no_accounts")]
+    pub debits: Accounts,
+}
+
+fn no_accounts() -> Accounts {
+    Accounts(Vec::new())
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Proposal {
+    pub id: String,
+    /// The same at each ledger, for legs that commit together or not at all.
+    pub attempt: String,
+    pub currency: Option<String>,
+    /// Those that are screened, and how many the settlement has at all its ledgers.
+    pub legs: Vec<ProposedLeg>,
+    pub leg_count: u32,
+    pub payer: Option<Side>,
+    pub payee: Option<Side>,
+    pub reference: Option<String>,
+    /// How long the ledger waits.
+    pub timeout_ms: u64,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct ProposedLeg {
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Accept,
+    /// The escrow's client sees the reason.
+    Decline(String),
+}
+
+/// A hold whose hook has yet to answer.
+#[record(compact)]
+pub(super) struct Unscreened {
+    /// In any other, it may have been accepted and committed meanwhile, so only its escrow can end it.
+    history: u64,
+    due: Moment,
+}
+
+impl Screening {
+    fn check(&self) -> Result<()> {
+        check_address(&self.hook).and(self.credits.check()).and(self.debits.check())
+    }
+
+    fn covers(&self, it: &Move) -> bool {
+        if it.amount < 0 { &self.debits } else { &self.credits }.contains(it.account)
+    }
+}
+
+pub(super) async fn change(this: Ref<Ledger>, screening: Option<Screening>) -> Result<()> {
+    screening.as_ref().map(Screening::check).transpose()?;
+    this.update(|ledger| {
+        ledger.set_screening(screening.as_ref());
+        ledger.log(&Act::Screen(screening.clone()));
+    });
+    recorded(this).await
+}
+
+/// Returns the ledger's objection to a try that it holds, once the hook has answered or the time is up.
+pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<Option<Objection>> {
+    let (hook, proposal) = ledger.read(|ledger| ledger.propose(tie, number))?;
+    let span = Duration::from_millis(proposal.timeout_ms);
+    let verdict = match hook {
+        Some(hook) => {
+            timeout(span, granted::<Any>(&hook, SCREEN_GRANT).with_expiry(span).call("screen", (proposal,)))
+                .await
+        }
+        None => Ok(Ok(Verdict::Accept)),
+    };
+    let reason = match verdict {
+        Ok(Ok(Verdict::Accept)) => None,
+        Ok(Ok(Verdict::Decline(why))) => {
+            Some(Reason::new(Cause::Screened, format!("`{}` declines it: {why}", tie.1)))
+        }
+        Ok(Err(error)) => {
+            Some(Reason::new(Cause::Screened, format!("`{}` cannot screen it: {error}", tie.1)))
+        }
+        Err(_) => Some(Reason::timed_out()),
+    };
+    ledger.update(|ledger| ledger.take_verdict(tie, number, reason.is_none()))?;
+    Ok(reason.map(Objection::Declined))
+}
+
+impl Ledger {
+    pub(super) fn set_screening(&mut self, screening: Option<&Screening>) {
+        self.has_screened |= screening.is_some();
+        match screening {
+            Some(screening) => self.screening.insert(&0, screening),
+            None => _ = self.screening.remove(&0),
+        }
+    }
+
+    pub(super) fn screens(&self, moves: &[Move]) -> bool {
+        self.has_screened
+            && self.screening.get(&0).is_some_and(|screening| moves.iter().any(|it| screening.covers(it)))
+    }
+
+    /// A try that waits for a `when` has no timeout yet.
+    #[cold]
+    pub(super) fn put_off_vote(&mut self, name: TryName, timeout_ms: Option<u64>) -> Objection {
+        let due = Moment(Moment::now().0.saturating_add(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)));
+        self.unscreened.insert(&name, &Unscreened { history: incarnation(), due });
+        Objection::Screening
+    }
+
+    fn awaiting_vote(&self, tie: &Tie, number: u64) -> Result<(Connection, Held, Moment)> {
+        let found = self.connections.get(tie).and_then(|connection| {
+            let name = (connection.number, number);
+            let due = self.unscreened.get(&name).filter(|it| it.history == incarnation())?.due;
+            Some((connection, unpack(&self.held.get(&name)?), due))
+        });
+        found.ok_or_else(|| Cause::LedgerUnavailable.refusal("the ledger was restored, or the try has ended"))
+    }
+
+    /// It has no hook if its legs are no longer screened.
+    fn propose(&self, tie: &Tie, number: u64) -> Result<(Option<String>, Proposal)> {
+        let ((_, Held { share, .. }, due), screening) =
+            (self.awaiting_vote(tie, number)?, self.screening.get(&0));
+        let screened =
+            share.moves.iter().filter(|it| screening.as_ref().is_some_and(|screening| screening.covers(it)));
+        let proposal = Proposal {
+            id: share.id.to_string(),
+            attempt: format!("{}/{number}", tie.0),
+            currency: self.currency.clone(),
+            legs: screened.map(|&Move { account, amount, .. }| ProposedLeg { account, amount }).collect(),
+            leg_count: share.leg_count,
+            payer: share.payer,
+            payee: share.payee,
+            reference: share.reference,
+            timeout_ms: due.0.saturating_sub(Moment::now().0),
+        };
+        Ok((screening.map(|it| it.hook).filter(|_| !proposal.legs.is_empty()), proposal))
+    }
+
+    fn take_verdict(&mut self, tie: &Tie, number: u64, accepts: bool) -> Result<()> {
+        let (connection, held, _) = self.awaiting_vote(tie, number)?;
+        let name = (connection.number, number);
+        self.unscreened.remove(&name);
+        if !accepts {
+            let (mut session, end) = (self.begin_session(connection), End::Refunded);
+            self.held.remove(&name);
+            self.end_held(&mut session, number, &held, end);
+            self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
+            self.end_session(&session);
+        }
+        Ok(())
+    }
+}
