@@ -11,6 +11,12 @@ pub const DIRECTORY: &[u8] = include_bytes!("../wasm/directory.wasm");
 pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 /// The ledger of `examples/settlement`.
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
+/// The bank of `examples/payments`.
+pub const BANK: &[u8] = include_bytes!("../wasm/bank.wasm");
+/// The hub of `examples/payments`.
+pub const HUB: &[u8] = include_bytes!("../wasm/hub.wasm");
+/// The screen of `examples/payments`.
+pub const SCREEN: &[u8] = include_bytes!("../wasm/screen.wasm");
 /// The vat of `examples/questions`.
 pub const QUESTIONS: &[u8] = include_bytes!("../wasm/questions.wasm");
 /// What tests upgrade [`LEDGER`] to.

@@ -1,0 +1,417 @@
+//! The vat beside a ledger, which a bank's own applications call.
+
+mod aliases;
+mod errand;
+mod history;
+mod notices;
+mod orders;
+mod queue;
+mod reader;
+mod requests;
+mod returns;
+
+use aliases::Holder;
+pub use aliases::{Alias, Reveal};
+use errand::Errand;
+use history::History;
+pub use history::{Line, Period, Statement};
+pub use notices::Notice;
+use notices::Notices;
+use orders::{Kept, OrderKey};
+pub use orders::{Order, Payee, Payment, Queueing};
+use queue::Turn;
+pub use reader::{BankReader, BankReaderCalls};
+pub use requests::{Request, RequestStatus};
+pub use returns::Return;
+use vatkeep_sdk::{caller, granted, prelude::*};
+
+use crate::{
+    MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, answer, check_address, check_text,
+    companion::{self, Companion, Place, be_informed, catch_up},
+    hub::{self, Netted, Switch, SwitchCalls, Window},
+    messages::{Checked, Demand, Mode, Outcome, RequestState},
+    refusal,
+};
+
+vat!(Bank, BankReader, Counter, Errand, History, Notices);
+
+pub(crate) const GRANT: &str = "bank";
+const THE_HUB: &str = "the hub";
+const THE_LEDGER: &str = "the ledger";
+/// For an answer that the hub itself waits for.
+const RELAYED: Duration = Duration::from_secs(PATIENCE.as_secs() + 5);
+
+/// The root. It can pay from any of the ledger's accounts that the escrow's mandate covers.
+#[object]
+pub struct Bank {
+    place: Place,
+    hub: Option<String>,
+    history: Ref<History>,
+    notices: Ref<Notices>,
+    aliases: Map<String, Holder>,
+    revoked: Map<u64, ()>,
+    orders: Map<OrderKey, Kept>,
+    /// The IDs of open orders: those that are queued, those that are requested, and both by account and deadline.
+    queue: Map<Turn, String>,
+    requested: Map<OrderKey, ()>,
+    deadlines: Map<(u64, Time, u64), String>,
+    /// Each account with an open order has an errand, which this wakes.
+    watched: Map<u64, (Promise<()>, Resolver<()>)>,
+    /// The account that each request has come to.
+    payers: Map<String, u64>,
+    /// The requests that this bank has made.
+    sent: Map<String, RequestStatus>,
+    /// The orders that have ended, and with no account the requests.
+    ended: Map<(Time, u64), (Option<u64>, String)>,
+    serial: u64,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) enum Note {
+    Join(String),
+    /// One with no holder is removed.
+    Aliases(Vec<(String, Option<Holder>)>),
+    Revoke(u64),
+    /// A queued payment would otherwise go out by itself, if the escrow too lost its voiding.
+    Cancel(OrderKey),
+}
+
+impl Companion for Bank {
+    type Note = Note;
+    type Row = Line;
+    const LISTING: &str = "statement";
+
+    fn place(&self) -> &Place {
+        &self.place
+    }
+
+    fn place_mut(&mut self) -> &mut Place {
+        &mut self.place
+    }
+
+    fn take_note(&mut self, note: Note) {
+        match note {
+            Note::Join(hub) => self.hub = Some(hub),
+            Note::Aliases(changes) => changes.iter().for_each(|(alias, holder)| match holder {
+                Some(holder) => self.aliases.insert(alias, holder),
+                None => _ = self.aliases.remove(alias),
+            }),
+            Note::Cancel(key) => {
+                self.orders.update(&key, |kept| kept.is_cancelled = true);
+                self.nudge(key.0);
+            }
+            Note::Revoke(reader) => self.revoked.insert(&reader, &()),
+        }
+    }
+
+    fn take_rows(&mut self, lines: &[Line]) {
+        self.history.update(|history| lines.iter().for_each(|line| history.add(line)));
+        for line in lines {
+            self.see_request_paid(line);
+            self.nudge(line.account);
+        }
+    }
+
+    fn lack_rows(&mut self, _through: u64) {
+        self.history.update(History::note_gap);
+    }
+
+    fn has_revoked(&self, reader: u64) -> bool {
+        self.revoked.contains(&reader)
+    }
+}
+
+impl Vat for Bank {
+    fn start(mut args: Args) -> Result<Ref<Self>> {
+        let place = Place::new(args.take("ledger")?);
+        args.finish()?;
+        let (history, notices) = (Ref::new(History::default()), Ref::new(Notices::default()));
+        let (
+            hub,
+            aliases,
+            revoked,
+            orders,
+            queue,
+            requested,
+            deadlines,
+            watched,
+            payers,
+            sent,
+            ended,
+            serial,
+        ) = Default::default();
+        let this = Ref::new(Self {
+            place,
+            hub,
+            history,
+            notices,
+            aliases,
+            revoked,
+            orders,
+            queue,
+            requested,
+            deadlines,
+            watched,
+            payers,
+            sent,
+            ended,
+            serial,
+        });
+        Ref::new(Counter { bank: this }).grant_as(GRANT);
+        this.wake_at_group_end();
+        Ok(this)
+    }
+}
+
+#[methods]
+impl Bank {
+    /// What the hub's operator gives to `admit`.
+    pub fn address(&self) -> String {
+        vatkeep_sdk::address()
+    }
+
+    /// Pays through the hub at this address from now on, and answers only that one.
+    pub async fn join(this: Ref<Self>, hub: String) -> Result<()> {
+        check_address(&hub)?;
+        companion::note(this, &Note::Join(hub)).await
+    }
+
+    pub async fn set_aliases(this: Ref<Self>, aliases: Vec<Alias>) -> Result<()> {
+        aliases::change(this, aliases.into_iter().map(Alias::into_change).collect::<Result<_>>()?).await
+    }
+
+    pub async fn remove_aliases(this: Ref<Self>, aliases: Vec<String>) -> Result<()> {
+        aliases::change(this, aliases.into_iter().map(|alias| (alias, None)).collect()).await
+    }
+
+    /// Asks the bank of `ALIAS@BANK` whether that is this name's.
+    pub async fn check_payee(this: Ref<Self>, to: String, name: Option<String>) -> Result<Checked> {
+        Ok(aliases::look_up(this, &to, name.as_deref()).await?.1)
+    }
+
+    /// Answers with the outcome, or at once if the order is for the queue. It may be repeated.
+    pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
+        orders::pay(this, order).await
+    }
+
+    /// If it is open and `wait` is true, this waits a while for its end.
+    pub async fn payment(
+        this: Ref<Self>,
+        account: u64,
+        id: String,
+        wait: Option<bool>,
+    ) -> Result<Option<Payment>> {
+        orders::show(this, &(account, id), wait == Some(true)).await
+    }
+
+    /// An account's queue, in the order in which it is paid.
+    pub fn queued(
+        &self,
+        account: u64,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Page<Payment, String>> {
+        self.list_queue(account, after.as_deref(), limit)
+    }
+
+    /// Ends a queued payment. If it has been paid first, the answer says so.
+    pub async fn cancel(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
+        let payment = orders::conclude(this, &(account, id), Mode::Void).await?;
+        if payment.outcome == Outcome::Refunded {
+            companion::note(this, &Note::Cancel(payment.key())).await?;
+        }
+        Ok(payment)
+    }
+
+    pub async fn return_payment(this: Ref<Self>, terms: Return) -> Result<Payment> {
+        returns::make(this, &terms).await
+    }
+
+    /// Answers once the payer's bank has it. A repeat asks that bank how it stands.
+    pub async fn request(this: Ref<Self>, request: Request) -> Result<RequestStatus> {
+        requests::send(this, &request).await
+    }
+
+    /// The requests that an account has yet to accept or decline.
+    pub async fn requests(
+        this: Ref<Self>,
+        account: u64,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Page<Payment, String>> {
+        catch_up(this).await?;
+        this.read(|bank| bank.list_requests(account, after.as_deref(), limit))
+    }
+
+    /// Pays a request. If funds are short this fails, and the request stays open.
+    pub async fn accept(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
+        requests::check_is_request(&id)?;
+        orders::conclude(this, &(account, id), Mode::Offer).await
+    }
+
+    pub async fn decline(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
+        requests::check_is_request(&id)?;
+        orders::conclude(this, &(account, id), Mode::Void).await
+    }
+
+    /// One account's lines, oldest first.
+    pub async fn statement(
+        this: Ref<Self>,
+        account: u64,
+        period: Option<Period>,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Statement> {
+        catch_up(this).await?;
+        funds(this, account).await?;
+        this.read(|bank| bank.history)
+            .read(|history| history.statement(account, period.unwrap_or_default(), after.as_deref(), limit))
+    }
+
+    /// An account's balance after every line up to that time.
+    pub async fn balance_at(this: Ref<Self>, account: u64, time: Time) -> Result<i64> {
+        history::balance_at(this, account, time).await
+    }
+
+    /// The ledger's.
+    pub async fn currency(this: Ref<Self>) -> Result<Option<String>> {
+        let summary = this.read(|bank| bank.place.party).call::<Summary>("summary", ());
+        Ok(answer(THE_LEDGER, PATIENCE, summary).await?.currency)
+    }
+
+    /// The notices after a cursor. If there are none, it waits a while for one.
+    pub async fn follow(
+        this: Ref<Self>,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Page<Notice, String>> {
+        notices::follow(this.read(|bank| bank.notices), after.as_deref(), limit).await
+    }
+
+    /// This bank's position in one of the hub's windows, or in the open one.
+    pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
+        answer(THE_HUB, RELAYED, switch(this).await?.with_expiry(PATIENCE).window(number)).await
+    }
+
+    /// What that position is the sum of.
+    pub async fn window_payments(
+        this: Ref<Self>,
+        number: u64,
+        after: Option<u64>,
+        limit: Option<usize>,
+    ) -> Result<Page<Netted, u64>> {
+        answer(
+            THE_HUB,
+            RELAYED,
+            switch(this).await?.with_expiry(PATIENCE).window_payments(number, after, limit),
+        )
+        .await
+    }
+
+    /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
+    pub fn prune(&mut self, before: Time) -> Result<bool> {
+        ensure!(before <= now(), "that time has yet to come");
+        let old = Vec::from_iter(self.ended.iter().take_while(|(key, _)| key.0 < before).take(SLICE_ROWS));
+        for (key, (account, id)) in &old {
+            self.ended.remove(key);
+            match account {
+                Some(account) => self.forget_order(&(*account, id.clone())),
+                None => _ = self.sent.remove(id),
+            }
+        }
+        Ok(old.is_empty()
+            && self.history.update(|it| it.prune(before))
+            && self.notices.update(|it| it.prune(before)))
+    }
+
+    pub fn reader(&self, this: Ref<Self>) -> Ref<BankReader> {
+        Ref::new(BankReader { of: (this, random()) })
+    }
+
+    /// Revokes a reader.
+    pub async fn revoke_given(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
+        if !given.is_own() {
+            return Ok(());
+        }
+        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await
+    }
+
+    /// Each round is a new call, so an upgrade's code takes over at the next.
+    #[on_group_end]
+    async fn work(this: Ref<Self>) {
+        companion::rest(this, companion::read(this).await).await;
+        this.wake_at_group_end();
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn note_end(&mut self, account: Option<u64>, id: &str) {
+        let serial = self.next_serial();
+        self.ended.insert(&(now(), serial), &(account, id.to_owned()));
+    }
+}
+
+#[record]
+struct Summary {
+    #[serde(default)]
+    currency: Option<String>,
+}
+
+#[record]
+struct Funds {
+    balance: i64,
+    held: i64,
+}
+
+async fn funds(bank: Ref<Bank>, account: u64) -> Result<Funds> {
+    answer(THE_LEDGER, PATIENCE, bank.read(|bank| bank.place.party).call("balance", (account,))).await
+}
+
+async fn switch(bank: Ref<Bank>) -> Result<Ref<Switch>> {
+    be_informed(bank).await?;
+    let address = bank.read(|bank| bank.hub.clone()).ok_or("the bank has no hub; call `join` first")?;
+    Ok(granted(&address, hub::GRANT))
+}
+
+/// A cursor that is two numbers.
+fn parse_cursor(text: &str) -> Result<(u64, u64)> {
+    let numbers =
+        text.split_once('-').and_then(|(first, second)| first.parse().ok().zip(second.parse().ok()));
+    numbers.ok_or_else(|| "this cursor is not the `next` of a page".into())
+}
+
+/// Where the hub calls, for other banks.
+#[object]
+pub struct Counter {
+    bank: Ref<Bank>,
+}
+
+async fn called_by_hub(counter: Ref<Counter>) -> Result<Ref<Bank>> {
+    let (bank, caller) = (counter.read(|counter| counter.bank), caller());
+    be_informed(bank).await?;
+    match caller.is_some() && bank.read(|bank| bank.hub == caller) {
+        true => Ok(bank),
+        false => Err(refusal("not_allowed", "that bank has not joined this hub")),
+    }
+}
+
+#[methods]
+impl Counter {
+    pub async fn find(this: Ref<Self>, alias: String, name: Option<String>) -> Result<(u64, Checked)> {
+        called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
+    }
+
+    pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {
+        requests::receive(called_by_hub(this).await?, &from, &demand).await
+    }
+
+    pub async fn prompt(this: Ref<Self>, id: String) -> Result<()> {
+        let bank = called_by_hub(this).await?;
+        check_text("an ID", &id, MAX_ID_BYTES)?;
+        requests::chase(bank, &id).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! What a bank's own systems are told that no statement shows: each request that comes, and the end of each request and
+//! queued payment. A follower gets each at least once.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Payment, RequestStatus, parse_cursor};
+use crate::{Bell, Page, SLICE_ROWS};
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Notice {
+    pub number: u64,
+    pub at: Time,
+    /// One from an account of this bank.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment: Option<Payment>,
+    /// One that this bank has made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<RequestStatus>,
+}
+
+#[object]
+#[derive(Default)]
+pub struct Notices {
+    rows: Map<u64, Notice>,
+    /// The last row of each history that has written or shown any.
+    ends: Map<u64, u64>,
+    last: u64,
+    news: Bell,
+}
+
+#[methods]
+impl Notices {}
+
+impl Notices {
+    pub(super) fn add(&mut self, payment: Option<&Payment>, request: Option<&RequestStatus>) {
+        self.last += 1;
+        let notice =
+            Notice { number: self.last, at: now(), payment: payment.cloned(), request: request.cloned() };
+        self.rows.insert(&self.last, &notice);
+        self.ends.insert(&incarnation(), &self.last);
+        self.news.ring();
+    }
+
+    pub(super) fn listen(&mut self) -> Promise<()> {
+        self.news.listen()
+    }
+
+    /// A cursor is a history and a number. A restore uses numbers again, so it counts only as far as that history is kept.
+    fn start(&mut self, after: Option<&str>) -> Result<u64> {
+        if !self.ends.contains(&incarnation()) {
+            self.ends.insert(&incarnation(), &self.last);
+        }
+        let (history, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
+        Ok(number.min(self.ends.get(&history).unwrap_or(0)))
+    }
+
+    /// Returns whether there was nothing to delete.
+    pub(super) fn prune(&mut self, before: Time) -> bool {
+        let old = Vec::from_iter(self.rows.iter().take_while(|(_, row)| row.at < before).take(SLICE_ROWS));
+        old.iter().for_each(|(number, _)| _ = self.rows.remove(number));
+        old.is_empty()
+    }
+}
+
+pub(super) async fn follow(
+    notices: Ref<Notices>,
+    after: Option<&str>,
+    limit: Option<usize>,
+) -> Result<Page<Notice, String>> {
+    let start = notices.update(|notices| notices.start(after))?;
+    if let Some(news) = notices.update(|notices| (start == notices.last).then(|| notices.listen())) {
+        _ = news.await;
+    }
+    Ok(notices.read(|notices| {
+        let Page { rows, next, more } = Page::of(notices.rows.iter_after(Some(&start)), limit);
+        Page { rows, next: Some(format!("{}-{}", incarnation(), next.unwrap_or(notices.last))), more }
+    }))
+}

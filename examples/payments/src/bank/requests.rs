@@ -1,0 +1,228 @@
+//! Requests to pay. At the payer's bank one is an open order, whose ID is made of the payee's bank and its own, so it is paid at most
+//! once. The payee's bank presents it until it has ended, which also gives it back to a payer's bank that has lost it.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{
+    Bank, Line, Payment, RELAYED, THE_HUB, aliases,
+    errand::{Errand, Task},
+    funds,
+    orders::{check_terms, other_terms},
+    queue::check_deadline,
+    switch,
+};
+use crate::{
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
+    companion::catch_up,
+    for_now,
+    hub::{self, Switch, SwitchCalls},
+    messages::{Demand, Outcome, RequestState, Side, Status},
+};
+
+pub(super) const PREFIX: &str = "request~";
+pub(super) const EXPIRED: &str = "expired";
+const MAX_OWN_ID_BYTES: usize = 80;
+/// From one bank to one account.
+const MOST_OPEN: usize = 1000;
+/// By this long after a request has expired, no clock is far enough behind to pay it.
+const GRACE: Duration = Duration::from_secs(24 * 3600);
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Request {
+    pub id: String,
+    /// The account that is to be paid.
+    pub account: u64,
+    /// The payer, as `ALIAS@BANK`.
+    pub payer: String,
+    pub amount: i64,
+    pub expires: Time,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
+    /// The payee's, for the payer to see.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct RequestStatus {
+    pub state: RequestState,
+    pub terms: Request,
+}
+
+/// The payee's bank and the request's own ID, if this is a request's settlement.
+fn parts(id: &str) -> Option<(&str, &str)> {
+    id.strip_prefix(PREFIX)?.split_once('~')
+}
+
+pub(super) fn check_is_request(id: &str) -> Result<()> {
+    ensure!(parts(id).is_some(), "give the ID as `requests` lists it, which begins with `{PREFIX}`");
+    Ok(())
+}
+
+fn state(payment: &Payment) -> RequestState {
+    match payment.outcome {
+        Outcome::Committed => RequestState::Paid,
+        Outcome::Refunded if payment.code.as_deref() != Some(EXPIRED) => RequestState::Declined,
+        Outcome::Refunded => RequestState::Expired,
+        _ => RequestState::Open,
+    }
+}
+
+pub(super) async fn send(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
+    let Request { id, account, payer, amount, expires, reference, name } = request.clone();
+    check_text("a request's ID", &id, MAX_OWN_ID_BYTES)?;
+    check_terms(amount, reference.as_deref())?;
+    check_deadline(expires)?;
+    let (alias, bank) = aliases::split(&payer)?;
+    match this.read(|bank| bank.sent_before(request))? {
+        Some(status) if status.state != RequestState::Open => return Ok(status),
+        Some(_) => {}
+        None => _ = funds(this, account).await?,
+    }
+    let demand = Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires };
+    let state =
+        answer(THE_HUB, RELAYED, switch(this).await?.with_expiry(PATIENCE).present(bank, demand)).await?;
+    this.update(|bank| {
+        if bank.sent_before(request)?.is_none() {
+            bank.sent
+                .insert(&request.id, &RequestStatus { state: RequestState::Open, terms: request.clone() });
+            Errand::begin(this, Task::Chase(request.id.clone(), 0));
+        }
+        bank.end_request(&request.id, state);
+        Ok(bank.sent.get(&request.id).expect("it has been stored"))
+    })
+}
+
+/// Returns whether the request is still open.
+pub(super) async fn chase(bank: Ref<Bank>, id: &str) -> bool {
+    let Some(RequestStatus { terms, .. }) = bank.read(|bank| bank.sent.get(id)) else { return false };
+    if send(bank, &terms).await.is_ok_and(|status| status.state != RequestState::Open) {
+        return false;
+    }
+    // The payer's bank may be gone. This bank's own statement would show a payment.
+    let is_over = now() > terms.expires + GRACE && catch_up(bank).await.is_ok();
+    if is_over {
+        bank.update(|bank| bank.end_request(id, RequestState::Expired));
+    }
+    !is_over
+}
+
+pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Result<RequestState> {
+    let id = format!("{PREFIX}{from}~{}", demand.id);
+    check_text("an ID", &id, MAX_ID_BYTES)?;
+    demand.name.as_deref().map(|name| check_text("a name", name, MAX_TEXT_BYTES)).transpose()?;
+    check_deadline(demand.expires)?;
+    catch_up(this).await?;
+    let payee = Side { ledger: from.to_owned(), account: demand.account };
+    let payment = this.update(|bank| bank.take_request(this, &id, &payee, demand))?;
+    match (&payment.payee, payment.amount) == (&payee, demand.amount) {
+        true => Ok(state(&payment)),
+        false => Err(other_terms(&demand.id)),
+    }
+}
+
+impl Bank {
+    fn sent_before(&self, request: &Request) -> Result<Option<RequestStatus>> {
+        let terms = |it: &Request| (it.account, it.amount);
+        match self.sent.get(&request.id) {
+            Some(it)
+                if terms(&it.terms) != terms(request)
+                    || !aliases::are_same(&it.terms.payer, &request.payer) =>
+            {
+                Err(other_terms(&request.id))
+            }
+            earlier => Ok(earlier),
+        }
+    }
+
+    /// A line that shows it paid counts for more than anything that was said before.
+    fn end_request(&mut self, id: &str, state: RequestState) {
+        let may_change = |it: &RequestStatus| {
+            it.state != state && (it.state == RequestState::Open || state == RequestState::Paid)
+        };
+        if let Some(status) = self.sent.get(id).filter(may_change) {
+            let status = RequestStatus { state, ..status };
+            self.sent.insert(id, &status);
+            self.note_end(None, id);
+            self.notices.update(|notices| notices.add(None, Some(&status)));
+        }
+    }
+
+    /// A request stays with the account that it first came to, or that has paid it, though its alias moves.
+    fn take_request(&mut self, this: Ref<Self>, id: &str, payee: &Side, demand: &Demand) -> Result<Payment> {
+        let paid = || {
+            self.history.read(|history| history.lines_of(id, None)).into_iter().find(|line| line.amount < 0)
+        };
+        let known = self.payers.get(id).or_else(|| Some(paid()?.account));
+        let key =
+            (known.map_or_else(|| self.holder(&demand.alias).map(|holder| holder.0), Ok)?, id.to_owned());
+        if let Some(payment) = self.known_outcome(&key).or_else(|| Some(self.orders.get(&key)?.payment)) {
+            return Ok(payment);
+        }
+        let bank = format!("{PREFIX}{}~", payee.ledger);
+        if self
+            .requested_after(key.0, &bank)
+            .take_while(|id| id.starts_with(&bank))
+            .nth(MOST_OPEN - 1)
+            .is_some()
+        {
+            return Err(for_now(
+                "busy",
+                format_args!("that account has {MOST_OPEN} open requests from this bank"),
+            ));
+        }
+        self.payers.insert(id, &key.0);
+        let payment = Payment::new(key, payee.clone(), demand.amount, demand.reference.clone())?;
+        let payment = Payment {
+            outcome: Outcome::Requested,
+            name: demand.name.clone(),
+            deadline: Some(demand.expires),
+            ..payment
+        };
+        self.notices.update(|notices| notices.add(Some(&payment), None));
+        Ok(self.open_order(this, payment.into()))
+    }
+
+    fn requested_after(&self, account: u64, after: &str) -> impl Iterator<Item = String> + use<'_> {
+        let all = self.requested.iter_after(Some(&(account, after.to_owned())));
+        all.map_while(move |((its, id), ())| (its == account).then_some(id))
+    }
+
+    pub(super) fn list_requests(
+        &self,
+        account: u64,
+        after: Option<&str>,
+        limit: Option<usize>,
+    ) -> Result<Page<Payment, String>> {
+        after.map(|after| check_text("a cursor", after, MAX_ID_BYTES)).transpose()?;
+        let ids = self.requested_after(account, after.unwrap_or_default());
+        Ok(Page::of(ids.filter_map(|id| Some((id.clone(), self.orders.get(&(account, id))?.payment))), limit))
+    }
+
+    /// After a restore, this is how both banks learn of a request that was paid meanwhile.
+    pub(super) fn see_request_paid(&mut self, line: &Line) {
+        let (Some(id), Some(payee)) = (&line.id, &line.payee) else { return };
+        let Some((_, own)) = parts(id).filter(|(bank, _)| *bank == payee.ledger) else { return };
+        if self
+            .sent
+            .get(own)
+            .is_some_and(|it| (it.terms.account, it.terms.amount) == (line.account, line.amount))
+        {
+            self.end_request(own, RequestState::Paid);
+        } else if let Some(kept) = self.orders.get(&(line.account, id.clone()))
+            && (&kept.payment.payee, -kept.payment.amount) == (payee, line.amount)
+        {
+            self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
+        }
+    }
+
+    /// If this is lost, the payee's bank learns of the end when it next presents the request.
+    pub(super) fn prompt_payee(&self, payment: &Payment) {
+        if let Some(((bank, id), hub)) = parts(&payment.id).zip(self.hub.as_deref()) {
+            _ = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).prompt(bank, id);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! What a bank and a hub have in common: each runs on the kernel of a *party*, a ledger or an escrow, and follows its rows.
+//!
+//! Both are in the same backup, so a companion is never ahead of its party, and reads again what that recovers. What it
+//! cannot work out from rows it keeps as *notes* in the party's log, which the directory gives back after a restore.
+//! One call does all the reading. Others wait for it with [`catch_up`].
+
+use vatkeep_sdk::{
+    Object,
+    prelude::*,
+    serde::{Serialize, de::DeserializeOwned},
+};
+
+use crate::{Bell, PATIENCE, Page, SLICE_ROWS, for_now};
+
+/// While rows keep coming, each page waits this long for more.
+const LINGER: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_millis(250);
+
+const STALE: Alarm = Alarm::new(
+    "cannot_follow",
+    "It cannot read the ledger or the escrow beside it, and answers nothing that depends on that. Any call's error says why.",
+);
+
+pub(crate) trait Companion: Object {
+    type Note: Serialize + DeserializeOwned;
+    type Row: DeserializeOwned + Sync;
+    /// The party's method that lists its rows.
+    const LISTING: &str;
+
+    fn place(&self) -> &Place;
+    fn place_mut(&mut self) -> &mut Place;
+    fn take_note(&mut self, note: Self::Note);
+    fn take_rows(&mut self, rows: &[Self::Row]);
+    /// The party had pruned its rows up to this one before they were read.
+    fn lack_rows(&mut self, through: u64);
+    fn has_revoked(&self, reader: u64) -> bool;
+}
+
+#[record]
+pub(crate) struct Place {
+    /// Its root.
+    pub party: Ref,
+    notes: u64,
+    cursor: Option<String>,
+    last: u64,
+    /// The history in which it has read every note.
+    informed_in: u64,
+    /// Those who need a reading that has yet to begin, and those whose reading has.
+    waiting: Option<(Promise<bool>, Resolver<bool>)>,
+    served: Option<Resolver<bool>>,
+    /// Ends the reading call's rest.
+    pub bell: Bell,
+    news: Option<Promise>,
+    is_stale: bool,
+}
+
+#[record]
+struct Notes {
+    notes: Vec<Bytes>,
+    more: bool,
+    /// The party has recovered all that it lost.
+    whole: bool,
+    pruned: u64,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reading {
+    Behind,
+    /// It has all that there was when it asked, and that was something new.
+    Busy,
+    Quiet,
+    /// The party is recovering, or did not answer.
+    Unsure,
+}
+
+impl Place {
+    pub fn new(party: Ref) -> Self {
+        let (notes, cursor, last, informed_in, waiting, served, bell, news, is_stale) = Default::default();
+        Self { party, notes, cursor, last, informed_in, waiting, served, bell, news, is_stale }
+    }
+
+    fn note_failure(&mut self, error: Option<&Error>) {
+        match (std::mem::replace(&mut self.is_stale, error.is_some()), error) {
+            (false, Some(_)) => STALE.raise_after(PATIENCE, "party"),
+            (true, None) => STALE.clear("party"),
+            _ => {}
+        }
+        if let Some(error) = error {
+            self.served.take().inspect(|served| _ = served.reject(error.message()));
+        }
+    }
+}
+
+/// Reads one page.
+pub(crate) async fn read<C: Companion>(this: Ref<C>) -> Reading {
+    let history = incarnation();
+    let (party, first, cursor, last) = this.update(|it| {
+        let place = it.place_mut();
+        if place.served.is_none() {
+            place.served = place.waiting.take().map(|(_, resolver)| resolver);
+        }
+        (place.party, place.notes, place.cursor.clone(), place.last)
+    });
+    let notes = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
+    let page = party.call::<Page<C::Row, String>>(C::LISTING, (cursor, SLICE_ROWS));
+    let (notes, page) = join(notes, page).await;
+    if history != incarnation() {
+        return Reading::Behind;
+    }
+    this.update(|it| {
+        let reading = notes.as_ref().map_err(Error::clone).and_then(|notes| take(it, notes, &page));
+        it.place_mut().note_failure(reading.as_ref().err());
+        reading.unwrap_or(Reading::Unsure)
+    })
+}
+
+fn take<C: Companion>(it: &mut C, notes: &Notes, page: &Result<Page<C::Row, String>>) -> Result<Reading> {
+    for note in &notes.notes {
+        it.take_note(
+            postcard::from_bytes(note).map_err(|_| "this code cannot read its notes; upgrade the vat")?,
+        );
+        it.place_mut().notes += 1;
+    }
+    if notes.more {
+        return Ok(Reading::Behind);
+    }
+    let place = it.place_mut();
+    place.informed_in = incarnation();
+    if notes.pruned > place.last {
+        (place.cursor, place.last) = (None, notes.pruned);
+        it.lack_rows(notes.pruned);
+        return Ok(Reading::Behind);
+    }
+    let Page { rows, next, more } = page.as_ref().map_err(Error::clone)?;
+    (place.cursor, place.last) = (next.clone(), place.last + rows.len() as u64);
+    place.served.take_if(|_| !more).inspect(|served| _ = served.fulfil(notes.whole));
+    if !rows.is_empty() {
+        it.take_rows(rows);
+    }
+    Ok(match () {
+        () if *more => Reading::Behind,
+        () if !notes.whole => Reading::Unsure,
+        () if rows.is_empty() => Reading::Quiet,
+        () => Reading::Busy,
+    })
+}
+
+/// Waits until it is time to read again.
+pub(crate) async fn rest<C: Companion>(this: Ref<C>, reading: Reading) {
+    if reading == Reading::Behind || this.read(|it| it.place().waiting.is_some()) {
+        return;
+    }
+    let bell = this.update(|it| it.place_mut().bell.listen());
+    if reading != Reading::Quiet {
+        _ = timeout(if reading == Reading::Busy { LINGER } else { RETRY }, bell).await;
+        return;
+    }
+    let news = this.update(|it| {
+        let Place { news, party, cursor, .. } = it.place_mut();
+        news.take_if(|news| news.settled().is_some());
+        *news.get_or_insert_with(|| party.call::<Ref>("reader", ()).call("follow", (&*cursor, 1)))
+    });
+    if first(&[bell.cast(), news]).await.1.is_err() {
+        sleep(LINGER).await;
+    }
+}
+
+async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
+    let is_whole = this.update(|it| {
+        let place = it.place_mut();
+        place.bell.ring();
+        place.waiting.take_if(|(promise, _)| promise.settled().is_some());
+        place.waiting.get_or_insert_with(|| Promise::open_for(PATIENCE)).0
+    });
+    is_whole.await.map_err(|error| match error.code() {
+        Some(Code::Overdue) => for_now("unavailable", "the vat is still reading older payments"),
+        _ => for_now("unavailable", error.message()),
+    })
+}
+
+/// Waits until it has every row and note that its party has now. It fails if the party may lack some.
+pub(crate) async fn catch_up<C: Companion>(this: Ref<C>) -> Result<()> {
+    match await_reading(this).await? {
+        true => Ok(()),
+        false => Err(for_now("unavailable", "the kernel was restored, and has yet to recover its payments")),
+    }
+}
+
+/// Waits only if a restore may have taken notes from it.
+pub(crate) async fn be_informed<C: Companion>(this: Ref<C>) -> Result<()> {
+    if this.read(|it| it.place().informed_in != incarnation()) {
+        await_reading(this).await?;
+    }
+    Ok(())
+}
+
+/// Returns once the note is in force, and no restore can undo it.
+pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<()> {
+    let recorded = write(this, random(), note);
+    // A party that waits for its operator's word takes notes, but shows none until then.
+    let read = await_reading(this).await;
+    recorded.await.map_err(|error| for_now("unavailable", error.message()))?;
+    if this.read(|it| it.place().informed_in == incarnation()) { read.map(drop) } else { Ok(()) }
+}
+
+/// Under the same `id` it may be repeated.
+pub(crate) fn write<C: Companion>(this: Ref<C>, id: u64, note: &C::Note) -> Promise<()> {
+    let note = Bytes::from(postcard::to_stdvec(note).expect("every list has its length"));
+    this.read(|it| it.place().party).call("note", (id, note))
+}
+
+/// Gives a reader its vat's root, unless it was revoked in a history that was lost.
+pub(crate) async fn admit<C: Companion>((this, reader): (Ref<C>, u64)) -> Result<Ref<C>> {
+    be_informed(this).await?;
+    ensure!(!this.read(|it| it.has_revoked(reader)), "this reader has been revoked");
+    Ok(this)
+}

@@ -1,0 +1,262 @@
+//! The vat beside an escrow. It pays for its member banks, passes their messages to each other, and nets their positions.
+//!
+//! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
+
+mod transfers;
+mod windows;
+
+use vatkeep_sdk::{caller, granted, prelude::*};
+use windows::{Closed, Decided, Windows};
+pub use windows::{Netted, Position, Window};
+
+use crate::{
+    PATIENCE, Page, answer,
+    bank::{self, Counter, CounterCalls},
+    check_address, check_text,
+    companion::{self, Companion, Place, Reading, admit, be_informed, catch_up},
+    messages::{Checked, Demand, RequestState, Status, Transfer},
+    refusal,
+};
+
+vat!(Hub, HubReader, Switch, Windows);
+
+pub(crate) const GRANT: &str = "hub";
+/// It is a part of a request's settlement ID.
+const MAX_NAME_BYTES: usize = 32;
+
+/// The root, for the escrow's operator.
+#[object]
+pub struct Hub {
+    place: Place,
+    windows: Ref<Windows>,
+    /// Each bank's address by its ledger's name, and the reverse.
+    banks: Map<String, String>,
+    names: Map<String, String>,
+    tellers: Map<String, Ref>,
+    revoked: Map<u64, ()>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) enum Note {
+    /// With no address, it is expelled.
+    Member(String, Option<String>),
+    Revoke(u64),
+    Closed(Closed),
+}
+
+impl Companion for Hub {
+    type Note = Note;
+    type Row = Decided;
+    const LISTING: &str = "outcomes";
+
+    fn place(&self) -> &Place {
+        &self.place
+    }
+
+    fn place_mut(&mut self) -> &mut Place {
+        &mut self.place
+    }
+
+    fn take_note(&mut self, note: Note) {
+        match note {
+            Note::Member(name, address) => {
+                self.banks.remove(&name).inspect(|former| _ = self.names.remove(former));
+                if let Some(address) = address {
+                    self.names.get(&address).inspect(|former| _ = self.banks.remove(former));
+                    self.banks.insert(&name, &address);
+                    self.names.insert(&address, &name);
+                }
+            }
+            Note::Revoke(reader) => self.revoked.insert(&reader, &()),
+            Note::Closed(closed) => self.windows.update(|windows| windows.recover(&closed)),
+        }
+    }
+
+    fn take_rows(&mut self, rows: &[Decided]) {
+        self.windows.update(|windows| windows.count(rows));
+    }
+
+    fn lack_rows(&mut self, through: u64) {
+        self.windows.update(|windows| windows.begin_after(through));
+    }
+
+    fn has_revoked(&self, reader: u64) -> bool {
+        self.revoked.contains(&reader)
+    }
+}
+
+impl Vat for Hub {
+    fn start(mut args: Args) -> Result<Ref<Self>> {
+        let place = Place::new(args.take("escrow")?);
+        args.finish()?;
+        let (banks, names, tellers, revoked) = Default::default();
+        let this = Ref::new(Self { place, windows: Windows::create(), banks, names, tellers, revoked });
+        Ref::new(Switch { hub: this }).grant_as(GRANT);
+        this.wake_at_group_end();
+        Ok(this)
+    }
+}
+
+#[methods]
+impl Hub {
+    /// What a bank gives to `join`.
+    pub fn address(&self) -> String {
+        vatkeep_sdk::address()
+    }
+
+    /// Lets the bank at this address pay from the ledger that the escrow has connected under this name.
+    pub async fn admit(this: Ref<Self>, ledger: String, bank: String) -> Result<()> {
+        check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
+        ensure!(!ledger.contains(['@', '~']), "a member's name cannot have @ or ~");
+        check_address(&bank)?;
+        companion::note(this, &Note::Member(ledger, Some(bank))).await
+    }
+
+    pub async fn expel(this: Ref<Self>, ledger: String) -> Result<()> {
+        check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
+        companion::note(this, &Note::Member(ledger, None)).await
+    }
+
+    /// Each ledger's name, and its bank's address.
+    pub async fn members(
+        this: Ref<Self>,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Page<(String, String), String>> {
+        be_informed(this).await?;
+        Ok(this
+            .read(|hub| Page::of(hub.banks.iter_after(after.as_ref()).map(|it| (it.0.clone(), it)), limit)))
+    }
+
+    /// Closes the open window, which has this number. A repeat gives the same answer.
+    pub async fn close_window(this: Ref<Self>, number: u64) -> Result<Window> {
+        windows::close(this, number).await
+    }
+
+    /// With no number, the open one.
+    pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
+        current(this).await?.read(|windows| windows.show(number, None))
+    }
+
+    /// `None` unless this escrow has committed the ID.
+    pub async fn window_of(this: Ref<Self>, id: String) -> Result<Option<u64>> {
+        current(this).await?.read(|windows| windows.find(&id))
+    }
+
+    /// Forgets which payments were in the windows up to this one. Repeat it until it returns true.
+    pub fn prune(&self, through: u64) -> Result<bool> {
+        self.windows.update(|windows| windows.prune(through))
+    }
+
+    pub fn reader(&self, this: Ref<Self>) -> Ref<HubReader> {
+        Ref::new(HubReader { of: (this, random()) })
+    }
+
+    /// Revokes a reader.
+    pub async fn revoke_given(this: Ref<Self>, given: Ref<HubReader>) -> Result<()> {
+        if !given.is_own() {
+            return Ok(());
+        }
+        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await
+    }
+
+    /// Each round is a new call, so an upgrade's code takes over at the next.
+    #[on_group_end]
+    async fn work(this: Ref<Self>) {
+        if !windows::list_pending(this).await {
+            let mut reading = companion::read(this).await;
+            if matches!(reading, Reading::Busy | Reading::Quiet) {
+                reading = windows::go_on(this).await.unwrap_or(reading);
+            }
+            companion::rest(this, reading).await;
+        }
+        this.wake_at_group_end();
+    }
+}
+
+async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
+    catch_up(hub).await?;
+    Ok(hub.read(|hub| hub.windows))
+}
+
+/// For whoever settles the members' positions. It can only read.
+#[object]
+pub struct HubReader {
+    of: (Ref<Hub>, u64),
+}
+
+#[methods]
+impl HubReader {
+    pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
+        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.show(number, None))
+    }
+
+    pub async fn window_of(this: Ref<Self>, id: String) -> Result<Option<u64>> {
+        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.find(&id))
+    }
+}
+
+/// Where banks call.
+#[object]
+pub struct Switch {
+    hub: Ref<Hub>,
+}
+
+/// The hub, and the name of the bank that calls.
+async fn member(switch: Ref<Switch>) -> Result<(Ref<Hub>, String)> {
+    let (hub, address) = (switch.read(|switch| switch.hub), caller().ok_or("call this by its grant")?);
+    be_informed(hub).await?;
+    let name = hub.read(|hub| hub.names.get(&address));
+    Ok((hub, name.ok_or_else(|| refusal("not_allowed", format!("the hub has not admitted {address}")))?))
+}
+
+fn counter(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
+    let address = hub.read(|hub| (name.len() <= MAX_NAME_BYTES).then(|| hub.banks.get(name)).flatten());
+    let address = address.ok_or_else(|| refusal("no_bank", format!("the hub has no member `{name}`")))?;
+    Ok(granted(&address, bank::GRANT))
+}
+
+#[methods]
+impl Switch {
+    pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
+        let (hub, own) = member(this).await?;
+        transfers::make(hub, &own, &transfer).await
+    }
+
+    pub async fn find(
+        this: Ref<Self>,
+        bank: String,
+        alias: String,
+        name: Option<String>,
+    ) -> Result<(u64, Checked)> {
+        let (hub, _) = member(this).await?;
+        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name)).await
+    }
+
+    pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
+        let (hub, own) = member(this).await?;
+        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).present(own, demand)).await
+    }
+
+    /// Tells a payee's bank that one of its requests has ended.
+    pub async fn prompt(this: Ref<Self>, bank: String, id: String) -> Result<()> {
+        let (hub, _) = member(this).await?;
+        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).prompt(id)).await
+    }
+
+    /// It shows only the caller's position.
+    pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
+        let (hub, own) = member(this).await?;
+        current(hub).await?.read(|windows| windows.show(number, Some(&own)))
+    }
+
+    pub async fn window_payments(
+        this: Ref<Self>,
+        number: u64,
+        after: Option<u64>,
+        limit: Option<usize>,
+    ) -> Result<Page<Netted, u64>> {
+        let (hub, own) = member(this).await?;
+        current(hub).await?.read(|windows| windows.payments(number, &own, after, limit))
+    }
+}

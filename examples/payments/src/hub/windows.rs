@@ -1,0 +1,401 @@
+//! Settlement windows. Each committed settlement of the escrow is in exactly one, with all its legs, so positions sum to zero.
+//!
+//! A window ends at a *cut*: a time, and the settlements that were pending then. A settlement is in the first window whose cut
+//! is after its submission, and does not list it. So closing waits for no payment, and no payment waits for it. An escrow that is
+//! restored lists its outcomes in a new order, but with their old times of submission, so the same cuts sort them as before.
+//! A closed window is shown only once the escrow's directory has it.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Hub, Note, current};
+use crate::{
+    Bell, MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, check_text,
+    companion::{self, Reading},
+    digest, for_now,
+    messages::Outcome,
+};
+
+/// A cut must fit in one note.
+const MOST_PENDING: usize = 100_000;
+const DIGEST_BYTES: usize = 8;
+/// Nothing is read for this long at a time, while the directory has yet to answer.
+const RECORDING: Duration = Duration::from_millis(500);
+
+const MISSED: Alarm = Alarm::new(
+    "missed_outcomes",
+    "The escrow pruned outcomes that the hub had not read, so this window lacks them. Add them from the back office's copy.",
+);
+
+/// As much of an escrow's outcome as a window needs.
+#[record]
+pub(crate) struct Decided {
+    number: u64,
+    submitted: Option<Time>,
+    id: String,
+    outcome: Outcome,
+    /// It has none if another escrow had paid it.
+    legs: Vec<Posting>,
+}
+
+#[record]
+struct Posting {
+    ledger: Label,
+    amount: i64,
+}
+
+/// Before version 0.6, an escrow knew some ledgers only by a number.
+#[record]
+#[serde(untagged)]
+enum Label {
+    Name(String),
+    Number(u64),
+}
+
+#[record]
+struct Unfinished {
+    id: String,
+    outcome: Outcome,
+}
+
+#[record]
+struct Connection {
+    ledger: String,
+    #[serde(default)]
+    currency: Option<String>,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Position {
+    pub ledger: String,
+    /// Only a closed window has it.
+    pub currency: Option<String>,
+    /// What its accounts have received, less what they have paid. The other members owe it that.
+    pub net: i128,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Window {
+    pub number: u64,
+    /// `None` while it is open.
+    pub closed: Option<Time>,
+    pub positions: Vec<Position>,
+}
+
+/// What one settlement adds to a member's position.
+#[record(compact)]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Netted {
+    pub id: String,
+    pub amount: i128,
+}
+
+#[record]
+#[derive(Clone)]
+struct Cut {
+    before: Time,
+    /// The digests of their IDs. They are in order once all are listed.
+    pending: Bytes,
+}
+
+impl Cut {
+    fn follows(&self, row: &Decided) -> bool {
+        let pending = self.pending.as_chunks::<DIGEST_BYTES>().0;
+        row.submitted < Some(self.before) && pending.binary_search(&digest(&row.id).to_be_bytes()).is_err()
+    }
+}
+
+#[record]
+#[derive(Clone)]
+pub(crate) struct Closed {
+    window: Window,
+    cut: Cut,
+    origin: u64,
+}
+
+#[object]
+#[derive(Default)]
+pub struct Windows {
+    /// By window and ledger, until that window takes no more.
+    sums: Map<(u64, String), i128>,
+    netted: Map<(u64, String, u64), Netted>,
+    placed: Map<String, u64>,
+    cuts: Map<u64, Cut>,
+    closed: Map<u64, Window>,
+    /// The origin of the hub that closed each window which was fetched from the log.
+    origins: Map<u64, u64>,
+    /// How many outcomes had been pruned before this hub read any.
+    origin: u64,
+    /// The first window that may take more settlements, and the last that the directory has.
+    counting: u64,
+    recorded: u64,
+    /// The last that the operator has asked to close.
+    wanted: u64,
+    pruned: u64,
+    /// While the next cut's settlements are being listed: the history, and how far that has come. No outcome is read meanwhile.
+    listing: Option<(u64, Option<u64>)>,
+    news: Bell,
+}
+
+#[methods]
+impl Windows {
+    pub(super) fn create() -> Ref<Self> {
+        Ref::new(Self { counting: 1, ..Self::default() })
+    }
+}
+
+impl Windows {
+    pub(super) fn count(&mut self, rows: &[Decided]) {
+        let (mut cuts, mut sums) = (BTreeMap::new(), BTreeMap::<_, i128>::new());
+        for row in rows.iter().filter(|row| row.outcome == Outcome::Committed && !row.legs.is_empty()) {
+            let mut window = self.counting;
+            while cuts
+                .entry(window)
+                .or_insert_with(|| self.cuts.get(&window))
+                .as_ref()
+                .is_some_and(|cut| !cut.follows(row))
+            {
+                window += 1;
+            }
+            self.placed.insert(&row.id, &window);
+            let mut amounts = BTreeMap::<_, i128>::new();
+            for Posting { ledger, amount } in &row.legs {
+                let ledger = match ledger {
+                    Label::Name(name) => name.clone(),
+                    Label::Number(number) => format!("#{number}"),
+                };
+                *amounts.entry(ledger).or_default() += i128::from(*amount);
+            }
+            for (ledger, amount) in amounts {
+                self.netted
+                    .insert(&(window, ledger.clone(), row.number), &Netted { id: row.id.clone(), amount });
+                *sums.entry((window, ledger)).or_default() += amount;
+            }
+        }
+        sums.into_iter().for_each(|(key, amount)| self.add(&key, amount));
+    }
+
+    fn add(&mut self, key: &(u64, String), amount: i128) {
+        self.sums.insert(key, &(self.sums.get(key).unwrap_or(0) + amount));
+    }
+
+    fn sums_of(&self, window: u64) -> Vec<Position> {
+        let sums = self.sums.iter_from(&(window, String::new())).take_while(|((its, _), _)| *its == window);
+        sums.map(|((_, ledger), net)| Position { ledger, currency: None, net }).collect()
+    }
+
+    pub(super) fn begin_after(&mut self, pruned: u64) {
+        if self.recorded > 0 || self.placed.iter().next().is_some() {
+            MISSED.raise(self.recorded + 1);
+        }
+        self.origin = pruned;
+    }
+
+    /// Takes a window from the log, unless it was closed in this history.
+    pub(super) fn recover(&mut self, Closed { window, cut, origin }: &Closed) {
+        if !self.closed.contains(&window.number) {
+            self.cuts.insert(&window.number, cut);
+            self.closed.insert(&window.number, window);
+            self.origins.insert(&window.number, origin);
+            self.recorded = window.number;
+        }
+    }
+
+    /// Ends the count of a closed window. If a loss has undone one of its settlements, the next window makes up for that.
+    fn finish_count(&mut self) {
+        let window = self.counting;
+        let mut rest = BTreeMap::<_, i128>::new();
+        for Position { ledger, net, .. } in self.sums_of(window) {
+            self.sums.remove(&(window, ledger.clone()));
+            rest.insert(ledger, net);
+        }
+        for Position { ledger, net, .. } in self.closed.get(&window).expect("it is closed").positions {
+            *rest.entry(ledger).or_default() -= net;
+        }
+        self.counting += 1;
+        if self.origins.remove(&window) == Some(self.origin) {
+            rest.into_iter()
+                .filter(|it| it.1 != 0)
+                .for_each(|(ledger, net)| self.add(&(window + 1, ledger), net));
+        }
+    }
+
+    fn check_number(&self, number: u64) -> Result<()> {
+        let open = self.recorded + 1;
+        ensure!((1..=open).contains(&number), "there is no window {number}; the open one is {open}");
+        Ok(())
+    }
+
+    pub(super) fn show(&self, number: Option<u64>, only: Option<&str>) -> Result<Window> {
+        let number = number.unwrap_or(self.recorded + 1);
+        self.check_number(number)?;
+        let open = || Window { number, closed: None, positions: self.sums_of(number) };
+        let mut window = self.closed.get(&number).unwrap_or_else(open);
+        window.closed.take_if(|_| number > self.recorded);
+        window.positions.retain(|it| only.is_none_or(|only| only == it.ledger));
+        Ok(window)
+    }
+
+    pub(super) fn find(&self, id: &str) -> Result<Option<u64>> {
+        check_text("an ID", id, MAX_ID_BYTES).map(|()| self.placed.get(id))
+    }
+
+    pub(super) fn payments(
+        &self,
+        number: u64,
+        ledger: &str,
+        after: Option<u64>,
+        limit: Option<usize>,
+    ) -> Result<Page<Netted, u64>> {
+        self.check_number(number)?;
+        ensure!(number > self.pruned, "the payments of window {number} have been pruned");
+        let rows = self.netted.iter_after(Some(&(number, ledger.to_owned(), after.unwrap_or(0))));
+        Ok(Page::of(
+            rows.map_while(|(key, row)| ((key.0, &key.1[..]) == (number, ledger)).then_some((key.2, row))),
+            limit,
+        ))
+    }
+
+    pub(super) fn prune(&mut self, through: u64) -> Result<bool> {
+        ensure!(through <= self.recorded, "window {through} is not closed");
+        self.pruned = self.pruned.max(through);
+        let old = Vec::from_iter(self.netted.iter().take_while(|(key, _)| key.0 <= through).take(SLICE_ROWS));
+        for (key, Netted { id, .. }) in &old {
+            self.netted.remove(key);
+            self.placed.remove(id);
+        }
+        Ok(old.len() < SLICE_ROWS)
+    }
+
+    /// For a hub that has just read every outcome of an escrow that lacks none.
+    fn next_step(&mut self) -> Option<Step> {
+        let window = self.counting;
+        if window <= self.recorded {
+            self.finish_count();
+            self.cuts.remove(&window);
+            Some(Step::Again)
+        } else if window > self.recorded + 1 {
+            Some(Step::Record)
+        } else if self.cuts.contains(&window) {
+            Some(Step::Seal)
+        } else if window <= self.wanted {
+            self.cuts.insert(&window, &Cut { before: Time(now().0 + 1), pending: Bytes::new() });
+            self.listing = Some((incarnation(), None));
+            Some(Step::Cut)
+        } else {
+            None
+        }
+    }
+
+    /// Gives the cut up if the listing has failed. Nothing has been sorted by it yet.
+    fn take_pending(&mut self, page: Option<&Page<Unfinished, u64>>) {
+        let (mut cut, listing) =
+            (self.cuts.remove(&self.counting).expect("it is being listed"), self.listing.take());
+        let Some(page) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else { return };
+        let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
+        cut.pending.extend(pending.flat_map(|it| digest(&it.id).to_be_bytes()));
+        if cut.pending.len() > MOST_PENDING * DIGEST_BYTES {
+            self.wanted = self.recorded;
+            return self.news.ring();
+        }
+        match page.next {
+            Some(next) => self.listing = Some((incarnation(), Some(next))),
+            None => cut.pending.as_chunks_mut::<DIGEST_BYTES>().0.sort_unstable(),
+        }
+        self.cuts.insert(&self.counting, &cut);
+    }
+
+    fn seal(&mut self, ledgers: &[Connection]) {
+        let (number, mut positions) = (self.counting, self.sums_of(self.counting));
+        for position in &mut positions {
+            let found = ledgers.binary_search_by(|it| it.ledger.cmp(&position.ledger));
+            position.currency = found.ok().and_then(|place| ledgers[place].currency.clone());
+        }
+        self.closed.insert(
+            &number,
+            &Window { number, closed: self.cuts.get(&number).map(|cut| cut.before), positions },
+        );
+        self.finish_count();
+    }
+
+    fn unrecorded(&self) -> Option<Closed> {
+        let number = self.recorded + 1;
+        Some(Closed { window: self.closed.get(&number)?, cut: self.cuts.get(&number)?, origin: self.origin })
+    }
+}
+
+#[record]
+enum Step {
+    Again,
+    Cut,
+    Seal,
+    Record,
+}
+
+/// Lists a page of the settlements that are pending at a cut. Returns false if no cut is being made.
+pub(super) async fn list_pending(hub: Ref<Hub>) -> bool {
+    let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
+    let Some((_, after)) = windows.read(|windows| windows.listing) else { return false };
+    let page = escrow.call::<Page<Unfinished, u64>>("unfinished", (after,)).await.ok();
+    windows.update(|windows| windows.take_pending(page.as_ref()));
+    true
+}
+
+/// Takes the next step in closing a window, if there is one. Returns how to rest after it.
+pub(super) async fn go_on(hub: Ref<Hub>) -> Option<Reading> {
+    let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
+    match windows.update(Windows::next_step)? {
+        Step::Again => {}
+        // What is submitted in the cut's own millisecond must be listed too.
+        Step::Cut => sleep(Duration::from_millis(2)).await,
+        Step::Seal => {
+            let (mut ledgers, mut after) = (Vec::new(), Some(String::new()));
+            while after.is_some() {
+                let Ok(page) = escrow.call::<Page<Connection, String>>("ledgers", (after,)).await else {
+                    return Some(Reading::Unsure);
+                };
+                ledgers.extend(page.rows);
+                after = page.next;
+            }
+            ledgers.sort_by(|one, other| one.ledger.cmp(&other.ledger));
+            windows.update(|windows| windows.seal(&ledgers));
+        }
+        Step::Record => {
+            let closed = windows.read(Windows::unrecorded).expect("it has been sealed");
+            let number = closed.window.number;
+            if timeout(RECORDING, companion::write(hub, number, &Note::Closed(closed))).await != Ok(Ok(())) {
+                return Some(Reading::Unsure);
+            }
+            windows.update(|windows| {
+                windows.recorded = number;
+                windows.cuts.remove(&number);
+                windows.news.ring();
+                MISSED.clear(number - 1);
+            });
+        }
+    }
+    Some(Reading::Behind)
+}
+
+pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
+    let (windows, until) = (current(hub).await?, Moment::now() + PATIENCE);
+    windows.update(|windows| {
+        windows.check_number(number).map(|()| windows.wanted = windows.wanted.max(number))
+    })?;
+    hub.update(|hub| hub.place.bell.ring());
+    while windows.read(|windows| windows.recorded < number) {
+        if windows.read(|windows| windows.wanted < number) {
+            return Err(for_now("busy", format_args!("over {MOST_PENDING} settlements are pending")));
+        }
+        if timeout_at(until, windows.update(|windows| windows.news.listen())).await.is_err() {
+            return Err(for_now(
+                "under_way",
+                format_args!("window {number} closes once the escrow's directory has it"),
+            ));
+        }
+    }
+    windows.read(|windows| windows.show(Some(number), None))
+}

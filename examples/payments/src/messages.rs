@@ -1,0 +1,117 @@
+//! What banks and their hub say to each other.
+
+use vatkeep_sdk::prelude::*;
+
+/// An account at a ledger, as the escrow names that.
+#[record(compact)]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Side {
+    pub ledger: String,
+    pub account: u64,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It waits for its payer to accept it.
+    Requested,
+    Queued,
+    Pending,
+    Committed,
+    Refunded,
+    /// The escrow would not take it, so it has left the queue with its ID unused.
+    Refused,
+}
+
+impl Outcome {
+    /// Whether the paying account's ledger has it for good.
+    pub(crate) fn is_final(self) -> bool {
+        matches!(self, Self::Committed | Self::Refunded)
+    }
+}
+
+/// A payment from one of the calling bank's accounts.
+#[record]
+#[derive(Clone)]
+pub struct Transfer {
+    pub id: String,
+    pub account: u64,
+    pub payee: Side,
+    pub amount: i64,
+    pub reference: Option<String>,
+    /// From then on it is voided.
+    pub deadline: Option<Time>,
+    pub mode: Mode,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    Pay,
+    /// If funds are short, the ID stays unused.
+    Offer,
+    /// Uses the ID up, unless it has been paid.
+    Void,
+}
+
+/// The code of a refund by [`Mode::Void`].
+pub const VOIDED: &str = "voided";
+
+/// As much of an escrow's status as a bank needs.
+#[record]
+#[derive(Clone)]
+pub struct Status {
+    pub outcome: Outcome,
+    #[serde(default)]
+    pub code: Option<String>,
+    #[serde(default)]
+    pub reason: Option<String>,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Likeness {
+    Match,
+    CloseMatch,
+    NoMatch,
+    /// No name was given, or the payee's bank does not say.
+    Unchecked,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Checked {
+    pub result: Likeness,
+    /// The holder's, if the payee's bank reveals it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+}
+
+/// A request to pay, as the payer's bank gets it.
+#[record]
+#[derive(Clone)]
+pub struct Demand {
+    pub id: String,
+    /// The payer's.
+    pub alias: String,
+    /// The payee's account and name.
+    pub account: u64,
+    pub name: Option<String>,
+    pub amount: i64,
+    pub reference: Option<String>,
+    pub expires: Time,
+}
+
+/// All that a payee learns of its request.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestState {
+    Open,
+    Paid,
+    Declined,
+    Expired,
+}

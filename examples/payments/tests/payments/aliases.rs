@@ -1,0 +1,73 @@
+use crate::*;
+
+#[test]
+fn the_payees_bank_decides_what_a_check_reveals() {
+    use Likeness::*;
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    for (reveal, results) in [
+        (Reveal::Name, [(Match, true), (CloseMatch, true), (NoMatch, true)]),
+        (Reveal::NameIfClose, [(Match, false), (CloseMatch, true), (NoMatch, false)]),
+        (Reveal::Match, [(Match, false), (NoMatch, false), (NoMatch, false)]),
+        (Reveal::Nothing, [(Unchecked, false); 3]),
+    ] {
+        scheme.banks[1]
+            .set_aliases(vec![Alias { reveal, ..alias("GB29 NWBK 6016", 2, "Zoë O'Neil") }])
+            .wait()
+            .unwrap();
+        let check = |name: &str| {
+            scheme.banks[0].check_payee("gb29nwbk6016@south", Some(name.to_owned())).wait().unwrap()
+        };
+        assert_eq!(
+            ["ONEIL, ZOË", "Zoe O'Neil", "Bo Baker"].map(check).map(|it| (it.result, it.name.is_some())),
+            results
+        );
+    }
+    let pay = |to: &str, name: &str| {
+        fate(scheme.banks[0].pay(Order { name: Some(name.into()), ..order("x", to, 5) }).wait())
+    };
+    assert_eq!(pay("GB29NWBK6016@south", "Zoë O'Neil"), "error: name_unchecked");
+    assert_eq!(pay("bo@south", "Bo Barker"), "error: name_mismatch");
+    assert_eq!([pay("al@south", "Al"), pay("bo@east", "Bo Baker")], ["error: no_alias", "error: no_bank"]);
+    assert_eq!(pay("bo@south", "Bo Baker"), "committed");
+    assert_eq!(scheme.balances(), [995, 1005, 1000]);
+}
+
+#[test]
+fn a_restored_bank_never_answers_from_its_old_aliases() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "before", "bo@south", 1);
+    let backups = scheme.back_up(SOUTH);
+    scheme.banks[1].set_aliases(vec![alias("bo", 2, "Bo Brown")]).wait().unwrap();
+    world.cut(scheme.kernels[1], scheme.directory);
+    scheme.restore(&backups);
+    assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 5)).wait()), "later: unavailable");
+
+    world.heal();
+    world.advance(A_WHILE);
+    scheme.pay(0, "x", "bo@south", 5);
+    scheme.banks[1].remove_aliases(vec!["BO".to_owned()]).wait().unwrap();
+    scheme.pay(0, "before", "bo@south", 1);
+    assert_eq!(fate(scheme.banks[0].pay(order("y", "bo@south", 5)).wait()), "error: no_alias");
+    assert_eq!(
+        (scheme.balances(), scheme.ledgers[1].balance(2).wait().unwrap().balance),
+        ([994, 1001, 1000], 1005)
+    );
+}
+
+#[test]
+fn an_id_pays_once_at_any_hub_after_any_loss() {
+    for lost in LOSSES {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let backups = scheme.back_up(lost);
+        scheme.pay(0, "x", "bo@south", 5);
+        scheme.restore(&backups);
+        assert_eq!(fate(scheme.banks[2].pay(order("x", "bo@south", 5)).wait()), "error: id_used");
+        scheme.move_to_a_spare_hub();
+        assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: id_used");
+        scheme.pay(0, "x", "bo@south", 5);
+        assert_eq!(scheme.balances(), [995, 1005, 1000]);
+    }
+}

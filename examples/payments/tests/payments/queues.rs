@@ -1,0 +1,94 @@
+use crate::*;
+
+impl Scheme<'_> {
+    fn queue(&self, id: &str, to: &str, amount: i64, priority: u8) -> String {
+        let queue = Some(Queueing { deadline: self.in_an_hour(), priority });
+        fate(self.banks[0].pay(Order { queue, ..order(id, to, amount) }).wait())
+    }
+
+    fn fates<const N: usize>(&self, ids: [&str; N]) -> [String; N] {
+        self.world.advance(A_WHILE);
+        ids.map(|id| fate(self.banks[0].payment(1, id, None).wait().map(Option::unwrap)))
+    }
+}
+
+#[test]
+fn a_queue_is_paid_by_priority_as_funds_come_until_its_deadline() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "all", "cy@west", OPENING);
+    for (id, amount, priority) in [("first", 300, 0), ("small", 10, 0), ("urgent", 200, 9), ("huge", 9000, 0)]
+    {
+        assert_eq!(scheme.queue(id, "bo@south", amount, priority), "queued");
+    }
+    let listed = scheme.banks[0].queued(1, None, None).wait().unwrap().rows;
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.id)), ["urgent", "first", "small", "huge"]);
+    scheme.pay(2, "some", "ann@north", 400);
+    assert_eq!(scheme.fates(["urgent", "first", "small"]), ["committed", "queued", "queued"]);
+    let waiting = scheme.banks[0].payment(1, "small", Some(true));
+    scheme.pay(2, "more", "ann@north", 400);
+    assert_eq!(waiting.wait().unwrap().unwrap().outcome, Outcome::Committed);
+    world.advance(HOUR);
+    assert_eq!(scheme.fates(["first", "huge"]), ["committed", "refunded expired"]);
+    assert_eq!(scheme.balances(), [290, 1510, 1200]);
+}
+
+#[test]
+fn a_queued_payment_keeps_its_id_through_a_race_for_the_funds_and_a_crash() {
+    for steps in 0..40 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.queue("x", "bo@south", 1500, 0);
+        world.advance(A_WHILE);
+        scheme.banks[2].pay(order("some", "ann@north", 500));
+        (0..steps).for_each(|_| _ = world.step());
+        world.crash_and_restart(scheme.some_kernels(7)[steps % 3]);
+        let [north, _, west] = scheme.centre.tellers;
+        scheme
+            .centre
+            .escrow
+            .settle(Settlement::new("rival", vec![Leg::new(north, 1, -100), Leg::new(west, 1, 100)]))
+            .wait()
+            .unwrap();
+        world.advance(A_WHILE);
+        scheme.pay(2, "some", "ann@north", 500);
+        scheme.pay(2, "more", "ann@north", 100);
+        assert_eq!((scheme.fates(["x"]), scheme.balances()[1]), (["committed".into()], 2500), "{steps}");
+    }
+}
+
+#[test]
+fn a_restore_neither_revives_a_cancelled_payment_nor_repeats_a_paid_one() {
+    for (lost, moves) in LOSSES.flat_map(|lost| [(lost, false), (lost, true)]) {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        scheme.queue("cancelled", "bo@south", 1100, 0);
+        scheme.queue("paid", "bo@south", 700, 0);
+        world.advance(A_WHILE);
+        let backups = scheme.back_up(lost);
+        assert_eq!(fate(scheme.banks[0].cancel(1, "cancelled").wait()), "refunded cancelled");
+        assert_eq!(scheme.fates(["paid"]), ["committed"]);
+        scheme.pay(1, "funds", "ann@north", 1000);
+        if moves {
+            scheme.move_to_a_spare_hub();
+        }
+        scheme.restore(&backups);
+        assert_eq!(fate(scheme.banks[0].cancel(1, "paid").wait()), "committed");
+        assert!(scheme.fates(["cancelled"])[0].starts_with("refunded"), "{lost}");
+        assert_eq!(scheme.balances(), [1300, 700, 1000], "{lost}");
+    }
+}
+
+#[test]
+fn a_payee_that_is_recovering_holds_up_no_other() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.queue("south", "bo@south", 1100, 0);
+    scheme.queue("west", "cy@west", 10, 0);
+    world.cut(scheme.kernels[1], scheme.directory);
+    scheme.restore(&scheme.back_up(SOUTH));
+    scheme.pay(2, "funds", "ann@north", 500);
+    assert_eq!(scheme.fates(["south", "west"]), ["queued", "committed"]);
+    world.heal();
+    assert_eq!(scheme.fates(["south"]), ["committed"]);
+}

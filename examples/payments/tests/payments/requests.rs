@@ -1,0 +1,95 @@
+use crate::*;
+
+fn request(id: &str, amount: i64, expires: Time) -> Request {
+    Request {
+        id: id.into(),
+        account: 1,
+        payer: "ann@north".into(),
+        amount,
+        expires,
+        reference: None,
+        name: None,
+    }
+}
+
+fn full(id: &str) -> String {
+    format!("request~south~{id}")
+}
+
+#[test]
+fn a_request_is_accepted_or_declined_or_expires() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([payer, payee, _], expires) = (scheme.banks, scheme.in_an_hour());
+    for id in ["a", "b", "c"] {
+        assert_eq!(payee.request(request(id, 1100, expires)).wait().unwrap().state, RequestState::Open);
+    }
+    assert_eq!(code(payee.request(request("a", 1, expires)).wait().unwrap_err()), "error: id_used");
+    assert_eq!(
+        Vec::from_iter(payer.requests(1, None, None).wait().unwrap().rows.into_iter().map(|it| it.id)),
+        ["a", "b", "c"].map(full)
+    );
+    assert_eq!(fate(payer.accept(1, full("a")).wait()), "later: insufficient_funds");
+    assert_eq!(fate(payer.accept(2, full("a")).wait()), "error: no_payment");
+    scheme.pay(2, "funds", "ann@north", 500);
+    assert_eq!(scheme.balances(), [1500, 1000, 500]);
+    assert_eq!(
+        [payer.accept(1, full("a")).wait(), payer.decline(1, full("a")).wait()].map(fate),
+        ["committed"; 2]
+    );
+    assert_eq!(
+        [payer.decline(1, full("b")).wait(), payer.accept(1, full("b")).wait()].map(fate),
+        ["refunded request_declined"; 2]
+    );
+    world.advance(HOUR + A_WHILE);
+    assert_eq!(fate(payer.accept(1, full("c")).wait()), "refunded expired");
+
+    let told = payee.follow(None, None).wait().unwrap().rows.into_iter().map(|it| it.request.unwrap().state);
+    assert_eq!(Vec::from_iter(told), [RequestState::Paid, RequestState::Declined, RequestState::Expired]);
+    assert_eq!(payer.follow(None, None).wait().unwrap().rows.len(), 6);
+    assert_eq!(scheme.balances(), [400, 2100, 500]);
+}
+
+#[test]
+fn a_request_is_paid_once_and_stays_declined_after_any_loss() {
+    for (lost, is_backed_up) in LOSSES.flat_map(|lost| [(lost, false), (lost, true)]) {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let ([payer, payee, _], expires) = (scheme.banks, scheme.in_an_hour());
+        let ask = |id| payee.request(request(id, 10, expires)).wait().unwrap().state;
+        let early = scheme.back_up(lost);
+        assert_eq!(["a", "b"].map(ask), [RequestState::Open; 2]);
+        let late = scheme.back_up(lost);
+        assert_eq!(fate(payer.accept(1, full("a")).wait()), "committed");
+        payer.decline(1, full("b")).wait().unwrap();
+
+        scheme.restore(if is_backed_up { &late } else { &early });
+        scheme.move_to_a_spare_hub();
+        ask("b");
+        payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
+        assert_eq!(ask("a"), RequestState::Paid, "{lost}");
+        assert_eq!(fate(payer.accept(1, full("a")).wait()), "committed");
+        let is_forgotten = lost & (NORTH | SOUTH) == NORTH && !is_backed_up;
+        let declined = fate(payer.accept(1, full("b")).wait());
+        assert!(
+            declined.starts_with(if is_forgotten { "error: no_payment" } else { "refunded" }),
+            "{lost}: {declined}"
+        );
+        assert_eq!(ask("b"), RequestState::Declined);
+        assert_eq!(scheme.balances(), [990, 1010, 1000]);
+    }
+}
+
+#[test]
+fn a_payers_bank_gets_back_a_request_that_it_lost_and_its_follower_misses_no_notice() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([payer, payee, _], backups) = (scheme.banks, scheme.back_up(NORTH));
+    payee.request(request("lost", 10, scheme.in_an_hour())).wait().unwrap();
+    let cursor = payer.follow(None, None).wait().unwrap().next;
+    scheme.restore(&backups);
+    payee.request(request("new", 10, scheme.in_an_hour())).wait().unwrap();
+    world.advance(3 * A_WHILE);
+    let told = payer.follow(cursor, None).wait().unwrap().rows.into_iter().map(|it| it.payment.unwrap().id);
+    assert_eq!(Vec::from_iter(told), ["new", "lost"].map(full));
+}

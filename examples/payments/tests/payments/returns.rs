@@ -1,0 +1,53 @@
+use crate::*;
+
+fn part(part: u32, amount: i64) -> Return {
+    Return {
+        payment: "x".into(),
+        account: 1,
+        amount: (amount > 0).then_some(amount),
+        part: Some(part),
+        ..Return::default()
+    }
+}
+
+#[test]
+fn a_return_is_linked_to_its_payment_and_goes_on_after_a_refund() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let give = |number, amount| fate(scheme.banks[1].return_payment(part(number, amount)).wait());
+    assert_eq!(give(1, 0), "error: no_payment");
+    scheme.pay(0, "x", "bo@south", 100);
+    assert_eq!(fate(scheme.banks[0].return_payment(part(1, 0)).wait()), "error: no_payment");
+    assert_eq!([give(1, 101), give(2, 1)], ["error: exceeds_payment", "error: part_missing"]);
+    assert_eq!([give(1, 30), give(1, 30), give(1, 31)], ["committed", "committed", "error: id_used"]);
+    scheme.ledgers[0].freeze(1, None).wait().unwrap();
+    assert_eq!(give(2, 0), "refunded frozen");
+    scheme.ledgers[0].unfreeze(1).wait().unwrap();
+    assert_eq!([give(3, 0), give(3, 0), give(4, 1)], ["committed", "committed", "error: exceeds_payment"]);
+    assert_eq!(scheme.balances(), [OPENING; 3]);
+    let line = scheme.banks[0].statement(1, None, None, None).wait().unwrap().rows.pop().unwrap();
+    assert!(line.id.unwrap().starts_with("return~x~") && line.amount == 70);
+}
+
+#[test]
+fn returns_never_exceed_their_payment_at_any_hub_after_a_loss_at_any_step() {
+    for (lost, steps) in LOSSES.flat_map(|lost| (lost % 3..36).step_by(3).map(move |steps| (lost, steps))) {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let bank = scheme.banks[1];
+        scheme.pay(0, "x", "bo@south", 100);
+        let backups = scheme.back_up(lost);
+        for amount in [70, 80] {
+            bank.return_payment(part(1, amount));
+        }
+        (0..steps).for_each(|_| _ = world.step());
+        backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+        _ = bank.return_payment(part(1, 60)).wait();
+        world.advance(A_WHILE);
+        scheme.move_to_a_spare_hub();
+        for (number, amount) in [(1, 90), (1, 70), (2, 50), (2, 0), (3, 0), (3, 1)] {
+            _ = bank.return_payment(part(number, amount)).wait();
+        }
+        assert_eq!(scheme.balances(), [OPENING; 3], "{lost}, {steps}");
+    }
+}

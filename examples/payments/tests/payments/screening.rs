@@ -1,0 +1,133 @@
+use vatkeep_questions::{Questions, QuestionsCalls, Worker, WorkerCalls};
+use vatkeep_settlement::{Cause, Screening, escrow::WaitUntil};
+
+use crate::*;
+
+impl<'w> Scheme<'w> {
+    /// The second bank puts each payment to its first account to the worker that this returns.
+    fn screen_credits(&self) -> Remote<'w, Worker> {
+        let questions =
+            self.world.deploy::<Questions>(self.kernels[1], "questions", vatkeep_questions::run, ());
+        self.world.deploy::<Screen>(
+            self.kernels[1],
+            "screen",
+            screen::run,
+            (questions.asker().wait().unwrap(),),
+        );
+        self.ledgers[1].screen(self.screening(Accounts(Vec::new()))).wait().unwrap();
+        self.world.remote(questions.worker().wait().unwrap())
+    }
+
+    fn screening(&self, debits: Accounts) -> Screening {
+        Screening { hook: self.kernels[1].address_of("screen"), credits: Accounts::range(1, 1), debits }
+    }
+
+    fn swap(&self, id: &str, payee: u64) -> Settlement {
+        Settlement::new(
+            id,
+            vec![Leg::new(self.centre.tellers[0], 1, -10), Leg::new(self.centre.tellers[1], payee, 10)],
+        )
+    }
+}
+
+#[test]
+fn a_hook_accepts_declines_or_is_silent_and_holds_up_no_other_payment() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let worker = scheme.screen_credits();
+    let all = Vec::from_iter((0..30).map(|it| {
+        scheme.centre.escrow.settle(scheme.swap(&it.to_string(), if it % 10 == 9 { 1 } else { 2 }))
+    }));
+    world.run();
+    let outcomes = || all.iter().filter_map(|it| Some(it.poll()?.unwrap().code));
+    assert_eq!(Vec::from_iter(outcomes()), [None; 27]);
+
+    // Holds that are open still end.
+    scheme.ledgers.iter().for_each(|ledger| _ = ledger.freeze(1, None).wait().unwrap());
+    let questions = worker.next().wait().unwrap();
+    assert!(
+        questions[0].text.contains(
+            r#""legs":[{"account":1,"amount":10}],"leg_count":2,"payer":{"ledger":"north","account":1}"#
+        ),
+        "{questions:?}"
+    );
+    worker.answer(&questions[0], "accept\n").wait().unwrap();
+    worker.answer(&questions[1], "on a list").wait().unwrap();
+    world.advance(4 * A_WHILE);
+    let codes = Vec::from_iter(outcomes().flatten());
+    assert!(matches!(codes[..], [Cause::Screened, Cause::Screened | Cause::TimedOut]), "{codes:?}");
+    assert_eq!(scheme.balances(), [720, 1010, 1000]);
+}
+
+#[test]
+fn no_loss_commits_a_payment_that_its_hook_has_not_accepted() {
+    for (lost, accepts) in (1..8).flat_map(|lost| [(lost, false), (lost, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let worker = scheme.screen_credits();
+        scheme.centre.escrow.settle(Settlement { wait_until: WaitUntil::Decided, ..scheme.swap("x", 1) });
+        let question = worker.next().wait().unwrap().remove(0);
+        world.run();
+        let backups = scheme.back_up(lost);
+        if accepts {
+            worker.answer(question, "accept").wait().unwrap();
+            world.run();
+        }
+        scheme.restore(&backups);
+        world.advance(4 * A_WHILE);
+        assert_eq!(
+            scheme.balances(),
+            if accepts && LOSSES.contains(&lost) { [990, 1010, 1000] } else { [OPENING; 3] },
+            "{lost}"
+        );
+    }
+}
+
+#[test]
+fn a_ledger_whose_hook_was_lost_declines() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let backups = scheme.back_up(SOUTH);
+    scheme.screen_credits();
+    scheme.restore(&backups);
+    assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 1)).wait()), "refunded screened");
+    scheme.ledgers[1].end_screening().wait().unwrap();
+    scheme.pay(0, "y", "bo@south", 1);
+}
+
+#[test]
+fn an_exchange_commits_only_on_the_agreed_terms() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let screen = world.deploy::<Screen>(scheme.kernels[1], "screen", screen::run, ());
+    let dollars = [0, 1].map(|it| open_ledger(&world, scheme.directory, scheme.kernels[it], "USD"));
+    let [north_usd, south_usd] =
+        [0, 1].map(|it| connect(scheme.centre.escrow, &format!("usd{it}"), dollars[it]));
+    for ledger in [scheme.ledgers[1], dollars[1]] {
+        ledger.screen(scheme.screening(Accounts::range(1, 1))).wait().unwrap();
+    }
+    let legs = [("EUR", 100), ("USD", -110)].map(|(it, amount)| Agreed {
+        currency: Some(it.into()),
+        account: 1,
+        amount,
+    });
+    let [north, south, _] = scheme.centre.tellers;
+    for (id, euros, account) in
+        [("unknown", 100, 1), ("cheap", 1, 1), ("elsewhere", 100, 2), ("fair", 100, 1)]
+    {
+        if id != "unknown" {
+            screen.agree(id, legs.to_vec(), scheme.in_an_hour()).wait().unwrap();
+        }
+        let legs = vec![
+            Leg::new(north, 1, -euros),
+            Leg::new(south, account, euros),
+            Leg::new(south_usd, 1, -110),
+            Leg::new(north_usd, 1, 110),
+        ];
+        assert_eq!(
+            scheme.centre.escrow.settle(Settlement::new(id, legs)).wait().unwrap().code.is_none(),
+            id == "fair"
+        );
+    }
+    assert_eq!((scheme.balances(), dollars[1].balance(1).wait().unwrap().balance), ([900, 1100, 1000], 890));
+}

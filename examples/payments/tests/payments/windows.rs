@@ -1,0 +1,120 @@
+use std::collections::BTreeMap;
+
+use crate::*;
+
+impl Scheme<'_> {
+    /// Checks that a closed window sums to zero, and that each bank and the hub agree on it. Returns its payments.
+    fn audit(&self, window: &Window) -> BTreeMap<String, i128> {
+        assert_eq!(window.positions.iter().map(|it| it.net).sum::<i128>(), 0);
+        let mut sums = BTreeMap::new();
+        for (bank, name) in self.banks.iter().zip(NAMES) {
+            let own = bank.window(Some(window.number)).wait().unwrap().positions;
+            assert_eq!(own, Vec::from_iter(window.positions.iter().filter(|it| it.ledger == name).cloned()));
+            let payments = bank.window_payments(window.number, None, Some(1000)).wait().unwrap().rows;
+            assert_eq!(payments.iter().map(|it| it.amount).sum::<i128>(), own.first().map_or(0, |it| it.net));
+            payments.into_iter().for_each(|it| *sums.entry(it.id).or_default() += it.amount);
+        }
+        for (id, sum) in &sums {
+            assert_eq!((*sum, self.centre.hub.window_of(id).wait().unwrap()), (0, Some(window.number)));
+        }
+        sums
+    }
+}
+
+#[test]
+fn windows_that_close_under_load_have_each_payment_once_and_outlast_any_loss() {
+    for lost in LOSSES {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (hub, mut backups, mut sent) = (scheme.centre.hub, Vec::new(), 0);
+        let mut windows = Vec::from_iter((1..=3).map(|number| {
+            let closing = hub.close_window(number);
+            while closing.poll().is_none() {
+                sent += 1;
+                let to = (sent + 1 + sent / 3 % 2) % 3;
+                scheme.banks[sent % 3].pay(order(
+                    &sent.to_string(),
+                    &format!("{}@{}", HOLDERS[to].0, NAMES[to]),
+                    sent as i64 % 7 + 1,
+                ));
+                (0..3).for_each(|_| _ = world.step());
+                if sent == 7 * lost {
+                    backups = scheme.back_up(lost);
+                }
+                if sent % 10 == 0 {
+                    world.advance(Duration::from_millis(1));
+                }
+            }
+            closing.wait().unwrap()
+        }));
+        world.run();
+        let members = Vec::from_iter(windows.iter().map(|window| scheme.audit(window)));
+        assert!(!backups.is_empty() && !members[1].is_empty() && !members[2].is_empty());
+
+        scheme.restore(&backups);
+        for (window, members) in windows.iter().zip(&members) {
+            assert_eq!(
+                (&hub.close_window(window.number).wait().unwrap(), &scheme.audit(window)),
+                (window, members)
+            );
+        }
+        windows.push(hub.close_window(4).wait().unwrap());
+        assert_eq!(windows.iter().map(|window| scheme.audit(window).len()).sum::<usize>(), sent);
+        let net = |name| {
+            windows
+                .iter()
+                .flat_map(|it| &it.positions)
+                .filter(|it| it.ledger == name)
+                .map(|it| it.net as i64)
+                .sum::<i64>()
+        };
+        assert_eq!(NAMES.map(|name| OPENING + net(name)), scheme.balances());
+    }
+}
+
+#[test]
+fn a_pending_payment_holds_up_no_window_and_stays_in_the_next_after_a_restore() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let Centre { hub, escrow, tellers: [north, _, west], kernel } = scheme.centre;
+    let backups = scheme.back_up(HUB);
+    world.cut(kernel, scheme.kernels[2]);
+    let slow = escrow.settle(Settlement::new("slow", vec![Leg::new(north, 1, -7), Leg::new(west, 1, 7)]));
+    scheme.pay(0, "quick", "bo@south", 5);
+    assert!(hub.close_window(2).wait().is_err());
+    let first = hub.close_window(1).wait().unwrap();
+    assert_eq!(
+        first.positions[0],
+        Position { ledger: "north".into(), currency: Some("EUR".into()), net: -5 }
+    );
+    world.heal();
+    slow.wait().unwrap();
+    scheme.restore(&backups);
+    let reader = world.remote(hub.reader().wait().unwrap());
+    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id).wait().unwrap()), [Some(1), Some(2)]);
+    assert_eq!(reader.window(Some(1)).wait().unwrap(), first);
+    assert_eq!(hub.close_window(2).wait().unwrap().positions[0].net, -7);
+    assert!(reader.call::<Window>("close_window", (3,)).wait().is_err());
+
+    while !hub.prune(1).wait().unwrap() {}
+    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id).wait().unwrap()), [None, Some(2)]);
+}
+
+#[test]
+fn a_window_is_closed_only_once_the_directory_has_it_and_a_repeat_elsewhere_is_not_netted_again() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let (hub, backups) = (scheme.centre.hub, scheme.back_up(NORTH));
+    scheme.pay(0, "x", "bo@south", 5);
+    world.cut(scheme.centre.kernel, scheme.directory);
+    assert_eq!(code(hub.close_window(1).wait().unwrap_err()), "later: under_way");
+    scheme.pay(0, "y", "bo@south", 1);
+    assert_eq!(hub.window(Some(1)).wait().unwrap().closed, None);
+    world.heal();
+    assert_eq!(hub.close_window(1).wait().unwrap().positions[0].net, -5);
+
+    scheme.restore(&backups);
+    scheme.move_to_a_spare_hub();
+    scheme.pay(0, "x", "bo@south", 5);
+    assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions, []);
+}
