@@ -24,7 +24,7 @@ With a paused leader, a hand-written client waited 70 s where the Python library
 
 ## Not done
 
-Files of payments, outcomes and recovery have no typed methods. Java cannot send a map whose keys are neither text nor integers.
+Java cannot send a map whose keys are neither text nor integers.
 
 The Rust client still rounds a float within serde's buffer, which casts and makes no error. Decoding again with one number replaced at a time would show
 which are read as floats, but costs the square of a page's numbers. Comparing with the value written back needs `Serialize` of every result. Neither was built.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from vatkeep import PENDING, Client, Error
 from vatkeep._values import dumps, loads
+from vatkeep.payments import Bank, Hub, Screen
 from vatkeep.settlement import Escrow, Ledger, new_id
 
 timeout_ms, authority, *addresses = sys.argv[1:]
@@ -35,6 +36,7 @@ def load(escrow, payer, payee, accounts, ms):
     return [count, int(1000 * longest)]
 
 
+KINDS = {kind.__name__: kind for kind in [Bank, Escrow, Hub, Ledger, Screen]}
 OPERATIONS = {
     "call": lambda target, method, args, key: client.call(target, method, *args, key=key),
     "read": lambda target, method, args: client.read(target, method, *args),
@@ -54,6 +56,7 @@ OPERATIONS = {
     "connect": lambda escrow, name, mandate: Escrow(client, escrow).connect(name, mandate),
     "teller": lambda escrow, name, last: Escrow(client, escrow).teller(name, [(1, last)]),
     "status": lambda escrow, id: Escrow(client, escrow).status(id),
+    "typed": lambda ref, kind, method, *args: getattr(KINDS[kind](client, ref), method)(*args),
     "settle": settle,
     "load": load,
 }

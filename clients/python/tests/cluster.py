@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.error import URLError
 from urllib.request import urlopen
 
@@ -32,12 +32,13 @@ def eventually(holds: Callable[[], T]) -> T:
 class Cluster(ExitStack):
     """A slot is one process: each kernel's copies in turn."""
 
-    def __init__(self, directory: Path, kernels: int, copies: int = 1) -> None:
+    def __init__(self, directory: Path, kernels: int | Literal["banks"], copies: int = 1) -> None:
         super().__init__()
         self.directory = directory
         self.copies = copies
         self.processes: list[subprocess.Popen[str]] = []
-        self.slots = self.serve("up", directory, "--kernels", kernels, "--copies", copies)["kernels"]
+        shape = "--banks" if kernels == "banks" else f"--kernels={kernels}"
+        self.slots = self.serve("up", directory, shape, "--copies", copies)["kernels"]
         # It would end with its last kernel, and so give up the ports that a restarted one needs.
         self.processes[0].send_signal(signal.SIGSTOP)
         self.callback(self.processes[0].send_signal, signal.SIGCONT)

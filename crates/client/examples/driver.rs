@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use vatkeep_client::{
     Client, Effect, Error, Json, Options, Ref, Trust,
+    payments::{Bank, Hub, Screen},
     settlement::{Escrow, Ledger, Leg, MandateTerms, Outcome, Settlement, Status, new_id},
 };
 
@@ -50,6 +51,83 @@ impl Line {
         Ok((count, longest))
     }
 
+    async fn typed(&self) -> Result<Json, Error> {
+        let (client, target, kind) = (|| self.0.clone(), self.arg(0), self.arg::<String>(1));
+        let (text, maybe) = (|at| self.arg::<String>(at), |at| self.arg::<Option<String>>(at));
+        macro_rules! methods {
+            ($kind:pat, $vat:expr, $($method:ident $args:tt),*) => {$(
+                if matches!(&kind[..], $kind) && text(2) == stringify!($method) {
+                    return Json::of(&$vat.$method $args.await?);
+                }
+            )*};
+        }
+        methods!(
+            "Bank",
+            Bank(client(), target),
+            join(&text(3)),
+            set_aliases(&self.arg::<Vec<_>>(3)),
+            remove_aliases(&self.arg::<Vec<_>>(3)),
+            check_payee(&text(3), maybe(4).as_deref()),
+            pay(&self.arg(3)),
+            payment(self.arg(3), &text(4), self.arg(5)),
+            queued(self.arg(3), maybe(4).as_deref()),
+            cancel(self.arg(3), &text(4)),
+            return_payment(&self.arg(3)),
+            request(&self.arg(3)),
+            requests(self.arg(3), maybe(4).as_deref()),
+            accept(self.arg(3), &text(4)),
+            decline(self.arg(3), &text(4)),
+            statement(self.arg(3), self.arg(4), maybe(5).as_deref()),
+            balance_at(self.arg(3), self.arg(4)),
+            currency(),
+            follow(maybe(3).as_deref()),
+            window(self.arg(3)),
+            window_payments(self.arg(3), self.arg(4))
+        );
+        methods!(
+            "Hub",
+            Hub(client(), target),
+            admit(&text(3), &text(4)),
+            expel(&text(3)),
+            close_window(self.arg(3)),
+            window(self.arg(3)),
+            window_of(&text(3))
+        );
+        methods!("Screen", Screen(client(), target), agree(&text(3), &self.arg::<Vec<_>>(4), self.arg(5)));
+        methods!(
+            "Escrow",
+            self.escrow(),
+            submit_file(&self.arg(3)),
+            file(&text(3)),
+            file_outcomes(&text(3), self.arg(4)),
+            outcomes(maybe(3).as_deref(), &self.arg(4))
+        );
+        methods!(
+            "Ledger",
+            self.ledger(),
+            freeze(self.arg(3), self.arg(4)),
+            unfreeze(self.arg(3)),
+            close_account(self.arg(3)),
+            limit_account(self.arg(3), self.arg(4)),
+            controls(self.arg(3)),
+            screen(&self.arg(3)),
+            end_screening(),
+            conflicts(maybe(3).as_deref()),
+            dismiss(&text(3))
+        );
+        let party = if kind == "Escrow" { self.escrow().recovering() } else { self.ledger().recovering() };
+        methods!(
+            "Escrow" | "Ledger",
+            party,
+            recovery(),
+            enrol(&text(3), maybe(4).as_deref()),
+            recovery_key(),
+            open_without(&text(3)),
+            gone(&text(3))
+        );
+        panic!("{kind} has no method {}", text(2))
+    }
+
     async fn run(&self) -> Result<Json, Error> {
         let (client, text) = (&self.0, |at| self.arg::<String>(at));
         let has = |at| self.arg::<Option<String>>(at).is_some();
@@ -83,6 +161,7 @@ impl Line {
             "settle" => {
                 Json::of(&self.settle(text(1), [self.arg(2), self.arg(3)], self.arg(4), self.arg(5)).await?)
             }
+            "typed" => self.typed().await,
             "load" => Json::of(&self.load().await?),
             other => panic!("no operation is called {other}"),
         }

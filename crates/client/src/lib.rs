@@ -21,6 +21,7 @@ mod client;
 mod connection;
 mod dial;
 mod leader;
+pub mod payments;
 mod request;
 mod retries;
 pub mod settlement;

@@ -51,6 +51,9 @@ pub struct Settlement {
     pub note: Option<Bytes>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wait_until: Option<WaitUntil>,
+    /// If funds are short, fail and leave the ID unused.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_wait: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -121,7 +124,178 @@ pub struct MandateTerms {
     pub limit: u64,
 }
 
-/// An escrow's root, or one of its desks.
+/// Part of a listing. Pass `next` back for the rest.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Page<Row, Cursor = String> {
+    pub rows: Vec<Row>,
+    pub next: Option<Cursor>,
+    /// For a listing that can be followed, whose `next` never ends: whether it has more rows already.
+    pub more: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Payer {
+    /// A teller.
+    pub ledger: Ref,
+    pub account: u64,
+}
+
+/// A place in the file's `ledgers`, an account there, an amount, and a reference.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Item(pub usize, pub u64, pub i64, pub Option<String>);
+
+/// One account pays many. It may be sent again, and pays nothing twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PaymentFile {
+    pub id: String,
+    pub payer: Payer,
+    /// The payees' tellers.
+    pub ledgers: Vec<Ref>,
+    pub items: Vec<Item>,
+    /// For a file that goes in parts: how many items it has in all, and the place of the first of these.
+    pub count: Option<u32>,
+    pub first: u32,
+    pub timeout_ms: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct FileStatus {
+    pub id: String,
+    pub count: u32,
+    pub received: u32,
+    pub committed: u32,
+    pub refunded: u32,
+    pub refused: u32,
+    pub done: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct ItemOutcome {
+    pub item: u32,
+    /// It has none if it was refused.
+    pub outcome: Option<Outcome>,
+    pub code: Option<String>,
+    pub reason: Option<String>,
+}
+
+/// An escrow before version 0.6 knew some ledgers only by a number.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Label {
+    Name(String),
+    Number(u64),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Posting {
+    pub leg: u32,
+    pub ledger: Label,
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Decided {
+    pub number: u64,
+    pub at: u64,
+    pub id: String,
+    pub outcome: Outcome,
+    /// It has none if it was `settled_by` another escrow.
+    pub legs: Vec<Posting>,
+    pub settled_by: Option<String>,
+    pub code: Option<String>,
+    pub reason: Option<String>,
+    pub reference: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filter {
+    pub ledger: Option<String>,
+    pub since: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Awaited {
+    pub party: String,
+    pub name: Option<String>,
+    pub why: String,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Recovery {
+    pub open: bool,
+    pub directory: Option<String>,
+    pub fetched: u64,
+    pub waits_for: Vec<Awaited>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Freeze {
+    All,
+    Debits,
+    Credits,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Limits {
+    pub payment: Option<u64>,
+    pub day: Option<u64>,
+    /// How long after midnight in UTC the account's day begins.
+    pub day_starts_ms: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Controls {
+    pub frozen: Option<Freeze>,
+    pub closed: bool,
+    pub limits: Limits,
+    pub paid_today: u64,
+}
+
+/// The ledger asks the vat at the address `hook` about legs that credit or debit these ranges of accounts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Screening {
+    pub hook: String,
+    pub credits: Vec<(u64, u64)>,
+    pub debits: Vec<(u64, u64)>,
+}
+
+/// The methods by which an escrow's or a ledger's root recovers.
+#[derive(Clone)]
+pub struct Recovering(Client, Ref);
+
+impl Recovering {
+    pub async fn recovery(&self) -> Result<Recovery, Error> {
+        self.0.read(self.1, "recovery", &()).await
+    }
+
+    pub async fn enrol(&self, directory: &str, key: Option<&str>) -> Result<(), Error> {
+        self.0.call(self.1, "enrol", &(directory, key)).await
+    }
+
+    pub async fn recovery_key(&self) -> Result<String, Error> {
+        self.0.read(self.1, "recovery_key", &()).await
+    }
+
+    pub async fn open_without(&self, party: &str) -> Result<(), Error> {
+        self.0.call(self.1, "open_without", &(party,)).await
+    }
+
+    pub async fn gone(&self, party: &str) -> Result<(), Error> {
+        self.0.call(self.1, "gone", &(party,)).await
+    }
+}
+
+/// An escrow's root, or one of its desks or readers.
 #[derive(Clone)]
 pub struct Escrow(pub Client, pub Ref);
 
@@ -138,6 +312,27 @@ impl Escrow {
 
     pub async fn status(&self, id: &str) -> Result<Option<Status>, Error> {
         self.0.read(self.1, "status", &(id,)).await
+    }
+
+    pub async fn submit_file(&self, file: &PaymentFile) -> Result<FileStatus, Error> {
+        self.0.call(self.1, "submit_file", &(file,)).await
+    }
+
+    pub async fn file(&self, id: &str) -> Result<Option<FileStatus>, Error> {
+        self.0.read(self.1, "file", &(id,)).await
+    }
+
+    /// It waits up to 20 s for the next item to end.
+    pub async fn file_outcomes(&self, id: &str, after: Option<u32>) -> Result<Page<ItemOutcome, u32>, Error> {
+        self.0.read(self.1, "file_outcomes", &(id, after)).await
+    }
+
+    pub async fn outcomes(&self, after: Option<&str>, filter: &Filter) -> Result<Page<Decided>, Error> {
+        self.0.read(self.1, "outcomes", &(after, None::<u32>, filter)).await
+    }
+
+    pub fn recovering(&self) -> Recovering {
+        Recovering(self.0.clone(), self.1)
     }
 
     /// Returns the ledger's teller.
@@ -166,6 +361,46 @@ impl Ledger {
 
     pub async fn statement(&self, after: Option<&str>) -> Result<Statement, Error> {
         self.0.read(self.1, "statement", &(after,)).await
+    }
+
+    pub async fn freeze(&self, account: u64, what: Freeze) -> Result<Controls, Error> {
+        self.0.call(self.1, "freeze", &(account, what)).await
+    }
+
+    pub async fn unfreeze(&self, account: u64) -> Result<Controls, Error> {
+        self.0.call(self.1, "unfreeze", &(account,)).await
+    }
+
+    pub async fn close_account(&self, account: u64) -> Result<Controls, Error> {
+        self.0.call(self.1, "close_account", &(account,)).await
+    }
+
+    pub async fn limit_account(&self, account: u64, limits: Limits) -> Result<Controls, Error> {
+        self.0.call(self.1, "limit_account", &(account, limits)).await
+    }
+
+    pub async fn controls(&self, account: u64) -> Result<Controls, Error> {
+        self.0.read(self.1, "controls", &(account,)).await
+    }
+
+    pub async fn screen(&self, screening: &Screening) -> Result<(), Error> {
+        self.0.call(self.1, "screen", &(screening,)).await
+    }
+
+    pub async fn end_screening(&self) -> Result<(), Error> {
+        self.0.call(self.1, "end_screening", &()).await
+    }
+
+    pub async fn conflicts(&self, after: Option<&str>) -> Result<Page<String>, Error> {
+        self.0.read(self.1, "conflicts", &(after,)).await
+    }
+
+    pub async fn dismiss(&self, conflict: &str) -> Result<(), Error> {
+        self.0.call(self.1, "dismiss", &(conflict,)).await
+    }
+
+    pub fn recovering(&self) -> Recovering {
+        Recovering(self.0.clone(), self.1)
     }
 
     pub async fn mandate(&self, name: &str, terms: &MandateTerms) -> Result<Ref, Error> {

@@ -45,6 +45,7 @@ class Settlement(_Settlement, total=False):
     when: Ref
     note: bytes
     wait_until: Literal["applied", "decided"]
+    may_wait: bool
 
 
 class _Status(TypedDict):
@@ -97,12 +98,166 @@ class Statement(TypedDict):
     more: bool
 
 
+class Payer(TypedDict):
+    ledger: Ref
+    account: int
+
+
+class _PaymentFile(TypedDict):
+    id: str
+    payer: Payer
+    ledgers: list[Ref]
+    items: list[tuple[int, int, int, str | None]]
+
+
+class PaymentFile(_PaymentFile, total=False):
+    """An item is a place in `ledgers`, an account, an amount and a reference."""
+
+    count: int
+    first: int
+    timeout_ms: int
+
+
+class FileStatus(TypedDict):
+    id: str
+    count: int
+    received: int
+    committed: int
+    refunded: int
+    refused: int
+    done: bool
+
+
+class _ItemOutcome(TypedDict):
+    item: int
+
+
+class ItemOutcome(_ItemOutcome, total=False):
+    """It has no `outcome` if it was refused."""
+
+    outcome: Literal["committed", "refunded"]
+    code: str
+    reason: str
+
+
+class ItemOutcomes(TypedDict):
+    rows: list[ItemOutcome]
+    next: int | None
+
+
+class Posting(TypedDict):
+    leg: int
+    ledger: str | int
+    account: int
+    amount: int
+
+
+class _Decided(TypedDict):
+    number: int
+    at: int
+    id: str
+    outcome: Literal["committed", "refunded"]
+    legs: list[Posting]
+
+
+class Decided(_Decided, total=False):
+    """It has no legs if it was `settled_by` another escrow."""
+
+    settled_by: str
+    code: str
+    reason: str
+    reference: str
+
+
+class Outcomes(TypedDict):
+    rows: list[Decided]
+    next: str
+    more: bool
+
+
+class Filter(TypedDict, total=False):
+    ledger: str
+    since: int
+
+
+class _Awaited(TypedDict):
+    party: str
+    why: str
+
+
+class Awaited(_Awaited, total=False):
+    name: str
+
+
+class _Recovery(TypedDict):
+    open: bool
+    fetched: int
+    waits_for: list[Awaited]
+
+
+class Recovery(_Recovery, total=False):
+    directory: str
+
+
+class Conflicts(TypedDict):
+    rows: list[str]
+    next: str | None
+
+
+Freeze = Literal["all", "debits", "credits"]
+
+
+class Limits(TypedDict, total=False):
+    """The account's day begins `day_starts_ms` after midnight in UTC."""
+
+    payment: int | None
+    day: int | None
+    day_starts_ms: int
+
+
+class Controls(TypedDict):
+    frozen: Freeze | None
+    closed: bool
+    limits: Limits
+    paid_today: int
+
+
+class _Screening(TypedDict):
+    hook: str
+
+
+class Screening(_Screening, total=False):
+    """`hook` is a vat's address. By default it is asked about every credit, and no debit."""
+
+    credits: Accounts
+    debits: Accounts
+
+
 @dataclass(frozen=True)
-class Escrow:
-    """An escrow's root, or one of its desks."""
+class Recovering:
+    """The methods by which an escrow's or a ledger's root recovers."""
 
     client: Client
     ref: Ref
+
+    def recovery(self) -> Recovery:
+        return cast(Recovery, self.client.read(self.ref, "recovery"))
+
+    def enrol(self, directory: str, key: str | None = None) -> None:
+        self.client.call(self.ref, "enrol", directory, key)
+
+    def recovery_key(self) -> str:
+        return cast(str, self.client.read(self.ref, "recovery_key"))
+
+    def open_without(self, party: str) -> None:
+        self.client.call(self.ref, "open_without", party)
+
+    def gone(self, party: str) -> None:
+        self.client.call(self.ref, "gone", party)
+
+
+class Escrow(Recovering):
+    """An escrow's root, or one of its desks or readers."""
 
     def settle(self, settlement: Settlement, *, key: str | None = None) -> Status:
         """With a saved `key`, a repeat waits for the first call's answer. Without, it gets the status now."""
@@ -110,6 +265,19 @@ class Escrow:
 
     def status(self, id: str) -> Status | None:
         return cast(Status | None, self.client.read(self.ref, "status", id))
+
+    def submit_file(self, file: PaymentFile) -> FileStatus:
+        return cast(FileStatus, self.client.call(self.ref, "submit_file", file))
+
+    def file(self, id: str) -> FileStatus | None:
+        return cast(FileStatus | None, self.client.read(self.ref, "file", id))
+
+    def file_outcomes(self, id: str, after: int | None = None) -> ItemOutcomes:
+        """It waits up to 20 s for the next item to end."""
+        return cast(ItemOutcomes, self.client.read(self.ref, "file_outcomes", id, after))
+
+    def outcomes(self, after: str | None = None, filter: Filter | None = None) -> Outcomes:
+        return cast(Outcomes, self.client.read(self.ref, "outcomes", after, None, filter))
 
     def connect(self, ledger: str, mandate: Ref) -> Ref:
         """Returns the ledger's teller."""
@@ -119,12 +287,8 @@ class Escrow:
         return cast(Ref, self.client.call(self.ref, "teller", ledger, debit))
 
 
-@dataclass(frozen=True)
-class Ledger:
+class Ledger(Recovering):
     """A ledger's root, or one of its readers."""
-
-    client: Client
-    ref: Ref
 
     def open_accounts(self, first: int, count: int, balance: int) -> int:
         """Returns how many were new."""
@@ -135,6 +299,33 @@ class Ledger:
 
     def statement(self, after: str | None = None) -> Statement:
         return cast(Statement, self.client.read(self.ref, "statement", after))
+
+    def freeze(self, account: int, what: Freeze = "all") -> Controls:
+        return cast(Controls, self.client.call(self.ref, "freeze", account, what))
+
+    def unfreeze(self, account: int) -> Controls:
+        return cast(Controls, self.client.call(self.ref, "unfreeze", account))
+
+    def close_account(self, account: int) -> Controls:
+        return cast(Controls, self.client.call(self.ref, "close_account", account))
+
+    def limit_account(self, account: int, limits: Limits) -> Controls:
+        return cast(Controls, self.client.call(self.ref, "limit_account", account, limits))
+
+    def controls(self, account: int) -> Controls:
+        return cast(Controls, self.client.read(self.ref, "controls", account))
+
+    def screen(self, screening: Screening) -> None:
+        self.client.call(self.ref, "screen", screening)
+
+    def end_screening(self) -> None:
+        self.client.call(self.ref, "end_screening")
+
+    def conflicts(self, after: str | None = None) -> Conflicts:
+        return cast(Conflicts, self.client.read(self.ref, "conflicts", after))
+
+    def dismiss(self, conflict: str) -> None:
+        self.client.call(self.ref, "dismiss", conflict)
 
     def mandate(self, name: str, *, debit: Accounts, limit: int, credit: Accounts | None = None) -> Ref:
         terms = {"debit": debit, "credit": credit, "limit": limit}

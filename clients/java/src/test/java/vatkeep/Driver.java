@@ -3,10 +3,13 @@ package vatkeep;
 import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.InputStreamReader;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,9 +81,27 @@ final class Driver {
       case "teller" -> escrow().teller(text(1), upTo(2));
       case "status" -> escrow().status(text(1));
       case "settle" -> settle(text(1), ref(2), ref(3), number(4), number(5));
+      case "typed" -> typed();
       case "load" -> load(0, 0, Threads.nowMs() + number(4));
       default -> throw new IllegalArgumentException();
     };
+  }
+
+  private CompletableFuture<?> typed() {
+    try {
+      Class<?> kind = Class.forName("vatkeep." + text(1));
+      Method method = Arrays.stream(kind.getMethods())
+          .filter(it -> it.getName().equalsIgnoreCase(text(2).replace("_", ""))).findAny().get();
+      Type[] types = method.getGenericParameterTypes();
+      Object[] args = new Object[types.length];
+      for (int i = 0; i < args.length; i++) {
+        args[i] = Values.decode(Values.JSON.readTree(Values.encode(line)).get(5 + i), types[i]);
+      }
+      Object vat = kind.getConstructor(Client.class, Ref.class).newInstance(client, ref(0));
+      return (CompletableFuture<?>) method.invoke(vat, args);
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private Reply<Object> call() {

@@ -1,0 +1,228 @@
+package vatkeep;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigInteger;
+import java.util.List;
+
+/** Typed methods for the shipped bank's root, or a reader. Times are milliseconds since 1970. */
+public record Bank(Client client, Ref ref) {
+  /** What a payer learns by a check of the name. */
+  public enum Reveal {
+    @JsonProperty("name")
+    NAME,
+    @JsonProperty("name_if_close")
+    NAME_IF_CLOSE,
+    @JsonProperty("match")
+    MATCH,
+    @JsonProperty("nothing")
+    NOTHING
+  }
+
+  /** Case and spaces in an alias do not count. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Alias(String alias, long account, String name, Reveal reveal) {
+    public Alias(String alias, long account, String name) {
+      this(alias, account, name, null);
+    }
+  }
+
+  /** How a given name compares with the holder's. */
+  public enum Likeness {
+    @JsonProperty("match")
+    MATCH,
+    @JsonProperty("close_match")
+    CLOSE_MATCH,
+    @JsonProperty("no_match")
+    NO_MATCH,
+    @JsonProperty("unchecked")
+    UNCHECKED
+  }
+
+  /** The name is null unless the payee's bank reveals it. */
+  public record Checked(Likeness result, String name) {}
+
+  /** A higher priority, up to 255, is paid first. */
+  public record Queueing(long deadline, int priority) {}
+
+  /** It goes to ALIAS@BANK or a Party. Save its ID first: a repeat under that never pays twice. */
+  public record Order(
+      String id, long account, Object to, long amount, String reference, String name,
+      Queueing queue) {
+    public Order(String id, long account, String to, long amount) {
+      this(id, account, to, amount, null, null, null);
+    }
+
+    public Order(String id, long account, Ledger.Party to, long amount) {
+      this(id, account, to, amount, null, null, null);
+    }
+
+    public Order withReference(String text) {
+      return new Order(id, account, to, amount, text, name, queue);
+    }
+
+    /** Pays only if the alias is in this name. */
+    public Order withName(String holder) {
+      return new Order(id, account, to, amount, reference, holder, queue);
+    }
+
+    /** Waits for funds. */
+    public Order queuedUntil(long deadline, int priority) {
+      return new Order(id, account, to, amount, reference, name, new Queueing(deadline, priority));
+    }
+  }
+
+  /** Only a commit and a refund are final. */
+  public enum Outcome {
+    @JsonProperty("requested")
+    REQUESTED,
+    @JsonProperty("queued")
+    QUEUED,
+    @JsonProperty("committed")
+    COMMITTED,
+    @JsonProperty("refunded")
+    REFUNDED,
+    @JsonProperty("refused")
+    REFUSED
+  }
+
+  /** One from an account of this bank. The fields after its amount may be null. */
+  public record Payment(
+      String id, Outcome outcome, long account, Ledger.Party payee, long amount, String reference,
+      String name, Long deadline, Integer priority, String code, String reason) {}
+
+  /** Part of a listing. Pass next back for the rest. */
+  public record Payments(List<Payment> rows, String next) {}
+
+  /** A repeat of a part returns nothing more. With a null amount, it is for all that is left. */
+  public record Return(
+      String payment, long account, Long amount, Integer part, String reference,
+      Ledger.Party payer) {
+    public Return(String payment, long account) {
+      this(payment, account, null, null, null, null);
+    }
+
+    public Return(String payment, long account, long amount, int part) {
+      this(payment, account, amount, part, null, null);
+    }
+  }
+
+  /** The payer is ALIAS@BANK. The account and the name are the payee's. */
+  public record Request(
+      String id, long account, String payer, long amount, long expires, String reference,
+      String name) {}
+
+  /** All that a payee learns of its request. */
+  public enum RequestState {
+    @JsonProperty("open")
+    OPEN,
+    @JsonProperty("paid")
+    PAID,
+    @JsonProperty("declined")
+    DECLINED,
+    @JsonProperty("expired")
+    EXPIRED
+  }
+
+  /** A request that this bank has made. */
+  public record RequestStatus(RequestState state, Request terms) {}
+
+  /** It has either a payment or a request. */
+  public record Notice(long number, long at, Payment payment, RequestStatus request) {}
+
+  /** Its next never ends. */
+  public record Notices(List<Notice> rows, String next, boolean more) {}
+
+  /** Either end may be null. */
+  public record Period(Long since, Long before) {}
+
+  /** Lines before wholeSince may have been pruned. */
+  public record Statement(
+      List<Ledger.Entry> rows, String next, @JsonProperty("whole_since") Long wholeSince) {}
+
+  /** What one settlement adds to this bank's position. */
+  public record Netted(String id, BigInteger amount) {}
+
+  /** Part of a listing. Pass next back for the rest. */
+  public record WindowPayments(List<Netted> rows, Long next) {}
+
+  public Reply<Void> join(String hub) {
+    return client.call(Void.class, ref, "join", hub);
+  }
+
+  public Reply<Void> setAliases(List<Alias> aliases) {
+    return client.call(Void.class, ref, "set_aliases", aliases);
+  }
+
+  public Reply<Void> removeAliases(List<String> aliases) {
+    return client.call(Void.class, ref, "remove_aliases", aliases);
+  }
+
+  public Reply<Checked> checkPayee(String to, String name) {
+    return client.read(Checked.class, ref, "check_payee", to, name);
+  }
+
+  public Reply<Payment> pay(Order order) {
+    return client.call(Payment.class, ref, "pay", order);
+  }
+
+  /** Gives null for an unknown ID. With wait, it waits up to 20 s for an open one to end. */
+  public Reply<Payment> payment(long account, String id, boolean wait) {
+    return client.read(Payment.class, ref, "payment", account, id, wait);
+  }
+
+  public Reply<Payments> queued(long account, String after) {
+    return client.read(Payments.class, ref, "queued", account, after);
+  }
+
+  public Reply<Payment> cancel(long account, String id) {
+    return client.call(Payment.class, ref, "cancel", account, id);
+  }
+
+  public Reply<Payment> returnPayment(Return terms) {
+    return client.call(Payment.class, ref, "return_payment", terms);
+  }
+
+  /** A repeat says how it stands. */
+  public Reply<RequestStatus> request(Request request) {
+    return client.call(RequestStatus.class, ref, "request", request);
+  }
+
+  public Reply<Payments> requests(long account, String after) {
+    return client.read(Payments.class, ref, "requests", account, after);
+  }
+
+  public Reply<Payment> accept(long account, String id) {
+    return client.call(Payment.class, ref, "accept", account, id);
+  }
+
+  public Reply<Payment> decline(long account, String id) {
+    return client.call(Payment.class, ref, "decline", account, id);
+  }
+
+  public Reply<Statement> statement(long account, Period period, String after) {
+    return client.read(Statement.class, ref, "statement", account, period, after);
+  }
+
+  public Reply<Long> balanceAt(long account, long time) {
+    return client.read(Long.class, ref, "balance_at", account, time);
+  }
+
+  public Reply<String> currency() {
+    return client.read(String.class, ref, "currency");
+  }
+
+  /** It waits up to 20 s for a notice. */
+  public Reply<Notices> follow(String after) {
+    return client.read(Notices.class, ref, "follow", after);
+  }
+
+  /** With null, the open one. */
+  public Reply<Hub.Window> window(Long number) {
+    return client.read(Hub.Window.class, ref, "window", number);
+  }
+
+  public Reply<WindowPayments> windowPayments(long number, Long after) {
+    return client.read(WindowPayments.class, ref, "window_payments", number, after);
+  }
+}

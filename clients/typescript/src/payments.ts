@@ -1,0 +1,212 @@
+/** Typed methods for the shipped bank, hub and screen. Times are milliseconds since the Unix epoch. */
+
+import type { Entry, Feed, Integer, Page, Party } from "./settlement.js";
+import { Typed } from "./typed.js";
+
+export interface Alias {
+  alias: string;
+  account: Integer;
+  name: string;
+  reveal?: "name" | "name_if_close" | "match" | "nothing";
+}
+
+export interface Checked {
+  result: "match" | "close_match" | "no_match" | "unchecked";
+  name?: string;
+}
+
+export interface Order {
+  /** Save it first: to repeat an order under its ID never pays twice. */
+  id: string;
+  account: Integer;
+  /** Text is `ALIAS@BANK`. */
+  to: string | { ledger: string; account: Integer };
+  amount: Integer;
+  reference?: string;
+  /** Pay only if the alias is in this name. */
+  name?: string;
+  /** Wait for funds. A higher priority, up to 255, is paid first. */
+  queue?: { deadline: number; priority?: number };
+}
+
+export interface Payment {
+  id: string;
+  outcome: "requested" | "queued" | "committed" | "refunded" | "refused";
+  account: bigint;
+  payee: Party;
+  amount: bigint;
+  reference?: string;
+  name?: string;
+  deadline?: number;
+  priority?: number;
+  code?: string;
+  reason?: string;
+}
+
+export interface Return {
+  /** The first payment's ID, and the account that it paid. */
+  payment: string;
+  account: Integer;
+  /** By default, all that is left. */
+  amount?: Integer;
+  /** From 1, which is the default. A repeat of a part returns nothing more. */
+  part?: number;
+  reference?: string;
+  payer?: Party;
+}
+
+export interface RequestToPay<Int = Integer> {
+  id: string;
+  /** The account that is to be paid. */
+  account: Int;
+  /** `ALIAS@BANK`. */
+  payer: string;
+  amount: Int;
+  expires: number;
+  reference?: string;
+  /** The payee's, for the payer to see. */
+  name?: string;
+}
+
+export interface RequestStatus {
+  state: "open" | "paid" | "declined" | "expired";
+  terms: RequestToPay<bigint>;
+}
+
+export interface Notice {
+  number: number;
+  at: number;
+  payment?: Payment;
+  request?: RequestStatus;
+}
+
+export interface SettlementWindow {
+  number: number;
+  closed: number | null;
+  /** `net` is what the other members owe that one. */
+  positions: { ledger: string; currency: string | null; net: bigint }[];
+}
+
+/** A bank's root, or one of its readers. */
+export class Bank extends Typed {
+  join(hub: string): Promise<null> {
+    return this.call("join", hub);
+  }
+
+  setAliases(aliases: Alias[]): Promise<null> {
+    return this.call("set_aliases", aliases);
+  }
+
+  removeAliases(aliases: string[]): Promise<null> {
+    return this.call("remove_aliases", aliases);
+  }
+
+  checkPayee(to: string, name?: string): Promise<Checked> {
+    return this.read("check_payee", to, name);
+  }
+
+  pay(order: Order): Promise<Payment> {
+    return this.call("pay", order);
+  }
+
+  /** With `wait`, it waits up to 20 s for an open one to end. */
+  payment(account: Integer, id: string, wait?: boolean): Promise<Payment | null> {
+    return this.read("payment", account, id, wait);
+  }
+
+  queued(account: Integer, after?: string): Promise<Page<Payment>> {
+    return this.read("queued", account, after);
+  }
+
+  cancel(account: Integer, id: string): Promise<Payment> {
+    return this.call("cancel", account, id);
+  }
+
+  returnPayment(terms: Return): Promise<Payment> {
+    return this.call("return_payment", terms);
+  }
+
+  /** A repeat says how it stands. */
+  request(request: RequestToPay): Promise<RequestStatus> {
+    return this.call("request", request);
+  }
+
+  requests(account: Integer, after?: string): Promise<Page<Payment>> {
+    return this.read("requests", account, after);
+  }
+
+  accept(account: Integer, id: string): Promise<Payment> {
+    return this.call("accept", account, id);
+  }
+
+  decline(account: Integer, id: string): Promise<Payment> {
+    return this.call("decline", account, id);
+  }
+
+  statement(
+    account: Integer,
+    period?: { since?: number; before?: number },
+    after?: string,
+  ): Promise<Page<Entry> & { whole_since?: number }> {
+    return this.read("statement", account, period, after);
+  }
+
+  async balanceAt(account: Integer, time: number): Promise<bigint> {
+    return BigInt(await this.read<Integer>("balance_at", account, time));
+  }
+
+  currency(): Promise<string | null> {
+    return this.read("currency");
+  }
+
+  /** It waits up to 20 s for a notice. */
+  follow(after?: string): Promise<Feed<Notice>> {
+    return this.read("follow", after);
+  }
+
+  /** With no number, the open one. */
+  window(number?: number): Promise<SettlementWindow> {
+    return this.read("window", number);
+  }
+
+  windowPayments(number: number, after?: number): Promise<Page<{ id: string; amount: bigint }, number>> {
+    return this.read("window_payments", number, after);
+  }
+}
+
+/** A hub's root, or one of its readers. */
+export class Hub extends Typed {
+  /** `bank` is that vat's address. */
+  admit(ledger: string, bank: string): Promise<null> {
+    return this.call("admit", ledger, bank);
+  }
+
+  expel(ledger: string): Promise<null> {
+    return this.call("expel", ledger);
+  }
+
+  closeWindow(number: number): Promise<SettlementWindow> {
+    return this.call("close_window", number);
+  }
+
+  /** With no number, the open one. */
+  window(number?: number): Promise<SettlementWindow> {
+    return this.read("window", number);
+  }
+
+  windowOf(id: string): Promise<number | null> {
+    return this.read("window_of", id);
+  }
+}
+
+/** A screen's root. */
+export class Screen extends Typed {
+  /** `legs` are all that the settlement has at screened accounts. */
+  agree(
+    id: string,
+    legs: { currency?: string; account: Integer; amount: Integer }[],
+    until: number,
+  ): Promise<null> {
+    return this.call("agree", id, legs, until);
+  }
+}

@@ -1,0 +1,31 @@
+/** What the typed methods have in common. */
+
+import type { Client } from "./client.js";
+import type { Ref } from "./values.js";
+
+const WIDE = new Set("account amount balance held incoming net paid_today payment day".split(" "));
+
+/** Accounts and amounts in its results are always `bigint`, since a sum that mixes the two kinds throws. */
+export abstract class Typed {
+  constructor(
+    readonly client: Client,
+    readonly ref: Ref,
+  ) {}
+
+  protected async call<T>(method: string, ...args: unknown[]): Promise<T> {
+    return widen(await this.client.call<T>(this.ref, method, ...args));
+  }
+
+  protected async read<T>(method: string, ...args: unknown[]): Promise<T> {
+    return widen(await this.client.read<T>(this.ref, method, ...args));
+  }
+}
+
+function widen<T>(value: T): T {
+  if (typeof value !== "object" || value === null) return value;
+  for (const [name, field] of Object.entries(value)) {
+    if (typeof field === "number" && WIDE.has(name)) Object.assign(value, { [name]: BigInt(field) });
+    else widen(field);
+  }
+  return value;
+}
