@@ -55,7 +55,7 @@ pub struct Target {
 
 impl Target {
     /// `key` is one that the user has given, which may have been used before.
-    async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
+    pub async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
         let mut earlier = None;
         let (address, mut target): (Address, Ref) = if text.contains("://") {

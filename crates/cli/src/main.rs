@@ -2,6 +2,7 @@
 
 mod archive;
 mod aside;
+mod bank;
 mod call;
 mod check;
 mod copies;
@@ -78,6 +79,13 @@ enum Command {
     Call(call::Call),
     /// Look up the outcome of a call or a promise
     Outcome(call::Outcome),
+    /// Pay each row of a CSV file from one account of a bank
+    Payroll(bank::Payroll),
+    /// Print the statement of one account of a bank, as CSV
+    Statement(bank::Statement),
+    /// Post webhooks, or answer a vat's questions over HTTP, until SIGTERM or Ctrl-C
+    #[command(subcommand)]
+    Worker(bank::WorkerVerb),
     /// Say what is stuck, and on whom
     Status,
     /// For monitors: exit 0 if all is well, 1 on a warning, 2 if critical
@@ -208,6 +216,9 @@ impl Command {
             Self::Apply(apply) => apply.run(&owner()?).await?,
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,
+            Self::Payroll(payroll) => payroll.run(global).await?,
+            Self::Statement(statement) => statement.run(global).await?.into(),
+            Self::Worker(verb) => verb.run(global).await?.into(),
             Self::Status => status::status(&operator()?).await?.into(),
             Self::Why(why) => why.run(&operator()?).await?,
             Self::Check => check::run(global).await?,

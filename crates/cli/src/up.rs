@@ -11,7 +11,7 @@ use vatkeep_local::{Network, Options, Program, Slot};
 use crate::example::{BANKS, DIRECTORY_KERNEL, ESCROW_KERNEL, Example};
 use crate::operator::Global;
 use crate::output::{cells, print_json, say, with_progress};
-use crate::{files, shutdown};
+use crate::{bank, files, shutdown};
 
 const LISTED_SLOTS: usize = 12;
 
@@ -29,13 +29,18 @@ pub struct Up {
     /// Deploy an escrow on k0, ledgers on k1 and k2 and their directory on k3, and write their URLs to DIRECTORY/example.env
     #[arg(long)]
     example: bool,
+    /// Deploy a hub on k0, three banks on k1 to k3 and their directory on k4, and write their URLs to DIRECTORY/banks.env
+    #[arg(long, conflicts_with_all = ["example", "kernels"])]
+    banks: bool,
 }
 
 impl Up {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let usual = DIRECTORY_KERNEL + usize::from(self.example);
+        let usual =
+            if self.banks { bank::example::KERNELS } else { DIRECTORY_KERNEL + usize::from(self.example) };
         let kernels = self.kernels.map(usize::from).or(Network::kernels_in(&self.root)?).unwrap_or(usual);
         ensure!(!self.example || kernels >= 3, "--example needs three kernels");
+        ensure!(!self.banks || kernels == usual, "--banks needs a directory of its own");
         let stop = shutdown()?;
         let options = Options::new(Program::this("run")?, kernels);
         let network =
@@ -74,6 +79,13 @@ impl Up {
         if let Some(example) = example {
             files::write_secret(&env, &variables(network, &example))?;
         }
+        let env = if self.banks { self.root.join("banks.env") } else { env };
+        if self.banks {
+            files::write_secret(
+                &env,
+                &bank::example::install(network).await.context("cannot install the banks")?,
+            )?;
+        }
 
         let dir = |slot: Slot| self.root.join(network.dir(slot).file_name().unwrap_or_default());
         let address = |slot: Slot| format!("http://{}", network.addresses(slot).client);
@@ -89,7 +101,7 @@ impl Up {
             say!("and {} more", slots.len() - shown.len())?;
         }
         eprintln!("\nTry `vatkeep -d {} status`. Ctrl-C stops everything.", shown[0].0.display());
-        if self.example {
+        if self.example || self.banks {
             eprintln!("For the example's URLs, run `. {}`.", env.display());
         }
         Ok(say!("Ready in {:.1} s.", began.elapsed().as_secs_f64())?)

@@ -70,8 +70,12 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
         Some("ledger") => Ok(vatkeep_vats::LEDGER.to_vec()),
         Some("directory") => Ok(vatkeep_vats::DIRECTORY.to_vec()),
         Some("questions") => Ok(vatkeep_vats::QUESTIONS.to_vec()),
+        Some("bank") => Ok(vatkeep_vats::BANK.to_vec()),
+        Some("hub") => Ok(vatkeep_vats::HUB.to_vec()),
+        Some("screen") => Ok(vatkeep_vats::SCREEN.to_vec()),
         Some(_) => bail!(
-            "there is no {source}; the examples are example:escrow, example:ledger, example:directory and example:questions"
+            "there is no {source}; the examples are example:escrow, example:ledger, example:directory, example:questions, \
+             example:bank, example:hub and example:screen"
         ),
         None if vatkeep_typescript::is_source(source.as_ref()) => {
             vatkeep_typescript::build(&base.join(source))
