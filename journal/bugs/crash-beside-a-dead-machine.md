@@ -10,6 +10,7 @@
   In 1 and 3, A has heard the same, and B has the same disk and no memory. So if they go on in 1, they do in 3, and lose a confirmed write though only one
   disk was rolled back. Any rule must therefore give up 1, or 2, or the promise that one disk may be rolled back. That A was
   leading does not help: in 3 it has been deposed unawares. Nor does a note in B's memory: see memory-vouched-for-an-old-disk.md.
+- **With [four copies](../four-copies.md)** the kernel goes on.
 - **Not done:** A and B could vote out a silent C, after which B would need to hear only from A. That is safe, and gives up 2 for 1. It would also
   stop a kernel that loses A while C is cleanly stopped, and `force-join` could not mend either, since B would be one of only two voters.
 - **Test:** Runs 1 and 3 are `with_one_machine_dead_a_second_restart_waits_for_the_operator` and

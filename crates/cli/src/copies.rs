@@ -1,4 +1,4 @@
-//! `copies`: going from one copy to three, replacing a copy and passing the lead, all while the kernel runs.
+//! `copies`: going from one copy to three or four, replacing a copy and passing the lead, all while the kernel runs.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -24,14 +24,14 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
 pub enum CopiesVerb {
     /// Show each copy as this one sees it
     Status {
-        /// First wait until all three are sound, and any replacement is complete
+        /// First wait until every copy is sound, and any replacement is complete
         #[arg(long)]
         wait: bool,
     },
-    /// Say which three copies there should be. Run it at every copy that stays
+    /// Say which three or four copies there should be. Run it at every copy that stays
     Set {
         /// A copy that stays as it is, or where a new or moved one takes peers. It also takes the next two ports
-        #[arg(value_name = "NUMBER[=HOST:PORT]", num_args = 3, required = true)]
+        #[arg(value_name = "NUMBER[=HOST:PORT]", num_args = 3..=4, required = true)]
         copies: Vec<Wanted>,
     },
     /// Make the directory of a copy that `copies set` named, to be moved to its machine. It holds the private key
@@ -123,7 +123,12 @@ pub fn role(info: &CopiesInfo) -> String {
         (CopyRole::Rejoining, _) => format!("rejoining, and waiting to hear from {:?}", info.waiting_for),
         (CopyRole::Down, _) => "unable to use its store".into(),
     };
-    format!("{}, {doing}; {} of 3 are sound", info.this, sound(info))
+    format!("{}, {doing}; {} of {} are sound", info.this, sound(info), size(info))
+}
+
+/// A copy that is being replaced counts until it has been removed.
+fn size(info: &CopiesInfo) -> usize {
+    info.copies.len().max(3)
 }
 
 fn sound(info: &CopiesInfo) -> usize {
@@ -132,7 +137,7 @@ fn sound(info: &CopiesInfo) -> usize {
 
 async fn status(operator: &Operator, wait: bool) -> Result<()> {
     let caught_up = async {
-        let is_complete = |info: CopiesInfo| sound(&info) >= info.copies.len().max(3);
+        let is_complete = |info: CopiesInfo| sound(&info) >= size(&info);
         while wait && !is_complete(info(operator).await?) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
@@ -180,17 +185,16 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     let before = config.copies.take();
     let this = before.as_ref().map_or(1, |copies| copies.this);
     ensure!(
-        wanted.iter().map(|copy| copy.number).collect::<BTreeSet<_>>().len() == 3,
+        wanted.iter().map(|copy| copy.number).collect::<BTreeSet<_>>().len() == wanted.len(),
         "each copy needs its own number"
     );
     let own_place = &wanted
         .iter()
         .find(|copy| copy.number == this)
-        .with_context(|| {
-            format!("this is copy {this}; to replace it, stop it and run this at the other two")
-        })?
+        .with_context(|| format!("this is copy {this}; to replace it, stop it and run this at the others"))?
         .place;
     let was = before.iter().flat_map(|copies| &copies.members);
+    let is_fewer = wanted.len() < was.clone().count();
     let leaving =
         was.clone().map(|member| member.number).find(|old| wanted.iter().all(|it| it.number != *old));
 
@@ -211,6 +215,9 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     };
     let by_new_order = likeness(wanted.iter().map(|it| it.number).collect());
     let is_reordered = match by_new_order.cmp(&likeness(was.clone().map(|it| it.number).collect())) {
+        _ if before.is_some() && was.clone().count() != wanted.len() => {
+            member.addresses.len() == wanted.len()
+        }
         Ordering::Equal => wanted.iter().zip(&member.addresses).all(is_listed),
         unequal => unequal.is_gt(),
     };
@@ -228,7 +235,10 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         members.push(copy);
         addresses.push(address);
     }
-    ensure!(addresses.iter().collect::<BTreeSet<_>>().len() == 3, "each copy needs its own address");
+    ensure!(
+        addresses.iter().collect::<BTreeSet<_>>().len() == wanted.len(),
+        "each copy needs its own address"
+    );
     let listen = match (own_place, before) {
         (Some(place), _) => {
             let listening = config.peer_listen.port();
@@ -255,8 +265,12 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
          and send the other members `vatkeep member card`."
     );
-    if let Some(number) = leaving {
-        eprintln!("Stop copy {number} if it is still running: its replacement cannot join until then.");
+    match leaving {
+        Some(number) if is_fewer => eprintln!("Stop copy {number} if it is still running."),
+        Some(number) => {
+            eprintln!("Stop copy {number} if it is still running: its replacement cannot join until then.")
+        }
+        None => {}
     }
     operator.output.done("The copies are set.")
 }

@@ -132,7 +132,7 @@ enum Command {
     /// This kernel's key, and its rotation
     #[command(subcommand)]
     Key(members::KeyVerb),
-    /// The three copies of this kernel
+    /// The copies of this kernel
     #[command(subcommand)]
     Copies(copies::CopiesVerb),
     /// Copy the kernel's store to a new file, while it runs or is stopped

@@ -336,7 +336,7 @@ impl Core {
             self.context.pledge = running.pledge().or(self.context.pledge);
             let refused_bytes = running.store().refused_bytes().min(self.context.config.message_bytes as u64);
             self.context.awaited_bytes = error.is_disk_full().then_some(refused_bytes);
-            running.stop(&mut self.context, &error);
+            running.stop(&mut self.context, error.to_string());
             running.store().close(error.clone());
         }
         self.context.config.trusted &= !error.is_lasting();
@@ -347,6 +347,19 @@ impl Core {
         if !matches!(self.trouble, Some(Error::Damaged(_))) {
             self.trouble = Some(error);
         }
+    }
+
+    /// This process was resumed from a snapshot, so it trusts its store no more than a new one would.
+    fn start_over(&mut self) {
+        const WHY: &str =
+            "this copy has gone back in time, as from a snapshot of its machine, and must rejoin";
+        let Some(mut running) = self.running.take_if(|running| running.has_gone_back()) else { return };
+        self.context.note(WHY.into());
+        running.stop(&mut self.context, WHY.into());
+        running.store().close(std::io::Error::other(WHY).into());
+        (self.context.config.trusted, self.context.config.may_found) = (false, false);
+        // The lost future may have drawn the next session too.
+        self.context.rng = Rng::with_seed(self.context.rng.u64(..) ^ self.context.now_us);
     }
 
     /// Runs one step, then everything that follows from it.
@@ -368,6 +381,7 @@ impl Core {
     pub fn receive(&mut self, bytes: &[u8]) {
         self.leaving.iter_mut().for_each(|leaving| leaving.receive(&mut self.context, bytes));
         self.step(|running, context| running.receive(context, bytes));
+        self.start_over();
     }
 
     /// Part of a long message from this copy has arrived, which shows that it is alive.
@@ -394,12 +408,14 @@ impl Core {
 
     /// Sends one or more records in one message. Each takes a ticket, and the last is returned.
     pub fn append_all(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> u64 {
-        self.step(|running, _| Ok(running.append(tenure, records))).flatten().unwrap_or(u64::MAX)
+        self.step(|running, context| Ok(running.append(context, tenure, records)))
+            .flatten()
+            .unwrap_or(u64::MAX)
     }
 
     /// See [`vatkeep_store::Append::barrier`].
     pub fn barrier(&mut self, tenure: u64) -> u64 {
-        self.step(|running, _| Ok(running.barrier(tenure))).flatten().unwrap_or(u64::MAX)
+        self.step(|running, context| Ok(running.barrier(context, tenure))).flatten().unwrap_or(u64::MAX)
     }
 
     /// The tenure's kernel could not read the store.

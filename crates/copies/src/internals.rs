@@ -4,7 +4,7 @@
 //! source of a new version before moving to it.
 
 use raft::{
-    INVALID_ID, RawNode,
+    INVALID_ID, RawNode, StateRole,
     eraftpb::{Entry, Message, MessageType},
 };
 
@@ -24,6 +24,12 @@ pub(crate) trait Internals {
     fn set_window(&mut self, copy: u64, messages: usize);
     /// One that the copy takes only if it has all that it was sent, and that Raft does not count as sent.
     fn empty_append(&self, copy: u64) -> Option<Message>;
+    /// An answer that has the leader of this term send all that follows what this copy knows to be committed.
+    fn refusal_of(&self, append: &Message) -> Option<Message>;
+    /// Puts them in place of entries with the same indexes and terms, and of all after those. No sync may be owed.
+    fn replace_entries(&mut self, entries: &[Entry]);
+    /// Whether this copy is asking for such a vote.
+    fn awaits(&self, vote: &Message) -> bool;
     /// Proposes them all in one message to each follower. This copy must lead, and not be handing over.
     fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>);
 }
@@ -77,6 +83,35 @@ impl Internals for RawNode<RaftLog> {
             commit,
             ..Default::default()
         })
+    }
+
+    fn refusal_of(&self, append: &Message) -> Option<Message> {
+        (append.term == self.raft.term).then(|| Message {
+            msg_type: MessageType::MsgAppendResponse,
+            from: append.to,
+            to: append.from,
+            term: append.term,
+            index: append.index,
+            reject: true,
+            reject_hint: self.raft.raft_log.committed,
+            ..Default::default()
+        })
+    }
+
+    fn replace_entries(&mut self, entries: &[Entry]) {
+        let log = &mut self.raft.raft_log;
+        log.append(entries);
+        log.persisted = log.persisted.min(entries[0].index - 1);
+    }
+
+    fn awaits(&self, vote: &Message) -> bool {
+        match (self.raft.state, vote.msg_type) {
+            (StateRole::PreCandidate, MessageType::MsgRequestPreVoteResponse) => {
+                vote.term == self.raft.term + 1
+            }
+            (StateRole::Candidate, MessageType::MsgRequestVoteResponse) => vote.term == self.raft.term,
+            _ => false,
+        }
     }
 
     fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>) {

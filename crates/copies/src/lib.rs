@@ -1,13 +1,15 @@
-//! Three copies of a kernel's log, on the `raft` crate. This is a layer under the output gate: the copy that leads
-//! runs the kernel, and a ticket is durable once two copies have synced its record.
+//! Three or four copies of a kernel's log, on the `raft` crate. This is a layer under the output gate: the copy that leads
+//! runs the kernel, and a ticket is durable once most copies have synced its record.
 //!
 //! [`Core`] is one copy with no threads, clock or sockets. [`Copies`] runs it on threads. Both leave the carrying of
 //! messages to their owner, who may lose, repeat or reorder them, but must let in only this kernel's own copies.
 //!
 //! Raft assumes that a disk never forgets. Two additions drop that assumption for one copy at a time: `link` voids
 //! all that a copy said before it restarted, and `rejoin` keeps it from acting on what it may have forgotten.
+//! With four copies, `forks` drops it for memory too.
 
 mod core;
+mod forks;
 mod internals;
 mod leaving;
 mod link;

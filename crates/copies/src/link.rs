@@ -82,6 +82,11 @@ impl Link {
         Verdict::NewSession
     }
 
+    /// Whether the other copy has had a stamp that this session has yet to give.
+    pub fn is_from_lost_future(&self, envelope: &Envelope) -> bool {
+        envelope.echo.session == self.ours.session && envelope.echo.met > self.ours.met
+    }
+
     pub fn envelope(&self, from: u64, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
         Envelope { version: VERSION, from, to, stamp: self.ours, echo: self.theirs, lineage, body }
     }

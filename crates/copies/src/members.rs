@@ -17,15 +17,39 @@ pub(crate) struct Members {
     pub learners: BTreeSet<u64>,
     /// This entry repeats the one before.
     pub repeat: bool,
+    /// There from the first time that four copies are wanted, for good. See [`crate::forks`].
+    pub guard: Option<Guard>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Guard {
+    /// The first entry that had one. Copies need not agree on the digests of earlier entries.
+    pub since: u64,
+    /// Of the log before this entry, at which the store's begins anew.
+    pub digest: Option<u64>,
+}
+
+/// So many voters outlast two faults.
+pub(crate) const FOUR: usize = 4;
+
+pub(crate) fn quorum(voters: usize) -> usize {
+    voters / 2 + 1
 }
 
 impl Members {
-    fn decode(data: &[u8]) -> Result<Self> {
-        postcard::from_bytes(data).map_err(|_| Error::Damaged("its list of copies is malformed".into()))
+    pub fn decode(data: &[u8]) -> Result<Self> {
+        // 0.5.0 wrote no last field.
+        postcard::from_bytes(&[data, &[0]].concat())
+            .map_err(|_| Error::Damaged("its list of copies is malformed".into()))
     }
 
     pub fn all(&self) -> impl Iterator<Item = u64> {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// How many followers a commit needs.
+    pub fn helpers(&self) -> usize {
+        quorum(self.voters.len()) - 1
     }
 
     pub fn conf_state(&self) -> ConfState {
@@ -118,6 +142,16 @@ impl History {
         let (since, next) = self.pending.pop_front_if(|(position, _)| position.index <= committed)?;
         self.since = since;
         Some(std::mem::replace(&mut self.current, next))
+    }
+
+    pub fn guarded_since(&self) -> Option<u64> {
+        Some(self.pending.back().map_or(&self.current, |(_, members)| members).guard?.since)
+    }
+
+    /// And the log holds no change to them.
+    pub fn has_four_voters(&self) -> bool {
+        let voters = &self.current.voters;
+        voters.len() == FOUR && self.pending.iter().all(|(_, members)| members.voters == *voters)
     }
 
     pub fn possible_voters(&self) -> BTreeSet<u64> {

@@ -1,7 +1,7 @@
 //! What copies say to each other. Each message is the postcard encoding of one [`Envelope`].
 //!
 //! Copies of two releases work together during an upgrade. A copy ignores a kind of message that it does not know, and
-//! any bytes after those that it does, so the format grows only by new kinds and by what follows a report.
+//! any bytes after those that it does, so the format grows only by new kinds and by what follows an envelope.
 
 #[cfg(test)]
 mod released;
@@ -15,6 +15,7 @@ use vatkeep_store::{Entry, Position};
 
 use crate::{
     Trouble, encode,
+    forks::Proof,
     raft_log::{from_raft, to_raft},
 };
 
@@ -37,14 +38,23 @@ impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
             Body::Report(report) => encode(&(self, report.outlook)),
+            Body::Raft(RaftMessage { proof: proof @ Some(_), .. }) => encode(&(self, proof)),
+            Body::Piece(Piece { content: Content::End { digest: digest @ 1.., .. }, .. }) => {
+                encode(&(self, digest))
+            }
             _ => encode(self),
         }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
-        if let Body::Report(report) = &mut envelope.body {
-            report.outlook = postcard::from_bytes(rest).unwrap_or_default();
+        match &mut envelope.body {
+            Body::Report(report) => report.outlook = postcard::from_bytes(rest).unwrap_or_default(),
+            Body::Raft(message) => message.proof = postcard::from_bytes(rest).unwrap_or_default(),
+            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
+                *digest = postcard::from_bytes(rest).unwrap_or_default()
+            }
+            _ => {}
         }
         Some(envelope)
     }
@@ -170,6 +180,8 @@ pub(crate) struct Outlook {
     pub is_preferred: bool,
     /// Nothing has come from the receiver for a while. See [`crate::Output::Redial`].
     pub hears_nothing: bool,
+    /// See [`crate::members::History::has_four_voters`].
+    pub has_four_voters: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -229,7 +241,13 @@ pub(crate) struct Piece {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
     Rows(Bytes),
-    End { position: Position, members: Bytes },
+    End {
+        position: Position,
+        members: Bytes,
+        /// It follows the envelope.
+        #[serde(skip)]
+        digest: u64,
+    },
 }
 
 /// The fields of Raft's messages that we use.
@@ -245,6 +263,9 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     context: Bytes,
     entries: Vec<Entry>,
+    /// It follows the envelope.
+    #[serde(skip)]
+    pub proof: Option<Proof>,
 }
 
 /// The order is part of the format. Proposals are missing because only a leader's own kernel makes them.
@@ -261,7 +282,7 @@ const KINDS: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
-    pub fn new(message: eraftpb::Message) -> Self {
+    pub fn new(message: eraftpb::Message, proof: Option<Proof>) -> Self {
         let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
         Self {
             kind: kind.expect("we use no feature of Raft that sends another kind") as u8,
@@ -274,6 +295,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             context: message.context,
             entries: message.entries.iter().map(from_raft).collect(),
+            proof,
         }
     }
 

@@ -14,6 +14,8 @@
 //! own memory if it lost its store to damage, or from another copy's if its last process stopped cleanly.
 //!
 //! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
+//!
+//! With four voters, two others have all that this copy helped to do. So any two that have stores will do in step 1.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +25,9 @@ use crate::{
     Config,
     message::{Lineage, Pledge, Report},
 };
+
+/// One of four waits this long for the last copy, in case a second disk has gone back too.
+const LAST_COPY_TICKS: u64 = 60;
 
 /// Raft's order of logs.
 pub(crate) fn recency(position: Position) -> (u64, u64) {
@@ -43,6 +48,11 @@ pub(crate) struct Rejoin {
     heard: BTreeMap<u64, Heard>,
     /// The part of the floor that comes from pledges.
     pledged: (u64, u64),
+    /// See [`crate::forks`]. The longest log of that term may be one that cannot be elected, so it is no floor.
+    pub forked_term: Option<u64>,
+    ticks: u64,
+    /// The other voters, if listening found that there are three.
+    other_three: BTreeSet<u64>,
 }
 
 /// What this copy knows of itself.
@@ -52,6 +62,7 @@ pub(crate) struct Own<'a> {
     pub members: (Position, BTreeSet<u64>),
     pub last: Position,
     pub pledge: Option<Pledge>,
+    pub has_four_voters: bool,
 }
 
 struct Heard {
@@ -82,12 +93,18 @@ impl Rejoin {
             overridden: false,
             heard: BTreeMap::new(),
             pledged: (0, 0),
+            forked_term: None,
+            ticks: 0,
+            other_three: BTreeSet::new(),
         }
     }
 
     /// `lineage` is that of its entries, if it has any.
     pub fn hear(&mut self, from: u64, report: &Report, lineage: Option<Lineage>) {
-        if self.phase == Phase::Listening || self.heard.contains_key(&from) {
+        if self.phase == Phase::Listening
+            || self.heard.contains_key(&from)
+            || self.other_three.contains(&from)
+        {
             let before = self.heard.get(&from);
             let is_another = |before: &Heard| before.lineage.zip(lineage).is_some_and(|(was, is)| was != is);
             let before = before.filter(|before| self.phase != Phase::Listening || !is_another(before));
@@ -114,13 +131,53 @@ impl Rejoin {
         self.others(own).into_iter().filter_map(|copy| self.heard.get(&copy))
     }
 
+    fn most_recent(&self) -> Option<&Report> {
+        let reports = self.heard.values().map(|heard| &heard.latest);
+        reports.max_by_key(|report| (recency(report.members.0), recency(report.last)))
+    }
+
     /// By the most recent log among the others.
     fn voters(&self) -> Option<&BTreeSet<u64>> {
-        let heard = self
-            .heard
-            .values()
-            .max_by_key(|heard| (recency(heard.latest.members.0), recency(heard.latest.last)))?;
-        Some(&heard.latest.vitals.voters)
+        Some(&self.most_recent()?.vitals.voters)
+    }
+
+    /// The voters, if this copy is known to be one of four.
+    fn four(&self, own: &Own) -> Option<&BTreeSet<u64>> {
+        let report = self.most_recent().filter(|it| it.outlook.is_some_and(|it| it.has_four_voters))?;
+        let voters = &report.vitals.voters;
+        let knows_no_better = recency(own.members.0) <= recency(report.members.0)
+            || (own.has_four_voters && own.members.1 == *voters);
+        (knows_no_better && voters.contains(&own.config.this)).then_some(voters)
+    }
+
+    /// The reports of those that have stores.
+    fn holders<'a>(&'a self, copies: &'a BTreeSet<u64>) -> impl Iterator<Item = &'a Report> {
+        let reports = copies.iter().filter_map(|copy| Some(&self.heard.get(copy)?.latest));
+        reports.filter(|report| report.last.index > 0)
+    }
+
+    fn has_two_sound_of_four(&self, own: &Own) -> bool {
+        self.four(own).is_some_and(|four| self.holders(four).filter(|report| report.joined).count() >= 2)
+    }
+
+    fn has_heard_enough_of_four(&self, own: &Own) -> bool {
+        let Some(four) = self.four(own) else { return false };
+        let has_heard_all = four.iter().all(|copy| *copy == own.config.this || self.heard.contains_key(copy));
+        let has_waited = has_heard_all || self.ticks >= LAST_COPY_TICKS;
+        self.has_two_sound_of_four(own) || (has_waited && self.holders(four).count() >= 2)
+    }
+
+    /// One of four takes its floor from the other two if the third has gone, perhaps with entries that only it had.
+    pub fn tick(&mut self, is_heard_within: impl Fn(u64, u64) -> bool) {
+        self.ticks += 1;
+        let present = self.other_three.iter().copied().filter(|&copy| is_heard_within(copy, LAST_COPY_TICKS));
+        let present = BTreeSet::from_iter(present);
+        if self.holders(&present).count() >= 2 {
+            self.heard
+                .iter_mut()
+                .filter(|(copy, _)| !present.contains(copy))
+                .for_each(|(_, it)| it.lowest_last = (0, 0));
+        }
     }
 
     /// Whether this copy's disk, or a sound copy's, holds all that was pledged. A floor that none could reach would
@@ -138,8 +195,8 @@ impl Rejoin {
     }
 
     pub fn unheard(&self, own: &Own) -> Vec<u64> {
-        let unheard =
-            |copy: &u64| self.phase == Phase::Listening && !self.overridden && !self.heard.contains_key(copy);
+        let waits = self.phase == Phase::Listening && !self.overridden && !self.has_heard_enough_of_four(own);
+        let unheard = |copy: &u64| waits && !self.heard.contains_key(copy);
         self.others(own).into_iter().filter(unheard).collect()
     }
 
@@ -157,7 +214,8 @@ impl Rejoin {
     pub fn also_lost(&self, own: &Own) -> Vec<u64> {
         let is_lost =
             |(_, pledge): &(u64, Option<Pledge>)| pledge.is_none_or(|pledge| !self.is_kept(own, &pledge));
-        self.also_empty(own).filter(is_lost).map(|(copy, _)| copy).collect()
+        let lost = self.also_empty(own).filter(is_lost).filter(|_| !self.has_heard_enough_of_four(own));
+        lost.map(|(copy, _)| copy).collect()
     }
 
     /// Whether this copy's store holds nothing confirmed that a sound one lacks. Learners have promised nothing.
@@ -167,7 +225,9 @@ impl Rejoin {
         let is_sound = |copy| self.heard.get(copy).is_some_and(|heard: &Heard| heard.latest.joined);
         let has_company = voters.peek().is_some();
         has_company
-            && (self.usable_pledge(own).is_some() || (self.unheard(own).is_empty() && voters.all(is_sound)))
+            && (self.usable_pledge(own).is_some()
+                || self.has_two_sound_of_four(own)
+                || (self.unheard(own).is_empty() && voters.all(is_sound)))
     }
 
     pub fn findings(&mut self, own: &Own) -> Option<Findings> {
@@ -178,6 +238,7 @@ impl Rejoin {
         };
         let others = self.others(own);
         self.heard.retain(|copy, _| others.contains(copy));
+        self.other_three = self.four(own).map(|four| four & &others).unwrap_or_default();
         let terms = self.heard.values().map(|heard| heard.latest.term);
         let is_voter = |copy| self.voters().is_none_or(|voters| voters.contains(copy));
         Some(Findings {
@@ -202,10 +263,14 @@ impl Rejoin {
         self.heard.retain(|&copy, _| reachable(copy));
         self.heard.values_mut().for_each(|heard| heard.first_committed = (0, 0));
         self.pledged = (0, 0);
+        self.other_three.clear();
     }
 
     fn reaches_floor(&self, last: Position) -> bool {
-        let reported = self.heard.values().map(|heard| heard.lowest_last.max(heard.first_committed));
+        let reported = self.heard.values().map(|heard| {
+            let (term, index) = heard.lowest_last;
+            (term, if self.forked_term == Some(term) { 0 } else { index }).max(heard.first_committed)
+        });
         recency(last) >= reported.fold(self.pledged, Ord::max)
     }
 
@@ -219,6 +284,7 @@ impl Rejoin {
         if joins {
             self.phase = Phase::Joined;
             self.heard.clear();
+            self.other_three.clear();
         }
         joins
     }

@@ -17,6 +17,7 @@ mod lineage;
 mod notices;
 mod pulsing;
 mod reporting;
+mod screening;
 mod sparing;
 mod standing_by;
 
@@ -35,6 +36,7 @@ use crate::{
     Output,
     core::{BEATS_PER_TICK, Context, Rest},
     encode,
+    forks::Followed,
     internals::Internals,
     leaving::Leaving,
     link::Link,
@@ -65,6 +67,7 @@ struct Ballot {
     vote: u64,
     /// The latest release that is known to have led.
     release: u8,
+    followed: Followed,
 }
 
 impl Ballot {
@@ -87,6 +90,9 @@ pub(crate) struct Running {
     /// The real store is damaged, and this one is a stand-in.
     damaged: bool,
     may_erase: bool,
+    /// Another copy has seen this session do what it does not remember.
+    has_gone_back: bool,
+    poll: screening::Poll,
     /// A leader's kernel has committed its boot, so a mark on this store means nothing more.
     vouched_for: bool,
     /// It has begun a lineage on an empty store.
@@ -155,8 +161,8 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.4.0 wrote no last field.
-            bytes => postcard::from_bytes(&[bytes, &[0]].concat())
+            // 0.5.0 wrote no last field, and 0.4.0 neither of the last two.
+            bytes => postcard::from_bytes(&[bytes, &[0; 3]].concat())
                 .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
@@ -176,6 +182,8 @@ impl Running {
             jitter: Jitter::default(),
             damaged,
             may_erase: false,
+            has_gone_back: false,
+            poll: Default::default(),
             vouched_for: false,
             has_founded: false,
             mark: 0,
@@ -234,6 +242,10 @@ impl Running {
         self.may_erase
     }
 
+    pub fn has_gone_back(&self) -> bool {
+        self.has_gone_back
+    }
+
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
@@ -280,6 +292,9 @@ impl Running {
         if context.tick.is_multiple_of(REPORT_TICKS) {
             self.redial_the_silent(context);
         }
+        let links = &self.links;
+        self.rejoin
+            .tick(|copy, ticks| links.get(&copy).is_some_and(|link| link.heard_within(ticks, context.tick)));
         if self.rejoin.phase == Phase::Listening {
             return self.try_to_finish_listening(context);
         }
@@ -340,7 +355,11 @@ impl Running {
         let raft = &self.node.raft;
         let is_led = self.leads() || self.links.get(&raft.leader_id).and_then(Link::outlook).is_some();
         let release = if is_led { THIS_RELEASE } else { self.saved.release };
-        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, release }
+        let mut followed = self.saved.followed;
+        if self.history.guarded_since().is_some() && ![raft::INVALID_ID, raft.id].contains(&raft.leader_id) {
+            followed = followed.with(raft.term, || self.store().last().term);
+        }
+        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, release, followed }
     }
 
     fn save_ballot(&mut self, context: &Context) -> Result<()> {
@@ -420,7 +439,11 @@ impl Running {
     }
 
     /// A leader's own change of members leaves it one, so no later process of another copy can have joined without it.
+    /// One of four can have.
     fn carry_pledges_to(&mut self, change: Position) {
+        if self.history.has_four_voters() {
+            return;
+        }
         let last_change = self.history.possible().0;
         let kept =
             self.links.values_mut().flat_map(|link| link.parting.iter_mut().chain(&mut link.kept_pledge));
@@ -489,7 +512,8 @@ impl Running {
         if message.msg_type == MessageType::MsgAppend {
             self.links.entry(to).and_modify(|link| link.appended_at_beat = context.beat);
         }
-        (to, self.envelope(context, to, Body::Raft(RaftMessage::new(message))).encode())
+        let proof = self.prove(&message);
+        (to, self.envelope(context, to, Body::Raft(RaftMessage::new(message, proof))).encode())
     }
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {

@@ -21,7 +21,7 @@ pub struct Status {
     pub incarnation_to_end: Option<u64>,
     /// The log was founded with [`crate::Config::is_first_run`].
     pub is_first_log: bool,
-    /// Set unless three copies are sound and none is waiting to be replaced. It says what to do.
+    /// Set unless every copy is sound and none is waiting to be replaced. It says what to do.
     pub alarm: Option<String>,
     /// Since this process started.
     pub elections_won: u64,

@@ -65,7 +65,11 @@ impl Sending {
     /// Takes back what was lent, and returns the piece that was read.
     pub fn add(&mut self, Reading { snapshot, rows, .. }: Reading) -> Piece {
         self.ended = rows.is_none();
-        let end = || Content::End { position: snapshot.position(), members: snapshot.members() };
+        let end = || Content::End {
+            position: snapshot.position(),
+            members: snapshot.members(),
+            digest: snapshot.digest(),
+        };
         let content = rows.map_or_else(end, |rows| Content::Rows(rows.into()));
         self.snapshot = (!self.ended).then_some(snapshot);
         let piece = Piece { transfer: self.id, number: self.next_number, content };

@@ -24,8 +24,13 @@ impl Network {
     /// Starts every slot that is not running, and waits until every kernel answers. Of a kernel that has copies on
     /// other machines, it waits only for those here to open their sockets.
     pub async fn start_all(&self) -> Result<()> {
+        self.start_those(|_| true).await
+    }
+
+    /// Like [`Network::start_all`], as if the other slots were on other machines.
+    pub async fn start_those(&self, is_wanted: impl Fn(&Slot) -> bool + Copy) -> Result<()> {
         let start = |kernel| async move {
-            let here = self.copies_here(kernel);
+            let here = Vec::from_iter(self.copies_here(kernel).into_iter().filter(is_wanted));
             here.iter().filter(|slot| self.pid(**slot).is_none()).try_for_each(|slot| self.start(*slot))?;
             for &slot in &here {
                 self.wait_for(&[slot], || async move { self.admin(slot).info().await }).await?;

@@ -215,7 +215,7 @@ impl Copies {
         };
         let missing = |from: &[u64], of: &[u64]| of.iter().filter(|number| !from.contains(number)).count();
         anyhow::ensure!(
-            missing(&after, &before).min(missing(&before, &after)) < 2,
+            missing(&after, &before) < 2 || missing(&before, &after) == 0,
             "replace one copy at a time"
         );
         Ok(())

@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-pub use archiving::Lineage;
+pub use archiving::{Lineage, stamp};
 use bytes::Bytes;
 use parking_lot::Mutex;
 pub use restoring::Restoring;
@@ -101,8 +101,8 @@ impl Store {
         let tree = Tree::open(&*disk, &options)?;
         let version = tree.version();
         let (header, reach) = (&version.header, Reach(state_file.clone()));
-        let log =
-            Log::open(disk.clone(), options, header.position, header.log_start, header.first_frame(), reach)?;
+        let base = (header.position, header.digest);
+        let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
         let is_outdated = saved.is_some_and(|saved| saved.version < FORMAT_VERSION)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {

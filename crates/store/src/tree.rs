@@ -62,6 +62,8 @@ pub(crate) struct Header {
     layout: Option<Pointer>,
     /// The frames from this one until `log_start` are what the rows were made from. Before format 3 that is unknown.
     first_frame: Option<u64>,
+    /// Of the log up to `position`.
+    pub digest: u64,
 }
 
 /// A published checkpoint. Its pages stay as they are while it is held.
@@ -149,6 +151,7 @@ impl Tree {
                     free_list: None,
                     layout: None,
                     first_frame: None,
+                    digest: 0,
                 };
                 twin.save(&header)?;
                 header
@@ -283,6 +286,7 @@ impl Tree {
             free_list,
             layout: written_layout,
             first_frame: draft.first_frame,
+            digest: draft.digest,
         })
     }
 

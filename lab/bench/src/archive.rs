@@ -26,7 +26,7 @@ const WINDOW: u64 = 1024;
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// How many the escrow has stored before it is moved.
-    #[arg(long, default_value_t = 2_000_000)]
+    #[arg(long, default_value_t = 1_000_000)]
     settlements: u64,
     /// In each of the two ledgers.
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
@@ -34,9 +34,9 @@ pub struct Args {
     #[arg(long, default_value_t = 5000.0)]
     per_s: f64,
     /// Of each half of a round: one without the archive, and one with it.
-    #[arg(long, default_value = "15", value_parser = seconds)]
+    #[arg(long, default_value = "5", value_parser = seconds)]
     seconds: Duration,
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
     /// Use an empty s3://BUCKET/PREFIX, and not a directory beside the stores.
     #[arg(long, requires_all = ["endpoint", "credentials"])]

@@ -19,6 +19,7 @@ mod flow;
 mod hog;
 mod hub;
 mod pair;
+mod peers;
 mod plant;
 mod protocols;
 mod recover;
@@ -77,6 +78,8 @@ enum Benchmark {
     Hub(hub::Args),
     /// The longest waits when a busy leader is killed, silenced or loses its disk.
     Failover(failover::Args),
+    /// The longest wait when a leader with a thousand peers is killed.
+    Peers(peers::Args),
     /// A ledger and then an escrow lose their last settlements, and get them back beside bystanders.
     Recover(recover::Args),
     /// A file of payments, beside instant ones.
@@ -114,6 +117,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             // A drill has runtimes of its own.
             Benchmark::Hub(args) => tokio::task::block_in_place(|| hub::run(args, rig, out)),
             Benchmark::Failover(args) => failover::run(args, rig, out).await,
+            Benchmark::Peers(args) => peers::run(args, rig, out).await,
             Benchmark::Recover(args) => recover::run(args, rig, out).await,
             Benchmark::File(args) => file::run(args, rig, out).await,
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,

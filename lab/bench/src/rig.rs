@@ -23,7 +23,7 @@ use crate::waits::{PATIENCE, s_since, together, until};
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "rig")]
 pub struct Args {
-    /// Copies of each kernel: 1 or 3.
+    /// Copies of each kernel: 1, 3 or 4.
     #[arg(long, global = true, default_value_t = 1)]
     pub copies: usize,
     /// A round trip to add between the kernels that are measured.
@@ -44,6 +44,8 @@ pub struct Plan {
     pub network: Network,
     proxy: Proxy,
     proxy_all: bool,
+    /// Only the first copy of these is started.
+    single: Range<usize>,
     args: Args,
 }
 
@@ -53,7 +55,7 @@ impl Plan {
         let network = args.programs.network(kernels, |options| Options { copies, dir, limits, ..options })?;
         let proxy = Proxy::start(2)?;
         proxy.shape_all(Shape::half_of(Duration::from_millis(args.rtt_ms), Duration::ZERO));
-        Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0, args: args.clone() })
+        Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0, single: 0..0, args: args.clone() })
     }
 
     /// Sends the links between `hub` and each of `peers` through the proxy.
@@ -80,6 +82,13 @@ impl Plan {
         Ok(self)
     }
 
+    pub fn with_one_copy(self, kernels: Range<usize>) -> Result<Self> {
+        kernels
+            .clone()
+            .try_for_each(|kernel| self.network.configure(kernel, |config| config.copies = None))?;
+        Ok(Self { single: kernels, ..self })
+    }
+
     /// If no link has been given to the proxy and there is a round trip to add, all of them are.
     pub async fn start(mut self) -> Result<Arc<Rig>> {
         let kernels = self.network.kernels();
@@ -88,7 +97,7 @@ impl Plan {
                 self = self.proxy(hub, hub + 1..kernels)?;
             }
         }
-        self.network.start_all().await?;
+        self.network.start_those(|slot| slot.copy == 0 || !self.single.contains(&slot.kernel)).await?;
         let clients = (0..kernels).map(|kernel| self.network.client(kernel).with_timeout(Some(PATIENCE)));
         let (clients, ids) = (clients.collect(), Arc::new(NewIds::new(self.args.seed)));
         Ok(Arc::new(Rig {
@@ -218,14 +227,15 @@ impl Rig {
             let copies = admin.info().await?.copies.context("there is one copy")?.copies;
             anyhow::Ok(copies.iter().filter(|copy| copy.sound).count())
         };
-        until("all three copies are sound", async || Ok(sound().await? == 3)).await?;
+        let all = self.network.copies();
+        until("every copy is sound", async || Ok(sound().await? == all)).await?;
         self.network.kill(follower);
         // Deleting it would stall the disk that the other two copies share here, which a lost machine does not.
         std::fs::rename(self.network.store_dir(follower), self.network.dir(follower).join("lost"))?;
-        until("the follower is missed", async || Ok(sound().await? == 2)).await?;
+        until("the follower is missed", async || Ok(sound().await? == all - 1)).await?;
         let start = Instant::now();
         self.network.start(follower)?;
-        until("the follower is refilled", async || Ok(sound().await? == 3)).await?;
+        until("the follower is refilled", async || Ok(sound().await? == all)).await?;
         Ok(s_since(start))
     }
 

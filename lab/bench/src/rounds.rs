@@ -111,7 +111,7 @@ fn probe_here(args: &Args, rig: &rig::Args, dir: &Path) -> Result<Waits> {
 /// Copies are placed as a drill places them.
 pub fn probe_across(args: &ProbeArgs, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let (machines, client) = (args.hosts.len(), parties(rig.copies) - 1);
-    ensure!(matches!(rig.copies, 1 | 3), "a kernel has 1 or 3 copies, not {}", rig.copies);
+    ensure!(matches!(rig.copies, 1 | 3 | 4), "a kernel has 1, 3 or 4 copies, not {}", rig.copies);
     ensure!(args.index < machines, "--index must be from 0 to {}", machines - 1);
     let machine_of = |party| if party == client { machines - 1 } else { party % machines };
     let resolve = |party: usize| {

@@ -181,6 +181,11 @@ fn an_escrow_that_is_restored_from_its_archive_has_every_settlement() {
 }
 
 #[test]
+fn each_call_of_a_killed_leaders_peers_runs_once() {
+    bench("peers --peers 6 --strikes 1 --copies 4", "killed_max_ms");
+}
+
+#[test]
 fn every_kind_of_failed_leader_is_replaced_and_every_balance_is_right() {
     let args =
         "failover --rate 1000 --strikes 1 --kinds killed,power-lost,paused,deaf --calm-s 1 --apart-s 0.3";

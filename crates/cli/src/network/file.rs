@@ -180,9 +180,9 @@ impl NetworkFile {
         for (index, kernel) in self.kernels.iter().enumerate() {
             let key = |key: &str| format!("kernel.{index}.{key}");
             require(
-                matches!(kernel.machines.len(), 1 | 3),
+                matches!(kernel.machines.len(), 1 | 3 | 4),
                 key("machines"),
-                "list one for each of 1 or 3 copies",
+                "list one for each of 1, 3 or 4 copies",
             )?;
             for machine in &kernel.machines {
                 require(
@@ -191,7 +191,8 @@ impl NetworkFile {
                     format!("{machine:?} is not under [machines]"),
                 )?;
             }
-            let fits = (1..=u16::MAX - 3 * PORTS).contains(&kernel.port.unwrap_or(DEFAULT_PORT));
+            let fits = (1..=u16::MAX - kernel.machines.len().max(3) as u16 * PORTS)
+                .contains(&kernel.port.unwrap_or(DEFAULT_PORT));
             require(fits, key("port"), "must leave room for the ports after it, and cannot be 0")?;
             let distinct: BTreeSet<_> = kernel.numbers().into_iter().filter(|number| *number > 0).collect();
             let numbered = [distinct.len(), kernel.numbers().len()] == [kernel.machines.len(); 2];
@@ -210,8 +211,8 @@ impl NetworkFile {
         for (index, kernel) in self.kernels.iter().enumerate() {
             let key = |key: &str| format!("kernel.{index}.{key}");
             let listed = kernel.machines.len();
-            let copies = kernel.copies.unwrap_or(if spans || listed == 3 { 3 } else { 1 });
-            require(matches!(copies, 1 | 3), key("copies"), "a kernel has 1 or 3 copies")?;
+            let copies = kernel.copies.unwrap_or(if spans { listed.max(3) } else { listed });
+            require(matches!(copies, 1 | 3 | 4), key("copies"), "a kernel has 1, 3 or 4 copies")?;
             let problem = match kernel.copies {
                 None if spans => {
                     "a network that spans machines has three copies of each kernel, so that a lost disk \

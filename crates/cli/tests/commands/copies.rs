@@ -1,5 +1,7 @@
 //! Changing a kernel's copies while it runs.
 
+mod four;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 

@@ -47,19 +47,22 @@ fn report(trouble: Trouble) -> Body {
 
 fn raft(msg_type: MessageType) -> Body {
     let entry = |kind| to_raft(Entry { position: AT, kind, data: "data".into() });
-    Body::Raft(RaftMessage::new(eraftpb::Message {
-        msg_type,
-        term: 5,
-        log_term: 4,
-        index: 299,
-        commit: 298,
-        commit_term: 3,
-        reject: true,
-        reject_hint: 14,
-        context: "context".into(),
-        entries: [Kind::Record, Kind::Members].into_iter().map(entry).collect(),
-        ..Default::default()
-    }))
+    Body::Raft(RaftMessage::new(
+        eraftpb::Message {
+            msg_type,
+            term: 5,
+            log_term: 4,
+            index: 299,
+            commit: 298,
+            commit_term: 3,
+            reject: true,
+            reject_hint: 14,
+            context: "context".into(),
+            entries: [Kind::Record, Kind::Members].into_iter().map(entry).collect(),
+            ..Default::default()
+        },
+        None,
+    ))
 }
 
 fn envelopes() -> Vec<Envelope> {
@@ -70,7 +73,7 @@ fn envelopes() -> Vec<Envelope> {
     let mut bodies = vec![
         Body::Knock,
         piece(Content::Rows("rows".into())),
-        piece(Content::End { position: AT, members: "members".into() }),
+        piece(Content::End { position: AT, members: "members".into(), digest: 0 }),
         Body::PieceTaken { transfer: (5, 1), next: 3 },
         Body::Notice { number: 6, bytes: "notice".into() },
         Body::Pulse(Pulse { term: 5, is_promised: true, unheard_beats: 7 }),

@@ -28,9 +28,12 @@ impl Running {
             .filter(move |(copy, link)| self.history.current.voters.contains(copy) && link.is_reachable(tick))
     }
 
-    /// To the nearer of the other voters.
+    /// To the furthest of the nearest voters that a commit needs.
     pub(super) fn round_trip_us(&self, context: &Context, measure: fn(&Times) -> Option<u64>) -> Option<u64> {
-        self.reachable_voters(context).filter_map(|(_, link)| measure(&link.round_trips)).min()
+        let mut times =
+            Vec::from_iter(self.reachable_voters(context).filter_map(|(_, link)| measure(&link.round_trips)));
+        times.sort_unstable();
+        times.into_iter().take(self.history.current.helpers()).next_back()
     }
 
     /// This copy's, to be set beside `rival`'s. The link to a third that is being filled, or loses packets, says nothing.

@@ -9,6 +9,7 @@ use crate::{
     core::Context,
     internals::Internals,
     link::{Link, Verdict},
+    members::Members,
     message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, Standing, VERSION, Vitals},
     rejoin::{Own, Phase},
 };
@@ -21,6 +22,7 @@ impl Running {
             return Ok(());
         }
         let link = self.links.entry(from).or_insert_with(|| Link::new(self.session));
+        self.has_gone_back |= link.is_from_lost_future(&envelope);
         let verdict = link.admit(&envelope, context.beat);
         if verdict == Verdict::Stale {
             let knock = Envelope { echo: envelope.stamp, ..self.envelope(context, from, Body::Knock) };
@@ -67,6 +69,10 @@ impl Running {
                 Ok(())
             }
             Body::Raft(message) => {
+                // A proof is set beside the store, and a step that deposes this copy leaves that behind Raft's log.
+                if message.proof.is_some() && self.node.has_ready() {
+                    self.flush(context)?;
+                }
                 self.hear_raft(context, from, message);
                 Ok(())
             }
@@ -96,6 +102,7 @@ impl Running {
     }
 
     fn hear_raft(&mut self, context: &mut Context, from: u64, message: RaftMessage) {
+        let proof = message.proof;
         let Some(mut message) = message.open(from, context.config.this) else { return };
         // Without its entries it still says what is committed, and so may be checkpointed.
         if let Some(bytes) = context.awaited_bytes.as_mut().filter(|_| !message.entries.is_empty()) {
@@ -103,6 +110,10 @@ impl Running {
         }
         if message.msg_type == MessageType::MsgAppend {
             self.links.entry(from).and_modify(|link| link.committed_index = message.commit);
+        }
+        let is_append = message.msg_type == MessageType::MsgAppend;
+        if !is_append && !self.screen(context, &mut message, proof) {
+            return;
         }
         let allowed = match message.msg_type {
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
@@ -134,7 +145,8 @@ impl Running {
             }
             _ => true,
         };
-        if allowed {
+        // Screening an append may change the log, so that comes last.
+        if allowed && (!is_append || self.screen(context, &mut message, proof)) {
             // The only error is an answer from a copy that is no longer a member.
             let _ = self.node.step(message);
         }
@@ -209,7 +221,13 @@ impl Running {
     /// What this copy knows of itself, for `rejoin`.
     pub(super) fn own<'a>(&self, context: &'a Context) -> Own<'a> {
         let (config, members) = (&context.config, self.history.possible());
-        Own { config, members, last: self.store().last(), pledge: context.pledge }
+        Own {
+            config,
+            members,
+            last: self.store().last(),
+            pledge: context.pledge,
+            has_four_voters: self.history.has_four_voters(),
+        }
     }
 
     pub(super) fn try_to_finish_listening(&mut self, context: &mut Context) -> Result<()> {
@@ -262,15 +280,17 @@ impl Running {
             return Ok(());
         }
         if self.receiving.take(&store, piece)?
-            && let Content::End { position, members } = &piece.content
+            && let Content::End { position, members, digest } = &piece.content
         {
             // If the log already reaches that far, the entries after it may have been acknowledged, and must stay.
+            let is_guarded = !members.is_empty() && Members::decode(members)?.guard.is_some();
+            let is_rival = is_guarded && store.digest_at(position.index) != Some(*digest);
             if position.index <= raft.raft_log.committed
-                || store.term_at(position.index) == Some(position.term)
+                || (store.term_at(position.index) == Some(position.term) && !is_rival)
             {
                 store.cancel_install();
             } else {
-                store.finish_install(*position, members.clone())?;
+                store.finish_install(*position, *digest, members.clone())?;
                 self.reload(context)?;
                 context.checkpoints_received += 1;
                 context.refusal = Default::default();

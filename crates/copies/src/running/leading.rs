@@ -6,7 +6,6 @@ use raft::{
     ProgressState, SnapshotStatus,
     eraftpb::{ConfChange, ConfChangeType},
 };
-use vatkeep_store::Error;
 
 use super::{LEASE_TICKS, Running, WINDOW_MESSAGES};
 use crate::{
@@ -15,7 +14,9 @@ use crate::{
     encode,
     internals::Internals,
     measures::{LAG_TICKS, Times},
+    members::{FOUR, Guard, Members},
     message::{Body, Question, TransferId},
+    raft_log::from_raft,
     tickets::Tickets,
     transfer::{Reading, Sending},
 };
@@ -38,25 +39,36 @@ impl Running {
         self.tickets.as_ref().is_some_and(|tickets| tickets.tenure == tenure)
     }
 
-    pub fn append(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> Option<u64> {
+    pub fn append(
+        &mut self,
+        context: &Context,
+        tenure: u64,
+        records: impl IntoIterator<Item = Vec<u8>>,
+    ) -> Option<u64> {
         let tickets = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure)?;
         let first = self.node.raft.raft_log.last_index() + 1;
-        let mut indexes = first..;
-        self.node.propose_all(records.into_iter().inspect(|record| {
+        let (mut indexes, is_guarded) = (first.., self.history.guarded_since().is_some());
+        self.node.propose_all(records.into_iter().map(|mut record| {
             tickets.first_record = tickets.first_record.or(indexes.next().filter(|_| !record.is_empty()));
+            // Or a leader that has gone back could confirm a second call by the record of an earlier one just like it.
+            if is_guarded && !record.is_empty() {
+                vatkeep_store::stamp(&mut record, context.now_us);
+            }
+            record
         }));
         (first..=self.node.raft.raft_log.last_index())
             .map(|index| tickets.issue(index, false))
             .reduce(u64::max)
     }
 
-    pub fn barrier(&mut self, tenure: u64) -> Option<u64> {
+    pub fn barrier(&mut self, context: &Context, tenure: u64) -> Option<u64> {
         // Raft ignores a request for a round until it has committed in its own term.
         if !self.is_in(tenure) || !self.node.raft.commit_to_current_term() {
-            return self.append(tenure, [Vec::new()]);
+            return self.append(context, tenure, [Vec::new()]);
         }
         let ticket = self.tickets.as_mut()?.issue(self.node.raft.raft_log.last_index(), true);
-        self.node.read_index(encode(&(tenure, ticket)).into());
+        // The time keeps a leader that has gone back from taking the answers to a round that it has forgotten.
+        self.node.read_index(encode(&(tenure, ticket, context.now_us)).into());
         Some(ticket)
     }
 
@@ -147,13 +159,13 @@ impl Running {
         }
     }
 
-    /// The store has failed.
-    pub fn stop(&mut self, context: &mut Context, error: &Error) {
+    /// The store is about to be closed.
+    pub fn stop(&mut self, context: &mut Context, why: String) {
         self.node.step_down();
         self.stand_down(context, true);
         self.report_to_all(context);
         if self.tickets.take().is_some() {
-            context.outputs.push_back(Output::Stopped { why: error.to_string() });
+            context.outputs.push_back(Output::Stopped { why });
         }
         if self.told_leader.take().is_some() {
             context.outputs.push_back(Output::Follow { leader: None });
@@ -247,8 +259,9 @@ impl Running {
     /// Whether records are being committed, which the sending of a checkpoint would slow.
     pub fn is_committing(&self, context: &Context) -> bool {
         let is_helping = |&copy: &u64| copy != context.config.this && self.keeps_up(context, copy);
-        let voters = &self.history.current.voters;
-        self.has_steady_traffic() && (voters.len() == 1 || voters.iter().any(is_helping))
+        let members = &self.history.current;
+        self.has_steady_traffic()
+            && members.voters.iter().copied().filter(is_helping).count() >= members.helpers()
     }
 
     pub fn wants_piece(&self) -> bool {
@@ -320,6 +333,26 @@ impl Running {
         link.is_some_and(|link| link.is_sound(context.tick))
     }
 
+    /// Voters that stay, and may be of a release that knows nothing of forks.
+    pub(super) fn not_known_to_be_upgraded(&self, context: &Context) -> impl Iterator<Item = u64> {
+        let config = &context.config;
+        let stays = |copy: &u64| *copy != config.this && config.wanted.contains(copy);
+        self.history
+            .current
+            .voters
+            .iter()
+            .copied()
+            .filter(stays)
+            .filter(|&copy| self.heirs(context).all(|it| it != copy))
+    }
+
+    /// Of this leader's whole log, with the entries that the store has yet to be given.
+    fn digest(&self) -> Option<u64> {
+        let unstable = &self.node.raft.raft_log.unstable;
+        let stored = self.store().digest_at(unstable.offset - 1)?;
+        Some(unstable.entries.iter().fold(stored, |before, entry| from_raft(entry).digest_after(before)))
+    }
+
     pub(super) fn change_members(&mut self, context: &Context) {
         let (raft, config) = (&self.node.raft, &context.config);
         if raft.has_pending_conf() || raft.lead_transferee.is_some() || !raft.commit_to_current_term() {
@@ -333,9 +366,16 @@ impl Running {
         // A new leader may not have had time to hear from a copy that is alive.
         let reachable = |copy| reachable(copy) || context.tick < KEEP_LOG_TICKS / 4;
         let current = &self.history.current;
+        let begins_guard = current.guard.is_none() && current.repeat && config.wanted.len() >= FOUR;
+        if begins_guard && self.not_known_to_be_upgraded(context).next().is_some() {
+            return;
+        }
         if let Some(next) = current
             .next(config.this, &config.wanted, reachable, |copy| self.is_within(LAG_TICKS, context, copy))
         {
+            let last = raft.raft_log.last_index();
+            let since = current.guard.map(|guard| guard.since).or(begins_guard.then_some(last + 1));
+            let next = Members { guard: since.map(|since| Guard { since, digest: self.digest() }), ..next };
             // Raft checks only that there is a change. `apply` works out the real one from the members.
             let change = ConfChange {
                 change_type: ConfChangeType::AddNode,

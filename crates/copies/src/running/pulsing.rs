@@ -47,9 +47,11 @@ impl Running {
         self.links.iter().filter(|(copy, _)| self.history.current.voters.contains(copy))
     }
 
-    /// For how many whole beats this leader has heard from no other voter, if there is one.
+    /// For how many whole beats this leader has heard from too few other voters to commit.
     pub(super) fn unheard_beats(&self, context: &Context) -> u64 {
-        let heard_at_beat = self.followers().filter_map(|(_, link)| link.heard_at_beat).max();
+        let mut beats = Vec::from_iter(self.followers().filter_map(|(_, link)| link.heard_at_beat));
+        beats.sort_unstable();
+        let heard_at_beat = beats.into_iter().rev().take(self.history.current.helpers()).next_back();
         heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))
     }
 

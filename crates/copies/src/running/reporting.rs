@@ -8,12 +8,13 @@ use crate::{
     core::Context,
     link::Link,
     measures::LAG_TICKS,
+    members::{FOUR, quorum},
     message::{Body, Outlook, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
 const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE --yes` and `vatkeep restore FILE` at a copy whose store \
-                           is intact, and start the other two with empty stores";
+                           is intact, and start the others with empty stores";
 
 impl Running {
     pub(super) fn others(&self, context: &Context) -> BTreeSet<u64> {
@@ -77,6 +78,7 @@ impl Running {
                 loss_ppm: offer.map_or(0, |offer| offer.loss_ppm),
                 is_preferred: self.is_preferred(context),
                 hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
+                has_four_voters: self.history.has_four_voters(),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
@@ -180,6 +182,9 @@ impl Running {
             let is_stuck = status.leader.is_none() && self.saved.is_upgraded();
             is_stuck && self.is_of_earlier_release(copy) && self.is_ahead_of_this_release(context, copy)
         });
+        let (size, in_words) = if wanted.len() >= FOUR { (FOUR, "four") } else { (3, "three") };
+        let holds_up_growth =
+            self.not_known_to_be_upgraded(context).find(|&copy| self.is_of_earlier_release(copy));
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -212,7 +217,14 @@ impl Running {
             format!(
                 "only a copy of an earlier release has the latest records, and it cannot lead; upgrade copy {copy}"
             )
-        } else if sound < 3 {
+        } else if let Some(copy) = holds_up_growth.filter(|_| size == FOUR) {
+            format!("a fourth copy is added only once all three run this release; upgrade copy {copy}")
+        } else if status.leader.is_none() && self.rejoin.forked_term == Some(self.store().last().term) {
+            format!(
+                "a leader went back in time, and the copies that answer cannot tell which of its records were \
+                 confirmed. Bring back any that is away, or {LAST_RESORT}"
+            )
+        } else if sound < size {
             let explain = |copy: &CopyStatus| match copy.trouble {
                 Some(trouble) => format!("copy {}: {trouble}", copy.number),
                 None if copy.reachable => format!("copy {} is catching up", copy.number),
@@ -220,12 +232,13 @@ impl Running {
             };
             let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(explain);
             match others.collect::<Vec<_>>().join("; ") {
-                none if none.is_empty() => format!("the kernel has only {sound} of three copies"),
-                some if sound < 2 && status.leader.is_none() => format!(
-                    "the kernel is down to {sound} of three copies, and has stopped; {some}. If no second copy can be \
-                     made sound, {LAST_RESORT}"
+                none if none.is_empty() => format!("the kernel has only {sound} of {in_words} copies"),
+                some if sound < quorum(size) && status.leader.is_none() => format!(
+                    "the kernel is down to {sound} of {in_words} copies, and has stopped; {some}. If no {} copy can be \
+                     made sound, {LAST_RESORT}",
+                    if size == FOUR { "third" } else { "second" }
                 ),
-                some => format!("the kernel is down to {sound} of three copies; {some}"),
+                some => format!("the kernel is down to {sound} of {in_words} copies; {some}"),
             }
         } else {
             stop_it?

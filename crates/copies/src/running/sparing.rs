@@ -64,6 +64,7 @@ impl Running {
             && !is_overdue
             && log.persisted >= log.committed
             && raft.lead_transferee.is_none()
+            && self.history.guarded_since().is_none()
             && self.history.current.voters.len() <= 3
             && is_ready(copy)
             && is_ready(quickest)

@@ -10,7 +10,7 @@ use crate::world::World;
 fn round(world: &mut World, images: &mut BTreeMap<u64, SimDisk>) {
     let pick = |world: &mut World| match world.leader() {
         leader if world.rng.bool() && world.wanted.contains(&leader) => leader,
-        _ => world.wanted[world.rng.usize(..3)],
+        _ => world.wanted[world.rng.usize(..world.wanted.len())],
     };
     let forgetful = pick(world);
     for _ in 0..world.rng.usize(1..8) {
@@ -57,19 +57,20 @@ fn round(world: &mut World, images: &mut BTreeMap<u64, SimDisk>) {
 /// The old copy may be dead or alive, and the others crash while the members change.
 fn replace_a_copy(world: &mut World) {
     let mut wanted = world.wanted.clone();
-    let old = wanted.remove(world.rng.usize(..3));
-    wanted.push(world.machines.keys().max().unwrap() + 1);
+    let old = wanted.remove(world.rng.usize(..wanted.len()));
+    let new = world.machines.keys().max().unwrap() + 1;
+    wanted.push(new);
     let is_dead = world.rng.bool();
     if is_dead {
         world.kill(old);
     }
     world.set_wanted(&wanted);
-    world.start(wanted[2]);
+    world.start(new);
     for _ in 0..world.rng.usize(..4) {
-        let (ms, copy) = (world.rng.u64(..400), wanted[world.rng.usize(..3)]);
+        let (ms, copy) = (world.rng.u64(..400), wanted[world.rng.usize(..wanted.len())]);
         world.run_ms(ms);
         // With one copy dead, restarting another would rightly wait for the operator.
-        if !is_dead || copy == wanted[2] {
+        if !is_dead || copy == new {
             world.power_off(copy);
             world.start(copy);
         }
@@ -77,14 +78,15 @@ fn replace_a_copy(world: &mut World) {
     world.heal();
 }
 
-fn run(seed: u64, is_busy: bool) {
-    let mut world = World::with_seed(seed);
+fn run(copies: u64, seed: u64, is_busy: bool) {
+    let mut world = World::of(copies, seed);
     world.is_busy = is_busy;
     world.mishaps_per_mille = [0, 5, 50][world.rng.usize(..3)];
     let mut images = BTreeMap::new();
     for _ in 0..5 {
         if world.rng.u8(..8) == 0 { replace_a_copy(&mut world) } else { round(&mut world, &mut images) }
     }
+    assert!(!world.notes.iter().any(|note| note.contains("gone back")));
 }
 
 /// One copy in each round stops, cleanly or not, and comes back on any disk that it has ever had, again and again,
@@ -164,7 +166,7 @@ fn no_volume_that_is_replaced_under_a_running_copy_loses_a_confirmed_record() {
     each_seed(100, replace_volumes);
 }
 
-fn each_seed(count: u64, run: fn(u64)) {
+pub fn each_seed(count: u64, run: fn(u64)) {
     let range = std::env::var("COPIES_SEEDS").unwrap_or(format!("0..{count}"));
     let (first, end) = range.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
@@ -200,10 +202,15 @@ fn a_leader_that_commits_its_own_removal_steps_down() {
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
-    each_seed(400, |seed| run(seed, false));
+    each_seed(400, |seed| run(3, seed, false));
 }
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_while_a_follower_is_spared() {
-    each_seed(60, |seed| run(seed, true));
+    each_seed(60, |seed| run(3, seed, true));
+}
+
+#[test]
+fn no_mix_of_faults_loses_a_record_that_four_copies_confirmed() {
+    each_seed(100, |seed| run(4, seed, seed % 8 == 0));
 }

@@ -30,6 +30,8 @@ pub struct World {
     pub reading: bool,
     /// A kernel writes at every step, and not only now and then.
     pub is_busy: bool,
+    /// Every record says the same, but for its number.
+    pub is_repetitive: bool,
     /// Added to each record.
     pub padding_bytes: usize,
     /// Times that a copy's clock has been due.
@@ -100,7 +102,7 @@ pub struct Kernel {
     store: Store,
     reader: Reader,
     pub history: Vec<u64>,
-    /// A ticket, the history's length at it, and how much had been confirmed by then.
+    /// A ticket, the history's length at it, and the least that this may be: a write follows all that had been confirmed.
     waiting: VecDeque<(u64, usize, usize)>,
 }
 
@@ -109,6 +111,9 @@ impl Kernel {
         let (reader, tail) = store.recover();
         let mut history = Vec::new();
         let mut take = |key: &[u8], value: &[u8]| {
+            if key.starts_with(record::TENURE_PREFIX) {
+                return true;
+            }
             assert_eq!(key, (history.len() as u64).to_be_bytes(), "the history has a gap");
             history.push(u64::from_le_bytes(value[..8].try_into().unwrap()));
             true
@@ -116,7 +121,7 @@ impl Kernel {
         reader.scan(&[], &mut take)?;
         for record in tail {
             for change in record::changes(&record?) {
-                let Ok(Change::Create { key, value }) = change else {
+                let Ok(Change::Create { key, value } | Change::Put { key, value }) = change else {
                     panic!("a record that no kernel wrote")
                 };
                 take(key, value);
@@ -158,6 +163,7 @@ impl World {
             writing: true,
             reading: true,
             is_busy: false,
+            is_repetitive: false,
             padding_bytes: 0,
             wakings: 0,
             slowed_pieces: 0,
@@ -184,8 +190,12 @@ impl World {
 
     /// Three sound copies that have confirmed something.
     pub fn with_seed(seed: u64) -> Self {
-        let mut world = Self::empty(seed, &[1, 2, 3]);
-        (1..=3).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
+        Self::of(3, seed)
+    }
+
+    pub fn of(copies: u64, seed: u64) -> Self {
+        let mut world = Self::empty(seed, &Vec::from_iter(1..=copies));
+        (1..=copies).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
         world.heal();
         world.notes.clear();
         world
@@ -272,6 +282,11 @@ impl World {
         self.machine(copy).disk = disk;
     }
 
+    /// The machine goes back, with its memory, to how it is in a world of the same seed that has run for less long.
+    pub fn resume(&mut self, copy: u64, mut snapshot: World) {
+        self.machines.insert(copy, snapshot.machines.remove(&copy).unwrap());
+    }
+
     /// The kernel at this copy reads a page that is damaged.
     pub fn fail_reading(&mut self, copy: u64) {
         let tenure = self.machines[&copy].kernel.as_ref().unwrap().tenure;
@@ -317,6 +332,10 @@ impl World {
     }
 
     pub fn followers(&self) -> [u64; 2] {
+        self.all_followers()
+    }
+
+    pub fn all_followers<const N: usize>(&self) -> [u64; N] {
         let others = self.wanted.iter().copied().filter(|&copy| copy != self.leader());
         others.collect::<Vec<_>>().try_into().unwrap()
     }
@@ -412,14 +431,17 @@ impl World {
         // The kernel goes first, as one that wakes from a pause may, before its copy has heard any news.
         let acts = |_: &_| (self.is_busy || self.rng.u8(..4) == 0) && self.reading && !machine.kernel_hangs;
         if let Some(kernel) = machine.kernel.as_mut().filter(acts) {
+            let length = kernel.history.len();
             let ticket = if self.writing && (self.is_busy || self.rng.u8(..3) > 0) {
-                let id = self.rng.u64(..);
+                let id = if self.is_repetitive { 0 } else { self.rng.u64(..) };
                 kernel.history.push(id);
                 core.append(kernel.tenure, padded(kernel.history.len() - 1, id, self.padding_bytes))
             } else {
                 core.barrier(kernel.tenure)
             };
-            kernel.waiting.push_back((ticket, kernel.history.len(), self.confirmed.len()));
+            let is_write = kernel.history.len() > length;
+            let least = self.confirmed.len() + usize::from(is_write);
+            kernel.waiting.push_back((ticket, kernel.history.len(), least));
         }
         let term = (machine.ballot_us > 0).then(|| core.status().term);
         inbox.iter().for_each(|bytes| core.receive(bytes));

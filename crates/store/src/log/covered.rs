@@ -30,14 +30,12 @@ pub(super) fn take_back(
         bytes += segment.room_bytes;
         segments.push(Arc::new(segment));
     }
-    let mut found = Index::after(index.base, u64::MAX);
+    let mut found = Index::after((index.base, 0), u64::MAX);
     segments.iter().rev().for_each(|segment| read(segment, &frames, &mut found));
     if found.synced_number != frames.end || found.last() != index.base {
         return;
     }
-    found.slots.append(&mut index.slots);
-    (index.base, index.slots) = (found.base, found.slots);
-    index.held_bytes += found.held_bytes;
+    index.put_in_front(found);
     for segment in segments.drain(1..) {
         unused.retain(|home| home.name != segment.home.name);
         written.push_front(segment);
@@ -55,7 +53,7 @@ fn read(segment: &Arc<Segment>, frames: &Range<u64>, found: &mut Index) {
         if header.number > frames.start && header.number == found.synced_number && found.can_take(index) {
             found.push(index, Slot::on_disk(&header, data, segment, offset));
         } else {
-            *found = Index::after(header.position, 0);
+            *found = Index::after((header.position, 0), 0);
         }
         found.synced_number = header.number + 1;
         offset += header.frame_bytes() as u64;

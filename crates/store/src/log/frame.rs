@@ -29,7 +29,7 @@ pub(super) struct Header {
     /// How many frames before this one were not yet synced when it was written. All the earlier ones were.
     pub unsynced_before: u32,
     data_bytes: u32,
-    data_sum: u64,
+    pub data_sum: u64,
     mask: u64,
 }
 

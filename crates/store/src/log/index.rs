@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use vatkeep_wire::record;
 
 use super::{
-    Cursor, Entry, Kind, Position,
+    Cursor, Entry, Kind, Position, digest,
     frame::{HEADER_BYTES, Header, frame_bytes},
     segment::Segment,
 };
@@ -26,6 +26,8 @@ pub(super) struct Slot {
     pub term: u64,
     pub number: u64,
     pub data_bytes: u32,
+    /// Of the log up to here. Until the slot is pushed, it is this entry's share.
+    pub digest: u64,
     pub kind: Kind,
     pub ends_epoch: bool,
     pub place: Place,
@@ -34,6 +36,9 @@ pub(super) struct Slot {
 pub(super) struct Index {
     /// The entry before the first slot.
     pub base: Position,
+    base_digest: u64,
+    /// No earlier entry's digest is known.
+    digests_from: u64,
     pub slots: VecDeque<Slot>,
     /// The indexes of the records that end an epoch, after the checkpoint.
     pub epoch_ends: VecDeque<u64>,
@@ -49,6 +54,7 @@ impl Slot {
             number: header.number,
             data_bytes: data.len() as u32,
             ends_epoch: header.kind == Kind::Record && record::ends_epoch(data),
+            digest: digest::share(header.position, header.data_sum),
             kind: header.kind,
             place: Place::Disk(segment.clone(), offset),
         }
@@ -66,8 +72,31 @@ impl Slot {
 }
 
 impl Index {
-    pub fn after(base: Position, synced_number: u64) -> Self {
-        Self { base, slots: VecDeque::new(), epoch_ends: VecDeque::new(), synced_number, held_bytes: 0 }
+    pub fn after((base, base_digest): (Position, u64), synced_number: u64) -> Self {
+        let (slots, epoch_ends) = Default::default();
+        Self { base, base_digest, digests_from: 0, slots, epoch_ends, synced_number, held_bytes: 0 }
+    }
+
+    pub fn digest_at(&self, index: u64) -> Option<u64> {
+        let digest = if index == self.base.index { self.base_digest } else { self.slot(index)?.digest };
+        (index >= self.digests_from).then_some(digest)
+    }
+
+    fn last_digest(&self) -> u64 {
+        self.slots.back().map_or(self.base_digest, |slot| slot.digest)
+    }
+
+    /// `earlier` ends at this one's base, and its own base may have any digest.
+    pub fn put_in_front(&mut self, mut earlier: Self) {
+        let error = self.base_digest.wrapping_sub(earlier.last_digest());
+        match earlier.slots.iter().position(|slot| slot.kind == Kind::Members) {
+            Some(nth) => self.digests_from = earlier.base.index + 1 + nth as u64,
+            None => earlier.slots.iter_mut().for_each(|slot| slot.digest = slot.digest.wrapping_add(error)),
+        }
+        earlier.slots.append(&mut self.slots);
+        (self.base, self.base_digest) = (earlier.base, earlier.base_digest.wrapping_add(error));
+        self.slots = earlier.slots;
+        self.held_bytes += earlier.held_bytes;
     }
 
     pub fn last(&self) -> Position {
@@ -93,7 +122,7 @@ impl Index {
     }
 
     /// Replaces the entry at `index`, and drops those after it.
-    pub fn push(&mut self, index: u64, slot: Slot) {
+    pub fn push(&mut self, index: u64, mut slot: Slot) {
         assert!(self.can_take(index), "entry {index} leaves a gap in the log");
         for replaced in self.slots.drain((index - self.base.index - 1) as usize..) {
             self.held_bytes -= replaced.frame_bytes();
@@ -103,12 +132,14 @@ impl Index {
             self.epoch_ends.push_back(index);
         }
         self.held_bytes += slot.frame_bytes();
+        slot.digest = digest::next(self.last_digest(), slot.kind, slot.digest);
         self.slots.push_back(slot);
     }
 
     pub fn pop_front(&mut self) {
         let slot = self.slots.pop_front().expect("only entries in the log are dropped");
         self.base = Position { index: self.base.index + 1, term: slot.term };
+        self.base_digest = slot.digest;
         self.held_bytes -= slot.frame_bytes();
     }
 

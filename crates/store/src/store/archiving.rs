@@ -20,12 +20,21 @@ fn key(index: u64) -> Vec<u8> {
     [TENURE_PREFIX, &index.to_be_bytes()].concat()
 }
 
+fn add_row(record: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    let mut row = record::Writer::with_capacity(32);
+    row.push(Change::Put { key, value });
+    record.extend(&row.finish(false)[1..]);
+}
+
+/// Makes a record unlike any with another `stamp`. The row sorts after the tenures', and nothing reads it.
+pub fn stamp(record: &mut Vec<u8>, stamp: u64) {
+    add_row(record, &[TENURE_PREFIX, &[0xff]].concat(), &stamp.to_le_bytes());
+}
+
 impl Lineage {
     /// Adds the row to the first `record` of a tenure that began at `index`.
     pub fn mark(record: &mut Vec<u8>, index: u64, random: [u8; 16]) {
-        let mut row = record::Writer::with_capacity(0);
-        row.push(Change::Put { key: &key(index), value: &random });
-        record.extend(&row.finish(false)[1..]);
+        add_row(record, &key(index), &random);
     }
 
     /// Whether two logs that both reach `index` were made by the same tenure there, and so by the same ones before.

@@ -113,6 +113,7 @@ impl Store {
         net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
         draft.wanted_bytes = self.wanted_bytes();
+        draft.digest = self.digest_at(position.index).expect("the log holds all that follows the checkpoint");
         if self.is_space_low() && !is_frugal {
             self.ration(&mut draft, |free_bytes| free_bytes / LAVISH_SHARE)?;
         }

@@ -12,7 +12,7 @@ impl Store {
         self.0.log.last()
     }
 
-    /// Two copies have synced the entries up to `index`, so a backup holds them even if this copy has not.
+    /// Enough copies have synced the entries up to `index`, so a backup holds them even if this copy has not.
     pub fn confirm(&self, index: u64) {
         self.0.confirmed.fetch_max(index, Relaxed);
     }
@@ -25,6 +25,12 @@ impl Store {
     /// Known from the log's base to its last entry.
     pub fn term_at(&self, index: u64) -> Option<u64> {
         self.0.log.term_at(index)
+    }
+
+    /// A digest of the entries from the last of [`Kind::Members`] up to this one. It is known from the checkpoint on, and
+    /// mostly from the log's base. It means nothing until such an entry has been appended in format 3.
+    pub fn digest_at(&self, index: u64) -> Option<u64> {
+        self.0.log.digest_at(index)
     }
 
     /// An entry without its data, which costs no read.

@@ -83,7 +83,7 @@ impl Restoring {
         // A ballot would make the backup part of the history that this store was waiting to be filled with.
         self.store
             .change_state(|state| *state = State { identity: 0, restoring: true, ballot: Bytes::new() })?;
-        self.store.finish_install(self.position(), Bytes::new())
+        self.store.finish_install(self.position(), 0, Bytes::new())
     }
 
     /// The changes of the record at `index` that the rows lack.
@@ -114,7 +114,7 @@ impl Restoring {
         draft.checkpoint(net, &store.0.options, false)?;
         net.clear();
         let end = store.0.log.end();
-        store.publish(tree, draft, position, end, Bytes::new(), || store.0.log.restart(position, end))?;
+        store.publish(tree, draft, position, end, Bytes::new(), || store.0.log.restart(position, 0, end))?;
         drop(rows);
         let is_behind = || {
             let version = store.0.latest.lock();

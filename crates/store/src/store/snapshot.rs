@@ -26,6 +26,11 @@ impl Snapshot {
         self.version.header.position
     }
 
+    /// See [`Store::digest_at`].
+    pub fn digest(&self) -> u64 {
+        self.version.header.digest
+    }
+
     /// The last [`Kind::Members`] entry that it covers, or nothing.
     pub fn members(&self) -> Bytes {
         self.version.header.members.clone()
@@ -97,13 +102,14 @@ impl Store {
     }
 
     /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
-    pub fn finish_install(&self, position: Position, members: Bytes) -> Result<()> {
+    pub fn finish_install(&self, position: Position, digest: u64, members: Bytes) -> Result<()> {
         self.guard(|| {
             self.0.log.sync(self.ballot().is_empty())?;
             let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
-            let draft = arriving.take().expect("an install has begun");
+            let mut draft = arriving.take().expect("an install has begun");
+            draft.digest = digest;
             let end = self.0.log.end();
-            self.publish(tree, draft, position, end, members, || self.0.log.restart(position, end))
+            self.publish(tree, draft, position, end, members, || self.0.log.restart(position, digest, end))
         })
     }
 }

@@ -35,6 +35,7 @@ pub(crate) struct Draft {
     pub(super) space: Space,
     /// `None` if its rows do not come from this store's log.
     pub first_frame: Option<u64>,
+    pub digest: u64,
     /// Pages that older versions use and this one does not.
     pub(super) freed: Vec<Extent>,
     pub(super) written_bytes: u64,
@@ -79,6 +80,7 @@ impl Draft {
             root: version.header.root,
             layout: version.layout.clone(),
             space,
+            digest: version.header.digest,
             first_frame: Some(version.header.first_frame()),
             freed: Vec::new(),
             written_bytes: 0,

@@ -114,7 +114,7 @@ fn install(from: &Store, to: &Store) -> Result<()> {
     while let Some(chunk) = snapshot.next_chunk(2000)? {
         to.install_chunk(&chunk)?;
     }
-    to.finish_install(snapshot.position(), snapshot.members())
+    to.finish_install(snapshot.position(), snapshot.digest(), snapshot.members())
 }
 
 #[test]

@@ -2,6 +2,7 @@ mod backup;
 mod costs;
 mod crashes;
 mod damage;
+mod digests;
 mod echoes;
 mod model;
 mod rows;

@@ -85,7 +85,7 @@ fn no_row_of_a_checkpoint_from_elsewhere_is_hidden() {
     store.begin_install().unwrap();
     ask_for_new_keys(&store, &reader, 2000);
     store.install_chunk(&change(500..1000, Some(b"theirs"))).unwrap();
-    store.finish_install(vatkeep_store::Position { index: 100, term: 2 }, Default::default()).unwrap();
+    store.finish_install(vatkeep_store::Position { index: 100, term: 2 }, 0, Default::default()).unwrap();
     let (new_reader, _) = store.recover();
     assert!((500..1000).all(|number| get(&new_reader, &random_key(number)).is_some()));
     ask_for_new_keys(&store, &new_reader, 2000);

@@ -133,7 +133,12 @@ pub struct Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, seed, operations, sends_per_s, resolutions_per_s, refused, in_doubt, .. } = self;
-        writeln!(f, "{name}, seed {seed}, {}", if self.copies == 1 { "one copy" } else { "three copies" })?;
+        let copies = match self.copies {
+            1 => "one copy",
+            4 => "four copies",
+            _ => "three copies",
+        };
+        writeln!(f, "{name}, seed {seed}, {copies}")?;
         writeln!(f, "  operations  {operations}, {refused} refused, {in_doubt} in doubt")?;
         writeln!(f, "  each second {sends_per_s} sends, {resolutions_per_s} resolutions")?;
         let (p50, p99, p999) = (self.bystander_p50_ms, self.bystander_p99_ms, self.bystander_p999_ms);

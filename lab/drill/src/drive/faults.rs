@@ -131,7 +131,11 @@ async fn choose_copies(site: &Site, kernel: usize, fault: &Fault) -> Result<Vec<
     let (leader, _) = timeout(PATIENCE, select_ok(site.copies_of(kernel).map(serves)))
         .await
         .context("it has no leader")??;
-    Ok(vec![if which == Which::Leader { leader } else { Slot { kernel, copy: (leader.copy + 1) % 3 } }])
+    Ok(vec![if which == Which::Leader {
+        leader
+    } else {
+        Slot { kernel, copy: (leader.copy + 1) % site.workload.copies }
+    }])
 }
 
 async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f64) -> Result<()> {

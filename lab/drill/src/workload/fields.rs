@@ -56,7 +56,7 @@ pub enum RunsOn {
     Cluster,
 }
 
-/// Each kernel has one copy in each of three.
+/// Each kernel has one copy in each. A fourth is as far from the rest as any two of them are apart.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Sites {
@@ -68,7 +68,11 @@ pub struct Sites {
 
 impl Sites {
     pub fn rtt_ms(self, a: usize, b: usize) -> f64 {
-        if a == b { 0.0 } else { self.rtt_ms[a + b - 1] }
+        match a.max(b) {
+            _ if a == b => 0.0,
+            ..3 => self.rtt_ms[a + b - 1],
+            _ => self.rtt_ms.into_iter().fold(0.0, f64::max),
+        }
     }
 }
 

@@ -51,8 +51,8 @@ impl<'a> Table<'a> {
     }
 
     fn site(self, key: &str, site: Option<usize>) -> Result<()> {
-        self.require(site.is_none() || self.workload.copies == 3, key, "needs three copies")?;
-        self.require(site < Some(3), key, "must be 0, 1 or 2")
+        self.require(site.is_none() || self.workload.copies >= 3, key, "needs three copies")?;
+        self.require(site < Some(self.workload.copies), key, "must be 0, 1 or 2, or 3 with four copies")
     }
 
     fn shares(self, key: &str, mut shares: impl Iterator<Item = f64> + Clone) -> Result<()> {
@@ -95,11 +95,11 @@ pub fn network(workload: &Workload) -> Result<()> {
     top.require((1..=10_000_000).contains(&accounts), "accounts_per_ledger", "must be from 1 to 10 million")?;
     top.require(workload.opening_balance >= 0, "opening_balance", "must be zero or more")?;
     top.require(workload.outbox_limit != Some(0), "outbox_limit", "must be 1 or more")?;
-    top.require(matches!(workload.copies, 1 | 3), "copies", "must be 1 or 3")?;
+    top.require(matches!(workload.copies, 1 | 3 | 4), "copies", "must be 1, 3 or 4")?;
 
     if let Some(sites) = workload.sites {
         let table = Table::named(workload, "sites");
-        table.require(workload.copies == 3, "sites", "needs three copies")?;
+        table.require(workload.copies >= 3, "sites", "needs three copies")?;
         sites.rtt_ms.iter().try_for_each(|&ms| table.time("rtt_ms", ms))?;
         table.site("clients", Some(sites.clients))?;
         table.site("prefer", sites.prefer)?;
@@ -255,7 +255,7 @@ fn fault(table: Table<'_>, fault: &Fault) -> Result<()> {
         )?;
         table.kernels("peers", peers)?;
     }
-    table.require(workload.copies == 3 || fault.copy != Which::Follower, "copy", "needs three copies")?;
+    table.require(workload.copies >= 3 || fault.copy != Which::Follower, "copy", "needs three copies")?;
     let restarts = workload.faults.iter().any(|other| other.get_ref().kind.restarts());
     table.require(
         !(fault.kind.amends_rosters() && restarts),
