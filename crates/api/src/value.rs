@@ -1,8 +1,10 @@
 //! The Rust types for JSON values that plain `serde` types cannot express.
 
+mod excerpt;
 mod hidden;
 mod number;
 mod read;
+mod rounding;
 mod write;
 
 use std::{fmt, str::FromStr};
@@ -116,9 +118,12 @@ impl Json {
     }
 
     /// Reads a call's result as a `T`.
-    pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Error> {
-        let mut text = serde_json::Deserializer::from_str(self.as_str());
-        hidden::watch(|| T::deserialize(read::Exact(&mut text, read::Want::Any))).map_err(|error| Error {
+    pub fn decode<T: de::DeserializeOwned>(&self) -> Result<T, Error> {
+        let read = |json: &str| {
+            let mut text = serde_json::Deserializer::from_str(json);
+            hidden::watch(|| T::deserialize(read::Exact(&mut text, read::Want::Any)))
+        };
+        rounding::watch(self.as_str(), read).map_err(|error| Error {
             data: Some(self.clone()),
             ..Error::new(Code::BadResult, Effect::Ran, format!("the result has another type: {error}"))
         })

@@ -156,9 +156,80 @@ fn a_128_bit_integer_whose_type_serde_hides_is_not_read_as_nothing() {
 }
 
 #[test]
-#[should_panic = "it was rounded"]
-fn known_issue_a_float_whose_type_serde_hides_is_rounded() {
-    assert_eq!(hidden::<f64>(json!((1u64 << 53) + 1)), Err(()), "it was rounded");
+fn a_float_whose_type_serde_hides_is_not_rounded() {
+    #[derive(Deserialize, PartialEq, Debug)]
+    struct Rate(Option<f32>);
+    assert_eq!(hidden::<f64>(json!(ODD)), Err(()));
+    assert_eq!(hidden::<f64>(json!(-(ODD as i64))), Err(()));
+    assert_eq!(hidden::<(u64, f64)>(json!([ODD, ODD])), Err(()));
+    for number in [json!(1e300), json!(16_777_217), json!(1.0 / 3.0)] {
+        assert_eq!(hidden::<Rate>(number.clone()), Err(()));
+        assert_eq!(hidden(number.clone()), Ok(number.as_f64()));
+    }
+    assert_eq!(hidden(json!([ODD, ODD - 1, 0.1])), Ok(Some((ODD, (ODD - 1) as f64, 0.1f32))));
+    assert_eq!(hidden(json!([ODD])), Ok(Some(json!([ODD]))));
+}
+
+/// The least integer that an `f64` cannot hold.
+const ODD: u64 = (1 << 53) + 1;
+
+#[test]
+fn an_untagged_enum_is_refused_only_if_its_float_may_have_taken_the_number() {
+    #[derive(Deserialize, PartialEq, Debug)]
+    #[serde(untagged)]
+    enum Or<A, B> {
+        A(A),
+        B(B),
+    }
+    fn read<T: DeserializeOwned>(value: Value) -> Option<T> {
+        Json::of(&value).unwrap().decode().ok()
+    }
+    assert_eq!(read(json!([0.5, ODD, 0.5])), Some(vec![Or::B(0.5), Or::A(ODD), Or::B(0.5)]));
+    assert_eq!(read::<Or<String, Or<u64, f64>>>(json!(ODD)), Some(Or::B(Or::A(ODD))));
+    assert_eq!(read::<Or<u32, f64>>(json!(ODD)), None);
+    assert_eq!(read::<Or<String, f64>>(json!(ODD)), None);
+    assert_eq!(read::<Or<f64, u64>>(json!(ODD)), None);
+    assert_eq!(read::<Or<(Or<u64, i64>, u64), (f64, bool)>>(json!([ODD, true])), None);
+}
+
+#[test]
+fn each_number_of_a_long_hidden_value_is_checked_without_reading_it_all_again() {
+    thread_local!(static ROWS_READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    fn count_row() {
+        ROWS_READ.set(ROWS_READ.get() + 1);
+    }
+    #[derive(Deserialize, PartialEq)]
+    #[serde(tag = "kind")]
+    enum Row {
+        Count {
+            of: u64,
+        },
+        Share {
+            of: f64,
+        },
+        Page {
+            rows: Vec<Counted>,
+            #[serde(flatten)]
+            named: BTreeMap<String, Counted>,
+        },
+    }
+    #[derive(Deserialize, PartialEq)]
+    struct Counted {
+        #[serde(default = "count_row")]
+        counted: (),
+        row: Row,
+    }
+    let row = |kind| json!({ "row": { "kind": kind, "of": ODD, "ignored": ODD } });
+    let mut page = json!({ "kind": "Page", "rows": vec![row("Count"); 500] });
+    (0..500).for_each(|nth| page[format!("n{nth}")] = row("Count"));
+    assert!(Json::of(&page).unwrap().decode::<Row>().is_ok());
+    assert!(ROWS_READ.get() < 10_000, "{}", ROWS_READ.get());
+    for place in ["/rows/321", "/n321"] {
+        let mut page = page.clone();
+        *page.pointer_mut(place).unwrap() = row("Share");
+        let refusal = Json::of(&page).unwrap().decode::<Row>().err().unwrap();
+        assert!(refusal.message.contains("does not fit in an `f64`"), "{refusal}");
+    }
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Line {
     async fn run(&self) -> Result<Json, Error> {
         let (client, text) = (&self.0, |at| self.arg::<String>(at));
         let has = |at| self.arg::<Option<String>>(at).is_some();
-        match self.1[1].decode()? {
+        match self.1[1].decode::<String>()?.as_str() {
             "call" if has(3) => client.call_with_key(self.arg(0), &text(1), &self.1[4], &text(3)).await,
             "call" => client.call(self.arg(0), &text(1), &self.1[4]).await,
             "read" => client.read(self.arg(0), &text(1), &self.1[4]).await,

@@ -8,6 +8,8 @@ use std::{cell::RefCell, collections::HashSet, fmt};
 
 use serde::de::{Error, Expected, Unexpected};
 
+use super::rounding::{self, Complaint};
+
 #[derive(Default)]
 struct Keys {
     /// Those that went to a buffer, and may be integers.
@@ -33,6 +35,12 @@ impl Error for Fault {
         if matches!(&*message, "u128 is not supported" | "i128 is not supported") {
             KEYS.with_borrow_mut(|keys| keys.wants_wide = true);
         }
+        let lacks_variant = message.starts_with("no variant of enum");
+        rounding::complain(if lacks_variant {
+            Complaint::TooFewParts
+        } else {
+            Complaint::Other(message.clone())
+        });
         Self(message)
     }
 
@@ -40,7 +48,28 @@ impl Error for Fault {
         if let Unexpected::Str(text) = found {
             KEYS.with_borrow_mut(|keys| keys.refused = keys.refused.take().or(keys.buffered.take(text)));
         }
-        Self::custom(serde_json::Error::invalid_type(found, wanted))
+        rounding::note_mismatch(found, wanted);
+        Self(serde_json::Error::invalid_type(found, wanted).to_string())
+    }
+
+    fn invalid_value(found: Unexpected<'_>, wanted: &dyn Expected) -> Self {
+        rounding::note_mismatch(found, wanted);
+        Self(serde_json::Error::invalid_value(found, wanted).to_string())
+    }
+
+    fn invalid_length(length: usize, wanted: &dyn Expected) -> Self {
+        // An excerpt has one item of each list that it cuts.
+        rounding::complain(if length == 1 {
+            Complaint::TooFewParts
+        } else {
+            Complaint::Other(wanted.to_string())
+        });
+        Self(serde_json::Error::invalid_length(length, wanted).to_string())
+    }
+
+    fn missing_field(field: &'static str) -> Self {
+        rounding::complain(Complaint::MissingField(field));
+        Self(serde_json::Error::missing_field(field).to_string())
     }
 }
 

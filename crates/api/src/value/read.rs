@@ -15,6 +15,7 @@ use super::{
     hidden::{self, Fault},
     is,
     number::{self, Number},
+    rounding::{self, StandIn},
 };
 use crate::transcode::looks_special;
 
@@ -66,6 +67,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         }
         let text = raw(self.0)?;
         match Number::of(text)? {
+            Some(_) if rounding::note_number::<V::Value>(text) => StandIn::NEW.deserialize_any(visitor),
             Some(Number::Unsigned(long)) if let Ok(short) = long.try_into() => visitor.visit_u64(short),
             Some(Number::Negative(long)) if let Ok(short) = long.try_into() => visitor.visit_i64(short),
             Some(Number::Unsigned(long)) => visitor.visit_u128(long),
@@ -201,7 +203,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Exact<S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
-        self.0.deserialize(Exact(from, self.1)).map_err(Error::custom)
+        rounding::within(|| self.0.deserialize(Exact(from, self.1))).map_err(Error::custom)
     }
 }
 
