@@ -5,7 +5,12 @@ use std::cell::Cell;
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 
-use crate::{Any, Error, Result, Sendable, cbor, crank, data::Claim};
+use crate::{
+    Any, Error, Result, Sendable,
+    cbor::{self, AnySlot, AnyValue, Slot},
+    crank,
+    data::Claim,
+};
 
 /// Reads arguments in order.
 pub struct Args<'a> {
@@ -40,29 +45,32 @@ impl<'a> Args<'a> {
     }
 
     /// The next argument. `name` is for the caller's error message. An `Option` may be left out.
-    #[inline]
+    #[inline(always)]
     pub fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<T> {
+        let mut argument = Slot::EMPTY;
+        self.take_to(&mut argument, name).map(|()| argument.into_value())
+    }
+
+    #[inline(never)]
+    fn take_to(&mut self, slot: &mut impl AnySlot, name: &str) -> Result<()> {
         self.taken.inspect(|taken| taken.update(|count| count + 1));
         let present = cbor::has_next(&mut self.body, &mut self.left);
         if !present {
             self.body = NULL_BODY;
         }
         let mut rest = self.body;
-        let Some(argument) =
-            crank::reading(self.from_message, || cbor::take_quickly(&mut rest, self.refs, 1))
-        else {
-            return self.take_carefully(name, present);
-        };
+        if !crank::reading(self.from_message, || slot.quickly(&mut rest, self.refs, 1)) {
+            return self.take_carefully(slot, name, present);
+        }
         self.body = rest;
-        Ok(argument)
+        Ok(())
     }
 
     #[cold]
     #[inline(never)]
-    fn take_carefully<T: DeserializeOwned>(&mut self, name: &str, present: bool) -> Result<T> {
-        let argument =
-            crank::reading(self.from_message, || cbor::take_carefully(&mut self.body, self.refs, 1));
-        argument.map_err(|error| bad_argument(name, present, error))
+    fn take_carefully(&mut self, slot: &mut dyn AnySlot, name: &str, present: bool) -> Result<()> {
+        crank::reading(self.from_message, || cbor::take_carefully(slot, &mut self.body, self.refs, 1))
+            .map_err(|error| bad_argument(name, present, error))
     }
 
     /// Fails if the caller gave more arguments than have been taken.
@@ -94,11 +102,11 @@ fn bad_argument(name: &str, present: bool, error: cbor::Error) -> Error {
     })
 }
 
-/// Encodes a call's arguments for `send`.
+/// Checks a call's arguments, and gives them to `send`.
 #[inline(always)]
-pub(crate) fn sending<R>(args: &impl Arguments, send: impl FnOnce(Value<'_>) -> R) -> R {
+pub(crate) fn sending<R>(args: &impl Arguments, send: impl FnOnce(&dyn AnyValue) -> R) -> R {
     args.assert_claim(Claim::Arrives);
-    cbor::with_encoded(cbor::Form::Plain, args.as_list(), send)
+    send(&args.as_list())
 }
 
 /// A tuple of up to twelve arguments: `()`, `(a,)`, `(a, b)`.

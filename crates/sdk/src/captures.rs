@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::{
     buffer::Room,
-    cbor::{Encoder, Form},
+    cbor::{AnyValue, Encoder, Form},
     crank, history,
 };
 
@@ -29,12 +29,12 @@ impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
 impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, T> {
     #[inline(always)]
     fn trace(&self) {
-        trace(&|encoder| encoder.write_leniently(self.0));
+        trace(&self.0);
     }
 }
 
 #[inline(never)]
-fn trace(write: &dyn Fn(&mut Encoder<'_>)) {
+fn trace(value: &dyn AnyValue) {
     let add = |bytes| {
         history::with(|history| {
             history.allowance.0 += bytes;
@@ -44,7 +44,7 @@ fn trace(write: &dyn Fn(&mut Encoder<'_>)) {
     if crank::with(|crank| crank.is_recording()) && add(Allowance::BYTES_PER_CAPTURE) > 0 {
         let mut room = Room::new();
         let mut encoder = Encoder::within(&mut room, Form::Exact);
-        write(&mut encoder);
+        encoder.write_leniently(value);
         add(-encoder.as_value().body.len().cast_signed());
         history::trace(|trail| _ = trail.value(encoder.as_value()));
     }

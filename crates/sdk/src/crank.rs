@@ -12,7 +12,7 @@ use vatkeep_abi::{Fault, Handle, Host, Level};
 use vatkeep_guest::{AnyHost, seal};
 
 use crate::{
-    cbor::merge::Moves,
+    cbor::{AnySlot, merge::Moves},
     history::{self, History},
     vat::Class,
 };
@@ -141,9 +141,9 @@ pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R 
 
 /// Drops a copy that the vat does not know of, and whose destructor must therefore not reach the host.
 #[inline(always)]
-pub(crate) fn discard<T>(copy: T) {
+pub(crate) fn discard(copy: &mut dyn AnySlot) {
     host(|_| {
-        drop(copy);
+        copy.clear();
         Ok(())
     });
 }

@@ -1,6 +1,9 @@
 //! One error type for what a method throws and for what an awaited promise was rejected with.
 
-use std::fmt;
+use std::{
+    fmt,
+    mem::{self, ManuallyDrop},
+};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Code, Effect, End, Rejection, Value};
@@ -10,9 +13,40 @@ use crate::{Bytes, Elapsed, Sendable, cbor, data::Claim};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Returning one from a method rolls back the crank. The caller then sees [`Code::Threw`], whatever its code was.
-#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Error(Box<Inner>);
+#[derive(Clone, PartialEq, Eq)]
+pub struct Error(ManuallyDrop<Box<Inner>>);
+
+// Nearly every function and result of a vat may have an error, so none of this is compiled into them.
+impl Drop for Error {
+    #[cold]
+    #[inline(never)]
+    fn drop(&mut self) {
+        // SAFETY: it is not used again.
+        unsafe { ManuallyDrop::drop(&mut self.0) }
+    }
+}
+
+impl Serialize for Error {
+    #[cold]
+    #[inline(never)]
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Error {
+    #[cold]
+    #[inline(never)]
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Box::deserialize(from).map(|inner| Self(ManuallyDrop::new(inner)))
+    }
+}
+
+impl fmt::Debug for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Error").field(&*self.0).finish()
+    }
+}
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 struct Inner {
@@ -38,7 +72,7 @@ impl Error {
     #[cold]
     #[inline(never)]
     fn from_origin(origin: Origin, message: String) -> Self {
-        Self(Box::new(Inner { origin, message, data: Bytes::new() }))
+        Self(ManuallyDrop::new(Box::new(Inner { origin, message, data: Bytes::new() })))
     }
 
     pub(crate) fn bad_arguments(message: String) -> Self {
@@ -104,10 +138,10 @@ impl Error {
 
     #[cold]
     #[inline(never)]
-    pub(crate) fn into_end(self) -> End {
+    pub(crate) fn into_end(mut self) -> End {
         match self.0.origin {
-            Origin::Arguments => End::BadArguments(self.0.message),
-            _ => End::Throw { message: self.to_string(), data: self.0.data.into_vec() },
+            Origin::Arguments => End::BadArguments(mem::take(&mut self.0.message)),
+            _ => End::Throw { message: self.to_string(), data: mem::take(&mut self.0.data).into_vec() },
         }
     }
 }
@@ -127,11 +161,11 @@ impl std::error::Error for Error {}
 
 impl From<&Rejection> for Error {
     fn from(rejection: &Rejection) -> Self {
-        Self(Box::new(Inner {
+        Self(ManuallyDrop::new(Box::new(Inner {
             origin: Origin::Kernel(rejection.code, rejection.effect),
             message: rejection.message.clone(),
             data: rejection.data.clone().into(),
-        }))
+        })))
     }
 }
 

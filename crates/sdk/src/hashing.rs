@@ -12,9 +12,18 @@ pub(crate) struct Tables {
 
 #[inline(never)]
 fn take_number() -> u64 {
-    // SAFETY: it is two plain numbers, of which one counts.
-    let [a, b] = unsafe { mem::transmute::<RandomState, [u64; 2]>(RandomState::new()) };
+    if size_of::<RandomState>() != size_of::<[u64; 2]>() {
+        return 0;
+    }
+    // SAFETY: it is a key of 128 bits, of which one half counts.
+    let [a, b] = unsafe { mem::transmute_copy::<RandomState, [u64; 2]>(&RandomState::new()) };
     a.wrapping_add(b)
+}
+
+/// The library does not promise to count. With one that does not, only the trail notices a table.
+#[cold]
+fn are_counted() -> bool {
+    take_number().wrapping_add(1) == take_number()
 }
 
 impl Tables {
@@ -34,7 +43,7 @@ impl Tables {
     pub fn assert_none(&mut self) {
         self.look();
         assert!(
-            !self.were_made,
+            !(self.were_made && are_counted()),
             "this call made a `HashMap` or a `HashSet`, whose order would change on replay; use `BTreeMap` or `BTreeSet`"
         );
     }

@@ -23,9 +23,8 @@ use crate::{
     Data,
     buffer::{Buffer, Draft},
     captures::Allowance,
-    cbor::{self, Form},
+    cbor::{self, AnySlot, Form, Slot},
     crank,
-    data::Claim,
     hashing::Tables,
     trail::Trail,
 };
@@ -388,6 +387,11 @@ fn end_with_value(body: &[u8], refs: &[Handle]) {
     end(VALUE, Value { body, refs });
 }
 
+#[inline(never)]
+fn end_with_own(result: &dyn cbor::AnyValue) {
+    cbor::with_encoded(Form::Exact, result, |value| end_with_value(value.body, value.refs));
+}
+
 /// In a hook, what `make` gives, unless it used the SDK for that.
 pub(crate) fn without_steps<R>(make: impl FnOnce() -> R) -> Option<R> {
     let before = with(|history| history.steps.body.len());
@@ -437,30 +441,32 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
 }
 
 /// A step that runs the vat's own code. All that the method learns of it is what is saved, which the first run reads just as
-/// a replay does.
+/// a replay does. `act` is given a place to save its result, or else this gives `None`.
 #[inline(always)]
-pub(crate) fn value_step<R: Data>(at: &'static Location<'static>, act: impl Fn() -> R) -> R {
-    let recorded;
-    read_saved(match begin(VALUE) {
-        Begin::Direct => return act(),
-        Begin::Replay => with(History::take_value),
+pub(crate) fn value_step<'a>(
+    at: &'static Location<'static>,
+    recorded: &'a mut Option<ValueBuf>,
+    mut act: impl FnMut(Option<&mut ValueBuf>),
+) -> Option<Value<'a>> {
+    match begin(VALUE) {
+        Begin::Direct => {
+            act(None);
+            None
+        }
+        Begin::Replay => Some(with(History::take_value)),
         Begin::Record => {
-            recorded = record_sealed(at, &|| {
-                let result = act();
-                let saved = cbor::encode_as(Form::Exact, &result);
-                if !result.proves(Claim::ReadsBack) {
-                    cbor::assert_reads_back(saved.as_value(), &|copy| result.is_same(copy));
-                }
-                crank::discard(result);
+            let saved = record_sealed(at, &mut || {
+                let mut saved = ValueBuf::default();
+                act(Some(&mut saved));
                 saved
             });
-            recorded.as_value()
+            Some(recorded.insert(saved).as_value())
         }
-    })
+    }
 }
 
 #[inline(never)]
-fn record_sealed(at: &'static Location<'static>, act: &dyn Fn() -> ValueBuf) -> ValueBuf {
+fn record_sealed(at: &'static Location<'static>, act: &mut dyn FnMut() -> ValueBuf) -> ValueBuf {
     let has_leaked = with(|history| history.leak.is_some());
     let (saved, is_unchanged) =
         if has_leaked { (act(), true) } else { seal::sealed(crank::with(Extent::of), act) };
@@ -475,18 +481,20 @@ fn record_sealed(at: &'static Location<'static>, act: &dyn Fn() -> ValueBuf) -> 
 pub(crate) fn own_step<R: Data>(act: impl FnOnce() -> R) -> R {
     let begun = begin(VALUE);
     if matches!(begun, Begin::Replay) {
-        return read_saved(with(History::take_value));
+        let mut result = Slot::EMPTY;
+        read_saved(&mut result, with(History::take_value));
+        return result.into_value();
     }
     let result = act();
     if matches!(begun, Begin::Record) {
-        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
+        end_with_own(&&result);
     }
     result
 }
 
 #[inline(never)]
-fn read_saved<R: Data>(saved: Value<'_>) -> R {
-    cbor::decode_or(saved, |result| result, |error| unreadable(&error))
+pub(crate) fn read_saved(slot: &mut impl AnySlot, saved: Value<'_>) {
+    cbor::decode_to(slot, saved).unwrap_or_else(|error| unreadable(&error));
 }
 
 #[cold]

@@ -19,6 +19,7 @@ impl KeyBuf<'static> {
         with_key(key, Self::copy)
     }
 
+    #[inline(never)]
     pub(crate) fn copy(key: Key<'_>) -> Self {
         let mut bytes = Buffer::with_capacity(key.bytes.len());
         bytes.extend(key.bytes);
@@ -79,6 +80,7 @@ impl KeyPart for u64 {
 }
 
 impl MapKey for u64 {
+    #[inline(never)]
     fn read(key: &mut KeyReader<'_>) -> Self {
         (0..key.byte()).fold(0, |number, _| number << 8 | Self::from(key.byte()))
     }
@@ -113,6 +115,7 @@ through_u64! {
 
 /// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.
 impl KeyPart for [u8] {
+    #[inline(never)]
     fn write(&self, key: &mut KeyBuf<'_>) {
         key.string_bytes += self.len();
         assert!(
@@ -143,6 +146,7 @@ impl KeyPart for Bytes {
 }
 
 impl MapKey for Bytes {
+    #[inline(never)]
     fn read(key: &mut KeyReader<'_>) -> Self {
         let mut bytes = Self::new();
         loop {
@@ -168,6 +172,7 @@ impl KeyPart for String {
 }
 
 impl MapKey for String {
+    #[inline(never)]
     fn read(key: &mut KeyReader<'_>) -> Self {
         Self::from_utf8(Bytes::read(key).into_vec()).unwrap_or_else(|_| panic!("{}", CHANGED))
     }

@@ -55,6 +55,7 @@ mod reference;
 mod returns;
 mod routine;
 mod schema;
+mod step;
 mod stored;
 mod tail;
 mod trail;

@@ -107,16 +107,10 @@ impl<K: MapKey, V: Stored> Map<K, V> {
         with_key(key, |key| self.fetch(key))
     }
 
+    #[inline(never)]
     fn fetch(&self, key: Key<'_>) -> Option<V> {
         // A default or a migration may use the host.
-        let mut landing = Landing::empty();
-        crank::host(|host| landing.map_get(host, self.id(), key)).map(stored::load)
-    }
-
-    fn set(&mut self, key: Key<'_>, value: &V) {
-        stored::store(value, seen_by_old_code(self.id(), key).as_ref().map(ValueBuf::as_value), |record| {
-            crank::host(|host| host.map_set(self.id(), key, Some(record)));
-        });
+        entry(self.id(), key, &mut Landing::empty()).map(stored::load)
     }
 
     pub fn contains<Q: KeyPart + ?Sized>(&self, key: &Q) -> bool
@@ -138,7 +132,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        with_key(key, |key| self.set(key, value));
+        with_key(key, |key| set(self.id(), key, value));
     }
 
     /// Changes an entry, if there is one.
@@ -149,7 +143,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
         with_key(key, |key| {
             let mut value = self.fetch(key)?;
             let result = change(&mut value);
-            self.set(key, &value);
+            set(self.id(), key, &value);
             Some(result)
         })
     }
@@ -160,10 +154,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     {
         with_key(key, |key| {
             let value = self.fetch(key)?;
-            if let Some(record) = seen_by_old_code(self.id(), key) {
-                stored::note_removal::<V>(record.as_value());
-            }
-            crank::host(|host| host.map_set(self.id(), key, None));
+            unset(self.id(), key, stored::note_removal::<V>);
             Some(value)
         })
     }
@@ -171,23 +162,12 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     /// Reads the first few entries, and traps if it cannot.
     #[doc(hidden)]
     pub fn sample(&self, name: &str) {
-        let (mut from, mut bytes) = (KeyBuf::copy(Key { object: None, bytes: &[] }), 0);
-        for nth in 0..SAMPLED_ENTRIES {
-            let entry = crank::host(|host| {
-                let entry = host.map_next(self.id(), from.as_key(), nth == 0)?;
-                Ok(entry.map(|entry| (KeyBuf::copy(entry.key), entry.value.to_buf())))
-            });
-            let Some((key, value)) = entry else { return };
-            let mut rest = KeyReader(key.as_key());
-            let is_same = with_key(&K::read(&mut rest), |read| read == key.as_key());
-            assert!(is_same, "a stored key of the map `{name}` is not of its key type");
-            bytes += value.body.len();
-            if bytes > SAMPLED_BYTES {
-                return;
-            }
-            stored::load::<V>(value.as_value());
-            from = key;
-        }
+        sample(
+            self.id(),
+            name,
+            |key| with_key(&K::read(&mut KeyReader(key)), |read| read == key),
+            |record| _ = stored::load::<V>(record),
+        );
     }
 
     /// Entries in key order, each read as it is reached.
@@ -216,14 +196,59 @@ pub struct Entries<'a, K, V> {
 impl<K: MapKey, V: Stored> Iterator for Entries<'_, K, V> {
     type Item = (K, V);
 
+    #[inline(never)]
     fn next(&mut self) -> Option<(K, V)> {
-        let (map, mut room) = (self.map.id(), Room::new());
+        let mut room = Room::new();
         let mut record = Draft::within(&mut room);
-        let key = crank::host(|host| {
-            let entry = host.map_next(map, self.from.as_key(), self.inclusive)?;
-            Ok(entry.inspect(|entry| record.extend(entry.value)).map(|entry| KeyBuf::copy(entry.key)))
-        })?;
-        (self.from, self.inclusive) = (key, false);
+        advance(self.map.id(), &mut self.from, self.inclusive, &mut record)?;
+        self.inclusive = false;
         Some((K::read(&mut KeyReader(self.from.as_key())), stored::load(record.as_value())))
+    }
+}
+
+// Maps of every type share the rest.
+
+#[inline(never)]
+fn entry<'a>(map: MapId, key: Key<'_>, landing: &'a mut Landing) -> Option<Value<'a>> {
+    crank::host(|host| landing.map_get(host, map, key))
+}
+
+#[inline(never)]
+fn set(map: MapId, key: Key<'_>, value: &impl Stored) {
+    stored::store(value, seen_by_old_code(map, key).as_ref().map(ValueBuf::as_value), |record| {
+        crank::host(|host| host.map_set(map, key, Some(record)));
+    });
+}
+
+#[inline(never)]
+fn unset(map: MapId, key: Key<'_>, note_removal: fn(Value<'_>)) {
+    if let Some(record) = seen_by_old_code(map, key) {
+        note_removal(record.as_value());
+    }
+    crank::host(|host| host.map_set(map, key, None));
+}
+
+/// Moves `from` to the next entry, and copies its record.
+#[inline(never)]
+fn advance(map: MapId, from: &mut KeyBuf<'static>, inclusive: bool, record: &mut Draft<'_>) -> Option<()> {
+    *from = crank::host(|host| {
+        let entry = host.map_next(map, from.as_key(), inclusive)?;
+        Ok(entry.inspect(|entry| record.extend(entry.value)).map(|entry| KeyBuf::copy(entry.key)))
+    })?;
+    Some(())
+}
+
+#[inline(never)]
+fn sample(map: MapId, name: &str, is_key: fn(Key<'_>) -> bool, load: fn(Value<'_>)) {
+    let (mut key, mut bytes) = (KeyBuf::copy(Key { object: None, bytes: &[] }), 0);
+    for nth in 0..SAMPLED_ENTRIES {
+        let mut record = Draft::EMPTY;
+        let Some(()) = advance(map, &mut key, nth == 0, &mut record) else { return };
+        assert!(is_key(key.as_key()), "a stored key of the map `{name}` is not of its key type");
+        bytes += record.body.len();
+        if bytes > SAMPLED_BYTES {
+            return;
+        }
+        load(record.as_value());
     }
 }

@@ -3,12 +3,13 @@
 use std::{borrow::Borrow, time::Duration};
 
 use serde::de::DeserializeOwned;
-use vatkeep_abi::{Deadline, Settled};
+use vatkeep_abi::{Deadline, Handle, Settled};
 
 use crate::{
     Error, Moment, Ref, Result,
     buffer::{Draft, Room},
-    cbor, clock, crank,
+    cbor::{self, AnySlot, Slot},
+    clock, crank,
     data::{AsData, Data},
     history,
     reference::{handle_type, trace_use},
@@ -65,28 +66,47 @@ impl<T> Promise<T> {
 impl<T: DeserializeOwned> Promise<T> {
     /// The outcome, without waiting, if the promise had settled before this crank or was refused in it.
     pub fn settled(self) -> Option<Result<T>> {
-        trace_use(self.0, 0);
-        let settled = history::number_step(|| crank::host(|host| Ok(host.outcome(self.0)?.is_some().into())));
-        (settled == 1).then(|| self.outcome())
+        if crank::with(|crank| crank.is_recording()) {
+            has_settled(self.0).then(|| self.outcome())
+        } else {
+            self.peek()
+        }
     }
 
     /// Not a step: a settled promise never changes.
     pub(crate) fn outcome(&self) -> Result<T> {
-        // A default may use the host.
-        let mut room = Room::new();
-        let mut value = Draft::within(&mut room);
-        crank::host(|host| {
-            Ok(match host.outcome(self.0)?.expect(history::DIVERGED) {
-                Settled::Fulfilled(given) => {
-                    value.extend(given);
-                    Ok(())
-                }
-                Settled::Rejected(rejection) => Err(Error::from(rejection)),
-            })
-        })?;
-        history::trace(|trail| trail.meet(&value.refs));
-        cbor::decode_or(value.as_value(), Ok, |error| Err(Error::bad_result(error)))
+        self.peek().expect(history::DIVERGED)
     }
+
+    #[inline]
+    fn peek(&self) -> Option<Result<T>> {
+        let mut value = Slot::EMPTY;
+        Some(read_outcome(self.0, &mut value)?.map(|()| value.into_value()))
+    }
+}
+
+#[inline(never)]
+fn has_settled(promise: Handle) -> bool {
+    trace_use(promise, 0);
+    history::number_step(|| crank::host(|host| Ok(host.outcome(promise)?.is_some().into()))) == 1
+}
+
+#[inline(never)]
+fn read_outcome(promise: Handle, slot: &mut impl AnySlot) -> Option<Result<()>> {
+    // A default may use the host.
+    let mut room = Room::new();
+    let mut value = Draft::within(&mut room);
+    let outcome = crank::host(|host| {
+        Ok(host.outcome(promise)?.map(|outcome| match outcome {
+            Settled::Fulfilled(given) => {
+                value.extend(given);
+                Ok(())
+            }
+            Settled::Rejected(rejection) => Err(Error::from(rejection)),
+        }))
+    })?;
+    history::trace(|trail| trail.meet(&value.refs));
+    Some(outcome.and_then(|()| cbor::decode_to(slot, value.as_value()).map_err(Error::bad_result)))
 }
 
 impl<T> Promise<Ref<T>> {

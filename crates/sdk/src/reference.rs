@@ -11,8 +11,8 @@ use vatkeep_abi::{Handle, Value};
 use crate::{
     Arguments, Data, Error, Object, Promise, Result,
     args::sending,
-    cbor::{self, Form},
-    clock, crank, history, lending, stored,
+    cbor::{self, AnyValue, Form},
+    clock, crank, history, lending, step, stored,
     vat::Methods,
 };
 
@@ -117,11 +117,8 @@ impl<T> Ref<T> {
     }
 }
 
-fn place(at: &Location<'_>) -> u32 {
-    (at.line() << 8) ^ at.column()
-}
-
 /// `how` tells one use of the reference from another.
+#[inline(never)]
 pub(crate) fn trace_use(reference: Handle, how: u32) {
     history::trace(|trail| _ = trail.handles(&[reference]).number(how.into()));
 }
@@ -134,7 +131,7 @@ impl<T: Object> Ref<T> {
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
         state.assert_bound(crate::map::Owner::Nobody);
         history::trace(|trail| {
-            cbor::with_encoded(Form::Plain, &state, |state| _ = trail.number(T::CLASS.into()).value(state));
+            cbor::with_encoded(Form::Plain, &&state, |state| _ = trail.number(T::CLASS.into()).value(state));
         });
         Self::from_handle(history::reference_step(|| {
             stored::store(&state, None, |record| crank::host(|host| host.create(T::CLASS, record)))
@@ -150,11 +147,7 @@ impl<T: Object> Ref<T> {
     /// Looks at an object of this vat. In an `async` method, the result is saved and `look` is skipped on replay.
     #[track_caller]
     pub fn read<R: Data>(self, look: impl Fn(&T) -> R + Sync) -> R {
-        let at = Location::caller();
-        trace_use(self.0, place(at));
-        history::value_step(at, || {
-            stored::fetch::<T, R>(self.0, at, |record| stored::read(self.0, record, &look))
-        })
+        step::take::<false, T, R>(self, move |state| look(state))
     }
 
     /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
@@ -169,11 +162,7 @@ impl<T: Object> Ref<T> {
     /// ```
     #[track_caller]
     pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R + Sync) -> R {
-        let at = Location::caller();
-        trace_use(self.0, place(at));
-        history::value_step(at, || {
-            stored::fetch::<T, R>(self.0, at, |record| stored::update(self.0, record, &change))
-        })
+        step::take::<true, T, R>(self, change)
     }
 
     /// Has the `#[on_group_end]` method of this object, which is of this vat, run once the other cranks that share this one's
@@ -241,14 +230,18 @@ pub trait Target<T>: Copy {
 }
 
 #[inline(always)]
-fn trace_send(target: Handle, method: &str, args: Value<'_>) {
-    history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()).value(args));
+fn traced<R>(target: Handle, method: &str, args: &dyn AnyValue, send: impl FnOnce(Value<'_>) -> R) -> R {
+    cbor::with_encoded(Form::Plain, args, |args| {
+        history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()).value(args));
+        send(args)
+    })
 }
 
 #[inline(never)]
-fn send(target: Handle, method: &str, args: Value<'_>) -> Handle {
-    trace_send(target, method, args);
-    history::reference_step(|| crank::host(|host| host.call(target, method, args)))
+fn send(target: Handle, method: &str, args: &dyn AnyValue) -> Handle {
+    traced(target, method, args, |args| {
+        history::reference_step(|| crank::host(|host| host.call(target, method, args)))
+    })
 }
 
 impl<T> Target<T> for Ref<T> {
@@ -291,9 +284,10 @@ impl<T> Clone for Expiring<T> {
 impl<T> Copy for Expiring<T> {}
 
 #[inline(never)]
-fn send_expiring(target: Handle, span_ms: u64, method: &str, args: Value<'_>) -> Handle {
-    trace_send(target, method, args);
-    history::reference_step(|| crank::host(|host| host.call_expiring(target, method, args, span_ms)))
+fn send_expiring(target: Handle, span_ms: u64, method: &str, args: &dyn AnyValue) -> Handle {
+    traced(target, method, args, |args| {
+        history::reference_step(|| crank::host(|host| host.call_expiring(target, method, args, span_ms)))
+    })
 }
 
 impl<T> Target<T> for Expiring<T> {
@@ -324,9 +318,10 @@ impl<T> Clone for OneWay<T> {
 impl<T> Copy for OneWay<T> {}
 
 #[inline(never)]
-fn notify(target: Handle, label: u64, method: &str, args: Value<'_>) -> Result<()> {
-    trace_send(target, method, args);
-    let refusal = history::own_step(|| crank::host(|host| host.notify(target, method, args, label)));
+fn notify(target: Handle, label: u64, method: &str, args: &dyn AnyValue) -> Result<()> {
+    let refusal = traced(target, method, args, |args| {
+        history::own_step(|| crank::host(|host| host.notify(target, method, args, label)))
+    });
     refusal.map_or(Ok(()), |code| Err(Error::refused(code)))
 }
 

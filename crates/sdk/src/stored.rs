@@ -5,7 +5,9 @@
 //! back only if it changed, and nothing is written that would not be read back the same.
 
 use std::{
+    any::type_name,
     collections::{BTreeMap, BTreeSet},
+    mem::ManuallyDrop,
     panic::Location,
 };
 
@@ -16,7 +18,7 @@ use crate::{
     Bytes, Moment, Time,
     buffer::Room,
     cbor::{
-        self, Decoder, Encoder, Form,
+        self, AnySlot, AnyValue, Decoder, Encoder, Form, Slot,
         merge::{self, Original},
     },
     crank,
@@ -43,16 +45,18 @@ pub trait Stored: Data {
     /// Reads a record of any other version.
     #[doc(hidden)]
     fn migrate(version: u8, _record: Value<'_>) -> Self {
-        unknown_version(std::any::type_name::<Self>(), version)
+        unknown_version(type_name::<Self>(), version)
     }
 
     #[doc(hidden)]
-    #[inline(never)]
+    #[inline(always)]
     fn load(version: u8, record: Value<'_>) -> Self {
         if version != Self::VERSION {
             return Self::migrate(version, record);
         }
-        cbor::decode_or(record, |state| state, |error| unreadable(std::any::type_name::<Self>(), &error))
+        let mut state = Slot::EMPTY;
+        decode(&mut state, record, type_name::<Self>());
+        state.into_value()
     }
 }
 
@@ -102,15 +106,9 @@ pub fn migrate<Old: Stored + Into<New>, New: Stored>(version: u8, record: Value<
 /// The first two bytes of a CBOR tag whose third is a version.
 const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 
-/// For old code. Also returns where fields were passed over.
-#[cold]
-#[inline(never)]
-fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
-    let mut decoder = Decoder::new(record.body);
-    match decoder.read(record.refs) {
-        Ok(state) => (state, decoder.into_skipped()),
-        Err(error) => unreadable(std::any::type_name::<T>(), &error),
-    }
+#[inline(always)]
+fn decode(slot: &mut impl AnySlot, record: Value<'_>, name: &str) {
+    cbor::decode_to(slot, record).unwrap_or_else(|error| unreadable(name, &error));
 }
 
 #[cold]
@@ -126,6 +124,7 @@ fn split_version(record: Value<'_>) -> (u8, Value<'_>) {
     }
 }
 
+#[inline]
 pub(crate) fn load<T: Stored>(record: Value<'_>) -> T {
     let (version, record) = split_version(record);
     T::load(version, record)
@@ -140,14 +139,29 @@ pub(crate) fn is_old_code() -> bool {
 #[cold]
 #[inline(never)]
 fn original<T: Stored>(record: Value<'_>) -> Option<Original> {
-    let (version, record) = split_version(record);
-    if version > T::VERSION {
-        unknown_version(std::any::type_name::<T>(), version);
+    #[inline(never)]
+    fn read(slot: &mut dyn AnySlot, record: Value<'_>, name: &str, own_version: u8) -> Option<Original> {
+        let (version, record) = split_version(record);
+        if version > own_version {
+            unknown_version(name, version);
+        }
+        (version == own_version).then(|| {
+            let mut decoder = Decoder::new(record.body);
+            decoder.read(slot, record.refs).unwrap_or_else(|error| unreadable(name, &error));
+            Original { whole: record.to_buf(), skipped: decoder.into_skipped(), known: ValueBuf::default() }
+        })
     }
-    (version == T::VERSION).then(|| {
-        let (state, skipped) = decode::<T>(record);
-        Original { whole: record.to_buf(), skipped, known: cbor::encode_as(Form::Exact, &state) }
-    })
+    #[inline(never)]
+    fn know(original: &mut Original, state: &dyn AnyValue) {
+        original.known = cbor::encode_any(Form::Exact, state);
+    }
+    let mut state = Slot::<T>::EMPTY;
+    let mut original = read(&mut state, record, type_name::<T>(), T::VERSION);
+    if let Some(original) = &mut original {
+        know(original, &state.value());
+    }
+    state.clear();
+    original
 }
 
 /// In a longer record, trying a field by itself may cost more than it saves.
@@ -163,20 +177,19 @@ pub(crate) fn store<T: Stored, R>(
     let mut room = Room::new();
     let mut encoder = Encoder::within(&mut room, Form::Exact);
     if T::VERSION > 1 {
-        encoder.raw(&VERSION_TAG);
-        encoder.raw(&[T::VERSION]);
+        encoder.raw(&[VERSION_TAG[0], VERSION_TAG[1], T::VERSION]);
     }
     if is_old_code() {
         write_as_old_code(&mut encoder, state, replaces);
     } else {
-        encoder.write(state);
+        encoder.write(&state);
     }
     // Writing earns the crank the fuel for reading back, and a trap undoes it. Bytes that have not changed are read
     // too, since the value may have.
     let kept = keep(encoder.as_value());
     let claim = if encoder.as_value().body.len() > SHORT_BYTES { Claim::Plain } else { Claim::ReadsBack };
     if !is_old_code() && !state.proves(claim) {
-        cbor::assert_reads_back(split_version(encoder.as_value()).1, &|copy| state.is_same(copy));
+        cbor::assert_is_copy(split_version(encoder.as_value()).1, state);
     }
     kept
 }
@@ -184,12 +197,20 @@ pub(crate) fn store<T: Stored, R>(
 #[cold]
 #[inline(never)]
 fn write_as_old_code<T: Stored>(encoder: &mut Encoder<'_>, state: &T, replaces: Option<Value<'_>>) {
+    #[inline(never)]
+    fn write(
+        encoder: &mut Encoder<'_>,
+        record: ValueBuf,
+        replaces: Option<Value<'_>>,
+        read: fn(Value<'_>) -> Option<Original>,
+    ) {
+        encoder.end_with(keep_new_fields(record, replaces.and_then(read)).as_value());
+        // A field that was kept may be one that this code knows by an alias, and has now written twice.
+        read(encoder.as_value());
+    }
     let record = cbor::encode_as(Form::Exact, state);
-    cbor::assert_reads_back(record.as_value(), &|copy| state.is_same(copy));
-    let record = keep_new_fields(record, replaces.and_then(original::<T>));
-    // A field that was kept may be one that this code knows by an alias, and has now written twice.
-    decode::<T>(record.as_value());
-    encoder.end_with(record.as_value());
+    cbor::assert_is_copy(record.as_value(), state);
+    write(encoder, record, replaces, original::<T>);
 }
 
 #[cold]
@@ -207,10 +228,13 @@ fn keep_new_fields(record: ValueBuf, original: Option<Original>) -> ValueBuf {
 
 /// Old code is about to delete this record.
 #[cold]
+#[inline(never)]
 pub(crate) fn note_removal<T: Stored>(record: Value<'_>) {
-    if let Some(original) = original::<T>(record) {
-        crank::with(|crank| original.remove(&mut crank.moves.borrow_mut()));
+    #[inline(never)]
+    fn remove(original: Option<Original>) {
+        original.into_iter().for_each(|it| crank::with(|crank| it.remove(&mut crank.moves.borrow_mut())));
     }
+    remove(original::<T>(record));
 }
 
 pub(crate) fn is_own(object: Handle, class: u32) -> bool {
@@ -234,15 +258,7 @@ pub(crate) fn fetch<T: Object, R>(object: Handle, at: &Location<'_>, look: impl 
 }
 
 #[inline(always)]
-fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
-    let mut state = load::<T>(record);
-    state.bind(object);
-    state
-}
-
-#[inline(never)]
-fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
-    state.assert_bound(Owner::Object(object));
+fn close(object: Handle, record: Value<'_>, state: &impl Stored) {
     store(state, Some(record), |changed| {
         if changed != record {
             crank::host(|host| host.write(object, changed));
@@ -252,33 +268,92 @@ fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
 
 #[inline(always)]
 pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl FnOnce(&T) -> R) -> R {
-    lend(object, false, |_| {
-        let state = open::<T>(object, record);
-        // Serde stores a `Cell`, a `Mutex` or an atomic, and no bound on `T` keeps them all out.
-        let written = || {
-            let mut encoder = Encoder::new(Form::Exact);
-            encoder.write_leniently(&state);
-            encoder.into_value()
-        };
-        let before = (!state.proves(Claim::Plain)).then(written);
-        let result = look(&state);
-        assert!(
-            before.is_none_or(|before| before == written()),
-            "a `{}` was changed while it was lent for reading; take `&mut self`, or use `update`",
-            T::NAME
-        );
-        result
-    })
+    let mut call = Once::new(|state: &mut T| look(state));
+    lend_for_reading(object, record, &mut call, None);
+    call.result.into_value()
 }
 
 #[inline(always)]
 pub(crate) fn update<T: Object, R>(object: Handle, record: Value<'_>, change: impl FnOnce(&mut T) -> R) -> R {
+    let mut call = Once::new(change);
+    lend_for_writing(object, record, &mut call, None);
+    call.result.into_value()
+}
+
+/// Hides a closure, so that the code which lends an object is compiled only once for its type.
+pub(crate) trait Borrower<T> {
+    /// `saved` is for a step's result.
+    fn run(&mut self, state: &mut T, saved: Option<&mut ValueBuf>);
+}
+
+struct Once<F, R> {
+    closure: ManuallyDrop<Option<F>>,
+    result: Slot<R>,
+}
+
+impl<F, R> Once<F, R> {
+    #[inline(always)]
+    fn new(closure: F) -> Self {
+        Self { closure: ManuallyDrop::new(Some(closure)), result: Slot::EMPTY }
+    }
+}
+
+impl<T, R, F: FnOnce(&mut T) -> R> Borrower<T> for Once<F, R> {
+    fn run(&mut self, state: &mut T, _: Option<&mut ValueBuf>) {
+        self.result = Slot::holding(self.closure.take().expect("an object is lent once")(state));
+    }
+}
+
+/// The state stays where it is read to, since a root with many maps is dear to move.
+#[inline(always)]
+fn open<T: Object>(slot: &mut Slot<T>, object: Handle, record: Value<'_>) {
+    match split_version(record) {
+        (version, record) if version == T::VERSION => decode(slot, record, type_name::<T>()),
+        (version, record) => *slot = Slot::holding(T::migrate(version, record)),
+    }
+    slot.value_mut().bind(object);
+}
+
+/// `look` must pass on only a shared borrow.
+#[inline(never)]
+pub(crate) fn lend_for_reading<T: Object>(
+    object: Handle,
+    record: Value<'_>,
+    look: &mut dyn Borrower<T>,
+    saved: Option<&mut ValueBuf>,
+) {
+    lend(object, false, |_| {
+        let mut slot = Slot::EMPTY;
+        open::<T>(&mut slot, object, record);
+        let state = slot.value_mut();
+        // Serde stores a `Cell`, a `Mutex` or an atomic, and no bound on `T` keeps them all out.
+        let before = (!T::proves(state, Claim::Plain)).then(|| cbor::encode_leniently(&&*state));
+        look.run(state, saved);
+        assert!(
+            before.is_none_or(|before| before == cbor::encode_leniently(&&*state)),
+            "a `{}` was changed while it was lent for reading; take `&mut self`, or use `update`",
+            T::NAME
+        );
+        slot.clear();
+    });
+}
+
+#[inline(never)]
+pub(crate) fn lend_for_writing<T: Object>(
+    object: Handle,
+    record: Value<'_>,
+    change: &mut dyn Borrower<T>,
+    saved: Option<&mut ValueBuf>,
+) {
     lend(object, true, |loan| {
-        let mut state = open(object, record);
-        let result = change(&mut state);
+        let mut slot = Slot::EMPTY;
+        open::<T>(&mut slot, object, record);
+        let state = slot.value_mut();
+        change.run(state, saved);
         if loan.end() {
-            close(object, record, &state);
+            state.assert_bound(Owner::Object(object));
+            close(object, record, state);
         }
-        result
-    })
+        slot.clear();
+    });
 }

@@ -76,12 +76,13 @@ pub fn tail<T: Object, A: Codec, R>(
 ) -> Pending<R> {
     let written = cbor::encode_as(Form::Exact, args.as_list());
     if !are_plain {
-        cbor::assert_reads_back(written.as_value(), &are_same);
+        cbor::assert_reads_back(written.as_value(), are_same);
     }
     stop(this.handle(), T::CLASS, method, written);
     std::future::pending()
 }
 
+#[inline(never)]
 fn stop(target: Handle, class: u32, method: &'static str, args: ValueBuf) {
     assert!(stored::is_own(target, class), "a tail call to `{method}` needs an object of this vat");
     history::with(|history| history.stop(Stop::Tail { class, target, method, args }));

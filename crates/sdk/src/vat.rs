@@ -126,12 +126,13 @@ impl<'a> Call<'a> {
         Ref::from_handle(self.head.target)
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub fn args(&self) -> Result<Args<'a>> {
         Args::read(self.head.args, self.is_message())
     }
 
     /// The arguments of an `async` method. Its history begins first, since reading them may use the SDK.
+    #[inline(never)]
     pub fn begin(&self) -> Result<Args<'a>> {
         crank::with(|crank| {
             seal::begin(Extent::of(crank));

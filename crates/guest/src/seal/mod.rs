@@ -122,7 +122,7 @@ pub fn run_method<F>(mut future: Pin<&mut F>, mut poll: impl FnMut(Pin<&mut F>))
 }
 
 /// Runs a step, and says whether the method's memory is unchanged. `kept` is a static whose changes stay.
-pub fn sealed<R>(kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
+pub fn sealed<R>(kept: Extent, step: &mut dyn FnMut() -> R) -> (R, bool) {
     let (future, top) = METHOD.with(|method| (method.future.get(), method.stack_top.get()));
     let mut outcome = None;
     beneath(&mut |bottom| {

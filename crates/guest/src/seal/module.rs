@@ -104,7 +104,7 @@ pub fn begin(is_first: bool, kept: Extent) {
 }
 
 #[inline(always)]
-pub fn sealed<R>(&[future, stack]: &[Extent; 2], kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
+pub fn sealed<R>(&[future, stack]: &[Extent; 2], kept: Extent, step: &mut dyn FnMut() -> R) -> (R, bool) {
     with_blocks(|blocks| seal(&[future, stack, Extent::of(&blocks.freed)], &blocks.bits));
     (step(), unseal(kept))
 }

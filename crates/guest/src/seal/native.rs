@@ -39,7 +39,7 @@ pub fn remove(Extent(at, _): Extent) -> bool {
 
 pub fn begin(_is_first: bool, _kept: Extent) {}
 
-pub fn sealed<R>(frames: &[Extent], _kept: Extent, step: &dyn Fn() -> R) -> (R, bool) {
+pub fn sealed<R>(frames: &[Extent], _kept: Extent, step: &mut dyn FnMut() -> R) -> (R, bool) {
     let before = with_blocks(|blocks| blocks.copy_with(frames));
     let result = step();
     (result, with_blocks(|blocks| blocks.copy_with(frames) == before))

@@ -2,7 +2,7 @@
 //!
 //! Each type asks for the one form that it can be, so a vat links only the visitor methods that it can reach.
 
-use serde::de::{DeserializeOwned, DeserializeSeed, Visitor};
+use serde::de::{DeserializeSeed, Visitor};
 
 use super::*;
 
@@ -36,8 +36,14 @@ impl<'de> Decoder<'de> {
 
     #[cold]
     #[inline(never)]
-    pub fn read<T: DeserializeOwned>(&mut self, refs: &[Handle]) -> Result<T, Error> {
-        reading(refs, || T::deserialize(self))
+    pub fn read(&mut self, slot: &mut dyn AnySlot, refs: &[Handle]) -> Result<(), Error> {
+        reading(refs, || slot.carefully(self))
+    }
+
+    /// Each type's reader is compiled once, here, and not into those of the types that hold it.
+    #[inline(never)]
+    pub(super) fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
+        seed.deserialize(self)
     }
 
     pub fn into_skipped(self) -> Vec<usize> {
@@ -49,6 +55,7 @@ impl<'de> Decoder<'de> {
     }
 
     #[cold]
+    #[inline(never)]
     fn expected(&self, what: &str) -> Error {
         let found = match self.rest.first().map(|&first| (first, first & SIMPLE)) {
             None => return malformed(),
@@ -61,7 +68,7 @@ impl<'de> Decoder<'de> {
             Some((_, MAP)) => "a map",
             Some((FALSE | TRUE, _)) => "a boolean",
             Some((NULL, _)) => "null",
-            Some((FLOAT_16..=FLOAT_64, _)) => "a fraction",
+            Some((FLOAT_16..=FLOAT_64, _)) => "a number with a decimal point or an exponent",
             Some(_) => "something else",
         };
         Error::new(format_args!("expected {what}, found {found}"))
@@ -127,6 +134,7 @@ impl<'de> Decoder<'de> {
         self.rest.split_off(..len).ok_or_else(malformed)
     }
 
+    #[inline(never)]
     fn text(&mut self) -> Result<&'de str, Error> {
         text(self.string(TEXT, "text")?).ok_or_else(malformed)
     }
@@ -159,6 +167,7 @@ impl<'de> Decoder<'de> {
     }
 
     /// Whether it is negative, and its magnitude: one less than its size if it is.
+    #[inline(never)]
     fn big(&mut self) -> Result<(bool, u128), Error> {
         let negative = self.rest.first() == Some(&BIG_NEGATIVE) || self.major() == NEGATIVE;
         if self.eat(BIG_UNSIGNED) || self.eat(BIG_NEGATIVE) {
@@ -180,6 +189,7 @@ impl<'de> Decoder<'de> {
         self.eat(SOME) || !self.eat(NULL)
     }
 
+    #[inline(never)]
     fn float(&mut self) -> Result<f64, Error> {
         if self.eat(FLOAT_64) {
             Ok(f64::from_be_bytes(self.chunk()?))
@@ -236,6 +246,7 @@ impl<'de> Decoder<'de> {
 
     /// Passes over text or bytes that only spell a reference's key. A visitor must not be lent those, since its copy
     /// would then be read as a reference.
+    #[inline(never)]
     fn eat_false_key(&mut self) -> bool {
         let ([0x44, b'$', b'r', b'e', b'f', rest @ ..] | [0x78, 4, b'$', b'r', b'e', b'f', rest @ ..]) =
             self.rest
@@ -263,6 +274,17 @@ impl<'de> Decoder<'de> {
             TAG => self.big().map(drop),
             _ => self.number().map(drop),
         }
+    }
+
+    /// Whether it is just a name, and what is left of its map.
+    #[inline(never)]
+    fn open_variant(&mut self) -> Result<(bool, Option<usize>), Error> {
+        let bare = self.major() == TEXT;
+        let mut left = if bare { Some(1) } else { self.open(MAP, "text or a one-entry map")? };
+        if !self.has_next(&mut left) {
+            return Err(Error::new(format_args!("expected a variant, found an empty map")));
+        }
+        Ok((bare, left))
     }
 
     #[inline]
@@ -392,11 +414,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Error> {
-        let bare = self.major() == TEXT;
-        let mut left = if bare { Some(1) } else { self.open(MAP, "text or a one-entry map")? };
-        if !self.has_next(&mut left) {
-            return Err(Error::new(format_args!("expected a variant, found an empty map")));
-        }
+        let (bare, left) = self.open_variant()?;
         let value = visitor.visit_enum(Variant { decoder: self, bare })?;
         if bare { Ok(value) } else { self.close(left).map(|()| value) }
     }
@@ -442,12 +460,13 @@ fn in_field(key: &[u8], error: Error) -> Error {
 impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
     type Error = Error;
 
+    #[inline(never)]
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
         if !self.decoder.has_next(&mut self.left) {
             return Ok(None);
         }
         self.index += 1;
-        seed.deserialize(&mut *self.decoder).map(Some).map_err(|error| in_item(self.index - 1, error))
+        self.decoder.part(seed).map(Some).map_err(|error| in_item(self.index - 1, error))
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -460,6 +479,7 @@ struct CompactFields<'a, 'b, 'de>(&'a mut Items<'b, 'de>);
 impl<'de> de::SeqAccess<'de> for CompactFields<'_, '_, 'de> {
     type Error = Error;
 
+    #[inline(never)]
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
         if self.0.left != Some(0) && self.0.decoder.rest.first() == Some(&ABSENT) {
             self.0.decoder.has_next(&mut self.0.left);
@@ -481,8 +501,9 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
         seed.deserialize(&mut *self.decoder).map(Some)
     }
 
+    #[inline(never)]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        seed.deserialize(&mut *self.decoder).map_err(|error| in_field(self.key, error))
+        self.decoder.part(seed).map_err(|error| in_field(self.key, error))
     }
 }
 
@@ -515,7 +536,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Error> {
-        seed.deserialize(self.value()?)
+        self.value()?.part(seed)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {

@@ -54,14 +54,14 @@ impl<'room> Encoder<'room> {
 
     /// Panics if the value cannot be written.
     #[inline]
-    pub(crate) fn write<T: Serialize + ?Sized>(&mut self, value: &T) {
-        value.serialize(self).unwrap_or_else(|error| unwritable(error));
+    pub(crate) fn write(&mut self, value: &dyn AnyValue) {
+        value.write(self).unwrap_or_else(|error| unwritable(error));
     }
 
     /// Writes as much of the value as can be written.
-    #[inline(never)]
-    pub(crate) fn write_leniently<T: Serialize + ?Sized>(&mut self, value: &T) {
-        _ = value.serialize(self);
+    #[inline]
+    pub(crate) fn write_leniently(&mut self, value: &dyn AnyValue) {
+        _ = value.write(self);
     }
 
     #[inline(always)]

@@ -31,13 +31,17 @@ mod encode;
 pub(crate) mod merge;
 mod quick;
 mod read_back;
+mod slot;
 
 use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
-pub(crate) use read_back::{assert_arrives, assert_reads_back, differ_only_by_nan, try_alone};
+pub(crate) use read_back::{
+    assert_arrives, assert_is_copy, assert_reads_back, differ_only_by_nan, try_alone,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+pub(crate) use slot::{AnySlot, AnyValue, Slot};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;
 
@@ -77,20 +81,30 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
     encode_as(Form::Plain, value)
 }
 
-#[inline(always)]
+#[inline(never)]
 pub(crate) fn encode_as<T: Serialize + ?Sized>(form: Form, value: &T) -> ValueBuf {
+    encode_any(form, &value)
+}
+
+#[inline(always)]
+pub(crate) fn encode_any(form: Form, value: &dyn AnyValue) -> ValueBuf {
     let mut encoder = Encoder::new(form);
     encoder.write(value);
     encoder.into_value()
 }
 
+/// As much of its exact form as can be written.
+#[cold]
+#[inline(never)]
+pub(crate) fn encode_leniently(value: &dyn AnyValue) -> ValueBuf {
+    let mut encoder = Encoder::new(Form::Exact);
+    encoder.write_leniently(value);
+    encoder.into_value()
+}
+
 /// Encodes a value that is needed only for a moment, and so seldom allocates.
 #[inline(always)]
-pub(crate) fn with_encoded<T: Serialize + ?Sized, R>(
-    form: Form,
-    value: &T,
-    look: impl FnOnce(Value<'_>) -> R,
-) -> R {
+pub(crate) fn with_encoded<R>(form: Form, value: &dyn AnyValue, look: impl FnOnce(Value<'_>) -> R) -> R {
     let mut room = Room::new();
     let mut encoder = Encoder::within(&mut room, form);
     encoder.write(value);
@@ -107,59 +121,42 @@ fn too_deep() -> Error {
     Error::new(format_args!("nested more than {MAX_DEPTH} deep"))
 }
 
+#[inline]
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
-    decode_or(value, Ok, Err)
+    let mut slot = Slot::EMPTY;
+    decode_to(&mut slot, value).map(|()| slot.into_value())
 }
 
-/// Each way makes its own `R`, so that the quick way's value is built in its final place and not copied there.
 #[inline(always)]
-pub(crate) fn decode_or<T: de::DeserializeOwned, R>(
-    value: Value<'_>,
-    read: impl FnOnce(T) -> R,
-    unreadable: impl FnOnce(Error) -> R,
-) -> R {
+pub(crate) fn decode_to(slot: &mut impl AnySlot, value: Value<'_>) -> Result<(), Error> {
     #[cold]
     #[inline(never)]
-    fn carefully<T: de::DeserializeOwned, R>(
-        Value { mut body, refs }: Value<'_>,
-        read: impl FnOnce(T) -> R,
-        unreadable: impl FnOnce(Error) -> R,
-    ) -> R {
-        let decoded = take_carefully(&mut body, refs, 0);
-        decoded
-            .and_then(|value| if body.is_empty() { Ok(value) } else { Err(decode::malformed()) })
-            .map_or_else(unreadable, read)
+    fn carefully(slot: &mut dyn AnySlot, Value { mut body, refs }: Value<'_>) -> Result<(), Error> {
+        take_carefully(slot, &mut body, refs, 0)?;
+        if body.is_empty() {
+            return Ok(());
+        }
+        slot.clear();
+        Err(decode::malformed())
     }
     let mut rest = value.body;
-    match take_quickly(&mut rest, value.refs, 0) {
-        Some(decoded) if rest.is_empty() => read(decoded),
-        _ => carefully(value, read, unreadable),
-    }
+    if slot.quickly(&mut rest, value.refs, 0) && rest.is_empty() { Ok(()) } else { carefully(slot, value) }
 }
 
-/// Reads a value in its usual form off the front of `body`, which is within `depth` lists or maps. After `None`,
-/// `body` is of no use.
-#[inline(always)]
-pub(crate) fn take_quickly<T: de::DeserializeOwned>(
-    body: &mut &[u8],
-    refs: &[Handle],
-    depth: u32,
-) -> Option<T> {
-    reading(refs, || quick::read(body, depth))
-}
-
-/// Like [`take_quickly`], for any form.
+/// Like [`AnySlot::quickly`], for any form.
 #[cold]
 #[inline(never)]
-pub(crate) fn take_carefully<T: de::DeserializeOwned>(
+pub(crate) fn take_carefully(
+    slot: &mut dyn AnySlot,
     body: &mut &[u8],
     refs: &[Handle],
     depth: u32,
-) -> Result<T, Error> {
+) -> Result<(), Error> {
+    slot.clear();
     let mut decoder = Decoder::within(body, depth);
-    let value = decoder.read(refs);
+    let read = decoder.read(slot, refs);
     *body = decoder.rest();
-    value
+    read
 }
 
 /// The length of the list that `body` is, if that is stated, and its items. Nothing and `null` are empty lists.

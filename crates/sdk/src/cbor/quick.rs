@@ -5,7 +5,7 @@
 //! this reads, that would have read the same. Serde hands over the names of a struct's fields as constants, so once
 //! all is inlined, finding a field is a comparison of one or two words.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, mem::ManuallyDrop};
 
 use serde::de::{DeserializeOwned, DeserializeSeed, Visitor};
 
@@ -16,15 +16,20 @@ thread_local! {
     static MISSES: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Reads one value, which is `depth` deep, off the front of `body`. After `None`, `body` is of no use.
+/// Reads one value, which is `depth` deep, off the front of `body`. After `false`, neither is of use.
 #[inline(always)]
-pub(super) fn read<T: DeserializeOwned>(body: &mut &[u8], depth: u32) -> Option<T> {
+pub(super) fn read<T: DeserializeOwned>(
+    to: &mut ManuallyDrop<Result<T, Miss>>,
+    body: &mut &[u8],
+    depth: u32,
+) -> bool {
     let before = MISSES.get();
-    T::deserialize(Quick { rest: body, depth }).ok().filter(|_| MISSES.get() == before)
+    *to = ManuallyDrop::new(T::deserialize(Quick { rest: body, depth }));
+    to.is_ok() && MISSES.get() == before
 }
 
 #[derive(Debug)]
-struct Miss;
+pub(super) struct Miss;
 
 #[cold]
 #[inline(never)]
@@ -485,8 +490,12 @@ mod tests {
     /// Returns whether the quick way read it.
     fn assert_agrees<T: DeserializeOwned + PartialEq + Debug>(body: &[u8]) -> bool {
         let (mut rest, mut decoder) = (body, Decoder::new(body));
-        let Some(value) = read::<T>(&mut rest, 0) else { return false };
-        let careful = decoder.read::<T>(&[]).unwrap();
+        let (mut value, mut careful) = (Slot::<T>::EMPTY, Slot::<T>::EMPTY);
+        if !value.quickly(&mut rest, &[], 0) {
+            return false;
+        }
+        decoder.read(&mut careful, &[]).unwrap();
+        let (value, careful) = (value.into_value(), careful.into_value());
         assert_eq!((format!("{value:?}"), rest), (format!("{careful:?}"), decoder.rest()), "{body:x?}");
         true
     }

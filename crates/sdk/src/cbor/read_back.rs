@@ -1,59 +1,64 @@
 //! Whatever is kept must read back equal. Serde's attributes allow types that lose or confuse what they write, and only
 //! reading can tell. [`crate::Data`] says what is equal.
 
-use std::any::type_name;
-
-use super::*;
+use super::{
+    slot::{AnyCopy, CopyOf},
+    *,
+};
 use crate::{
-    crank,
+    Data, crank,
     data::{Claim, Codec},
 };
 
 /// Tries a part of a value by itself, where that is cheaper than trying the whole.
 #[inline(always)]
 pub(crate) fn try_alone<T: Codec>(value: &T, claim: Claim, is_same: impl Fn(&T, &T) -> bool) -> bool {
+    #[inline(never)]
+    fn reads_back<T: Codec>(value: &T, is_same: impl Fn(&T) -> bool) -> bool {
+        with_encoded(Form::Exact, &value, |written| is_quick_copy(written, &mut CopyOf::new(&is_same)))
+    }
+    let is_same = |copy: &T| is_same(value, copy);
     match claim {
-        Claim::Arrives => arrives(value, is_same),
-        Claim::ReadsBack => reads_back_quickly(value, is_same),
+        Claim::Arrives => arrives(&value, &mut CopyOf::new(&is_same)),
+        Claim::ReadsBack => reads_back(value, is_same),
         Claim::Plain => false,
     }
 }
 
 /// Whether `written` is read the quick way, as the same value.
-#[inline(never)]
-fn is_quick_copy<T: Codec>(written: Value<'_>, is_same: &dyn Fn(&T) -> bool) -> bool {
+#[inline(always)]
+fn is_quick_copy(written: Value<'_>, copy: &mut (impl AnyCopy + ?Sized)) -> bool {
     let mut rest = written.body;
-    let copy = take_quickly(&mut rest, written.refs, 0);
-    let is_copy = rest.is_empty() && copy.as_ref().is_some_and(is_same);
-    crank::discard(copy);
+    let is_copy = copy.slot().0.quickly(&mut rest, written.refs, 0) && rest.is_empty() && copy.is_same();
+    crank::discard(copy.slot().0);
     is_copy
-}
-
-#[inline(never)]
-fn reads_back_quickly<T: Codec>(value: &T, is_same: impl Fn(&T, &T) -> bool) -> bool {
-    with_encoded(Form::Exact, value, |written| is_quick_copy(written, &|copy| is_same(value, copy)))
 }
 
 /// Panics unless `written`, the exact form of a value, is read as the same.
 #[inline(always)]
-pub(crate) fn assert_reads_back<T: Codec>(written: Value<'_>, is_same: &dyn Fn(&T) -> bool) {
-    if !is_quick_copy(written, is_same) {
-        compare_carefully(written, is_same);
-    }
+pub(crate) fn assert_reads_back<T: Codec>(written: Value<'_>, is_same: impl Fn(&T) -> bool) {
+    compare(written, &mut CopyOf::new(&is_same));
 }
 
-#[cold]
 #[inline(never)]
-fn compare_carefully<T: Codec>(written: Value<'_>, is_same: &dyn Fn(&T) -> bool) {
-    let name = type_name::<T>();
-    let read = || take_carefully::<T>(&mut &*written.body, written.refs, 0);
-    let copy = quietly(read)
+pub(crate) fn assert_is_copy<T: Data>(written: Value<'_>, value: &T) {
+    assert_reads_back(written, |copy| value.is_same(copy));
+}
+
+#[inline(never)]
+fn compare(written: Value<'_>, copy: &mut dyn AnyCopy) {
+    if is_quick_copy(written, copy) {
+        return;
+    }
+    let (slot, name) = copy.slot();
+    let mut read = || take_carefully(slot, &mut &*written.body, written.refs, 0);
+    quietly(&mut read)
         .or_else(|_| read())
         .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")));
-    if !is_same(&copy) {
+    if !copy.is_same() {
         misread(name);
     }
-    crank::discard(copy);
+    crank::discard(copy.slot().0);
 }
 
 /// Whether a vat that reads this in a message would find the same variants. A message may lose or change other things, as
@@ -61,32 +66,38 @@ fn compare_carefully<T: Codec>(written: Value<'_>, is_same: &dyn Fn(&T) -> bool)
 ///
 /// Outside a crank the sender is a client, whose message is just what it writes.
 #[inline(never)]
-fn arrives<T: Codec>(value: &T, is_same: impl Fn(&T, &T) -> bool) -> bool {
-    !crank::is_running() || !is_copy_by_asking(value, |copy| !is_same(value, copy))
+fn arrives(value: &dyn AnyValue, copy: &mut dyn AnyCopy) -> bool {
+    !crank::is_running() || is_same_by_asking(value, copy) != Some(false)
 }
 
-/// Whether the value's reader asks what comes next, and makes a copy that passes `test`.
-fn is_copy_by_asking<T: Codec>(value: &T, test: impl FnOnce(&T) -> bool) -> bool {
+/// `None` unless the value's reader asks what comes next, and makes a copy.
+#[inline(never)]
+fn is_same_by_asking(value: &dyn AnyValue, copy: &mut dyn AnyCopy) -> Option<bool> {
     with_encoded(Form::Plain, value, |written| {
         let mut decoder = Decoder::new(written.body);
-        let copy = quietly(|| decoder.read::<T>(written.refs)).ok();
-        let passes = !decoder.into_skipped().is_empty() && copy.as_ref().is_some_and(test);
-        crank::discard(copy);
-        passes
+        quietly(|| decoder.read(copy.slot().0, written.refs)).ok()?;
+        let is_same = (!decoder.into_skipped().is_empty()).then(|| copy.is_same());
+        crank::discard(copy.slot().0);
+        is_same
     })
 }
 
 /// A value with a NaN in it equals nothing. Its copy stands for it if the two are written alike, and there was no variant to mistake.
-#[cold]
-#[inline(never)]
+#[inline(always)]
 pub(crate) fn differ_only_by_nan<T: Codec + PartialEq>(value: &T, copy: &T) -> bool {
-    let written = |value| encode_as::<T>(Form::Exact, value);
-    value.ne(value) && copy.ne(copy) && written(value) == written(copy) && !is_copy_by_asking(value, |_| true)
+    #[cold]
+    #[inline(never)]
+    fn are_alike(value: &dyn AnyValue, copy: &dyn AnyValue, other: &mut dyn AnyCopy) -> bool {
+        encode_any(Form::Exact, value) == encode_any(Form::Exact, copy)
+            && is_same_by_asking(value, other).is_none()
+    }
+    value.ne(value) && copy.ne(copy) && are_alike(&value, &copy, &mut CopyOf::<T>::new(&|_| true))
 }
 
+#[inline(never)]
 pub(crate) fn assert_arrives<T: Codec>(value: &T, is_same: impl Fn(&T, &T) -> bool) {
-    if !arrives(value, is_same) {
-        misread(type_name::<T>());
+    if !arrives(&value, &mut CopyOf::new(&|copy| is_same(value, copy))) {
+        misread(std::any::type_name::<T>());
     }
 }
 

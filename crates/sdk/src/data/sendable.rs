@@ -57,9 +57,7 @@ pub fn assert_claim<T: Data>(value: &T, claim: Claim) {
     match claim {
         _ if value.proves(claim) => {}
         Claim::Arrives => cbor::assert_arrives(value, T::is_same),
-        _ => cbor::with_encoded(Form::Exact, value, |written| {
-            cbor::assert_reads_back(written, &|copy| value.is_same(copy));
-        }),
+        _ => cbor::assert_is_copy(cbor::encode_as(Form::Exact, value).as_value(), value),
     }
 }
 

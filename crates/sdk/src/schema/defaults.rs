@@ -10,7 +10,7 @@ use super::{
     sdk4,
 };
 use crate::{
-    cbor::{self, Form},
+    cbor::{self, AnySlot, Slot},
     data::Codec,
     history,
 };
@@ -42,16 +42,11 @@ impl<T: Codec> Fill<T> for &Filled<T> {
     fn fill(&self, function: &str, default: fn() -> T, earlier: &[u8]) -> Vec<u8> {
         // One such as `now` has no one value.
         let Some(default) = history::without_steps(default) else { return by_name(function) };
-        let written = |value: &T| {
-            let mut encoder = cbor::Encoder::new(Form::Exact);
-            encoder.write_leniently(value);
-            encoder.into_value().body
-        };
-        let own = written(&default);
-        match cbor::take_carefully::<T>(&mut &*earlier, &[], 0) {
-            Ok(read) if written(&read) == own => earlier.to_vec(),
-            _ => own,
-        }
+        let (own, mut read) = (cbor::encode_leniently(&&default).body, Slot::<T>::EMPTY);
+        let is_earlier = cbor::take_carefully(&mut read, &mut &*earlier, &[], 0).is_ok()
+            && cbor::encode_leniently(&read.value()).body == own;
+        read.clear();
+        if is_earlier { earlier.to_vec() } else { own }
     }
 }
 

@@ -24,7 +24,6 @@ vat!(
     Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader, Courier, Door, Gate,
     vatkeep_settlement::Party, EscrowAgent, LedgerAgent
 );
-export!(run);
 
 const PAGE_ROWS: usize = 1000;
 const THROWN: &str = "thrown on purpose";

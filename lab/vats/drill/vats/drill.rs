@@ -1,0 +1,1 @@
+vatkeep_sdk::export!(vatkeep_drill_vat::run);
