@@ -263,6 +263,13 @@ impl Escrow {
         self.ledgers.insert(name, &Connected { mandate, incarnation: incarnation(), ..known });
     }
 
+    /// Leaves the connection as a restore would give it back.
+    pub(super) fn drop_reference(&mut self, name: &str) {
+        let Some(known) = self.ledgers.get(name) else { return };
+        self.unindex(name, known.mandate);
+        self.ledgers.insert(name, &Connected { mandate: self.witness.cast(), ..known });
+    }
+
     fn open_link(&mut self, this: Ref<Self>, name: &str) {
         match self.link(name) {
             link if link.standing.gap.is_some() || link.standing.has_session() => {

@@ -20,6 +20,7 @@ mod links;
 mod names;
 mod open;
 mod outcomes;
+mod payees;
 mod post;
 mod recovery;
 mod round;
@@ -127,6 +128,9 @@ pub struct Escrow {
     /// The names under which each mandate is connected, in order.
     #[map(name = "connected_as")]
     connected_as: Map<Ref<Mandate>, Vec<String>>,
+    /// What `payee` has given, by name.
+    #[map(name = "payees")]
+    payees: Map<String, Ref<Teller>>,
     /// This and the other maps below have only what began before version 0.6.
     records: Map<u64, Record>,
     progress: Map<u64, u64>,
@@ -159,6 +163,8 @@ pub struct Escrow {
     /// A version before 0.6 has run it, or a ledger that it has connected.
     #[serde(default, rename = "has_old_ledger", skip_serializing_if = "is_default")]
     has_old_ledger: bool,
+    #[serde(default, rename = "pays_by_name", skip_serializing_if = "is_default")]
+    pays_by_name: bool,
     #[serde(default, rename = "has_splits", skip_serializing_if = "is_default")]
     has_splits: bool,
 }
@@ -211,6 +217,7 @@ impl Escrow {
             ledgers: Map::new(),
             names: Map::new(),
             connected_as: Map::new(),
+            payees: Map::new(),
             records: Map::new(),
             progress: Map::new(),
             settlements: Map::new(),
@@ -228,6 +235,7 @@ impl Escrow {
             gathering: Gathering::default(),
             retention: Retention::default(),
             has_old_ledger: false,
+            pays_by_name: false,
             has_splits: false,
         });
         this.update(|escrow| escrow.become_party(this, lacks_nothing));
@@ -352,6 +360,31 @@ impl Escrow {
         connections::connect(this, &ledgers, Some(3 * PATIENCE), false).await
     }
 
+    /// As `connect`, with the mandate that a member's ledger has for this escrow.
+    pub async fn connect_member(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
+        payees::connect(this, &member).await?;
+        this.update(|escrow| escrow.full_teller(this, &member))
+    }
+
+    /// A teller with which a leg can only pay into a member's ledger.
+    pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
+        payees::payee(this, &member, true).await
+    }
+
+    /// Says whether desks give payees.
+    pub async fn pay_by_name(this: Ref<Self>, allowed: bool) -> Result<()> {
+        this.read(Self::check_has_log)?;
+        this.update(|escrow| {
+            escrow.pays_by_name = allowed;
+            escrow.log(&Act::PayByName(allowed));
+        });
+        recorded(this).await
+    }
+
+    pub fn pays_by_name(&self) -> bool {
+        self.pays_by_name
+    }
+
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub async fn disconnect(this: Ref<Self>, ledger: String) -> Result<()> {
         this.update(|escrow| escrow.end_connection(&ledger));
@@ -424,6 +457,22 @@ impl Escrow {
     /// For `vatkeep apply`: whether the ledger is connected otherwise, or not at all.
     pub fn drift_of_connect(&self, _given: Ref, ledger: String, mandate: Ref<Mandate>) -> Option<Drift> {
         self.connection_drift(&ledger, Some(mandate))
+    }
+
+    /// For `vatkeep apply`: whether the teller works, though its mandate's reference has broken.
+    pub fn outlasts_connect(
+        &self,
+        this: Ref<Self>,
+        given: Ref,
+        ledger: String,
+        _mandate: Option<Ref>,
+    ) -> bool {
+        self.connected_for(this, given.cast()) == Some(ledger)
+    }
+
+    /// For `vatkeep apply`: whether the member has been disconnected.
+    pub fn drift_of_connect_member(&self, _given: Ref, member: String) -> Option<Drift> {
+        self.connection_drift(&member, None)
     }
 
     /// For `vatkeep apply`: whether the teller leads nowhere.
@@ -572,6 +621,11 @@ impl Desk {
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
         self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
+    }
+
+    /// As [`Escrow::payee`], if the escrow's operator allows it.
+    pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
+        payees::payee(this.read(|desk| desk.escrow), &member, false).await
     }
 
     /// As [`Escrow::submit_file`], with only tellers.

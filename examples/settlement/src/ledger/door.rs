@@ -84,6 +84,12 @@ impl Door {
         })
     }
 
+    /// The mandate that the ledger has for the caller, by its member's name.
+    pub fn claim(&self) -> Result<Ref<Mandate>> {
+        let address = caller().ok_or(BY_GRANT)?;
+        self.ledger.update(|ledger| ledger.mandate_for(self.ledger, &address))
+    }
+
     /// Does a [batch](wire), and answers with its objections.
     pub fn exchange(&self, name: String, batch: Bytes) -> Result<Eventual<Option<Bytes>>> {
         let key = (caller().ok_or(BY_GRANT)?, name);

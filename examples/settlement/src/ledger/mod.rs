@@ -11,6 +11,7 @@ mod forget;
 mod holds;
 mod keys;
 mod mandate;
+mod members;
 mod overdue;
 mod recovery;
 mod room;
@@ -30,6 +31,7 @@ pub use holds::OpenHold;
 use keys::KeyName;
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
+pub use members::Acceptance;
 use overdue::Group;
 use recovery::Act;
 pub use recovery::{LedgerAgent, LedgerAgentCalls};
@@ -137,6 +139,9 @@ pub struct Ledger {
     /// What each escrow of version 0.5 has connected it as.
     #[map(name = "aliases")]
     aliases: Map<(EscrowNo, String), ()>,
+    /// One row, if it accepts members.
+    #[map(name = "acceptance")]
+    acceptance: Map<u8, Acceptance>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -382,6 +387,32 @@ impl Ledger {
         let is_new = this.read(|ledger| !ledger.mandates.contains(&name));
         let mandate = this.update(|ledger| ledger.give_mandate(this, name.clone(), terms.clone()))?;
         if is_new { Ok(mandate) } else { recorded(this).await.map(|()| mandate) }
+    }
+
+    /// Gives each member that has no mandate, when it asks, one that may only credit. With no limit, it gives no more.
+    pub async fn accept_members(
+        this: Ref<Self>,
+        limit: Option<u64>,
+        credit: Option<crate::Accounts>,
+    ) -> Result<()> {
+        credit.iter().try_for_each(crate::Accounts::check)?;
+        this.read(Self::check_has_log)?;
+        this.update(|ledger| {
+            let acceptance = limit.map(|limit| Acceptance { limit, credit: credit.clone() });
+            ledger.accept(acceptance.as_ref());
+            ledger.log(&Act::Accept(acceptance.map(|it| (it.limit, it.credit))));
+        });
+        recorded(this).await
+    }
+
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        self.acceptance.get(&0)
+    }
+
+    /// Leaves a member's mandate with no account and no limit, until `mandate` gives it others.
+    pub async fn refuse(this: Ref<Self>, member: String) -> Result<()> {
+        this.update(|ledger| ledger.refuse_member(this, &member))?;
+        recorded(this).await
     }
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.

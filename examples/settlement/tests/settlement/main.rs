@@ -2,6 +2,7 @@ mod alarms;
 mod authority;
 mod back_office;
 mod batches;
+mod by_name;
 mod codes;
 mod conditions;
 mod connections;

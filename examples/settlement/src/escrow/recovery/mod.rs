@@ -75,6 +75,7 @@ pub(crate) enum Act {
     Gone(String),
     Gift(Gift),
     KeepFor(u64),
+    PayByName(bool),
     Note(Note),
     Split(String, Vec<(u64, String)>),
 }
@@ -144,6 +145,7 @@ impl Role for Escrow {
                 self.splits.insert(&ledger, &split);
                 self.has_splits = true;
             }
+            Act::PayByName(allowed) => self.pays_by_name = allowed,
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
         }
         Ok(1)

@@ -36,6 +36,8 @@ pub(crate) enum Act {
     /// An escrow, and its last try here.
     Gone(String, u64),
     Resolve(TryName, Decision, String),
+    /// The limit, and the accounts, with which members may pay in.
+    Accept(Option<(u64, Option<crate::Accounts>)>),
     Gift(Gift),
     Note(Note),
     Control(u64, Control),
@@ -61,6 +63,9 @@ impl Ledger {
                 insists || self.counts.opened >= accounts,
                 "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
             ),
+            Act::Accept(terms) => {
+                self.accept(terms.map(|(limit, credit)| crate::Acceptance { limit, credit }).as_ref())
+            }
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => ensure!(

@@ -1,0 +1,82 @@
+//! Paying a member by its name. The roster says which kernel that is, and that member's ledger says on what terms.
+//!
+//! The mandate's reference is dropped once it has been shown, so neither kernel keeps a row or a link for the pair.
+
+use vatkeep_sdk::{granted, member, prelude::*};
+
+use super::{Escrow, Teller, connections, links::Flow};
+use crate::{
+    Accounts, Cause, PATIENCE, check_name,
+    ledger::{Door, DoorCalls},
+    party::{Party, Role},
+    wire,
+};
+
+/// `south` is that member's vat `ledger`, and `south/eur` its vat `eur`.
+fn address_of(name: &str) -> Result<String> {
+    check_name(name, "a member's")?;
+    let whole = member(name).map(|it| (it, "ledger"));
+    let found = whole.or_else(|| name.rsplit_once('/').and_then(|(name, vat)| Some((member(name)?, vat))));
+    match found.filter(|(it, _)| name.starts_with(&it.name)) {
+        Some((member, vat)) => Ok(format!("{}/{vat}", member.id)),
+        None => Err(Cause::NotAllowed.refusal(format!("no member is named `{name}`"))),
+    }
+}
+
+/// Asks the member's ledger for this escrow's mandate, and connects that under the member's name.
+pub(super) async fn connect(this: Ref<Escrow>, name: &str) -> Result<()> {
+    let claim = this.read(|_| address_of(name).map(|it| granted::<Door>(&it, wire::GRANT).claim()))?;
+    _ = timeout(3 * PATIENCE, claim).await;
+    let unavailable =
+        |why: &str| Cause::LedgerUnavailable.refusal(format!("`{name}` cannot be connected: {why}"));
+    let mandate = match claim.settled() {
+        None => return Err(unavailable("it has not answered")),
+        Some(Err(error)) if error.code() != Some(Code::Threw) => return Err(unavailable(error.message())),
+        Some(claimed) => claimed?,
+    };
+    let failures =
+        connections::connect(this, &[(name.to_owned(), mandate)], Some(3 * PATIENCE), false).await?;
+    failures.first().map_or(Ok(()), |failure| Err(unavailable(&failure.error)))?;
+    this.update(|escrow| escrow.drop_reference(name));
+    Ok(())
+}
+
+/// A teller that may debit nothing. The first for a name connects its ledger.
+pub(super) async fn payee(this: Ref<Escrow>, name: &str, is_operator: bool) -> Result<Ref<Teller>> {
+    if !this.read(|escrow| escrow.can_pay(name, is_operator))? {
+        connect(this, name).await?;
+    }
+    this.update(|escrow| {
+        let known = escrow.payees.get(name).filter(|teller| escrow.is_live(*teller));
+        known.map(Ok).unwrap_or_else(|| {
+            let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()))?;
+            escrow.payees.insert(name, &teller);
+            Ok(teller)
+        })
+    })
+}
+
+impl Escrow {
+    pub(super) fn check_has_log(&self) -> Result<()> {
+        let refusal = || Cause::LedgerUnavailable.refusal("the escrow has yet to recover");
+        self.party().read(Party::has_log).then_some(()).ok_or_else(refusal)
+    }
+
+    /// Whether the member is connected already.
+    fn can_pay(&self, name: &str, is_operator: bool) -> Result<bool> {
+        self.check_has_log()?;
+        let refuse = |why: String| Err(Cause::NotAllowed.refusal(why));
+        if !is_operator && !self.pays_by_name {
+            return refuse("this escrow's operator has not called `pay_by_name`".into());
+        }
+        let address = address_of(name)?;
+        match self.find_link(name) {
+            None => Ok(false),
+            Some(link) if link.address != address => {
+                refuse(format!("another ledger is connected as `{name}`"))
+            }
+            Some(_) if !self.ledgers.contains(name) => refuse(format!("`{name}` has been disconnected")),
+            Some(link) => Ok(link.flow != Flow::Failing || self.payees.contains(name)),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Mandates that members' escrows fetch for themselves, so that no operator passes a reference.
+//!
+//! The mandate `member:north` is for that member's vat `escrow`, and `member:north/spare` for its vat `spare`. The link proves
+//! who asks. A ledger that accepts members makes one for any member's `escrow` that has none, and it may debit nothing.
+
+use vatkeep_sdk::{member, prelude::*};
+
+use super::{Ledger, Mandate, Terms};
+use crate::{Accounts, Cause, MAX_NAME_BYTES};
+
+/// On what terms a member with no mandate may pay in.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Acceptance {
+    pub limit: u64,
+    pub credit: Option<Accounts>,
+}
+
+fn mandate_name(name_or_id: &str, vat: &str) -> Result<String> {
+    let member = member(name_or_id).ok_or_else(|| format!("no member is named `{name_or_id}`"))?;
+    let name = |whose: &str| {
+        if vat == "escrow" { format!("member:{whose}") } else { format!("member:{whose}/{vat}") }
+    };
+    let is_plain = !member.name.contains('/') && name(&member.name).len() <= MAX_NAME_BYTES;
+    Ok(name(if is_plain { &member.name } else { &member.id }))
+}
+
+fn nothing() -> Terms {
+    Terms { debit: Accounts(Vec::new()), credit: Some(Accounts(Vec::new())), limit: 0 }
+}
+
+impl Ledger {
+    pub(super) fn accept(&mut self, acceptance: Option<&Acceptance>) {
+        match acceptance {
+            Some(acceptance) => self.acceptance.insert(&0, acceptance),
+            None => _ = self.acceptance.remove(&0),
+        }
+    }
+
+    /// Unlike a revocation, this can be taken back without the member's doing anything.
+    pub(super) fn refuse_member(&mut self, this: Ref<Self>, name: &str) -> Result<()> {
+        crate::check_name(name, "a member's")?;
+        self.give_mandate(this, mandate_name(name, "escrow")?, nothing()).map(drop)
+    }
+
+    /// The mandate of the vat at this address.
+    pub(super) fn mandate_for(&mut self, this: Ref<Self>, address: &str) -> Result<Ref<Mandate>> {
+        self.check_has_log().map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))?;
+        let (id, vat) = address.split_once('/').ok_or("that is no address")?;
+        let name = mandate_name(id, vat)?;
+        let terms = match self.mandates.contains(&name) {
+            true => self.terms_in_force(&name, None).ok(),
+            false => (self.acceptance.get(&0).filter(|_| vat == "escrow"))
+                .map(|Acceptance { limit, credit }| Terms { credit, limit, ..nothing() }),
+        };
+        match terms.filter(|terms| *terms != nothing()) {
+            Some(terms) => self.give_mandate(this, name, terms),
+            None => Err(Cause::NotAllowed.refusal(format!("the ledger gives no mandate `{name}`"))),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Members pay each other by name, and no operator passes a reference.
+
+use super::*;
+
+/// Members `k0`, `k1` and `k2`, each with a ledger, an escrow and that one's teller for its own accounts.
+fn members(world: &World) -> [(Remote<'_, Ledger>, Remote<'_, Escrow>, Ref<Teller>); 3] {
+    let kernels: [Kernel; 3] = world.kernels();
+    [0, 1, 2].map(|number| {
+        let ledger = world.deploy::<Ledger>(kernels[number], "ledger", ledger::run, ());
+        let escrow = world.deploy::<Escrow>(kernels[number], "escrow", escrow::run, ());
+        ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
+        ledger.mandate(format!("member:k{number}"), any_terms()).wait().unwrap();
+        (ledger, escrow, escrow.connect_member(format!("k{number}")).wait().unwrap())
+    })
+}
+
+fn pay(
+    escrow: Remote<'_, Escrow>,
+    id: &str,
+    [from, to]: [Ref<Teller>; 2],
+    amount: i64,
+) -> Result<Option<Cause>, String> {
+    let terms = Settlement::new(id, vec![Leg::new(from, 1, -amount), Leg::new(to, 2, amount)]);
+    let status = escrow.settle(terms).wait().map_err(|error| error.to_string())?;
+    assert_eq!(status.outcome == Outcome::Committed, status.code.is_none());
+    Ok(status.code)
+}
+
+#[track_caller]
+fn assert_refused(teller: Pending<'_, Ref<Teller>>, why: &str) {
+    let error = teller.wait().unwrap_err().to_string();
+    assert!(error.contains(why), "{error}");
+}
+
+#[test]
+fn a_member_may_pay_into_a_ledger_that_accepts_members_up_to_its_limit_and_may_debit_nothing() {
+    let world = World::new();
+    let [(_, escrow, own), (ledger, ..), _] = members(&world);
+    assert_refused(escrow.payee("k1"), "gives no mandate");
+    assert_refused(escrow.payee("k9"), "no member is named");
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    let payee = escrow.payee("k1").wait().unwrap();
+    assert_eq!(pay(escrow, "first", [own, payee], 60), Ok(None));
+    assert_eq!(pay(escrow, "second", [own, payee], 60), Ok(Some(Cause::OverLimit)));
+    let widest = escrow.connect_member("k1").wait().unwrap();
+    for teller in [payee, widest] {
+        assert!(pay(escrow, "theft", [teller, own], 1).unwrap_err().contains("may not debit"));
+    }
+    assert_eq!(
+        [1, 2].map(|account| ledger.balance(account).wait().unwrap().balance),
+        [OPENING, OPENING + 60]
+    );
+    ledger.mandate("member:k0", any_terms()).wait().unwrap();
+    assert_eq!(pay(escrow, "granted", [widest, own], 1), Ok(None));
+    assert!(pay(escrow, "not by a payee", [payee, own], 1).is_err());
+}
+
+#[test]
+fn a_ledger_refuses_one_member_before_or_after_they_meet_and_can_take_that_back_alone() {
+    let world = World::new();
+    let [(_, escrow, own), (ledger, ..), (_, stranger, _)] = members(&world);
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    let payee = escrow.payee("k1").wait().unwrap();
+    ["k0", "k2"].into_iter().for_each(|member| ledger.refuse(member).wait().unwrap());
+    assert_refused(stranger.payee("k1"), "gives no mandate");
+    assert_refused(escrow.connect_member("k1"), "gives no mandate");
+    assert_eq!(pay(escrow, "refused", [own, payee], 1), Ok(Some(Cause::NotAllowed)));
+    ledger.mandate("member:k0", Terms { debit: Accounts(vec![]), credit: None, limit: 5 }).wait().unwrap();
+    assert_eq!(pay(escrow, "taken", [own, payee], 1), Ok(None));
+}
+
+#[test]
+fn only_a_members_escrow_gets_its_mandate() {
+    let world = World::new();
+    let [here, there] = world.kernels();
+    let ledger = world.deploy::<Ledger>(there, "ledger", ledger::run, ());
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    ["member:k0", "k0"].into_iter().for_each(|name| _ = ledger.mandate(name, any_terms()).wait().unwrap());
+    let other = world.deploy::<Escrow>(here, "spare", escrow::run, ());
+    assert_refused(other.connect_member("k1"), "gives no mandate `member:k0/spare`");
+    ledger.mandate("member:k0/spare", any_terms()).wait().unwrap();
+    other.connect_member("k1").wait().unwrap();
+}
+
+#[test]
+fn a_desk_gives_payees_only_as_its_operator_allows() {
+    let world = World::new();
+    let [(_, escrow, _), (ledger, ..), _] = members(&world);
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    let desk = world.remote(escrow.desk().wait().unwrap());
+    assert_refused(desk.payee("k1"), "pay_by_name");
+    escrow.pay_by_name(true).wait().unwrap();
+    assert_eq!(desk.payee("k1").wait().unwrap(), desk.payee("k1").wait().unwrap());
+    escrow.disconnect("k1").wait().unwrap();
+    assert_refused(desk.payee("k1"), "has been disconnected");
+}
