@@ -30,6 +30,10 @@ pub enum NodeCommand {
     /// [`NodeAnswer::Done`]: lets a restarted copy vote before it has heard from every other. If its disk has gone
     /// back in time, that can lose confirmed work.
     JoinWithoutTheOthers,
+    /// [`NodeAnswer::Charter`]: the fingerprint of the charter that is in force, if there is one.
+    Charter,
+    /// [`NodeAnswer::Spread`]: exchanges charters with every member, and says of each why that failed, if it did.
+    Spread,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -40,6 +44,8 @@ pub enum NodeAnswer {
     Links(Vec<LinkInfo>),
     Logs(Vec<LogLine>),
     Roster(String),
+    Charter(Option<String>),
+    Spread(Vec<(KernelId, Option<String>)>),
     HandingOver { to: u64 },
 }
 

@@ -263,7 +263,7 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     }
     eprintln!(
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
-         and send the other members `vatkeep member card`."
+         and, unless the network has governors, send the other members `vatkeep member card`."
     );
     match leaving {
         Some(number) if is_fewer => eprintln!("Stop copy {number} if it is still running."),

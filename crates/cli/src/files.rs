@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use vatkeep_node::files;
 
 /// `-` is stdin.
@@ -12,6 +13,19 @@ pub fn input(path: &Path) -> &Path {
 
 pub fn read_text(path: &Path) -> Result<String> {
     files::read_text(input(path))
+}
+
+/// No TOML document begins so.
+pub fn is_json(text: &str) -> bool {
+    text.trim_start().starts_with('{')
+}
+
+/// What another command printed, with or without `--json`.
+pub fn read_toml_or_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    match read_text(path)? {
+        text if is_json(&text) => serde_json::from_str(&text).with_context(|| path.display().to_string()),
+        text => files::parse_toml(path, &text),
+    }
 }
 
 /// A URL or reference: `argument`, or stdin if that is `-`. It may be in the `{"$ref": …}` that `call` prints.

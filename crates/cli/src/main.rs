@@ -4,6 +4,7 @@ mod archive;
 mod aside;
 mod bank;
 mod call;
+mod charter;
 mod check;
 mod copies;
 mod dashboard;
@@ -11,6 +12,7 @@ mod demo;
 mod example;
 mod files;
 mod kernel;
+mod keys;
 mod members;
 mod moving;
 mod network;
@@ -131,7 +133,15 @@ enum Command {
     Member(members::MemberVerb),
     /// This kernel's key, and its rotation
     #[command(subcommand)]
-    Key(members::KeyVerb),
+    Key(keys::KeyVerb),
+    /// Join a network that has governors, with its invitation
+    Join(charter::Join),
+    /// The signed changes by which governors admit, suspend and expel members
+    #[command(subcommand)]
+    Charter(charter::CharterVerb),
+    /// A governor's key, and signing with it
+    #[command(subcommand)]
+    Governor(charter::GovernorVerb),
     /// The copies of this kernel
     #[command(subcommand)]
     Copies(copies::CopiesVerb),
@@ -236,6 +246,9 @@ impl Command {
             Self::Ref(verb) => verb.run(&operator()?).await?.into(),
             Self::Member(verb) => verb.run(&operator()?).await?.into(),
             Self::Key(verb) => verb.run(&owner()?).await?.into(),
+            Self::Join(join) => join.run(&owner()?).await?.into(),
+            Self::Charter(verb) => verb.run(&owner()?).await?,
+            Self::Governor(verb) => verb.run(global.output())?.into(),
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
             Self::Backup { to, consent } => kernel::backup(&owner()?, &to, consent).await?.into(),
             Self::Move(verb) => verb.run(&owner()?)?.into(),

@@ -1,11 +1,10 @@
-//! `member` and `key`: changing the roster and this kernel's key, with no restart.
+//! `member`: changing the roster, with no restart.
 //!
 //! A card is one member's entry in a roster. It holds nothing secret.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
 use vatkeep_node::{History, Member, PublicKey, Roster, Withdrawn};
 
 use crate::files;
@@ -84,7 +83,7 @@ impl MemberVerb {
                 return finish(operator, "The roster is in force.").await;
             }
             Self::Add { file, consent } => {
-                let mut cards = Roster::load(files::input(&file))?;
+                let mut cards = read_cards(&file)?;
                 leave_out_withdrawn(&seen, &mut cards);
                 add(&mut roster, cards.members, consent)?
             }
@@ -129,7 +128,7 @@ pub async fn finish(operator: &Operator, done: &str) -> Result<()> {
     operator.output.done(done)
 }
 
-async fn await_saved(operator: &Operator) -> Result<()> {
+pub async fn await_saved(operator: &Operator) -> Result<()> {
     if let Some(shortfall) = operator.roster_shortfall().await {
         ensure!(!operator.is_running().await, "{shortfall}");
         eprintln!("Note: {shortfall}.");
@@ -195,62 +194,17 @@ impl Change {
     }
 }
 
-#[derive(clap::Subcommand)]
-pub enum KeyVerb {
-    /// Print the public key, and the next one during a rotation
-    Show,
-    /// Make the next key and print it, for every member to add
-    Prepare,
-    /// Start using the next key, once every member has added it
-    Switch(Consent),
-}
-
-impl KeyVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
-        let (dir, name) = (&operator.dir, &operator.config.name);
-        let key = dir.key()?.public();
-        let next = dir.next_key()?.map(|next| next.public());
-        match self {
-            Self::Show => {
-                next.inspect(|next| eprintln!("The next key is {next}."));
-                operator.output.either(&json!({ "key": key, "next": next }), key)
-            }
-            Self::Prepare => {
-                let (seen, next) = (operator.history()?, dir.prepare_key()?);
-                let mut roster = seen.in_force();
-                list_key(own(operator, &mut roster)?, next);
-                ensure!(
-                    seen.withdrawn_in(&roster).is_empty(),
-                    "the next key, {next}, was withdrawn; delete {} and prepare another",
-                    dir.next_key_path().display()
-                );
-                operator.save_roster(&seen, &roster, Withdrawn::Stay).await?;
-                await_saved(operator).await?;
-                eprintln!("Have every other member run `vatkeep member set {name} --add-key KEY`.");
-                eprintln!("Then run `vatkeep key switch` here.");
-                operator.output.either(&json!({ "key": key, "next": next }), next)
-            }
-            Self::Switch(consent) => {
-                let next = next.context("there is no next key; run `vatkeep key prepare` first")?;
-                if let Some(shortfall) = operator.roster_shortfall().await {
-                    anyhow::bail!("the other copies may refuse the next key: {shortfall}");
-                }
-                crate::copies::ensure_none_is_stranded(operator, next).await?;
-                consent.ask(format_args!(
-                    "This deletes the present private key. A member that has not added {next}\n\
-                     cannot connect until it does; its messages wait."
-                ))?;
-                operator.edit(async || dir.switch_key().map(drop)).await?;
-                eprintln!(
-                    "Now have every member, this one too, run `vatkeep member set {name} --withdraw-key {key}`."
-                );
-                if operator.config.copies.is_some() {
-                    eprintln!("If another copy uses that key too, rotate its key first.");
-                }
-                operator.output.either(&json!({ "key": next, "old": key }), next)
-            }
-        }
+/// A roster's file, or what `member card` printed, with or without `--json`.
+pub fn read_cards(path: &Path) -> Result<Roster> {
+    let (path, text) = (files::input(path), files::read_text(path)?);
+    if !files::is_json(&text) {
+        return Roster::parse(path, &text);
     }
+    let cards = Roster::new(vec![
+        serde_json::from_str(&text).with_context(|| format!("{} is not a card", path.display()))?,
+    ]);
+    cards.check().with_context(|| path.display().to_string())?;
+    Ok(cards)
 }
 
 pub fn print_card(output: Output, member: &Member) -> Result<()> {
@@ -265,7 +219,7 @@ fn keys(member: &Member) -> String {
     member.keys.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ")
 }
 
-fn list_key(member: &mut Member, key: PublicKey) {
+pub fn list_key(member: &mut Member, key: PublicKey) {
     if !member.keys.contains(&key) {
         member.keys.push(key);
     }

@@ -1,7 +1,7 @@
 //! The kernel that a command is about: its directory, and its admin socket.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -50,7 +50,7 @@ pub struct Operator {
     pub config: Config,
     pub admin: Admin,
     pub output: Output,
-    names: OnceCell<HashMap<KernelId, String>>,
+    names: OnceCell<BTreeMap<KernelId, String>>,
 }
 
 impl Operator {
@@ -83,11 +83,10 @@ impl Operator {
         History::read(&self.dir, &self.config)
     }
 
-    /// A member's name; the ID of a kernel that is not on the roster.
+    /// The name of a member or a former one; the ID of any other kernel.
     pub fn name(&self, id: KernelId) -> String {
         // A roster with a mistake in it must not keep an operator from looking at a running kernel.
-        let members = || self.roster().into_iter().flat_map(|roster| roster.members);
-        let names = self.names.get_or_init(|| members().map(|member| (member.id, member.name)).collect());
+        let names = self.names.get_or_init(|| self.history().map(|it| it.names()).unwrap_or_default());
         names.get(&id).cloned().unwrap_or_else(|| id.to_string())
     }
 

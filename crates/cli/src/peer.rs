@@ -100,7 +100,11 @@ pub async fn peers(operator: &Operator) -> Result<Vec<Peer>> {
         .map(|link| (link.id, link))
         .map(|(id, link)| Peer::new(id, Some(link), known.remove(&id)))
         .collect();
-    peers.extend(known.into_values().map(|streams| Peer::new(streams.id, None, Some(streams))));
+    let former = |streams: PeerInfo| Peer {
+        name: operator.name(streams.id),
+        ..Peer::new(streams.id, None, Some(streams))
+    };
+    peers.extend(known.into_values().map(former));
     peers.sort_by_cached_key(|it| {
         (it.state, std::cmp::Reverse(it.count(|it| it.outbox_entries)), it.name.clone())
     });

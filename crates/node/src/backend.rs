@@ -50,6 +50,10 @@ impl vatkeep_gateway::Backend for Backend {
                 self.0.reload_after_edits();
                 drop(answerer.send(Ok(NodeAnswer::Done)));
             }
+            NodeCommand::Spread => {
+                let survey = self.0.clone().survey();
+                self.0.side.spawn(async { drop(answerer.send(Ok(NodeAnswer::Spread(survey.await)))) });
+            }
             NodeCommand::Roster => {
                 let members = self.0.members();
                 self.0.side.spawn_blocking(move || {

@@ -172,6 +172,9 @@ impl Ends {
         if connection.member != self.shared.config.id {
             return;
         }
+        if connection.is_for_charter() {
+            return self.shared.take_exchange(connection);
+        }
         let Ok(Ok(preface)) = timeout(HANDSHAKE_TIMEOUT, connection.stream.read_u64_le()).await else {
             return;
         };

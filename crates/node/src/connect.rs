@@ -21,7 +21,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vatkeep_wire::{KernelId, Protocol};
 
-use crate::{Members, Names, PublicKey, names::Found};
+use crate::{Members, Names, PublicKey, names::Found, roster::CHARTER_ALPN_NAME};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls alone would read 4 KiB a system call.
@@ -30,6 +30,7 @@ const WRITE_BUFFER_BYTES: usize = 128 << 10;
 /// Each port has this many handshakes at once, within this share of the files that the process may open.
 const MAX_HANDSHAKES: u64 = 2048;
 const HANDSHAKES_SHARE: u64 = 8;
+pub(crate) const NO_SUCH_PROTOCOL: &str = "it runs an earlier release";
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
@@ -49,11 +50,20 @@ pub struct Connection {
     pub stream: Box<Stream>,
 }
 
+impl Connection {
+    /// Whether it is for an exchange of charters, and is no link.
+    pub(crate) fn is_for_charter(&self) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(CHARTER_ALPN_NAME)
+    }
+}
+
 /// How to dial.
 #[derive(Clone, Default)]
 pub(crate) struct Manner {
     /// The connection counts only once the other end has taken it up.
     pub is_offer: bool,
+    /// The other end may have any key, and is only supposed to be the member.
+    pub is_for_charter: bool,
     /// Where the member has lately proved its key and then refused a link, as a fenced process does. These count only if
     /// no other address answers soon.
     pub refused_at: Vec<SocketAddr>,
@@ -116,7 +126,7 @@ impl Connector {
 
     async fn dial_address(
         &self,
-        Manner { is_offer, taken, .. }: Manner,
+        Manner { is_offer, is_for_charter, taken, .. }: Manner,
         member: KernelId,
         target: SocketAddr,
     ) -> io::Result<Connection> {
@@ -128,10 +138,11 @@ impl Connector {
         let _taken = taken.upgrade();
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let config = if is_offer { &self.members.offering } else { &self.members.client };
-        let connector = TlsConnector::from(config.clone());
+        let connector =
+            TlsConnector::from(if is_for_charter { &self.members.for_charter } else { config }.clone());
         let mut stream = connector.connect(unused_name, self.adopt(connected)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        let mut connection = self.identify(stream.into())?;
+        let mut connection = self.identify(stream.into(), is_for_charter.then_some(member))?;
         if connection.member != member {
             return Err(io::Error::other(format!("{} answered", self.members.describe(connection.member))));
         }
@@ -145,7 +156,7 @@ impl Connector {
         let acceptor = TlsAcceptor::from(self.members.server.clone());
         let mut stream = self.in_time(acceptor.accept(self.adopt(socket)?)).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        self.identify(stream.into())
+        self.identify(stream.into(), None)
     }
 
     /// TCP and TLS take a round trip each.
@@ -161,12 +172,15 @@ impl Connector {
         Ok(BufReader::with_capacity(READ_BUFFER_BYTES, TcpStream::from_std(socket)?))
     }
 
-    fn identify(&self, stream: Stream) -> io::Result<Connection> {
+    fn identify(&self, stream: Stream, supposed: Option<KernelId>) -> io::Result<Connection> {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
-        let owner = |key| self.members.owner(key).or(self.members.retired_owner(key));
+        let owner = |key| self.members.owner(key).or(self.members.retired_owner(key)).or(supposed);
         let owned = key.and_then(|key| Some((key, owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
-        let agreed = stream.get_ref().1.alpn_protocol().and_then(Protocol::agreed);
+        let agreed = match stream.get_ref().1.alpn_protocol() {
+            Some(CHARTER_ALPN_NAME) => Some((Protocol::NEWEST, false)),
+            name => name.and_then(Protocol::agreed),
+        };
         let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other("it runs a release before 0.5"))?;
         let address = stream.get_ref().0.get_ref().peer_addr()?;
         Ok(Connection { member, key, protocol, is_offer, address, relay: None, stream: Box::new(stream) })
@@ -275,6 +289,9 @@ pub(crate) fn explain(error: &io::Error) -> String {
         }
         Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
             "our key is not on its roster".into()
+        }
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+            NO_SUCH_PROTOCOL.into()
         }
         _ if error.kind() == ErrorKind::UnexpectedEof => "it closed the connection".into(),
         _ => error.to_string(),

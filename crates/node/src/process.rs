@@ -178,6 +178,7 @@ fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
     tokio::spawn(crate::offers::offer_forever(shared.clone()));
+    tokio::spawn(shared.clone().spread_forever());
     let (admitting, taking) = (shared.clone(), shared.clone());
     let admit = move |socket| {
         let shared = admitting.clone();

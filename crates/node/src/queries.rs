@@ -27,6 +27,9 @@ impl View<'_> {
         Ok(match command {
             NodeCommand::Info => NodeAnswer::Info(self.info()),
             NodeCommand::Links => NodeAnswer::Links(self.links()),
+            NodeCommand::Charter => NodeAnswer::Charter(
+                self.shared.roster.charter().map(|it| it.summary().fingerprint.to_string()),
+            ),
             NodeCommand::Logs { vat, from, limit } => {
                 NodeAnswer::Logs(self.logs.read(vat.as_deref(), from, MAX_LOG_LINES.min(limit as usize)))
             }
@@ -44,6 +47,7 @@ impl View<'_> {
             | NodeCommand::Reload
             | NodeCommand::ReloadAfterEdits
             | NodeCommand::Roster
+            | NodeCommand::Spread
             | NodeCommand::Stop => {
                 unreachable!("the backend runs these itself")
             }

@@ -129,8 +129,10 @@ impl Shared {
     }
 
     pub fn take_peer(self: &Arc<Self>, connection: Connection) {
-        if self.is_serving() {
-            self.mailbox.tell(KernelInput::Accepted(connection));
+        if connection.is_for_charter() {
+            self.take_exchange(connection);
+        } else if self.is_serving() {
+            self.tell_once_abreast(KernelInput::Accepted(connection));
         } else {
             self.side.spawn(self.clone().relay_peer(connection, false));
         }
@@ -203,10 +205,11 @@ impl Shared {
                 let (protocol, is_offer) = Protocol::agreed(&alpn_name)?;
                 let (relay, stream) = (Some(follower.key), follower.stream);
                 let connection = Connection { member, key, protocol, is_offer, address, relay, stream };
-                self.mailbox.tell(match was_dialled {
+                let input = match was_dialled {
                     true => KernelInput::Dialled(member, Ok(connection)),
                     false => KernelInput::Accepted(connection),
-                });
+                };
+                self.tell_once_abreast(input);
             }
             Introduction::Client(address) => {
                 move_stream(&mut follower.stream, &self.side).ok()?;

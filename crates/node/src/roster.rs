@@ -2,6 +2,7 @@
 
 mod amendments;
 mod editing;
+mod governed;
 mod history;
 mod live;
 
@@ -15,8 +16,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
-pub(crate) use self::live::{Live, Row};
 pub use self::{amendments::Withdrawn, editing::Editing, history::History};
+pub(crate) use self::{
+    governed::ALPN_NAME as CHARTER_ALPN_NAME,
+    live::{Live, Row},
+};
 use crate::{
     Member, PublicKey,
     config::{FORMAT_VERSION, check_address, check_name, check_version, format_version},
@@ -41,7 +45,8 @@ impl Roster {
         Self::parse(path, &files::read_text(path)?)
     }
 
-    fn parse(path: &Path, text: &str) -> Result<Self> {
+    /// `path` is only for messages.
+    pub fn parse(path: &Path, text: &str) -> Result<Self> {
         let roster: Self = files::parse_toml(path, text)?;
         roster.check().map_err(|mistake| mistake.locate(path, text))?;
         Ok(roster)
@@ -72,9 +77,9 @@ impl Roster {
 
     /// Each member, key and address that differs, in words.
     pub fn changes_since(&self, before: &Self) -> Vec<String> {
-        let mut changes = Vec::new();
+        let (mut changes, earlier, present) = (Vec::new(), before.by_id(), self.by_id());
         for Member { id, name, keys, addresses } in &self.members {
-            let was = before.member(*id);
+            let was = earlier.get(id);
             let (old_keys, old_addresses) = was.map_or((&[][..], &[][..]), |was| (&was.keys, &was.addresses));
             changes.extend(match was {
                 None => Some(format!("Added member {name} ({id}).")),
@@ -88,7 +93,7 @@ impl Roster {
                 changes.push(format!("Set {name}'s addresses to [{}].", addresses.join(", ")));
             }
         }
-        let gone = before.members.iter().filter(|member| self.member(member.id).is_none());
+        let gone = before.members.iter().filter(|member| !present.contains_key(&member.id));
         changes.extend(
             gone.map(|member| format!("Removed member {} ({}), and its keys.", member.name, member.id)),
         );

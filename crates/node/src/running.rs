@@ -293,7 +293,10 @@ impl Running {
                     self.sockets.close(conn, peer, &why, last_bytes)
                 }
                 Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),
-                Action::Alarm(text) => lock(&self.shared.alarms).raise(text),
+                Action::Alarm(text) => {
+                    let text = self.shared.roster.with_names(&text);
+                    lock(&self.shared.alarms).raise(text)
+                }
                 Action::GaveUp(peer) => {
                     tracing::error!("{}", given_up(&self.shared.members().describe(peer)))
                 }

@@ -65,6 +65,10 @@ pub(crate) enum Condition {
     Damage,
     Roster,
     RosterUnsaved,
+    Charter,
+    CharterBehind,
+    CharterUnsaved,
+    RivalCharter,
     Certificate,
 }
 

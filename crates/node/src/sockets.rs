@@ -114,7 +114,7 @@ impl Sockets {
             attempts.swap_remove(1).abort();
         }
         let refused_at = self.refused_at.get(&peer).cloned().unwrap_or_default();
-        let manner = Manner { is_offer: false, refused_at, taken: Arc::downgrade(taken) };
+        let manner = Manner { refused_at, taken: Arc::downgrade(taken), ..Manner::default() };
         attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| {
             Some(KernelInput::Dialled(peer, dialled))
         }));
@@ -283,10 +283,10 @@ fn spawn_dial(
     let its_shared = shared.clone();
     let dial = shared.side.spawn(async move {
         its_shared.turns.to_dial.wait().await;
-        let (connector, mailbox) = (its_shared.connector(), &its_shared.mailbox);
+        let connector = its_shared.connector();
         let member = connector.members.roster().member(peer);
         let dialled = connector.dial_in(&manner, peer, member.map_or(&[], |member| &member.addresses)).await;
-        report(dialled).into_iter().for_each(|input| mailbox.tell(input));
+        report(dialled).into_iter().for_each(|input| its_shared.tell_once_abreast(input));
     });
     dial.abort_handle()
 }

@@ -18,6 +18,7 @@ mod file;
 mod flow;
 mod hog;
 mod hub;
+mod members;
 mod pair;
 mod peers;
 mod plant;
@@ -82,6 +83,8 @@ enum Benchmark {
     Peers(peers::Args),
     /// A ledger and then an escrow lose their last settlements, and get them back beside bystanders.
     Recover(recover::Args),
+    /// How soon signed changes of membership are in force at 1,000 kernels, beside payments.
+    Members(members::Args),
     /// A file of payments, beside instant ones.
     File(file::Args),
     /// Garbage cycles across kernels, beside live ones.
@@ -119,6 +122,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Failover(args) => failover::run(args, rig, out).await,
             Benchmark::Peers(args) => peers::run(args, rig, out).await,
             Benchmark::Recover(args) => recover::run(args, rig, out).await,
+            Benchmark::Members(args) => members::run(args, rig, out).await,
             Benchmark::File(args) => file::run(args, rig, out).await,
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,

@@ -191,3 +191,8 @@ fn every_kind_of_failed_leader_is_replaced_and_every_balance_is_right() {
         "failover --rate 1000 --strikes 1 --kinds killed,power-lost,paused,deaf --calm-s 1 --apart-s 0.3";
     assert_eq!(bench(args, "killed_max_ms silent_max_ms needless_elections")["strikes_without_failover"], 0);
 }
+
+#[test]
+fn every_change_of_membership_reaches_every_kernel_and_fails_no_payment() {
+    bench(&format!("members --kernels 12 --escrows 1 --ledgers 2 {BYSTANDERS}"), "spread_s");
+}

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use toml::Value;
 use vatkeep_abi::REF_KEY;
-use vatkeep_client::Ref;
 
 #[derive(Default, Deserialize)]
 #[serde(try_from = "Vec<Value>")]
@@ -57,12 +56,15 @@ impl Arguments {
     }
 
     /// The arguments in JSON, or the first name that is not among `held`.
-    pub fn resolve(&self, held: &BTreeMap<&str, Ref>) -> Result<serde_json::Value, &str> {
+    pub fn resolve(&self, held: &BTreeMap<&str, impl Serialize>) -> Result<serde_json::Value, &str> {
         self.0.iter().map(|value| resolve(value, held)).collect()
     }
 }
 
-fn resolve<'a>(value: &'a Value, held: &BTreeMap<&str, Ref>) -> Result<serde_json::Value, &'a str> {
+fn resolve<'a>(
+    value: &'a Value,
+    held: &BTreeMap<&str, impl Serialize>,
+) -> Result<serde_json::Value, &'a str> {
     match (name_in(value), value) {
         (Some(name), _) => held.get(name).map(|target| json!(target)).ok_or(name),
         (_, Value::Array(items)) => items.iter().map(|item| resolve(item, held)).collect(),

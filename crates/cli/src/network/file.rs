@@ -56,6 +56,11 @@ pub struct Vat {
     pub args: Arguments,
     /// `KERNEL/VAT`.
     directory: Option<String>,
+    /// For a ledger: how much each member may pay in, net.
+    pub accept: Option<u64>,
+    /// For an escrow.
+    #[serde(default)]
+    pub pay_by_name: bool,
 }
 
 /// A vat's root, or what one of its methods returns, and the kernels that start with it.
@@ -102,10 +107,9 @@ impl NetworkFile {
     }
 
     fn directories_for<'a>(&'a self, vat: &'a Vat) -> impl Iterator<Item = &'a Vat> {
-        let is_party = matches!(&*vat.module, "example:escrow" | "example:ledger");
         self.vats.iter().filter(move |it| match &vat.directory {
             Some(named) => named.split_once('/') == Some((&it.kernel, &it.name)),
-            None => is_party && it.module == "example:directory",
+            None => vat.is_party() && it.module == "example:directory",
         })
     }
 
@@ -244,13 +248,12 @@ impl NetworkFile {
     }
 
     fn check_names(&self) -> Result<(), Mistake> {
+        let kernels = BTreeSet::from_iter(self.kernels.iter().map(|it| &it.name));
         let known = |kernel: &String, key: String| {
-            require(
-                self.kernels.iter().any(|it| it.name == *kernel),
-                key,
-                format!("there is no kernel {kernel:?}"),
-            )
+            require(kernels.contains(kernel), key, format!("there is no kernel {kernel:?}"))
         };
+        let all_vats = BTreeSet::from_iter(self.vats.iter().map(|it| Some((&*it.kernel, &*it.name))));
+        let examples = self.vats.iter().filter(|it| it.module == "example:directory").count();
         let mut vats = BTreeSet::new();
         for (index, vat) in self.vats.iter().enumerate() {
             known(&vat.kernel, format!("vat.{index}.kernel"))?;
@@ -259,8 +262,11 @@ impl NetworkFile {
                 format!("vat.{index}.name"),
                 "its kernel has another vat of this name",
             )?;
-            let (key, directories) =
-                (|key: &str| format!("vat.{index}.{key}"), self.directories_for(vat).count());
+            let key = |key: &str| format!("vat.{index}.{key}");
+            let directories = match &vat.directory {
+                Some(named) => usize::from(all_vats.contains(&named.split_once('/'))),
+                None => examples * usize::from(vat.is_party()),
+            };
             require(
                 directories < 2,
                 key("name"),
@@ -342,6 +348,12 @@ impl NetworkFile {
 impl Kernel {
     pub fn numbers(&self) -> Vec<u64> {
         self.numbers.clone().unwrap_or_else(|| (1..=self.machines.len() as u64).collect())
+    }
+}
+
+impl Vat {
+    fn is_party(&self) -> bool {
+        matches!(&*self.module, "example:escrow" | "example:ledger")
     }
 }
 

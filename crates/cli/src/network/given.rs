@@ -22,6 +22,9 @@ pub struct Given {
     pub references: BTreeMap<String, BTreeSet<KernelId>>,
     /// By object. A reference has had several if its call has changed, and several references may have one.
     pub gifts: BTreeMap<u64, Gift>,
+    /// Each `VAT.METHOD` by which a file has opened a vat to payments by name.
+    #[serde(default)]
+    pub settings: BTreeSet<String>,
     #[serde(skip)]
     stored: String,
 }

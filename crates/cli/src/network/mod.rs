@@ -5,6 +5,7 @@
 //! only once the operator has agreed, and it never upgrades or terminates a vat.
 
 mod arguments;
+mod by_name;
 mod dropped;
 mod enrol;
 mod file;
@@ -21,10 +22,12 @@ use serde::Serialize;
 use vatkeep_client::Code;
 use vatkeep_kernel::admin::Command;
 use vatkeep_node::{Config, History, Member, Roster};
+use vatkeep_wire::KernelId;
 
 use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
 use crate::output::{Consent, printable};
+use crate::peer::{self, State};
 use crate::{Exit, vat};
 
 #[derive(clap::Args)]
@@ -98,6 +101,13 @@ impl Apply {
         let applied = async {
             if self.write_files(operator, &file, kernel, &mut report).await? {
                 Part::new(operator, &self, &mut report).await?.follow(&file, &kernel.name, &modules).await?;
+                for peer in peer::peers(operator).await?.iter().filter(|it| it.state == State::OffRoster) {
+                    eprintln!(
+                        "{0} is off the roster but still has ties, so a restored store would wait for it. If it has gone \
+                         for good, run `vatkeep peer retire {0}`.",
+                        printable(&peer.name)
+                    );
+                }
             }
             anyhow::Ok(())
         };
@@ -120,9 +130,11 @@ impl Apply {
         kernel: &Kernel,
         report: &mut Report,
     ) -> Result<bool> {
-        let key = operator.dir.key()?.public();
+        let (key, seen) =
+            (operator.dir.key()?.public(), History::read_to_replace(&operator.dir, &operator.config));
+        let mut roster = under_charter(seen.as_ref(), file.roster(), kernel.id);
         ensure!(
-            kernel.keys.contains(&key),
+            roster.member(kernel.id).is_some_and(|own| own.keys.contains(&key)),
             "the file's `keys` for {} lack this directory's key, {key}",
             kernel.name
         );
@@ -134,7 +146,6 @@ impl Apply {
             (_, Some(copy), _) | (_, None, Some(copy)) => copy,
             _ => bail!("say with --copy which of {}'s copies {numbers:?} this directory is", kernel.name),
         };
-        let (seen, mut roster) = (History::read_to_replace(&operator.dir, &operator.config), file.roster());
         let config =
             file.configure(kernel, copy, &operator.config, seen.as_ref().map(History::in_force).as_ref());
         let config = config.with_context(|| format!("the file gives {} no copy {copy}", kernel.name))?;
@@ -212,8 +223,24 @@ impl Apply {
     }
 }
 
+/// Of the members that a charter speaks for, a file says only where this kernel is. It need not list the rest.
+fn under_charter(history: Option<&History>, listed: Roster, us: KernelId) -> Roster {
+    let Some((history, charter)) = history.and_then(|it| Some((it, it.charter.as_ref()?))) else {
+        return listed;
+    };
+    let is_seated = |member: &Member| charter.seats().contains_key(&member.id);
+    let mut members = history.in_force().members;
+    members.retain(is_seated);
+    if let Some((own, listed)) = members.iter_mut().find(|it| it.id == us).zip(listed.member(us)) {
+        own.addresses.clone_from(&listed.addresses);
+    }
+    members.extend(listed.members.into_iter().filter(|member| !is_seated(member)));
+    Roster::new(members)
+}
+
 fn losses(before: &Roster, after: &Roster) -> Vec<String> {
-    let of = |was: &Member| match after.member(was.id) {
+    let after = after.by_id();
+    let of = |was: &Member| match after.get(&was.id) {
         None => vec![format!("the member {}", was.name)],
         Some(member) => {
             let withdrawn = was.keys.iter().filter(|key| !member.keys.contains(key));

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vatkeep_client::{Admin, Client, Code, Error, Options, Ref, Trust};
-use vatkeep_kernel::admin::Command;
+use vatkeep_kernel::admin::{Command, PeerInfo};
 use vatkeep_wire::Name;
 
 use super::dropped::Wanted;
 use super::file::{self, NetworkFile, Reference};
-use super::given::Given;
+use super::given::{self, Given};
 use super::origin::{Drift, Source, Standing};
 use super::{Apply, Report};
 use crate::files;
@@ -33,6 +33,8 @@ pub struct Part<'a> {
     exchange: PathBuf,
     /// Vats' roots and references, by name, as they are made.
     held: BTreeMap<&'a str, Ref>,
+    /// The references that broke when their giver was restored, and what to say if one is still needed.
+    lost: BTreeMap<&'a str, String>,
     /// The references that have been made again for their drift.
     mended: BTreeSet<&'a str>,
 }
@@ -52,6 +54,7 @@ impl<'a> Part<'a> {
             report,
             exchange,
             held: BTreeMap::new(),
+            lost: BTreeMap::new(),
             mended: BTreeSet::new(),
         })
     }
@@ -124,12 +127,23 @@ impl<'a> Part<'a> {
                 if let Some(directory) = file.directory_of(vat) {
                     self.enrol(name, root, &directory).await.with_context(|| format!("vat {name}"))?;
                 }
+                self.open_by_name(vat, root).await.with_context(|| format!("vat {name}"))?;
             }
             for reference in file.references.iter().filter(|it| it.kernel == *kernel) {
                 self.give(reference).await.with_context(|| format!("reference {}", reference.name))?;
             }
             if self.held.len() == before {
                 break;
+            }
+        }
+        for (name, complaint) in std::mem::take(&mut self.lost) {
+            let is_user = |it: &&Reference| it.kernel == *kernel && it.args.names().contains(&name);
+            let users = Vec::from_iter(file.references.iter().filter(is_user));
+            if users.is_empty()
+                || !users.iter().all(|it| self.held.contains_key(&*it.name))
+                || vats.iter().any(|(vat, _)| vat.args.names().contains(&name))
+            {
+                self.wait(complaint);
             }
         }
         for (vat, _) in vats {
@@ -164,9 +178,15 @@ impl<'a> Part<'a> {
             // Its giver may be unable to make another until it has one of this kernel's.
             Err(error) if error.code == Code::AdminRefused => {
                 let (path, why) = (path.display(), error.message);
-                self.wait(format!(
+                let complaint = format!(
                     "{path} cannot be imported ({why}); if that lasts, ask {home}'s operator for a new one."
-                ));
+                );
+                let is_restored =
+                    |it: &PeerInfo| it.id == name.home && it.incarnation > name.incarnation && !it.retired;
+                match admin.peers().await?.iter().any(is_restored) {
+                    true => _ = self.lost.insert(&reference.name, complaint),
+                    false => self.wait(complaint),
+                }
                 return Ok(());
             }
             imported => imported?,
@@ -179,8 +199,30 @@ impl<'a> Part<'a> {
         Ok(())
     }
 
+    /// Holds what was made from a reference that has been lost, if its vat says that it works without that.
+    async fn keep_survivor(&mut self, reference: &'a Reference) -> Result<()> {
+        if !reference.args.names().iter().any(|name| self.lost.contains_key(name)) {
+            return Ok(());
+        }
+        let held = self.held.iter().map(|(name, it)| (*name, Some(*it)));
+        let args = reference.args.resolve(&held.chain(self.lost.keys().map(|name| (*name, None))).collect());
+        let origin = given::origin(self.operator, &reference.name).await?;
+        let (Some(&root), Some(method), Ok(serde_json::Value::Array(mut args)), Some(url), None) =
+            (self.held.get(&*reference.vat), &reference.method, args, origin.url, origin.calling)
+        else {
+            return Ok(());
+        };
+        args.insert(0, serde_json::json!(Ref(url)));
+        let works = given::identify(self.operator, Ref(url)).await?.is_some_and(|it| !it.is_broken);
+        if works && self.client.read(root, &format!("outlasts_{method}"), &args).await.unwrap_or(false) {
+            self.held.insert(&reference.name, Ref(url));
+        }
+        Ok(())
+    }
+
     /// Does nothing if the reference is already held, or needs something that is not.
     async fn give(&mut self, reference: &'a Reference) -> Result<()> {
+        self.keep_survivor(reference).await?;
         let (None, Some(&root), Ok(args)) = (
             self.held.get(&*reference.name),
             self.held.get(&*reference.vat),

@@ -100,6 +100,11 @@ async fn the_operations_page_works_as_typed_and_recovers_the_lost_settlement() {
 }
 
 #[tokio::test]
+async fn the_membership_page_works_as_typed_and_a_newcomer_is_paid_by_name() {
+    assert!(follow("docs/membership.md").await.contains(r#""balance":250"#));
+}
+
+#[tokio::test]
 async fn the_archive_page_works_as_typed() {
     assert!(follow("docs/archive.md").await.contains("Restored."));
 }

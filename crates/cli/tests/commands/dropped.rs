@@ -247,3 +247,40 @@ async fn a_mandate_that_was_renewed_by_hand_is_revoked_when_it_leaves_the_file()
     finishes(&pair.beta, "--yes").await;
     assert_eq!(pair.mandate().await["revoked"], true);
 }
+
+#[tokio::test]
+async fn a_member_that_has_left_the_file_is_retired_by_its_name_and_holds_up_no_restore() {
+    let mut pair = paying_pair().await;
+    let (alpha, members) = (pair.alpha.clone(), pair.file.split("[[vat]]").next().unwrap());
+    alpha.put("network.toml", &members[..members.rfind("[[kernel]]").unwrap()]);
+    let ran = alpha.run(format_args!("{APPLY} --yes")).await;
+    assert!(ran.err.contains("vatkeep peer retire beta"), "{ran:#?}");
+    for line in ["peer retire beta --yes", "stop", "backup backup", "restore backup --yes"] {
+        alpha.ok(line).await;
+    }
+    pair.running.push(pair.shop.run(&alpha).await);
+    alpha.until("call escrow ledgers", "rows").await;
+}
+
+#[tokio::test]
+async fn a_file_opens_vats_to_payments_by_name_with_no_reference_and_closes_them_again() {
+    let pair = Pair::new().await;
+    let plain = without_references(&pair);
+    let open = plain
+        .replace(r#":ledger""#, ":ledger\"\naccept = 70")
+        .replace(r#":escrow""#, ":escrow\"\npay_by_name = true");
+    for at in [&pair.alpha, &pair.beta] {
+        at.put("network.toml", &open);
+        finishes(at, "").await;
+    }
+    let payee = format!(r#"call {} payee '"beta"'"#, pair.alpha.call("escrow desk").await["$ref"]);
+    pair.alpha.ok(&payee).await;
+    assert_eq!(pair.mandate().await["terms"], json!({ "debit": [], "limit": 70 }));
+    for at in [&pair.alpha, &pair.beta] {
+        at.put("network.toml", plain);
+        waits(at, "", "the file makes that null").await;
+        finishes(at, "--yes").await;
+    }
+    pair.alpha.refuses(&payee, "pay_by_name").await;
+    assert_eq!(pair.beta.call("ledger acceptance").await, json!(null));
+}

@@ -13,6 +13,7 @@ mod disks;
 mod docs;
 mod dropped;
 mod fixtures;
+mod governors;
 mod lives;
 mod local;
 mod money;

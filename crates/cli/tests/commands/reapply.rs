@@ -284,3 +284,12 @@ async fn a_retirement_that_only_the_store_has_outlasts_a_restore_once_the_kernel
     }
     assert!(!pair.alpha.ok("member list").await.contains(&key));
 }
+
+#[tokio::test]
+async fn a_connection_that_outlasts_its_peers_restore_needs_no_new_reference() {
+    let mut pair = Pair::new().await;
+    pair.join().await;
+    pair.renew_beta().await;
+    assert_eq!(pair.alpha.ok(APPLY).await, "Nothing to change.");
+    pair.alpha.until("check", "of peer beta (").await;
+}

@@ -15,6 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
+use super::governed::Mark;
 use crate::{Config, Member, PublicKey, Roster};
 
 const REMEMBERED_ACTIONS: usize = 100;
@@ -42,6 +43,8 @@ pub(crate) struct Amendments {
     /// What operators last did to single copies, and when. Whichever leads adds these to the record of actions.
     #[serde(default)]
     actions: BTreeSet<(u64, String)>,
+    #[serde(default, skip_serializing_if = "Mark::is_blank")]
+    pub charter: Mark,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
@@ -141,6 +144,7 @@ impl Amendments {
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
         self.retired.extend(&other.retired);
+        self.charter = self.charter.max(other.charter);
         for (&key, &id) in &other.last_keys {
             self.last_keys.entry(key).and_modify(|known| *known = id.max(*known)).or_insert(id);
         }
@@ -195,7 +199,13 @@ impl Amendments {
             Standing::Of(id) => format!("added key {key} to member {id}"),
             Standing::Left | Standing::Withdrawn => format!("withdrew key {key}"),
         });
-        members.chain(names).chain(moves).chain(keys).collect()
+        let charter = (self.charter != earlier.charter).then(|| match self.charter.network {
+            Some(network) => {
+                format!("has {} statements of the charter of {network}", self.charter.statements)
+            }
+            None => "left its network".into(),
+        });
+        members.chain(names).chain(moves).chain(keys).chain(charter).collect()
     }
 
     fn set_standing(&mut self, key: PublicKey, standing: Standing) {
@@ -244,8 +254,9 @@ impl Amendments {
     /// Adds whatever differs between the two.
     pub fn record(&mut self, before: &Roster, after: &Roster, withdrawn: Withdrawn) {
         let (owners_before, owners_after) = (before.owners(), after.owners());
+        let (earlier, present) = (before.by_id(), after.by_id());
         for (&key, &owner) in owners_before.iter().filter(|(key, _)| !owners_after.contains_key(key)) {
-            let has_left = after.member(owner).is_none() && !self.is_withdrawn(key);
+            let has_left = !present.contains_key(&owner) && !self.is_withdrawn(key);
             self.set_standing(key, if has_left { Standing::Left } else { Standing::Withdrawn });
         }
         for (&key, &owner) in
@@ -255,12 +266,13 @@ impl Amendments {
                 self.set_standing(key, Standing::Of(owner));
             }
         }
-        for gone in before.members.iter().filter(|member| after.member(member.id).is_none()) {
+        for gone in before.members.iter().filter(|member| !present.contains_key(&member.id)) {
+            self.names.set(gone.id, gone.name.clone());
             self.members.set(gone.id, Presence::Removed);
             self.record_move(gone.id, &gone.addresses, &[]);
         }
         for Member { id, name, addresses, .. } in &after.members {
-            let was = before.member(*id);
+            let was = earlier.get(id);
             if was.is_none() {
                 self.members.set(*id, Presence::Added);
             }
@@ -289,9 +301,20 @@ impl Amendments {
         self.keys.get(key) == Some(&Standing::Withdrawn)
     }
 
+    /// Also those of members that have been removed.
+    pub fn names(&self) -> impl Iterator<Item = (KernelId, String)> {
+        self.names.0.iter().map(|(id, (_, name))| (*id, name.clone()))
+    }
+
+    pub fn withdraw(&mut self, key: PublicKey) {
+        self.set_standing(key, Standing::Withdrawn);
+    }
+
     /// The roster in force, given a file of any age.
     pub fn apply(&self, file: &Roster) -> Roster {
-        let added = self.members.0.keys().filter(|&&id| file.member(id).is_none());
+        let (listed, mut given) = (file.by_id(), BTreeMap::<Standing, Vec<&PublicKey>>::new());
+        self.keys.0.iter().for_each(|(key, (_, standing))| given.entry(*standing).or_default().push(key));
+        let added = self.members.0.keys().filter(|id| !listed.contains_key(id));
         let added = added.map(|&id| Member { id, name: id.to_string(), keys: vec![], addresses: vec![] });
         let mut members: Vec<_> = file.members.iter().cloned().chain(added).collect();
         members.retain(|member| self.members.get(member.id) != Some(&Presence::Removed));
@@ -300,10 +323,10 @@ impl Amendments {
             self.names.get(id).inspect(|name| member.name.clone_from(name));
             let moves = self.addresses.get(id);
             let moved = moves.and_then(|it| it.of(&member.addresses));
-            let moved = moved.or(moves.filter(|_| file.member(id).is_none()));
+            let moved = moved.or(moves.filter(|_| !listed.contains_key(&id)));
             moved.inspect(|moved| member.addresses.clone_from(&moved.to));
             member.keys.retain(|&key| self.keys.get(key).is_none_or(|standing| *standing == own));
-            for (key, _) in self.keys.0.iter().filter(|(_, (_, standing))| *standing == own) {
+            for key in given.remove(&own).unwrap_or_default() {
                 if !member.keys.contains(key) {
                     member.keys.push(*key);
                 }

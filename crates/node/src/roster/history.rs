@@ -3,13 +3,24 @@
 //! The node and the operator's commands both change it, under a lock. A command's change takes effect in one step,
 //! when the roster's file is replaced: the history is first given what it becomes if the file has that text.
 
-use std::{fs::File, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use vatkeep_charter::Charter;
 use vatkeep_wire::KernelId;
 
-use super::{Withdrawn, amendments::Amendments};
+use super::{
+    Withdrawn,
+    amendments::Amendments,
+    governed::{self, Mark},
+};
 use crate::{
     Config, Dir, PublicKey, Roster,
     files::{self, Replacement},
@@ -39,18 +50,32 @@ pub struct History {
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
+    /// It has a file of its own.
+    #[serde(skip)]
+    pub charter: Option<Arc<Charter>>,
+    /// This kernel's.
+    #[serde(skip)]
+    pub(super) id: KernelId,
 }
 
 impl History {
     /// Takes in any edit of the roster's file. Nothing is written.
     pub fn read(dir: &Dir, config: &Config) -> Result<Self> {
-        Self::read_after(dir, config, Self::load(dir)?)
+        Self::read_after(dir, config, Self::load(dir)?)?.with_charter(dir, config)
+    }
+
+    fn with_charter(self, dir: &Dir, config: &Config) -> Result<Self> {
+        Ok(Self { charter: governed::file::load(dir)?.map(Arc::new), id: config.id, ..self })
     }
 
     /// For a command that replaces the file. One that is missing or has a mistake in it counts as a relapse.
     pub fn read_to_replace(dir: &Dir, config: &Config) -> Option<Self> {
         Self::read(dir, config).map_or_else(
-            |error| Some(Self { relapse: Some(format!("{error:#}")), ..Self::load(dir).ok()?? }),
+            |error| {
+                Self { relapse: Some(format!("{error:#}")), ..Self::load(dir).ok()?? }
+                    .with_charter(dir, config)
+                    .ok()
+            },
             Some,
         )
     }
@@ -71,6 +96,8 @@ impl History {
             next: None,
             saved_digests: Vec::new(),
             relapse: None,
+            charter: None,
+            id: KernelId::default(),
         }
     }
 
@@ -145,7 +172,7 @@ impl History {
         let is_saved =
             saved.is_some_and(|saved| Self { relapse: history.relapse.clone(), ..saved } == history);
         let saving = if is_saved { Ok(()) } else { lock.and_then(|_lock| history.save(dir)) };
-        Ok((history, saving))
+        Ok((history.with_charter(dir, config)?, saving))
     }
 
     /// Adds this to what is saved, and leaves the roster's file unread: an edit of that waits for a reload.
@@ -168,11 +195,11 @@ impl History {
         let _locks = (lock(dir)?, take_turn(&path).ok());
         let saved = Self::load(dir)?;
         // A file that is missing or has a mistake in it is about to be replaced.
-        let mut history = match (Self::read_after(dir, config, saved.clone()), saved) {
+        let history = match (Self::read_after(dir, config, saved.clone()), saved) {
             (Ok(history), _) | (Err(_), Some(history)) => history,
             (Err(_), None) => return after.save(&path),
         };
-        history.next = None;
+        let mut history = Self { next: None, ..history }.with_charter(dir, config)?;
         let unchanged = history.clone();
         let seen = seen.unwrap_or(&unchanged);
         let before = seen.in_force();
@@ -182,8 +209,15 @@ impl History {
             let is_barred = history.amendments.is_withdrawn_since(&seen.amendments, key);
             ensure!(!is_barred, "{key} was withdrawn while this command ran, so nothing was changed");
         }
+        let mut published = None;
+        if let Some(charter) = &history.charter {
+            governed::check_change(charter, &history.by_hand(), [&before, after], config.id)?;
+            let own = before.member(config.id).zip(after.member(config.id));
+            let own = own.filter(|(was, own)| was != own || before == *after);
+            published = own.map(|(was, own)| governed::publish(charter, dir, was, own)).transpose()?;
+        }
         history.amendments.record(&before, after, withdrawn);
-        let mut in_force = history.in_force();
+        let mut in_force = history.by_hand();
         // A retirement is this kernel's alone, and others may share the file.
         for member in in_force.members.iter_mut().filter(|member| history.is_retired(member.id)) {
             member.keys.extend(history.file.member(member.id).iter().flat_map(|listed| &listed.keys));
@@ -191,6 +225,7 @@ impl History {
         in_force.check().map_err(|mistake| anyhow!("the roster cannot take this: {}", mistake.problem))?;
         let text = in_force.text()?;
         let replacement = Replacement::of_shared(&path, text.as_bytes(), 0o644)?;
+        published.map_or(Ok(()), |charter| governed::file::save(dir, &charter))?;
         history.take_text(in_force, digest(&text));
         Self { next: Some(history.clone().into()), ..unchanged }.save(dir)?;
         replacement.commit()?;
@@ -209,7 +244,8 @@ impl History {
 
     /// Gives a new copy's directory all that this one knows.
     pub fn copy_to(&self, dir: &Dir, config: &Config) -> Result<()> {
-        let file = self.in_force();
+        self.charter.as_ref().map_or(Ok(()), |charter| governed::file::save(dir, charter))?;
+        let file = self.by_hand();
         file.save(&dir.roster_path(config))?;
         Self { is_prepared: true, file, ..self.clone() }.save(dir)
     }
@@ -220,8 +256,48 @@ impl History {
         Ok(())
     }
 
+    /// Adds statements that have been checked. A running kernel takes them at its next reload.
+    pub fn save_charter(dir: &Dir, charter: &Charter) -> Result<()> {
+        governed::file::save(dir, charter)
+    }
+
+    /// At a stopped kernel: what is in force becomes the operator's own roster, and the charter is forgotten.
+    pub fn leave_network(dir: &Dir, config: &Config) -> Result<()> {
+        let _locks = (dir.lock()?, lock(dir)?);
+        let mut history = Self::read(dir, config)?;
+        let (before, after, mark) = (history.by_hand(), history.in_force(), history.amendments.charter);
+        history.amendments.record(&before, &after, Withdrawn::Stay);
+        let seats = history.charter.iter().flat_map(|charter| charter.seats().values());
+        seats.flat_map(|seat| &seat.withdrawn).for_each(|key| history.amendments.withdraw(*key));
+        history.amendments.charter = Mark { left: mark.left + 1, ..Mark::default() };
+        history.save(dir)?;
+        history.charter.map_or(Ok(()), |_| governed::file::remove(dir))
+    }
+
     pub fn in_force(&self) -> Roster {
+        match &self.charter {
+            Some(charter) => governed::roster(charter, self.by_hand(), &self.amendments, self.id),
+            None => self.by_hand(),
+        }
+    }
+
+    /// Without the charter.
+    fn by_hand(&self) -> Roster {
         self.amendments.apply(&self.file)
+    }
+
+    /// What each member is called, and each former one whose name no other has.
+    pub fn names(&self) -> BTreeMap<KernelId, String> {
+        let present = self.in_force().members.into_iter().map(|member| (member.id, member.name));
+        let seats = self.charter.iter().flat_map(|charter| charter.seats());
+        let former = seats.map(|(id, seat)| (*id, seat.card.name.clone())).chain(self.amendments.names());
+        let (mut names, mut taken) = (BTreeMap::new(), BTreeSet::new());
+        for (id, name) in present.chain(former) {
+            if !names.contains_key(&id) && taken.insert(name.clone()) {
+                names.insert(id, name);
+            }
+        }
+        names
     }
 
     pub fn is_retired(&self, id: KernelId) -> bool {
@@ -232,7 +308,9 @@ impl History {
     pub fn withdrawn_in<'a>(&self, roster: &'a Roster) -> Vec<(&'a str, PublicKey)> {
         let members = roster.members.iter().filter(|member| !self.is_retired(member.id));
         let keys = members.flat_map(|member| member.keys.iter().map(|&key| (&*member.name, key)));
-        keys.filter(|&(_, key)| self.amendments.is_withdrawn(key)).collect()
+        let seats = self.charter.iter().flat_map(|charter| charter.seats().values());
+        let by_charter = BTreeSet::from_iter(seats.flat_map(|seat| &seat.withdrawn));
+        keys.filter(|(_, key)| self.amendments.is_withdrawn(*key) || by_charter.contains(key)).collect()
     }
 }
 

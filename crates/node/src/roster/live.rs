@@ -4,6 +4,7 @@
 //! durable, because every later leader reads it before it lets anyone in.
 
 use std::{
+    cmp::Ordering,
     collections::BTreeMap,
     sync::{Arc, Mutex},
     time::Duration,
@@ -11,10 +12,15 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use vatkeep_charter::{Charter, Digest, Standing, Summary};
 use vatkeep_engine::Engine;
 use vatkeep_wire::KernelId;
 
-use super::{History, amendments::Amendments};
+use super::{
+    History,
+    amendments::Amendments,
+    governed::{self, Mark, Spreading},
+};
 use crate::{
     Config, CopyMember, Dir, Key, Members, PublicKey,
     mailbox::Input,
@@ -23,7 +29,10 @@ use crate::{
 
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
-pub(crate) struct Live(Mutex<State>);
+pub(crate) struct Live {
+    state: Mutex<State>,
+    pub(super) spreading: Spreading,
+}
 
 struct State {
     history: History,
@@ -51,7 +60,16 @@ struct Notice {
 
 impl State {
     fn members(&self) -> Members {
-        Members::with_retired(self.history.in_force(), &self.key, self.history.amendments.last_keys.clone())
+        let History { amendments, charter, id, .. } = &self.history;
+        let mut outsiders = amendments.last_keys.clone();
+        outsiders.extend(charter.iter().flat_map(|charter| governed::outsiders(charter, amendments, *id)));
+        Members::with_retired(self.history.in_force(), &self.key, outsiders)
+    }
+
+    /// How this copy's charter compares with what the kernel is known to have had.
+    fn lead_over_mark(&self) -> Ordering {
+        let mark = self.history.amendments.charter;
+        mark.at(self.history.charter.as_deref()).cmp(&mark)
     }
 
     fn is_logged(&self) -> bool {
@@ -64,53 +82,89 @@ impl Live {
         let key = dir.key()?;
         // The reload that ends each start tries again to save it, and raises the alarm.
         let (history, _saving) = History::update(dir, config, None, key.public())?;
-        Ok(Self(Mutex::new(State {
+        let spreading =
+            Spreading::new(history.charter.is_some() || history.amendments.charter.network.is_some());
+        let state = Mutex::new(State {
             saved: history.amendments.clone(),
             history,
             key,
             logged: Amendments::default(),
             client_urls: BTreeMap::new(),
             saved_keys: BTreeMap::new(),
-        })))
+        });
+        Ok(Self { state, spreading })
+    }
+
+    pub fn charter(&self) -> Option<Arc<Charter>> {
+        lock(&self.state).history.charter.clone()
+    }
+
+    /// A copy may know its network before it has any of the charter.
+    pub fn summary(&self) -> Option<Summary> {
+        let History { charter, amendments, .. } = &lock(&self.state).history;
+        let blank = |network| Summary { network, fingerprint: Digest([0; 32]) };
+        charter.as_deref().map(Charter::summary).or(amendments.charter.network.map(blank))
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        let state = lock(&self.state);
+        state.history.amendments.charter.statements > 0 && state.lead_over_mark().is_lt()
+    }
+
+    pub(super) fn is_retired(&self, id: KernelId) -> bool {
+        lock(&self.state).history.is_retired(id)
+    }
+
+    /// Gives its name to each `peer ID` in a message of the kernel's.
+    pub fn with_names(&self, text: &str) -> String {
+        let names = lock(&self.state).history.names();
+        let name = |rest: &str| {
+            let (id, rest) = rest.split_at_checked(16)?;
+            Some(format!("{} ({id}){rest}", names.get(&id.parse().ok()?)?))
+        };
+        Vec::from_iter(text.split("peer ").map(|rest| name(rest).unwrap_or(rest.into()))).join("peer ")
     }
 
     pub fn members(&self) -> Members {
-        lock(&self.0).members()
+        lock(&self.state).members()
     }
 
     /// Whether every change that this copy knows of would outlast a failover.
     pub fn is_logged(&self) -> bool {
-        lock(&self.0).is_logged()
+        let state = lock(&self.state);
+        state.is_logged() && state.lead_over_mark().is_le()
     }
 
     /// Where that copy takes clients. `kernel.toml` may have listed it before it had TLS.
     pub fn client_url(&self, copy: CopyMember) -> String {
-        let told = lock(&self.0).client_urls.get(&copy.number).cloned();
+        let told = lock(&self.state).client_urls.get(&copy.number).cloned();
         told.filter(|told| told.starts_with("https:") && copy.client_url.starts_with("http:"))
             .unwrap_or(copy.client_url)
     }
 
     /// What another copy last said.
     pub fn saved_keys(&self, copy: u64) -> Option<Vec<PublicKey>> {
-        lock(&self.0).saved_keys.get(&copy).cloned()
+        lock(&self.state).saved_keys.get(&copy).cloned()
     }
 
     fn history(&self) -> History {
-        lock(&self.0).history.clone()
+        lock(&self.state).history.clone()
     }
 
     fn amendments(&self) -> Amendments {
-        lock(&self.0).history.amendments.clone()
+        lock(&self.state).history.amendments.clone()
     }
 }
 
 impl Shared {
     /// Reads the roster again, and goes on with `key` if there is one. This blocks.
     pub fn reload_roster(self: &Arc<Self>, config: &Config, key: Option<Key>) -> Result<()> {
-        let key = key.unwrap_or_else(|| lock(&self.roster.0).key.clone());
+        let key = key.unwrap_or_else(|| lock(&self.roster.state).key.clone());
         let (mut history, saving) =
             History::update(&self.dir, config, Some(&self.roster.history()), key.public())?;
-        let state = &mut *lock(&self.roster.0);
+        self.take_filed(history.charter.as_deref());
+        let state = &mut *lock(&self.roster.state);
+        history.charter.clone_from(&state.history.charter);
         match saving {
             Ok(()) => state.saved.merge(&history.amendments),
             Err(_) => drop(self.side.spawn(self.clone().save_roster())),
@@ -121,9 +175,23 @@ impl Shared {
         Ok(())
     }
 
+    pub(super) fn enforce_charter(&self, charter: Charter) {
+        let state = &mut *lock(&self.roster.state);
+        state.history.charter = Some(Arc::new(charter));
+        self.enforce(state);
+    }
+
+    pub(super) fn mark_charter(self: &Arc<Self>, network: Digest, statements: usize) {
+        let mut amendments = self.roster.amendments();
+        let mark = Mark { network: Some(network), statements, ..amendments.charter };
+        if std::mem::replace(&mut amendments.charter, mark) < mark {
+            self.amend(amendments, false);
+        }
+    }
+
     /// Raises or clears the roster's alarm, and tells the other copies what this one knows.
     pub fn announce_roster(&self) {
-        self.announce(&lock(&self.roster.0));
+        self.announce(&lock(&self.roster.state));
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
@@ -132,10 +200,10 @@ impl Shared {
         };
         self.amend(amendments, is_logged);
         if let Some((copy, _)) = &client_url {
-            lock(&self.roster.0).saved_keys.insert(*copy, saved_keys);
+            lock(&self.roster.state).saved_keys.insert(*copy, saved_keys);
         }
         if let Some((copy, url)) = client_url
-            && lock(&self.roster.0).client_urls.insert(copy, url.clone()) != Some(url)
+            && lock(&self.roster.state).client_urls.insert(copy, url.clone()) != Some(url)
         {
             self.mailbox.send(Input::Reloaded);
         }
@@ -149,13 +217,16 @@ impl Shared {
     }
 
     fn amend(self: &Arc<Self>, amendments: Amendments, is_logged: bool) {
-        let state = &mut *lock(&self.roster.0);
+        let state = &mut *lock(&self.roster.state);
         let (before, was_logged) = (state.history.amendments.clone(), state.is_logged());
         state.history.amendments.merge(&amendments);
         if is_logged {
             state.logged.merge(&amendments);
         }
         if state.history.amendments != before {
+            if state.lead_over_mark().is_lt() {
+                self.roster.spreading.catch_up();
+            }
             self.enforce(state);
             self.side.spawn(self.clone().save_roster());
         } else if state.is_logged() != was_logged {
@@ -177,7 +248,7 @@ impl Shared {
             };
             self.alarm(Condition::RosterUnsaved, saved.as_ref().err().map(text));
             if let Ok(amendments) = saved {
-                let state = &mut *lock(&self.roster.0);
+                let state = &mut *lock(&self.roster.state);
                 state.saved.merge(&amendments);
                 return self.announce(state);
             }
@@ -187,7 +258,7 @@ impl Shared {
 
     /// What to believe of the amendments in the store.
     fn vet_if_restored(&self, stored: &Amendments) -> Amendments {
-        let History { mut amendments, file, .. } = lock(&self.roster.0).history.clone();
+        let History { mut amendments, file, .. } = lock(&self.roster.state).history.clone();
         // Only other copies can have told the store of a change that this directory missed. When unsure, admit less.
         if self.config.copies.is_some() && !self.dir.roster_restored_path().try_exists().unwrap_or(true) {
             return stored.clone();
@@ -202,7 +273,7 @@ impl Shared {
 
     /// An earlier release, or a command that was cut short, left these in the store alone, where a restore would lose them.
     fn note_retirements(self: &Arc<Self>, mut retired: Vec<KernelId>) {
-        let History { mut amendments, file, .. } = lock(&self.roster.0).history.clone();
+        let History { mut amendments, file, .. } = lock(&self.roster.state).history.clone();
         retired.retain(|id| !amendments.retired.contains(id));
         retired.sort_unstable();
         retired.into_iter().for_each(|id| amendments.retire(&file, id));
@@ -223,6 +294,14 @@ impl Shared {
         let unlisted = (self.members().owner(key) != Some(id))
             .then(|| format!("the roster does not list this kernel's key, {key}, under its ID, {id}"));
         self.alarm(Condition::Roster, unlisted.or(state.history.relapse.clone()));
+        let History { charter, amendments, .. } = &state.history;
+        let trouble = |charter: &Charter| match amendments.charter.network {
+            Some(other) if other != charter.network() => {
+                Some(format!("another copy has joined the network {other}; see `vatkeep charter leave`"))
+            }
+            _ => governed::trouble(charter, id, key),
+        };
+        self.alarm(Condition::Charter, charter.as_deref().and_then(trouble));
         let copies = lock(&self.figures).copies.upgrade();
         let client_url = self.config.copies.as_ref().map(|copies| (copies.this, self.config.client_url()));
         if let Some(copies) = copies {
@@ -259,11 +338,18 @@ impl Row {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.roster_amendments().map(read).unwrap_or_default();
             shared.amend(shared.vet_if_restored(&amendments), false);
+            if shared.roster.is_behind() {
+                shared.roster.spreading.hold_peers_back();
+                shared.roster.spreading.catch_up();
+            }
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
             amendments
         });
-        shared.note_retirements(engine.kernel().history().retired_peers());
+        let (charter, mut retired) = (shared.roster.charter(), engine.kernel().history().retired_peers());
+        let others = charter.iter().flat_map(|it| it.seats()).filter(|(id, _)| **id != shared.config.id);
+        retired.extend(others.filter(|(_, seat)| seat.standing == Standing::Expelled).map(|(id, _)| *id));
+        shared.note_retirements(retired);
         let members = shared.members();
         engine.set_names(&Vec::from_iter(members.roster().members.iter().map(|it| (it.id, &*it.name))));
         let amendments = shared.roster.amendments();

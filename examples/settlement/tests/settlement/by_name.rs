@@ -85,12 +85,12 @@ fn only_a_members_escrow_gets_its_mandate() {
 #[test]
 fn a_desk_gives_payees_only_as_its_operator_allows() {
     let world = World::new();
-    let [(_, escrow, _), (ledger, ..), _] = members(&world);
+    let [(_, escrow, own), (ledger, ..), _] = members(&world);
     ledger.accept_members(Some(100), None).wait().unwrap();
     let desk = world.remote(escrow.desk().wait().unwrap());
     assert_refused(desk.payee("k1"), "pay_by_name");
     escrow.pay_by_name(true).wait().unwrap();
-    assert_eq!(desk.payee("k1").wait().unwrap(), desk.payee("k1").wait().unwrap());
+    assert_eq!(pay(escrow, "paid", [own, desk.payee("k1").wait().unwrap()], 1), Ok(None));
     escrow.disconnect("k1").wait().unwrap();
     assert_refused(desk.payee("k1"), "has been disconnected");
 }

@@ -1,0 +1,207 @@
+//! Networks with governors: signed changes, and how they spread.
+
+use serde_json::{Value, json};
+use vatkeep_local::{Network, Options, Program, Slot};
+
+use crate::harness::{At, VATKEEP, Workshop, World, committed, eventually};
+
+/// Signs a proposal, and leaves it in `change.toml`.
+async fn sign(at: &At, proposal: &str, governors: &[&str]) {
+    at.put("change.toml", at.ok(format_args!("charter propose {proposal}")).await);
+    for governor in governors {
+        at.ok(format_args!("governor sign change.toml --key {governor}.pem --yes")).await;
+    }
+}
+
+async fn enact(at: &At, proposal: &str) {
+    sign(at, proposal, &["a", "b"]).await;
+    at.ok("charter submit change.toml").await;
+}
+
+/// Puts the kernels of these directories, which share a parent, under two of the governors `a`, `b` and `c`.
+async fn found(all: &[At]) {
+    let mut proposal = "found".to_owned();
+    for name in ["a", "b", "c"] {
+        proposal +=
+            &format!(" --governor {name}={}", all[0].ok(format_args!("governor new {name}.pem")).await);
+    }
+    sign(&all[0], &proposal, &["a", "c"]).await;
+    for at in all {
+        at.ok("join change.toml --yes").await;
+    }
+}
+
+async fn governed(kernels: usize, copies: usize) -> (Network, Vec<At>) {
+    let network =
+        Network::launch(Options { copies, ..Options::new(Program::new(VATKEEP, &["run"]), kernels) })
+            .await
+            .unwrap();
+    let all = Vec::from_iter((0..kernels).map(|kernel| At(network.dir(kernel))));
+    // Each has a roster of its own, so that only the charter can tell it of a change.
+    for slot in network.slots() {
+        std::fs::copy(network.root().join("roster.toml"), network.dir(slot).join("roster.toml")).unwrap();
+        network.configure(slot, |config| config.roster = "roster.toml".into()).unwrap();
+    }
+    found(&all).await;
+    (network, all)
+}
+
+async fn entry(at: &At, name: &str) -> Value {
+    at.rows("member list").await.into_iter().find(|row| row["name"] == name).unwrap_or_default()
+}
+
+async fn comes_to_list(at: &At, name: &str, field: &str, value: Value) {
+    eventually(&format!("{name} had the {field} {value}"), async || entry(at, name).await[field] == value)
+        .await;
+}
+
+async fn restart(network: &Network, kernel: usize) {
+    network.start(kernel).unwrap();
+    network.ready(kernel).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_network_adopts_governors_and_changes_its_members_and_keys_with_no_payment_failing() {
+    let world = World::new().await;
+    let (all, load) = ([0, 1, 2].map(|kernel| world.at(kernel)), world.load(world.network.client(0)));
+    found(&all).await;
+
+    let mut shop = Workshop::new();
+    let newcomer = shop.init("newcomer").await;
+    all[1].put("card", newcomer.ok("member card --json").await);
+    sign(&all[1], "admit card", &["b"]).await;
+    all[1].refuses("charter submit change.toml", "only 1 did").await;
+    newcomer.put("invitation", all[1].ok("charter invite").await);
+    newcomer.refuses("join invitation --yes", "does not admit this kernel").await;
+    enact(&all[1], "admit card").await;
+    newcomer.put("invitation", all[1].ok("charter invite").await);
+    newcomer.ok("join invitation --yes").await;
+    let _process = shop.run(&newcomer).await;
+    let keys = json!([newcomer.ok("key show").await]);
+    comes_to_list(&all[2], "newcomer", "keys", keys.clone()).await;
+
+    for (kernel, at) in all.iter().enumerate() {
+        let key = at.ok("key rotate").await;
+        comes_to_list(&newcomer, &format!("k{kernel}"), "keys", json!([key])).await;
+        load.flows().await;
+    }
+    let stranger = all[0].ok("governor show c.pem").await;
+    all[0].refuses(format_args!("member set k1 --add-key {stranger}"), "only k1 or the governors").await;
+    all[0].refuses("member remove newcomer --yes", "only the governors").await;
+
+    enact(&all[0], "suspend newcomer").await;
+    comes_to_list(&all[2], "newcomer", "keys", json!([])).await;
+    newcomer.until("check", "have suspended this kernel").await;
+    enact(&all[2], "reinstate newcomer").await;
+    comes_to_list(&all[0], "newcomer", "keys", keys).await;
+    enact(&all[0], "expel newcomer").await;
+    all[2].until("peer show newcomer", "retired").await;
+    newcomer.until("check", "have expelled this kernel").await;
+    load.finish(&world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_to_a_suspended_member_waits_until_the_next_governors_reinstate_it() {
+    let world = World::new().await;
+    let all = [0, 1, 2].map(|kernel| world.at(kernel));
+    found(&all).await;
+    enact(&all[0], "suspend k2").await;
+    let payment = world.submit("held", 5);
+    eventually("the payer's leg was held", async || world.account(0).await == (0, 5)).await;
+
+    sign(&all[0], "expel k1", &["a", "b"]).await;
+    std::fs::rename(world.network.root().join("change.toml"), world.network.root().join("late.toml"))
+        .unwrap();
+    let proposal =
+        format!("governors --remove a --remove b --add d={}", all[0].ok("governor new d.pem").await);
+    sign(&all[0], &proposal, &["a", "c"]).await;
+    all[0].refuses("charter submit change.toml", "that it appoints must sign").await;
+    all[0].ok("governor sign change.toml --key d.pem --yes").await;
+    all[0].ok("charter submit change.toml").await;
+    all[0].refuses("charter submit late.toml", "only 0 did").await;
+    assert_eq!(world.account(1).await, (0, 0));
+
+    sign(&all[0], "reinstate k2", &["c", "d"]).await;
+    all[0].ok("charter submit change.toml").await;
+    assert_eq!(payment.await.unwrap(), committed("held"));
+}
+
+#[tokio::test]
+async fn a_kernel_that_was_down_or_is_restored_learns_of_a_withdrawal_though_every_key_that_it_knew_has_changed()
+ {
+    let (network, all) = governed(2, 1).await;
+    let file = all[0].0.join("roster.charter");
+    let founding = std::fs::read(&file).unwrap();
+    all[0].ok("backup old.backup").await;
+    network.stop(0).await.unwrap();
+    all[1].refuses("key rotate", "No other member has heard").await;
+    let keys = json!([all[1].ok("key rotate --yes").await]);
+    restart(&network, 0).await;
+    comes_to_list(&all[0], "k1", "keys", keys.clone()).await;
+
+    // An old file whose last line is torn, and then none.
+    for text in [Some([&founding[..], &founding[..40]].concat()), None] {
+        network.stop(0).await.unwrap();
+        text.map_or_else(|| std::fs::remove_file(&file), |text| std::fs::write(&file, text)).unwrap();
+        all[0].ok("restore old.backup --new-incarnation --yes").await;
+        restart(&network, 0).await;
+        comes_to_list(&all[0], "k1", "keys", keys.clone()).await;
+        all[0].until("charter log", "withdraw").await;
+        all[0].ok("join change.toml").await;
+        assert_eq!(entry(&all[0], "k1").await["keys"], keys);
+    }
+
+    network.stop(0).await.unwrap();
+    all[0].ok("charter leave --yes").await;
+    restart(&network, 0).await;
+    all[0].refuses("charter show", "no governors").await;
+    assert_eq!(entry(&all[0], "k1").await["keys"], keys);
+    assert!(all[1].run("charter spread").await.out.contains("has not joined"));
+}
+
+#[tokio::test]
+async fn a_member_moves_by_itself() {
+    let (network, all) = governed(2, 1).await;
+    let address = network.spare_address().unwrap();
+    network.stop(1).await.unwrap();
+    network.configure(1, |config| config.peer_listen = address).unwrap();
+    all[1].ok(format_args!("member set k1 --address {address}")).await;
+    restart(&network, 1).await;
+    comes_to_list(&all[0], "k1", "addresses", json!([address])).await;
+    all[0].ok("charter spread").await;
+}
+
+#[tokio::test]
+async fn a_change_reaches_every_copy_and_a_store_that_has_had_more_of_the_charter_lets_no_peer_in() {
+    let (network, all) = governed(2, 3).await;
+    let copies = [0, 1, 2].map(|copy| Slot { kernel: 0, copy });
+    let founding = std::fs::read(all[0].0.join("roster.charter")).unwrap();
+    for copy in copies {
+        At(network.dir(copy)).until("charter show", "quorum").await;
+    }
+    network.stop(copies[2]).await.unwrap();
+    enact(&all[1], "suspend k1").await;
+    network.start(copies[2]).unwrap();
+    for at in copies.map(|copy| At(network.dir(copy))) {
+        at.until("charter log", "suspend").await;
+        at.until("copies status --json", r#""roster_unsaved":false"#).await;
+        assert_eq!(entry(&at, "k1").await["keys"], json!([]));
+    }
+
+    network.stop_all().await.unwrap();
+    for copy in copies {
+        std::fs::write(network.dir(copy).join("roster.charter"), &founding).unwrap();
+        std::fs::remove_file(network.dir(copy).join("roster.history")).unwrap();
+        network.start(copy).unwrap();
+    }
+    let is_waiting = async || {
+        let checks = copies.map(async |copy| At(network.dir(copy)).run("check").await.out);
+        futures::future::join_all(checks).await.concat().contains("lets no peer in")
+    };
+    eventually("the leader waited for the charter", is_waiting).await;
+    network.start_all().await.unwrap();
+    for copy in copies {
+        comes_to_list(&At(network.dir(copy)), "k1", "keys", json!([])).await;
+    }
+    eventually("it stopped waiting", async || !is_waiting().await).await;
+}
