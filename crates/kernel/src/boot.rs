@@ -168,7 +168,7 @@ impl Recovery {
     pub fn boot(mut self, roster: &[KernelId]) -> Result<Kernel, BootError> {
         let (mut meta, counts) = self.meta.clone()?;
         let stored_format = std::mem::replace(&mut meta.format, FORMAT);
-        (0..TABLES).for_each(|nth| *all_tables!(self).nth(nth).rows_mut() = counts[nth]);
+        (0..TABLES).for_each(|nth| all_tables!(self).nth(nth).set_rows(counts[nth]));
         self.log.counts = counts;
         self.timers.note_saved(meta.uptime_ms);
         let Self {

@@ -17,7 +17,10 @@ use crate::{
         STEP_BYTES, STEPS_PER_EPOCH,
     },
     room::Room,
-    state::{AllTables, Backing, COUNTS_KEY, Footprints, LoggedCounts, META_KEY, Meta, TABLES, all_tables},
+    state::{
+        AllTables, Backing, COUNTS_KEY, Footprints, LoggedCounts, MAPS_TAG, META_KEY, Meta, TABLES,
+        all_tables, set_bits,
+    },
     vats::VatStep,
     waits::{Probing, Waiter},
 };
@@ -234,20 +237,13 @@ impl Log {
     }
 }
 
-fn set_bits(mut bits: u128) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lowest = bits.trailing_zeros() as usize;
-        bits &= bits.checked_sub(1)?;
-        Some(lowest)
-    })
-}
-
 impl Kernel {
     /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
     pub fn seal(&mut self) -> Sealed {
         if self.vats.has_wake_ups() {
             self.end_group();
         }
+        self.vats.begin_to_log();
         if self.log.last_cranks.0 != self.counters.cranks {
             self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
             self.log.epoch_ended_idle = false;
@@ -290,14 +286,17 @@ impl Kernel {
         self.meta.uptime_ms = self.clock.uptime_ms();
         let mut counts = LoggedCounts::default();
         for nth in set_bits(changed >> 1) {
-            let count = *tables.nth(nth).rows_mut();
+            let count = tables.nth(nth).rows();
             if std::mem::replace(&mut log.counts[nth], count) != count {
                 counts.changed.push((nth as u8, count));
             }
         }
         // First, so that replay meets an unknown format before any row in that format.
         writer.put(false, |key| key.extend_from_slice(META_KEY), &(&self.meta, &counts.all, &counts.changed));
-        set_bits(changed >> 1).for_each(|nth| tables.nth(nth).log(&mut writer));
+        // The maps are last, since other threads may still be encoding them.
+        for tags in [changed & !(1 << MAPS_TAG), changed & 1 << MAPS_TAG] {
+            set_bits(tags >> 1).for_each(|nth| tables.nth(nth).log(&mut writer));
+        }
 
         let volume = log.volume().max((log.logged_bytes + writer.size_bytes()) / 2);
         let ends_epoch = ends_idle || volume >= most_bytes;
@@ -362,7 +361,7 @@ impl Kernel {
 
     /// A pass begins well before the budget is overrun, since reads then hold the thread.
     pub(crate) fn eviction_is_due(&self) -> bool {
-        let Backing { loaded_bytes, budget, .. } = &*self.log.backing;
+        let (loaded_bytes, budget) = (&self.log.backing.loaded_bytes, &self.log.backing.budget);
         self.log.eviction.is_some()
             || loaded_bytes.get() > (budget.most_bytes.get() / 2).min(2 * self.limits.checkpoint_bytes)
     }

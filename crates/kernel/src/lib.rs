@@ -49,6 +49,7 @@ pub use clock::MachineTime;
 pub use history::History;
 pub use limits::Limits;
 pub use schedule::{Meter, Pace};
+pub use state::Chore;
 pub use vatkeep_requests::*;
 pub use vats::{Crew, Stint, Tools};
 

@@ -6,9 +6,9 @@ use crate::{
     clients::ClientPart,
     graph::{Graph, SettledRuns},
     state::{
-        Borrower, ClientRows, KernelRows, KernelTables, Loan, Object, ObjectId, OperatorRows, OperatorTables,
-        PairReaders, PairTables, Pending, Promise, PromiseId, Reader, Recount, Slot, Timer, TimerKey,
-        VatRows, VatTables,
+        Borrower, ClientRows, KernelRows, KernelTables, Loan, MapKey, Maps, Message, Object, ObjectId,
+        OperatorRows, OperatorTables, PairReaders, PairTables, Pending, Promise, PromiseId, Reader, Recount,
+        Scope, Slot, Timer, TimerKey, VatRows, VatTables,
     },
     timers::{Dial, Timers},
 };
@@ -112,6 +112,12 @@ reads! {
     ClientPart { fn rows() -> ClientRows<'_>; }
     OperatorTables { fn rows() -> OperatorRows<'_>; }
     KernelTables { fn rows() -> KernelRows<'_>; }
+    Maps {
+        fn get(key: &MapKey) -> Option<&Message>;
+        fn scan_within(scope: Scope, from: &MapKey, visit: impl FnMut(&MapKey, &Message) -> bool) -> ();
+        fn freeze(first: MapKey) -> ();
+        fn read_frozen(limit: usize, visit: impl FnMut(&MapKey, &Message)) -> bool;
+    }
     Timers { fn on(dial: Dial) -> Reader<'_, TimerKey, Timer>; }
     Graph {
         fn objects() -> Reader<'_, ObjectId, Object>;

@@ -19,7 +19,7 @@ use std::{
 
 use crossbeam_deque::Injector;
 use rayon_core::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use vatkeep_kernel::{Crew, Stint, Tools};
+use vatkeep_kernel::{Chore, Crew, Stint, Tools};
 use vatkeep_sandbox::{Compiler, MAX_MEMORY_BYTES, MAX_STACK_BYTES, Sandbox};
 use vatkeep_store::{Reader, SharedView};
 
@@ -53,8 +53,14 @@ struct Pool {
     done: mpsc::Receiver<thread::Result<Stint>>,
 }
 
+enum Work {
+    Stint(Stint, Arc<SharedView>),
+    Chore(Chore),
+}
+
 struct Board {
     stints: Injector<(Stint, Arc<SharedView>)>,
+    chores: Injector<Chore>,
     done: mpsc::Sender<thread::Result<Stint>>,
     /// How many helpers have been called and have not gone back to sleep, and how many the last round could use.
     awake: AtomicUsize,
@@ -110,6 +116,13 @@ impl Crew for Helpers {
         self.account(Duration::from_nanos(stints.iter().map(Stint::spent_ns).sum()), began.elapsed());
     }
 
+    fn offer(&mut self, chores: Vec<Chore>) {
+        if let Some(Pool { threads, board, .. }) = &self.pool {
+            chores.into_iter().for_each(|chore| board.chores.push(chore));
+            board.call_helpers(|board| threads.spawn(move || board.help()));
+        }
+    }
+
     fn rest(&mut self) {
         self.pool = None;
     }
@@ -122,8 +135,10 @@ impl Pool {
             .thread_name(|_| "vats".into())
             .stack_size(MAX_STACK_BYTES + (1 << 20))
             .build()?;
-        let ((sender, done), (stints, awake, wanted, sandboxes)) = (mpsc::channel(), Default::default());
-        let board = Board { stints, done: sender, awake, wanted, compiler: compiler.clone(), sandboxes };
+        let ((sender, done), (stints, chores, awake, wanted, sandboxes)) =
+            (mpsc::channel(), Default::default());
+        let board =
+            Board { stints, chores, done: sender, awake, wanted, compiler: compiler.clone(), sandboxes };
         Ok(Self { threads, board: Arc::new(board), done })
     }
 
@@ -135,7 +150,7 @@ impl Pool {
         stints.drain(1..).for_each(|stint| board.stints.push((stint, view.clone())));
         board.call_helpers(|board| self.threads.spawn(move || board.help()));
         stints[0].run(&mut own);
-        while let Some((stint, _)) = board.take() {
+        while let Some((stint, _)) = take(&board.stints) {
             stints.push_mut(stint).run(&mut own);
         }
         while stints.len() < count {
@@ -153,15 +168,21 @@ fn linger<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
     })
 }
 
+fn take<T>(queue: &Injector<T>) -> Option<T> {
+    iter::repeat_with(|| queue.steal()).find(|stolen| !stolen.is_retry())?.success()
+}
+
 impl Board {
-    fn take(&self) -> Option<(Stint, Arc<SharedView>)> {
-        iter::repeat_with(|| self.stints.steal()).find(|stolen| !stolen.is_retry())?.success()
+    fn take(&self) -> Option<Work> {
+        let stint = take(&self.stints).map(|(stint, view)| Work::Stint(stint, view));
+        stint.or_else(|| take(&self.chores).map(Work::Chore))
     }
 
     /// Waking a thread is slow, so each that wakes calls the next two.
     fn call_helpers(self: &Arc<Self>, call: impl Fn(Arc<Self>)) {
         let one_more = |awake| (awake < self.wanted.load(Relaxed)).then_some(awake + 1);
-        for _ in 0..self.stints.len().min(2) {
+        let spare_chores = self.chores.len().saturating_sub(self.awake.load(Relaxed));
+        for _ in 0..(self.stints.len() + spare_chores).min(2) {
             if self.awake.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
                 call(self.clone());
             }
@@ -181,7 +202,14 @@ impl Board {
         let mut sandbox = lock(&self.sandboxes).pop().unwrap_or_else(|| Sandbox::new(self.compiler.clone()));
         // A reader keeps its checkpoint's space from being reused, so none is kept during a sleep.
         let (mut meter, mut reader) = (ThreadMeter::new(), None);
-        while let Some((mut stint, view)) = linger(|| self.take()) {
+        while let Some(work) = linger(|| self.take()) {
+            let (mut stint, view) = match work {
+                Work::Stint(stint, view) => (stint, view),
+                Work::Chore(chore) => {
+                    chore.run();
+                    continue;
+                }
+            };
             let mut rows = Rows(view.reader(reader));
             if sandbox.share(stint.code()) {
                 stint.run(&mut Tools { vm: &mut sandbox, storage: &mut rows, meter: &mut meter });

@@ -80,6 +80,13 @@ impl Writer {
         write_sized(&mut self.0, key);
     }
 
+    /// Moves the changes of `other` to its end.
+    pub fn append(&mut self, other: &mut Self) {
+        self.0.extend_from_slice(&other.0[1..]);
+        other.0.truncate(1);
+        other.0.shrink_to(64 << 10);
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.0.len()
     }

@@ -172,13 +172,14 @@ impl Policy<'_> {
     pub fn gathers(&self, id: VatId) -> bool {
         self.vats.round.least_ns.is_some_and(|least_ns| self.vats[id].average_ns >= least_ns)
             && self.is_brisk(id)
-            && !self.may_decline_cranks()
+            && self.may_run_ahead()
     }
 
-    /// Whether a crank may be undone for what it would store or send.
+    /// Not while the disk is filling, a crank may be undone for what it would store or send, or a step may push rows out of memory.
     #[inline]
-    pub fn may_decline_cranks(&self) -> bool {
-        self.is_short_of_room() || self.may_owe_too_many_answers()
+    pub fn may_run_ahead(&self) -> bool {
+        let is_room_scarce = self.is_short_of_room() || self.log.epoch_bytes() < self.limits.checkpoint_bytes;
+        !(is_room_scarce || self.may_owe_too_many_answers() || self.log.backing().budget.is_overrun())
     }
 
     /// Whether `load` fits within `1 / share` of the vat's queue. A call always fits an empty one.

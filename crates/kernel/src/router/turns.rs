@@ -166,7 +166,11 @@ impl Kernel {
         let began_ns = self.stopwatch.clock_ns;
         while self.eviction_is_due() && self.stopwatch.clock_ns - began_ns <= most_ns {
             self.evict_rows(EVICTED_AT_ONCE);
+            self.vats.offer_chores();
             self.scheduler.time.eviction_ns += self.stopwatch.lap_ns();
+            if self.vats.rows().maps.is_evicting_away() {
+                break;
+            }
         }
     }
 

@@ -49,7 +49,7 @@ impl Budget {
     }
 
     /// Whether heavy rows have filled the budget before an eviction pass could judge them, as they can within one step.
-    pub(super) fn is_overrun(&self) -> bool {
+    pub fn is_overrun(&self) -> bool {
         self.heavy_bytes.get() > self.most_bytes.get()
     }
 
@@ -73,6 +73,21 @@ impl Budget {
         if all {
             self.reads.take();
         }
+    }
+
+    /// Whether unused rows must make room, and how much more the pass may keep.
+    pub(super) fn allowance(&self) -> (bool, usize) {
+        (self.is_tight.get(), self.most_bytes.get().saturating_sub(self.kept_bytes.get()))
+    }
+
+    /// For part of a pass, on another thread.
+    pub(super) fn allow(&self, (is_tight, bytes): (bool, usize)) {
+        self.is_tight.set(is_tight);
+        self.most_bytes.set(self.kept_bytes.get() + bytes);
+    }
+
+    pub(super) fn note_kept(&self, bytes: usize) {
+        self.kept_bytes.update(|kept| kept + bytes);
     }
 
     pub fn end_eviction(&self) {

@@ -3,34 +3,25 @@
 //! The rows move out of the table and back, so nothing can change them meanwhile. A reader changes nothing either. It notes what
 //! the cache would have learnt from its reads, and the table learns that afterwards.
 
-use std::{collections::BTreeSet, mem};
+use std::mem;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
 use super::{
-    Cold, Key, Row, Scope, Table,
-    absences::Absences,
+    Backing, Cold, Key, Row, Scope, Table,
     budget::HEAVY_ROW_BYTES,
-    cache::{Cache, Place},
-    scan::Memory,
+    cache::Place,
+    scan::merge,
     table::{Cached, decode, write_key},
-    tombstones::Tombstones,
-    unsorted::Unsorted,
 };
 use crate::Storage;
 
-pub(crate) struct Lent<K, V> {
-    tag: u8,
-    cache: Cache<K, Cached<V>>,
-    tombstones: Tombstones<K>,
-    absences: Absences<K>,
-    index: Option<BTreeSet<K>>,
-    unsorted: Option<Unsorted<K>>,
-    gap: Option<(K, K)>,
-    is_in_memory: bool,
-    /// The storage has no row with a later serial number.
-    last_stored_serial: u64,
+pub(crate) type Lent<K, V> = Table<K, V, Terms>;
+
+/// What a table that is lent has in place of its backing.
+pub(crate) struct Terms {
+    pub(super) last_stored_id: u64,
 }
 
 /// What one reader has read of a lent table.
@@ -53,7 +44,7 @@ struct Walk<K> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Whereabouts {
+enum Whereabouts {
     Absent,
     Memory(Place),
     /// By its place among the reader's.
@@ -66,55 +57,67 @@ const MOST_WALKS: usize = 64;
 impl<K: Key, V: Row> Table<K, V> {
     /// The table must not be used until [`Self::take_back`].
     pub fn lend(&mut self) -> Lent<K, V> {
-        Lent {
-            tag: self.tag,
-            cache: mem::replace(&mut self.cache, Cache::hollow()),
-            tombstones: mem::replace(&mut self.tombstones, Tombstones::hollow()),
-            absences: mem::replace(&mut self.absences, Absences::new(&self.backing.hasher)),
-            index: self.index.take(),
-            unsorted: self.unsorted.take(),
-            gap: self.gap.take(),
-            is_in_memory: self.is_in_memory(),
-            last_stored_serial: if self.is_numbered { self.backing.last_stored_id.get() } else { u64::MAX },
-        }
+        let terms = Terms { last_stored_id: self.backing.last_stored_id.get() };
+        mem::replace(self, Self::hollow(&self.backing)).kept_by(terms)
     }
 
     pub fn take_back(&mut self, lent: Lent<K, V>) {
-        (self.cache, self.tombstones, self.absences) = (lent.cache, lent.tombstones, lent.absences);
-        (self.index, self.unsorted, self.gap) = (lent.index, lent.unsorted, lent.gap);
+        *self = lent.kept_by(self.backing.clone());
     }
 
-    /// Nothing may have changed since the rows were lent. It leaves `reads` empty.
-    pub fn learn(&mut self, reads: &mut Reads<K, V>) {
-        reads.unused.drain(..).for_each(|place| self.cache.row_mut(place).used = true);
-        for Walk { from, gap, .. } in reads.walks.drain(..) {
-            self.sort_new_rows(Scope::Family, Some(&from));
-            self.gap = gap;
-        }
-        if mem::take(&mut reads.stored_bytes) == 0 {
-            return;
-        }
-        for (key, found) in &mut reads.stored {
-            let Some((value, bytes)) = found.take().filter(|_| self.cache.search(key).is_none()) else {
-                continue;
-            };
-            let row = Cached { used: true, ..Cached::loaded(&self.backing, self.tag, key, value, bytes) };
-            if bytes >= HEAVY_ROW_BYTES {
-                self.backing.budget.heavy_bytes.update(|heavy| heavy + bytes);
-            }
-            self.cache.insert(key.clone(), row);
-            self.cached_rows += 1;
-        }
-    }
-
-    /// Has the processor begin to fetch a row that will be needed soon.
+    /// Nothing may have changed since the rows were lent.
     #[inline]
-    pub fn expect(&self, place: Place) {
-        self.cache.prefetch(place);
+    pub fn learn(&mut self, reads: &mut Reads<K, V>) {
+        if let Some(lesson) = reads.lesson(&self.backing, self.tag) {
+            self.take_lesson(lesson);
+        }
     }
 }
 
-impl<K, V> Reads<K, V> {
+/// What a table's cache would have learnt from some reads.
+pub(super) struct Lesson<K, V> {
+    used: Vec<Place>,
+    walks: Vec<Walk<K>>,
+    rows: Vec<(K, Cached<V>)>,
+}
+
+impl<K: Key, V: Row, B> Table<K, V, B> {
+    pub(super) fn take_lesson(&mut self, Lesson { used, walks, rows }: Lesson<K, V>) {
+        used.into_iter().for_each(|place| self.cache.row_mut(place).used = true);
+        for Walk { from, gap, .. } in walks {
+            self.sort_new_rows(Scope::Family, Some(&from));
+            self.gap = gap;
+        }
+        for (key, row) in rows {
+            if self.cache.search(&key).is_none() {
+                self.cache.insert(key, row);
+                self.cached_rows += 1;
+            }
+        }
+    }
+}
+
+impl<K: Key, V> Reads<K, V> {
+    #[inline]
+    pub(super) fn lesson(&mut self, backing: &Backing, tag: u8) -> Option<Lesson<K, V>> {
+        let has_rows = mem::take(&mut self.stored_bytes) > 0;
+        if !has_rows && self.unused.is_empty() && self.walks.is_empty() {
+            return None;
+        }
+        let rows = self.stored.iter_mut().take_while(|_| has_rows).filter_map(|(key, found)| {
+            let (value, bytes) = found.take()?;
+            if bytes >= HEAVY_ROW_BYTES {
+                backing.budget.heavy_bytes.update(|heavy| heavy + bytes);
+            }
+            Some((key.clone(), Cached::loaded(backing, tag, key, value, bytes)))
+        });
+        Some(Lesson {
+            rows: rows.collect(),
+            used: mem::take(&mut self.unused),
+            walks: mem::take(&mut self.walks),
+        })
+    }
+
     pub fn new(hasher: &FixedState) -> Self {
         let (stored_bytes, unused, walks, key_buffer) = Default::default();
         Self { stored: IndexMap::with_hasher(hasher.clone()), stored_bytes, unused, walks, key_buffer }
@@ -128,36 +131,27 @@ impl<K, V> Reads<K, V> {
 
 impl<K: Key, V: Row> Lent<K, V> {
     #[inline]
-    pub fn read<'a>(
+    pub fn read_for<'a>(
         &'a self,
         key: &K,
         reads: &'a mut Reads<K, V>,
         storage: &mut dyn Storage,
     ) -> Result<Option<&'a V>, Cold> {
-        Ok(match self.locate(key, reads, storage)? {
+        Ok(match self.seek(key, reads, storage)? {
             Whereabouts::Absent => None,
-            Whereabouts::Memory(place) => Some(self.at(place)),
+            Whereabouts::Memory(place) => Some(&self.cache.row(place).value),
             Whereabouts::Storage(nth) => reads.stored[nth].as_ref().map(|(value, _)| value),
         })
     }
 
-    pub fn at(&self, place: Place) -> &V {
-        &self.cache.row(place).value
-    }
-
     /// It starts no errand for a cold row.
-    pub fn locate(
-        &self,
-        key: &K,
-        reads: &mut Reads<K, V>,
-        storage: &mut dyn Storage,
-    ) -> Result<Whereabouts, Cold> {
+    fn seek(&self, key: &K, reads: &mut Reads<K, V>, storage: &mut dyn Storage) -> Result<Whereabouts, Cold> {
         if let Some(place) = self.cache.search(key) {
             reads.unused.extend((!self.cache.row(place).used).then_some(place));
             return Ok(Whereabouts::Memory(place));
         }
-        if self.is_in_memory
-            || key.serial().is_some_and(|serial| serial > self.last_stored_serial)
+        if self.cached_rows == self.rows
+            || self.is_numbered && key.serial().is_some_and(|id| id > self.backing.last_stored_id)
             || self.absences.covers(key)
             || self.tombstones.hides(key)
         {
@@ -204,7 +198,8 @@ impl<K: Key, V: Row> Lent<K, V> {
                 walks.push_mut(Walk { from: from.clone(), new_keys, gap: self.gap.clone() })
             }
         };
-        let is_read = Memory { tag: self.tag, cache: &self.cache, tombstones: &self.tombstones }.scan(
+        let is_read = merge(
+            |_| self,
             (from, gap),
             is_within,
             |start| {

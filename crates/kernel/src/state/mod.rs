@@ -5,12 +5,15 @@
 mod absences;
 mod budget;
 mod cache;
+mod changes;
 mod chunk;
 mod footprints;
 mod found;
+mod frozen;
 mod ids;
 mod key;
 mod lent;
+mod maps;
 mod misses;
 mod reader;
 mod rows;
@@ -36,7 +39,9 @@ pub(crate) use footprints::{Footprints, Print};
 pub(crate) use found::Found;
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
-pub(crate) use lent::{Lent, Reads, Whereabouts};
+pub(crate) use lent::{Lent, Reads};
+pub use maps::Chore;
+pub(crate) use maps::{LentMaps, MAPS_TAG, MapReads, Maps, Writes};
 pub(crate) use misses::Misses;
 pub(crate) use reader::{Cold, Reader};
 pub(crate) use rows::*;
@@ -68,6 +73,14 @@ pub(crate) type AlarmKey = (VatId, u8, Tail);
 /// Rows that are neighbours in their table: an owner, and a number among that owner's families.
 pub(crate) type Family = (u64, u32);
 
+pub(crate) fn set_bits(mut bits: u128) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = bits.trailing_zeros() as usize;
+        bits &= bits.checked_sub(1)?;
+        Some(lowest)
+    })
+}
+
 /// One owner's tables. Through this they can only be logged, replayed and evicted.
 pub(crate) trait Group {
     fn table(&mut self, tag: u8) -> Option<&mut dyn AnyTable>;
@@ -90,39 +103,45 @@ impl AllTables<'_> {
         (0..TABLES).for_each(|nth| visit(self.nth(nth)));
     }
 
-    pub fn sum(&mut self, figure: impl Fn(&dyn AnyTable) -> usize) -> usize {
+    pub fn sum(&mut self, figure: impl Fn(&mut dyn AnyTable) -> usize) -> usize {
         (0..TABLES).map(|nth| figure(self.nth(nth))).sum()
     }
 }
 
-/// One owner's tables. Only that owner has the group, and it may lend others what the group is read as.
+/// One owner's tables. Only that owner has the group, and it may lend others what the group is read as. One in
+/// brackets has a type of its own.
 macro_rules! tables {
-    ($group:ident, read as $rows:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
+    ($group:ident $([$own_tag:ident $own:ident: $own_type:ty])?, read as $rows:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
         ordered $ordered:literal $(, $option:ident($($argument:expr)?))?;)+) => {
-        tables! { $group; $($(#[$doc])* $tag $name: $key => $value, ordered $ordered $(, $option($($argument)?))?;)+ }
+        tables! { $group $([$own_tag $own: $own_type])?; $($(#[$doc])* $tag $name: $key => $value, ordered $ordered $(, $option($($argument)?))?;)+ }
 
         #[expect(dead_code, reason = "no one else reads some of the tables")]
         pub(crate) struct $rows<'a> {
             $(pub $name: Reader<'a, $key, $value>,)+
+            $(pub $own: crate::step::ReadOnly<'a, $own_type>,)?
         }
 
         impl $group {
             pub fn rows(&mut self) -> $rows<'_> {
-                $rows { $($name: self.$name.reader(),)+ }
+                $rows { $($name: self.$name.reader(),)+ $($own: (&mut self.$own).into(),)? }
             }
         }
     };
-    ($group:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
+    ($group:ident $([$own_tag:ident $own:ident: $own_type:ty])?; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
         ordered $ordered:literal $(, $option:ident($($argument:expr)?))?;)+) => {
         pub(crate) struct $group {
             $($(#[$doc])* pub $name: Table<$key, $value>,)+
+            $(pub $own: $own_type,)?
         }
 
         impl $group {
-            pub const COUNT: usize = [$($tag),+].len();
+            pub const COUNT: usize = [$($tag,)+ $($own_tag)?].len();
 
             pub fn new(backing: &Rc<Backing>) -> Self {
-                Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.$option($($argument)?))?,)+ }
+                Self {
+                    $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.$option($($argument)?))?,)+
+                    $($own: <$own_type>::new(backing),)?
+                }
             }
         }
 
@@ -130,6 +149,7 @@ macro_rules! tables {
             fn table(&mut self, tag: u8) -> Option<&mut dyn AnyTable> {
                 match tag {
                     $($tag => Some(&mut self.$name),)+
+                    $($own_tag => Some(&mut self.$own),)?
                     _ => None,
                 }
             }
@@ -182,13 +202,12 @@ tables! {
 }
 
 tables! {
-    VatTables, read as VatRows;
+    VatTables [MAPS_TAG maps: Maps], read as VatRows;
     3 codes: CodeNo => CodeId, ordered false;
     4 modules: CodeNo => serde_bytes::ByteBuf, ordered false;
     5 vats: VatId => VatRow, ordered false;
     /// Deliveries that were still waiting for their vat when a batch was sealed.
     6 tasks: (VatId, u64) => Task, ordered false;
-    8 maps: MapKey => Message, ordered false, in_families(|key| (key.0.0, key.1));
     /// A promise's listeners after its first.
     10 listeners: (PromiseId, Listener) => (), ordered true;
     /// Calls waiting for a promise.

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use super::{
-    Key, Scope, Table,
+    Key, Table,
     table::{Row, decode, write_key},
 };
 
@@ -87,10 +87,6 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
     /// A cold row looks absent.
     pub fn peek(self, key: &K) -> Option<Cow<'a, V>> {
         self.0.peek(key).unwrap_or(None)
-    }
-
-    pub fn scan_within(self, scope: Scope, from: &K, visit: impl FnMut(&K, &V) -> bool) {
-        self.0.scan_within(scope, from, visit);
     }
 
     pub fn scan(self, from: &K, visit: impl FnMut(&K, &V) -> bool) {

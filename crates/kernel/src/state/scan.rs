@@ -2,13 +2,10 @@
 //!
 //! Scans do not fill the cache, so a long one costs no memory.
 
-use std::collections::BTreeMap;
-
 use super::{
-    Key, Scope,
-    cache::Cache,
-    table::{Cached, Frozen, Row, Table, decode, write_key},
-    tombstones::Tombstones,
+    Backing, Key, Scope,
+    frozen::Frozen,
+    table::{Row, Table, decode, write_key},
 };
 
 /// Keeping an index costs every write, and building one is a pause, so it outlasts a scan by this many eviction passes.
@@ -27,19 +24,16 @@ impl<K: Key, V: Row> Table<K, V> {
         }
         self.build_index();
         self.sort_new_rows(scope, Some(from));
-        let Self { tag, backing, cache, tombstones, index, unsorted, gap, .. } = self;
-        let index = index.as_ref().expect("the index was built");
-        Memory { tag: *tag, cache, tombstones }.scan(
-            (from, gap),
-            |key| unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key)),
-            |start| index.range(start..),
-            |start, visit| {
-                let mut bytes = backing.key_buffer.borrow_mut();
-                write_key(&mut bytes, *tag, start);
-                backing.scan(&bytes, visit)
-            },
+        let mut gap = self.gap.take();
+        merge(
+            |_| &*self,
+            (from, &mut gap),
+            |key| self.unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key)),
+            |start| self.index.as_ref().expect("the index was built").range(start..),
+            |start, visit| self.backing.scan_from(self.tag, start, visit),
             visit,
         );
+        self.gap = gap;
     }
 
     /// Up to `limit` keys from `from` on, for as long as `within` holds.
@@ -55,48 +49,22 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     /// Shows `visit` up to `limit` rows from `from` on. Returns the next key, if there is one.
-    pub fn slice(&mut self, from: &K, limit: usize, mut visit: impl FnMut(&K, &V)) -> Option<K> {
-        let (mut left, mut next) = (limit, None);
-        self.scan(from, |key, value| {
-            if left == 0 {
-                next = Some(key.clone());
-                return false;
-            }
-            left -= 1;
-            visit(key, value);
-            true
-        });
+    pub fn slice(&mut self, from: &K, limit: usize, visit: impl FnMut(&K, &V)) -> Option<K> {
+        let mut next = None;
+        self.scan(from, at_most(limit, &mut next, visit));
         next
     }
 
     /// Begins to keep the table as it is now for [`Self::read_frozen`]. `first` is the least possible key.
     pub fn freeze(&mut self, first: K) {
-        self.frozen = Some(Frozen { cursor: first, saved: BTreeMap::new(), weight: 0 });
+        self.frozen = Some(Frozen::at(first));
     }
 
     /// Shows `visit` about `limit` more of the rows that the table had when it was frozen, in any order. Returns
     /// false, and thaws it, once there are no more.
-    pub fn read_frozen(&mut self, limit: usize, mut visit: impl FnMut(&K, &V)) -> bool {
-        let Some(Frozen { cursor, mut saved, mut weight }) = self.frozen.take() else { return false };
-        let (backing, mut last) = (self.backing.clone(), None);
-        let misses = backing.misses.noted.borrow().len();
-        let mut next = self.slice(&cursor, limit, |key, value| {
-            if !saved.contains_key(key) {
-                visit(key, value);
-                last = Some(key.clone());
-            }
-        });
-        // A probe goes on from the last row that it showed, which must not be shown again.
-        if backing.misses.noted.borrow().len() > misses {
-            saved.extend(last.clone().map(|last| (last, None)));
-            next = last.or(Some(cursor));
-        }
-        let later = next.as_ref().map(|next| saved.split_off(next)).unwrap_or_default();
-        for (key, (value, saved_weight)) in saved.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
-            weight -= *saved_weight as usize;
-            visit(key, value);
-        }
-        self.frozen = next.map(|cursor| Frozen { cursor, saved: later, weight });
+    pub fn read_frozen(&mut self, limit: usize, visit: impl FnMut(&K, &V)) -> bool {
+        let Some(frozen) = self.frozen.take() else { return false };
+        self.frozen = frozen.read(&self.backing.clone(), |from, visit| self.slice(from, limit, visit), visit);
         self.frozen.is_some()
     }
 
@@ -113,7 +81,9 @@ impl<K: Key, V: Row> Table<K, V> {
         });
         self.index = Some(keys.collect());
     }
+}
 
+impl<K: Key, V: Row, B> Table<K, V, B> {
     pub(super) fn sort_new_rows(&mut self, scope: Scope, from: Option<&K>) {
         let (Some(unsorted), Some(index)) = (&mut self.unsorted, &mut self.index) else { return };
         let keys = unsorted.take(scope, from).filter_map(|place| {
@@ -125,61 +95,86 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 }
 
-/// What a table has in memory.
-pub(super) struct Memory<'a, K, V> {
-    pub tag: u8,
-    pub cache: &'a Cache<K, Cached<V>>,
-    pub tombstones: &'a Tombstones<K>,
+impl Backing {
+    pub(super) fn scan_from(
+        &self,
+        tag: u8,
+        from: &impl Key,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> bool {
+        let mut bytes = self.key_buffer.borrow_mut();
+        write_key(&mut bytes, tag, from);
+        self.scan(&bytes, visit)
+    }
 }
 
-impl<'a, K: Key, V: Row> Memory<'a, K, V> {
-    /// Merges the `recent` keys, which the storage may lack, with the `stored` rows. It passes over `gap`, and leaves there the
-    /// one that it has found. Returns false if the storage missed.
-    pub fn scan<I: Iterator<Item = &'a K>>(
-        &self,
-        (from, gap): (&K, &mut Option<(K, K)>),
-        is_within: impl Fn(&K) -> bool,
-        recent: impl FnOnce(&K) -> I,
-        stored: impl FnOnce(&K, &mut dyn FnMut(&[u8], &[u8]) -> bool) -> bool,
-        mut visit: impl FnMut(&K, &V) -> bool,
-    ) -> bool {
-        let (gap_start, start) = match gap.take() {
-            Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
-            _ => (from.clone(), from.clone()),
-        };
-        let (mut first, mut going, mut recent) = (None, true, recent(&start).peekable());
-        // Rows beyond the scope may be missed, so the gap must end before them.
-        let mut visit = |key: &K, value: &V| {
-            is_within(key) && {
-                first.get_or_insert_with(|| key.clone());
-                visit(key, value)
-            }
-        };
-        let cached = |key: &K| Some(&self.cache.row(self.cache.search(key)?).value);
-        let indexed = |key: &K| cached(key).expect("indexed rows are live and in memory");
-        let is_read = stored(&start, &mut |key, value| {
-            let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else {
-                return false;
-            };
-            let key = K::read(&mut key).expect("a key that passed its checksum decodes");
-            while going && let Some(earlier) = recent.next_if(|recent| **recent < key) {
-                going = visit(earlier, indexed(earlier));
-            }
-            recent.next_if(|recent| **recent == key);
-            going = going
-                && match cached(&key) {
-                    Some(value) => visit(&key, value),
-                    None => self.tombstones.hides(&key) || visit(&key, &decode(value)),
-                };
-            going
-        });
-        while going
-            && is_read
-            && let Some(key) = recent.next()
-        {
-            going = visit(key, indexed(key));
+/// For a scan that shows `visit` up to `left` rows, and notes the `next` key.
+pub(super) fn at_most<K: Key, V>(
+    mut left: usize,
+    next: &mut Option<K>,
+    mut visit: impl FnMut(&K, &V),
+) -> impl FnMut(&K, &V) -> bool {
+    move |key, value| {
+        if left == 0 {
+            *next = Some(key.clone());
+            return false;
         }
-        *gap = Some((gap_start, first.unwrap_or(start)));
-        is_read
+        left -= 1;
+        visit(key, value);
+        true
     }
+}
+
+/// Merges the `recent` keys, which the storage may lack, with the `stored` rows. It passes over `gap`, and leaves there the
+/// one that it has found. Returns false if the storage missed.
+pub(super) fn merge<'a, K: Key, V: Row, B: 'a, I: Iterator<Item = &'a K>>(
+    table_of: impl Fn(&K) -> &'a Table<K, V, B>,
+    (from, gap): (&K, &mut Option<(K, K)>),
+    is_within: impl Fn(&K) -> bool,
+    recent: impl FnOnce(&K) -> I,
+    stored: impl FnOnce(&K, &mut dyn FnMut(&[u8], &[u8]) -> bool) -> bool,
+    mut visit: impl FnMut(&K, &V) -> bool,
+) -> bool {
+    let (gap_start, start) = match gap.take() {
+        Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
+        _ => (from.clone(), from.clone()),
+    };
+    let (mut first, mut going, mut recent) = (None, true, recent(&start).peekable());
+    // Rows beyond the scope may be missed, so the gap must end before them.
+    let mut visit = |key: &K, value: &V| {
+        is_within(key) && {
+            first.get_or_insert_with(|| key.clone());
+            visit(key, value)
+        }
+    };
+    let own_tag = table_of(from).tag;
+    let cached = |key: &K| {
+        let cache = &table_of(key).cache;
+        Some(&cache.row(cache.search(key)?).value)
+    };
+    let indexed = |key: &K| cached(key).expect("indexed rows are live and in memory");
+    let is_read = stored(&start, &mut |key, value| {
+        let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == own_tag) else {
+            return false;
+        };
+        let key = K::read(&mut key).expect("a key that passed its checksum decodes");
+        while going && let Some(earlier) = recent.next_if(|recent| **recent < key) {
+            going = visit(earlier, indexed(earlier));
+        }
+        recent.next_if(|recent| **recent == key);
+        going = going
+            && match cached(&key) {
+                Some(value) => visit(&key, value),
+                None => table_of(&key).tombstones.hides(&key) || visit(&key, &decode(value)),
+            };
+        going
+    });
+    while going
+        && is_read
+        && let Some(key) = recent.next()
+    {
+        going = visit(key, indexed(key));
+    }
+    *gap = Some((gap_start, first.unwrap_or(start)));
+    is_read
 }

@@ -6,8 +6,9 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     hash::BuildHasher,
+    ops::Deref,
     rc::Rc,
 };
 
@@ -16,72 +17,124 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
 use super::{
-    Family, Footprints, Key, Misses, Scope,
+    Family, Footprints, Key, Misses,
     absences::Absences,
     budget::{Budget, HEAVY_ROW_BYTES},
     cache::{Cache, Place},
+    frozen::Frozen,
     tombstones::{Tombstone, Tombstones},
     unsorted::Unsorted,
 };
 use crate::Storage;
 
 /// Roughly what a row costs in memory beyond its encoding.
-const ROW_OVERHEAD_BYTES: usize = 128;
-/// The same for a deleted one, here and while a checkpoint takes it.
-const TOMBSTONE_BYTES: usize = 96;
+pub(super) const ROW_OVERHEAD_BYTES: usize = 128;
 /// What a change counts for in [`Backing::written_bytes`], besides any value.
-const CHANGE_BYTES: u64 = 32;
-const PREFETCHED_ROWS: usize = 8;
+pub(super) const CHANGE_BYTES: u64 = 32;
 
 /// It can go to another thread with the part that owns it, and be read from there.
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Row for T {}
 
-/// What all of a kernel's tables share.
-pub(crate) struct Backing {
-    pub storage: RefCell<Box<dyn Storage>>,
-    pub hasher: FixedState,
+/// What changing, logging and evicting rows must know and count.
+#[derive(Default)]
+pub(crate) struct Books {
     /// The epoch being written, from 1.
     pub epoch: Cell<u32>,
     /// The last epoch that the storage is known to cover.
     pub checkpointed: Cell<u32>,
-    /// The last local ID that had been drawn by then.
+    /// Memory that this epoch's writes keep from being let go.
+    pub pinned_bytes: Cell<usize>,
+    pub rows_logged: Cell<u64>,
+    pub budget: Budget,
+}
+
+/// What a table changes its rows with.
+pub(crate) trait Keeper {
+    fn books(&self) -> &Books;
+    /// Unless the table is on another thread. The kernel's has then noted its changes already.
+    fn backing(&self) -> Option<&Backing>;
+
+    #[inline]
+    fn note_row(&self, tag: u8, bytes: u64) {
+        if let Some(backing) = self.backing() {
+            backing.note_change(tag);
+            backing.count_written(bytes);
+        }
+    }
+}
+
+impl Keeper for Rc<Backing> {
+    #[inline]
+    fn books(&self) -> &Books {
+        &self.books
+    }
+
+    #[inline]
+    fn backing(&self) -> Option<&Backing> {
+        Some(self)
+    }
+}
+
+impl Keeper for &Books {
+    #[inline]
+    fn books(&self) -> &Books {
+        self
+    }
+
+    #[inline]
+    fn backing(&self) -> Option<&Backing> {
+        None
+    }
+}
+
+/// What all of a kernel's tables share.
+pub(crate) struct Backing {
+    books: Books,
+    pub storage: RefCell<Box<dyn Storage>>,
+    pub hasher: FixedState,
+    /// The last local ID that had been drawn by the checkpoint.
     pub last_stored_id: Cell<u64>,
     /// A bit for each tag that has changes which are not logged yet.
     pub changed: Cell<u128>,
     /// Memory read from the storage since the last eviction pass began.
     pub loaded_bytes: Cell<usize>,
-    /// Memory that this epoch's writes keep from being let go.
-    pub pinned_bytes: Cell<usize>,
     /// Roughly what has been written since the boot. A table counts each row that it will log again, at its last size.
     /// Whoever stores a new value that may be large counts that.
     pub written_bytes: Cell<u64>,
     pub look_ups: Cell<u64>,
-    pub rows_logged: Cell<u64>,
     pub key_buffer: RefCell<Vec<u8>>,
     pub footprints: Footprints,
     pub misses: Misses,
-    pub budget: Budget,
+}
+
+impl Deref for Backing {
+    type Target = Books;
+
+    #[inline]
+    fn deref(&self) -> &Books {
+        &self.books
+    }
 }
 
 impl Backing {
     pub fn new(storage: Box<dyn Storage>, checkpointed: u32, seed: u64) -> Rc<Self> {
         Rc::new(Self {
+            books: Books {
+                epoch: Cell::new(checkpointed + 1),
+                checkpointed: Cell::new(checkpointed),
+                ..Books::default()
+            },
             storage: storage.into(),
             hasher: FixedState::with_seed(seed),
-            epoch: Cell::new(checkpointed + 1),
-            checkpointed: Cell::new(checkpointed),
             last_stored_id: Cell::new(u64::MAX),
             changed: Cell::default(),
             loaded_bytes: Cell::default(),
-            pinned_bytes: Cell::default(),
             written_bytes: Cell::default(),
             look_ups: Cell::default(),
-            rows_logged: Cell::default(),
             key_buffer: RefCell::default(),
             footprints: Footprints::default(),
             misses: Misses::default(),
-            budget: Budget::default(),
         })
     }
 
@@ -132,7 +185,7 @@ impl<V> Cached<V> {
         Self { weight: weight as u32, life, ..Self::new(value) }
     }
 
-    fn new(value: V) -> Self {
+    pub fn new(value: V) -> Self {
         Self {
             value,
             written: 0,
@@ -148,23 +201,13 @@ impl<V> Cached<V> {
     }
 }
 
-/// The table as it was at one moment, for a reader that goes through it in slices.
-pub(super) struct Frozen<K, V> {
-    /// Rows before this have been read.
-    pub cursor: K,
-    /// The old values of unread rows that have changed since, with their weights.
-    pub saved: BTreeMap<K, Option<(V, u32)>>,
-    /// The sum of those weights.
-    pub weight: usize,
-}
-
-pub(crate) struct Table<K, V> {
+pub(crate) struct Table<K, V, B = Rc<Backing>> {
     pub(super) tag: u8,
-    pub(super) backing: Rc<Backing>,
+    pub(super) backing: B,
     pub(super) cache: Cache<K, Cached<V>>,
     pub(super) tombstones: Tombstones<K>,
     /// Rows to log. A place may have been freed or reused since, so only a row's own flag counts.
-    changed: Vec<Place>,
+    pub(super) changed: Vec<Place>,
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
     pub(super) cached_rows: u64,
@@ -173,13 +216,13 @@ pub(crate) struct Table<K, V> {
     /// built on the first scan and dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
     pub(super) unsorted: Option<Unsorted<K>>,
-    ordered: bool,
+    pub(super) ordered: bool,
     /// Its keys' serial numbers are local IDs.
     pub(super) is_numbered: bool,
     /// All of it stays in memory.
-    is_resident: bool,
+    pub(super) is_resident: bool,
     /// The last heavy row that was read while the budget was overrun.
-    passing: Option<K>,
+    pub(super) passing: Option<K>,
     /// How many more eviction passes the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
     /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
@@ -193,18 +236,25 @@ pub(super) fn decode<V: Row>(bytes: &[u8]) -> V {
 
 impl<K: Key, V: Row> Table<K, V> {
     pub fn new(tag: u8, ordered: bool, backing: &Rc<Backing>) -> Self {
+        let (cache, tombstones) =
+            (Cache::new(backing.hasher.clone(), 0), Tombstones::new(backing.hasher.clone()));
+        Self { tag, cache, tombstones, index: ordered.then(BTreeSet::new), ordered, ..Self::hollow(backing) }
+    }
+
+    /// See [`Cache::hollow`].
+    pub(super) fn hollow(backing: &Rc<Backing>) -> Self {
         Self {
-            tag,
+            tag: 0,
             backing: backing.clone(),
-            cache: Cache::new(backing.hasher.clone(), 0),
-            tombstones: Tombstones::new(backing.hasher.clone()),
+            cache: Cache::hollow(),
+            tombstones: Tombstones::hollow(),
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
             absences: Absences::new(&backing.hasher),
-            index: ordered.then(BTreeSet::new),
+            index: None,
             unsorted: None,
-            ordered,
+            ordered: false,
             is_numbered: false,
             is_resident: false,
             passing: None,
@@ -258,14 +308,6 @@ impl<K: Key, V: Row> Table<K, V> {
         self.locate(key).map(|place| self.change(place))
     }
 
-    #[inline]
-    pub(super) fn change(&mut self, place: Place) -> &mut V {
-        if !self.cache.row(place).changed || self.frozen.is_some() {
-            self.begin_change(place);
-        }
-        &mut self.cache.row_mut(place).value
-    }
-
     /// Adds a row that the caller knows to be absent, without reading the storage.
     #[inline]
     pub fn create(&mut self, key: K, value: V) {
@@ -273,65 +315,11 @@ impl<K: Key, V: Row> Table<K, V> {
         self.create_absent(key, value);
     }
 
-    #[inline]
-    fn create_absent(&mut self, key: K, value: V) {
-        let tombstone = self.tombstones.take(&key);
-        self.add(key, value, tombstone);
-    }
-
     /// Adds a row whose key has never been used, which saves looking for its tombstone.
     #[inline]
     pub fn create_new(&mut self, key: K, value: V) {
         debug_assert!(self.cache.search(&key).is_none() && !self.tombstones.hides(&key));
         self.add(key, value, Tombstone::default());
-    }
-
-    #[inline]
-    fn add(&mut self, key: K, value: V, tombstone: Tombstone) {
-        self.rows += 1;
-        self.cached_rows += 1;
-        if let Some((from, upto)) = &mut self.gap
-            && key >= *from
-            && key < *upto
-        {
-            upto.clone_from(&key);
-        }
-        save_frozen(&mut self.frozen, &key, None);
-        let row = Cached {
-            born: if tombstone.stored { 0 } else { self.backing.epoch.get() },
-            changed: true,
-            unlogged: !tombstone.stored && !tombstone.unlogged,
-            ..Cached::new(value)
-        };
-        let place = self.insert_new(key, row);
-        self.leave_footprint(place);
-        self.changed.push(place);
-        self.backing.note_change(self.tag);
-    }
-
-    /// `place` is the one that the cache last found or filled.
-    #[inline]
-    fn leave_footprint(&mut self, place: Place) {
-        let footprints = &self.backing.footprints;
-        if let Some(step) = footprints.step()
-            && std::mem::replace(&mut self.cache.row_mut(place).step, step) != step
-        {
-            self.cache.leave_footprint(footprints);
-        }
-    }
-
-    /// Caches a row that the storage may lack, so that scans will find it.
-    #[inline]
-    fn insert_new(&mut self, key: K, mut row: Cached<V>) -> Place {
-        if let (Some(index), None) = (&mut self.index, &self.unsorted) {
-            index.insert(key.clone());
-            row.indexed = true;
-        }
-        let place = self.cache.insert(key, row);
-        if let Some(unsorted) = &mut self.unsorted {
-            unsorted.note(self.cache.key(place), place, self.backing.epoch.get());
-        }
-        place
     }
 
     /// Returns the row that it replaces.
@@ -368,31 +356,6 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.locate(key).map(|place| self.remove_at(place, key))
-    }
-
-    #[inline]
-    pub(super) fn remove_at(&mut self, place: Place, key: &K) -> V {
-        let (row, epoch) = (self.cache.row(place), self.backing.epoch.get());
-        save_frozen(&mut self.frozen, key, Some(row));
-        // A row that has come and gone since leaves nothing to hide from the reader.
-        if let Some(frozen) = self.frozen.as_mut().filter(|it| matches!(it.saved.get(key), Some(None))) {
-            frozen.saved.remove(key);
-        }
-        if row.written == epoch {
-            self.backing.pinned_bytes.update(|pinned| pinned.saturating_sub(row.weight as usize));
-        }
-        if !row.unlogged {
-            self.tombstones.insert(key, Tombstone { stored: row.born != epoch, unlogged: true }, epoch);
-        }
-        if row.indexed
-            && let Some(index) = &mut self.index
-        {
-            index.remove(key);
-        }
-        self.backing.note_change(self.tag);
-        self.rows -= 1;
-        self.cached_rows -= 1;
-        self.cache.remove(place).value
     }
 
     /// Removes a row that the caller knows to be there, without reading the storage.
@@ -491,17 +454,6 @@ impl<K: Key, V: Row> Table<K, V> {
         drop(buffer);
         place.inspect(|place| self.leave_footprint(*place))
     }
-
-    /// Notes that a row is about to change.
-    fn begin_change(&mut self, place: Place) {
-        let (key, row) = self.cache.at_mut(place).expect("the place was just found");
-        save_frozen(&mut self.frozen, key, Some(row));
-        if !std::mem::replace(&mut row.changed, true) {
-            self.changed.push(place);
-            self.backing.note_change(self.tag);
-            self.backing.count_written(u64::from(row.weight).saturating_sub(ROW_OVERHEAD_BYTES as u64));
-        }
-    }
 }
 
 /// Neighbouring serial numbers differ only in the low six bits, so the budget notes their reads in one word. A walk
@@ -514,19 +466,6 @@ fn read_hash<K: Key>(hasher: &FixedState, tag: u8, key: &K) -> u64 {
     }
 }
 
-/// Keeps what a row was before its first change, if a reader of the frozen table has yet to reach it.
-#[inline]
-fn save_frozen<K: Key, V: Row>(frozen: &mut Option<Frozen<K, V>>, key: &K, row: Option<&Cached<V>>) {
-    if let Some(frozen) = frozen
-        && *key >= frozen.cursor
-    {
-        frozen.saved.entry(key.clone()).or_insert_with(|| {
-            frozen.weight += row.map_or(0, |row| row.weight as usize);
-            row.map(|row| (row.value.clone(), row.weight))
-        });
-    }
-}
-
 #[inline]
 pub(super) fn write_key<K: Key>(buffer: &mut Vec<u8>, tag: u8, key: &K) {
     buffer.clear();
@@ -536,7 +475,9 @@ pub(super) fn write_key<K: Key>(buffer: &mut Vec<u8>, tag: u8, key: &K) {
 
 /// What the commit path needs of every table, whatever its types.
 pub(crate) trait AnyTable {
-    fn rows_mut(&mut self) -> &mut u64;
+    fn rows(&self) -> u64;
+    /// Once the log has been replayed.
+    fn set_rows(&mut self, rows: u64);
     /// Logs the rows changed since the last call.
     fn log(&mut self, record: &mut record::Writer);
     /// Applies a logged change, whose key starts with this table's tag. Returns `None` if it is malformed.
@@ -548,60 +489,29 @@ pub(crate) trait AnyTable {
     fn frozen_bytes(&self) -> usize;
     fn thaw(&mut self);
     /// Roughly the memory of its cached rows. It looks at every one.
-    fn cached_bytes(&self) -> usize;
+    fn cached_bytes(&mut self) -> usize;
 }
 
 impl<K: Key, V: Row> AnyTable for Table<K, V> {
-    fn rows_mut(&mut self) -> &mut u64 {
-        &mut self.rows
+    fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    fn set_rows(&mut self, rows: u64) {
+        self.rows = rows;
     }
 
     fn frozen_bytes(&self) -> usize {
-        // The nodes of a tree are about half full.
-        self.frozen
-            .as_ref()
-            .map_or(0, |it| it.weight + it.saved.len() * 2 * size_of::<(K, Option<(V, u32)>)>())
+        self.frozen.as_ref().map_or(0, Frozen::bytes)
     }
 
-    fn cached_bytes(&self) -> usize {
+    fn cached_bytes(&mut self) -> usize {
         let rows = self.cache.range(0..usize::MAX).filter_map(|place| self.cache.at(place));
         rows.map(|(_, row)| row.weight as usize).sum()
     }
 
     fn thaw(&mut self) {
         self.frozen = None;
-    }
-
-    fn log(&mut self, record: &mut record::Writer) {
-        let (epoch, mut pinned) = (self.backing.epoch.get(), self.backing.pinned_bytes.get());
-        let tagged = |key: &K, out: &mut Vec<u8>| {
-            out.push(self.tag);
-            key.write(out);
-        };
-        // A long batch's first rows have left the processor's cache again.
-        self.changed.iter().take(PREFETCHED_ROWS).for_each(|place| self.cache.prefetch(*place));
-        for (nth, &place) in self.changed.iter().enumerate() {
-            if let Some(ahead) = self.changed.get(nth + PREFETCHED_ROWS) {
-                self.cache.prefetch(*ahead);
-            }
-            let Some((key, row)) = self.cache.at_mut(place).filter(|(_, row)| row.changed) else { continue };
-            let bytes = record.put(row.unlogged, |out| tagged(key, out), &row.value);
-            self.backing.rows_logged.update(|count| count + 1);
-            if row.written == epoch {
-                pinned = pinned.saturating_sub(row.weight as usize);
-            }
-            (row.changed, row.unlogged, row.written) = (false, false, epoch);
-            row.weight = (bytes + ROW_OVERHEAD_BYTES) as u32;
-            pinned += row.weight as usize;
-        }
-        self.tombstones.take_unlogged(|key, stored| {
-            record.delete(|out| tagged(key, out));
-            self.backing.rows_logged.update(|count| count + 1);
-            pinned += if stored { TOMBSTONE_BYTES } else { 0 };
-        });
-        self.changed.clear();
-        self.changed.shrink_to(4096);
-        self.backing.pinned_bytes.set(pinned);
     }
 
     fn replay(&mut self, change: Change<'_>) -> Option<()> {
@@ -631,40 +541,11 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         Some(())
     }
 
+    fn log(&mut self, record: &mut record::Writer) {
+        self.log_rows(record);
+    }
+
     fn evict(&mut self, from: usize, count: usize, all: bool) -> usize {
-        if from == 0 && all {
-            self.absences.clear();
-        }
-        if from == 0 && !self.ordered {
-            self.index_lease = self.index_lease.saturating_sub(1);
-            self.index.take_if(|_| self.index_lease == 0);
-        }
-        let (checkpointed, places) = (self.backing.checkpointed.get(), self.cache.places());
-        if let (0, Some(unsorted)) = (from, &mut self.unsorted) {
-            unsorted.forget(checkpointed);
-        }
-        self.absences.before_eviction(checkpointed);
-        self.cache.remove_where(from..from + count, |key, row| {
-            if row.changed || row.written > checkpointed {
-                return false;
-            }
-            if std::mem::take(&mut row.indexed)
-                && let Some(index) = &mut self.index
-            {
-                index.remove(key);
-            }
-            let (used, bytes) = (std::mem::take(&mut row.used), ROW_OVERHEAD_BYTES.max(row.weight as usize));
-            let goes = !self.is_resident && (all || !self.backing.budget.keeps(used, &mut row.life, bytes));
-            if goes {
-                self.absences.evicted(key);
-                self.cached_rows -= 1;
-            }
-            goes
-        });
-        if from + count >= places && self.changed.is_empty() && self.cache.is_sparse(all) {
-            self.sort_new_rows(Scope::Table, None);
-            self.cache.compact();
-        }
-        places.max(self.tombstones.evict(from..from + count, checkpointed, all))
+        self.evict_rows(from, count, all)
     }
 }

@@ -62,7 +62,7 @@ impl Rig {
             record::changes(record).for_each(|change| table.replay(change.unwrap()).unwrap());
             backing.epoch.update(|epoch| epoch + u32::from(record::ends_epoch(record)));
         }
-        *table.rows_mut() = len as u64;
+        table.set_rows(len as u64);
         Self { rows, covered, log, backing, table }
     }
 
@@ -284,7 +284,7 @@ impl Storage for SlowDisk {
 fn a_probe_tells_a_cold_row_from_an_absent_one_and_another_owner_fills_no_cache() {
     let backing = Backing::new(Box::new(SlowDisk), 1, 1);
     let mut table = Table::<u64, u64>::new(1, false, &backing);
-    *table.rows_mut() = 1;
+    table.set_rows(1);
 
     backing.misses.is_probing.set(true);
     assert_eq!((table.peek(&1), table.peek(&2)), (Err(Cold), Ok(None)));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use super::cache::Place;
 
-const OWNER_BINS: usize = 64;
+const OWNER_BINS: usize = 4;
 const BINS_PER_OWNER: usize = 16;
 
 /// Which of a table's rows a scan is to reach.
@@ -34,7 +34,7 @@ impl<K> Unsorted<K> {
     #[inline]
     fn bin(&self, key: &K) -> usize {
         let (owner, number) = (self.family)(key);
-        let mixed = owner.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - OWNER_BINS.ilog2());
+        let mixed = owner.wrapping_mul(0xbf58_476d_1ce4_e5b9) >> (u64::BITS - OWNER_BINS.ilog2());
         mixed as usize * BINS_PER_OWNER + number as usize % BINS_PER_OWNER
     }
 

@@ -22,6 +22,11 @@ pub(super) fn grant_key(root: ObjectId, name: &str) -> MapKey {
     (root, MAP, ObjectId(0), Tail::from_slice(&[PREFIX, name.as_bytes()].concat()))
 }
 
+#[inline]
+pub(super) fn may_be_grant(key: &MapKey) -> bool {
+    key.1 == MAP && key.3.starts_with(PREFIX)
+}
+
 pub(crate) fn address(member: KernelId, vat: &str) -> Box<str> {
     format!("{member}/{vat}").into()
 }
@@ -58,9 +63,19 @@ impl VatStep<'_> {
     }
 
     fn grant_of(&mut self, id: VatId, name: &str) -> Result<ObjectId, Rejection> {
-        let held = self.db.maps.get(&grant_key(self.vats[id].row.root, name)).and_then(|it| it.slots.first());
-        let Some(&Slot::Object(object)) = held else {
-            return Err(no_such_grant("its vat grants nothing by that name"));
+        let object = match &self.vats[id].last_grant {
+            Some((last, object)) if last == name => *object,
+            _ => {
+                let held = self
+                    .db
+                    .maps
+                    .get(&grant_key(self.vats[id].row.root, name))
+                    .and_then(|it| it.slots.first());
+                let Some(&Slot::Object(object)) = held else {
+                    return Err(no_such_grant("its vat grants nothing by that name"));
+                };
+                self.vats[id].last_grant.insert((name.into(), object)).1
+            }
         };
         match self.graph.objects().get(&object).map(|it| &it.kind) {
             Some(Kind::Local(local)) if local.vat == id => Ok(object),

@@ -45,6 +45,8 @@ pub(crate) struct Vat {
     pub(super) is_stopped: bool,
     pub rehearsals: Rehearsals,
     pub share: Share,
+    /// The grant that was last looked up, so that a call to it need not wait for the maps.
+    pub(super) last_grant: Option<(smol_str::SmolStr, ObjectId)>,
     /// What it was last upgraded from. Calls may be open on it.
     pub(super) former_code: Option<CodeNo>,
     /// What its cranks cost lately, with any delay that they earned.
@@ -69,6 +71,7 @@ impl Vat {
             rehearsals: Rehearsals::default(),
             share: Share::default(),
             former_code: None,
+            last_grant: None,
             average_ns: 0,
             excess_ns: 0,
             shedding: None,

@@ -65,6 +65,8 @@ struct Climb {
     timeline: Timeline,
     /// How late played operations began.
     lateness: Option<Timeline>,
+    /// Those that the hub's own clients asked for.
+    clients: Timeline,
     load_s: f64,
 }
 
@@ -155,13 +157,13 @@ fn climb(
     let workload = Workload::parse(&text, Some(rig.seed), Some(rig.copies))?;
     let keep = rig.keep.as_ref().map(|dir| dir.join(format!("{references}-references")));
     let mut late_p99_ms = f64::NAN;
-    let Climb { timeline, lateness, load_s } = if args.real_members {
+    let Climb { timeline, lateness, clients, load_s } = if args.real_members {
         let options =
             Options { programs: rig.programs.clone(), keep, stop_when_behind: true, ..Options::default() };
         let drill = vatkeep_drill::judged(&workload, &options, watch)?;
         ensure!(drill.violations.is_empty(), "{}", drill.violations.join("; "));
         late_p99_ms = drill.generator_late_p99_ms.0.unwrap_or(f64::NAN);
-        Climb { timeline: drill.timeline, lateness: None, load_s: drill.load_s }
+        Climb { timeline: drill.timeline, load_s: drill.load_s, ..Climb::default() }
     } else if rig.programs.hold_swaps {
         played::run::<holds::Holds>(&workload, &rig::Args { keep, ..rig.clone() }, watch)?
     } else {
@@ -169,15 +171,21 @@ fn climb(
         played::run::<batches::Batches>(&workload, &rig::Args { keep, ..rig.clone() }, watch)?
     };
 
-    eprintln!("With {references} references a peer:\n offered  swaps/s    p50 ms    p99 ms");
+    eprintln!(
+        "With {references} references a peer:\n offered  swaps/s    p50 ms    p99 ms  clients' p99  late p99"
+    );
     let step_s = i64::from(args.step_s);
     let step = |(place, rate): (i64, &f64)| {
         let seconds = place * step_s..(place + 1) * step_s;
         let (waits, committed) = timeline.over(seconds.clone());
         let (swaps_per_s, [p50_ms, p99_ms]) =
             (committed as f64 / step_s as f64, [50.0, 99.0].map(|percent| waits.percentile(percent)));
-        eprintln!("{rate:>8.0} {swaps_per_s:>8.0} {p50_ms:>9.1} {p99_ms:>9.1}");
-        let late_p99_ms = lateness.as_ref().map_or(late_p99_ms, |late| late.over(seconds).0.percentile(99.0));
+        let late_p99_ms =
+            lateness.as_ref().map_or(late_p99_ms, |late| late.over(seconds.clone()).0.percentile(99.0));
+        let clients_p99_ms = clients.over(seconds).0.percentile(99.0);
+        eprintln!(
+            "{rate:>8.0} {swaps_per_s:>8.0} {p50_ms:>9.1} {p99_ms:>9.1} {clients_p99_ms:>13.1} {late_p99_ms:>9.1}"
+        );
         Step { swaps_per_s, p50_ms, p99_ms, late_p99_ms }
     };
     let steps = (0..).zip(&rates).take((load_s / step_s as f64) as usize).skip(1).map(step).collect();

@@ -229,6 +229,9 @@ impl Climb {
             _ => (in_ms(due.elapsed()), false),
         };
         self.timeline.add(op.at, wait_ms, is_committed);
+        if op.origin == HUB {
+            self.clients.add(op.at, wait_ms, is_committed);
+        }
         self.lateness.get_or_insert_with(Timeline::default).add(op.at, in_ms(late), false);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
-use vatkeep_kernel::{Crew, Stint, Tools};
+use vatkeep_kernel::{Chore, Crew, Stint, Tools};
 
 use crate::stage::Shared;
 
@@ -35,6 +35,10 @@ impl Crew for SimCrew {
             stint.run(&mut Tools { vm: &mut noting, storage, meter });
             self.savepoints.insert(stint.vat(), noting.savepoints);
         }
+    }
+
+    fn offer(&mut self, chores: Vec<Chore>) {
+        chores.into_iter().filter(|_| self.rng.bool()).for_each(Chore::run);
     }
 
     fn adopted(&mut self, vat: u32) {

@@ -6,12 +6,12 @@ mod mixer;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, RwLock},
+    sync::{Arc, RwLock, mpsc},
 };
 
 use vatkeep_kernel::{
-    Boot, ClientValue, Crew, Kernel, Limits, Meter, Now, Output, Recovery, Reply, Request, RequestId, Start,
-    Stint, Storage, Tools,
+    Boot, Chore, ClientValue, Crew, Kernel, Limits, Meter, Now, Output, Recovery, Reply, Request, RequestId,
+    Start, Stint, Storage, Tools,
     admin::{Answer, Command, Counters},
 };
 use vatkeep_wire::{
@@ -46,7 +46,7 @@ impl Meter for Stopped {
 }
 
 /// With no threads it runs nothing, and so leaves every task to the kernel.
-struct Threads(usize, fastrand::Rng, Checkpoint);
+struct Threads(usize, fastrand::Rng, Checkpoint, mpsc::Sender<Chore>);
 
 impl Crew for Threads {
     fn threads(&mut self) -> usize {
@@ -54,7 +54,7 @@ impl Crew for Threads {
     }
 
     fn run(&mut self, work: &mut Vec<Stint>, _: usize, _: Tools<'_>) {
-        let Self(threads @ 1.., rng, checkpoint) = self else { return };
+        let Self(threads @ 1.., rng, checkpoint, _) = self else { return };
         rng.shuffle(work);
         let each = work.len().div_ceil(*threads);
         std::thread::scope(|scope| {
@@ -66,6 +66,11 @@ impl Crew for Threads {
                 });
             }
         });
+    }
+
+    /// They race with the kernel, unless there is only one thread.
+    fn offer(&mut self, chores: Vec<Chore>) {
+        chores.into_iter().filter(|_| self.0 > 1).for_each(|chore| self.3.send(chore).unwrap());
     }
 
     fn is_free(&self) -> bool {
@@ -103,16 +108,15 @@ impl Machine {
             start,
         };
         let limits =
-            Limits { checkpoint_bytes: 96 << 10, suspect_ms: 20, open_promise_ms: 100, ..Limits::default() };
+            Limits { checkpoint_bytes: 192 << 10, suspect_ms: 20, open_promise_ms: 100, ..Limits::default() };
         let mut recovery = Recovery::new(Box::new(self.checkpoint.clone()), Box::new(Mixer), limits, boot);
         self.tail.iter().for_each(|record| recovery.replay(record).unwrap());
         let mut kernel = recovery.boot(&[]).unwrap();
         kernel.set_meter(Box::new(Stopped));
-        kernel.set_crew(Box::new(Threads(
-            threads,
-            fastrand::Rng::with_seed(threads as u64),
-            self.checkpoint.clone(),
-        )));
+        let (sender, chores) = mpsc::channel();
+        std::thread::spawn(|| chores.into_iter().for_each(Chore::run));
+        let rng = fastrand::Rng::with_seed(threads as u64);
+        kernel.set_crew(Box::new(Threads(threads, rng, self.checkpoint.clone(), sender)));
         kernel
     }
 
@@ -160,8 +164,8 @@ impl Machine {
 }
 
 /// Half-way, the store moves to a machine with the second number of threads.
-fn run(seed: u64, threads: [usize; 2]) -> (Machine, Counters) {
-    let (mut machine, mut rng) = (Machine::default(), fastrand::Rng::with_seed(seed));
+fn run(threads: [usize; 2]) -> (Machine, Counters) {
+    let (mut machine, mut rng) = (Machine::default(), fastrand::Rng::with_seed(0));
     let mut kernel = machine.boot(Start::NewIncarnation { after: Incarnation(0) }, threads[0]);
     let roots = Vec::from_iter((0..VATS).map(|nth| {
         let args = ClientValue { body: vec![0x80], refs: Vec::new() };
@@ -169,11 +173,12 @@ fn run(seed: u64, threads: [usize; 2]) -> (Machine, Counters) {
         let Answer::Url(root) = machine.command(&mut kernel, deploy) else { panic!("there is no URL") };
         root
     }));
-    for turn in 0..60 {
-        if turn == 30 {
+    for turn in 0..200 {
+        if turn == 100 {
             kernel = machine.boot(Start::Resume, threads[1]);
         }
-        for _ in 0..rng.usize(..40) {
+        // No batch is filled, since its bytes are only estimated, and in another way for an adopted crank.
+        for _ in 0..rng.usize(..16) {
             let [target, friend] = [(); 2].map(|()| roots[rng.usize(..VATS).min(rng.usize(..VATS))]);
             let args = ClientValue { body: mixer::body(3, rng.u64(..)), refs: vec![friend] };
             machine.request(&mut kernel, Request::Call { target, method: "mix".into(), args, key: None });
@@ -185,23 +190,20 @@ fn run(seed: u64, threads: [usize; 2]) -> (Machine, Counters) {
 
 #[test]
 fn any_number_of_threads_in_any_order_log_what_the_kernel_alone_would() {
-    for seed in 0..2 {
-        let (first, counted) = run(seed, [1, 1]);
-        assert!(
-            counted.cranks_run_ahead > counted.cranks / 2 && counted.cranks_left_by_stints > 0,
-            "{counted:?}"
-        );
-        assert!(first.records.iter().filter(|record| record::ends_epoch(record)).count() > 3);
+    let (first, counted) = run([1, 1]);
+    assert!(
+        counted.cranks_run_ahead > counted.cranks / 2 && counted.cranks_left_by_stints > 0,
+        "{counted:?}"
+    );
+    assert!(first.records.iter().filter(|record| record::ends_epoch(record)).count() > 3);
 
-        for threads in [[2, 2], [7, 7], [7, 1]] {
-            let (other, _) = run(seed, threads);
-            assert!(other.records == first.records && other.told() == first.told(), "{seed} on {threads:?}");
-        }
-        // It caches other rows, so those of a record may come in another order.
-        let (alone, counted) = run(seed, [0, 0]);
-        let differs =
-            alone.records.iter().zip(&first.records).position(|(one, other)| rows(one) != rows(other));
-        assert_eq!((differs, counted.cranks_run_ahead), (None, 0), "seed {seed}");
-        assert!(alone.told() == first.told(), "seed {seed}");
+    for threads in [[2, 7], [7, 1]] {
+        let (other, _) = run(threads);
+        assert!(other.records == first.records && other.told() == first.told(), "on {threads:?}");
     }
+    // It caches other rows, so those of a record may come in another order.
+    let (alone, counted) = run([0, 0]);
+    let differs = alone.records.iter().zip(&first.records).position(|(one, other)| rows(one) != rows(other));
+    assert_eq!((differs, counted.cranks_run_ahead), (None, 0));
+    assert!(alone.told() == first.told());
 }

@@ -11,6 +11,7 @@ use super::{
     aside::Venue,
     draft::{Act, Change, Draft, Ending},
     ground::Ground,
+    map_writes::EntryHolds,
     stint::{Ahead, FIRST_PASSING_ID, Stint},
 };
 use crate::{
@@ -50,20 +51,17 @@ impl VatStep<'_> {
         // Another core has written them.
         stint.cranks.ahead.get(1).inspect(|later| fetch(std::slice::from_ref(&*later.ran.draft)));
         stint.cranks.ahead.front().inspect(|next| next.ran.draft.fetch());
-        ran.draft
-            .maps
-            .all
-            .iter()
-            .filter_map(|write| write.stored)
-            .for_each(|place| self.db.maps.expect(place));
 
         ran.draft.first_new_id = self.ids.last() + 1;
         stint.ids.extend((ran.draft.first_new_id..).take(ids_drawn as usize));
         if ran.draft.handles.iter().any(|(slot, _)| slot.number() >= FIRST_PASSING_ID) {
             Numbering(&stint.ids).ran(&mut ran);
         }
+        // A crank has no handles for what it overwrites unread.
+        let replaced = ran.draft.entry_holds.iter_mut().flat_map(|entry| &mut entry.old).flatten();
+        replaced.for_each(|slot| Numbering(&stint.ids).slot(slot));
         let refused = (self.counters.sends_refused, self.counters.sends_refused_as_late);
-        let mut is_right = venue == due_venue && !self.policy().may_decline_cranks();
+        let mut is_right = venue == due_venue && self.policy().may_run_ahead();
         let is_at_hand = self.prefetch(|step| {
             is_right = is_right
                 && step.is_up_to_date(&ran.draft)
@@ -118,7 +116,7 @@ fn fetch<T>(items: &[T]) {
 impl Draft {
     fn fetch(&self) {
         fetch(&self.handles);
-        fetch(&self.maps.all);
+        fetch(&self.entry_holds);
         fetch(&self.acts);
     }
 }
@@ -159,10 +157,14 @@ impl Numbering<'_> {
             }
         }
         draft.reindex();
-        for write in draft.maps.renumbered() {
-            self.id(&mut write.key.0.0);
-            self.id(&mut write.key.2.0);
-            write.value.iter_mut().for_each(|value| self.message(value));
+        draft.checked_writes.renumber(|(owner, _, object, _), value| {
+            self.id(&mut owner.0);
+            self.id(&mut object.0);
+            value.iter_mut().for_each(|value| self.message(value));
+        });
+        for EntryHolds { owner, key, new, .. } in &mut draft.entry_holds {
+            self.id(&mut owner.0);
+            new.iter_mut().flatten().chain(key).for_each(|slot| self.slot(slot));
         }
         draft.acts.iter_mut().for_each(|act| self.act(act));
         match concluded {

@@ -5,7 +5,7 @@ use vatkeep_abi::Moment;
 
 use super::{
     draft::{Act, Change, Draft, Ending, Finish},
-    map_writes::MapWrite,
+    map_writes::{EntryHolds, MapWrite},
 };
 use crate::{
     graph::{By, Slots},
@@ -14,7 +14,11 @@ use crate::{
         CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, PromiseId, ReplyTo, Report, Slot,
         Stage, Suspended, key_slot,
     },
-    vats::{VatStep, grants::grant_key, suspend::one_way_label},
+    vats::{
+        VatStep,
+        grants::{grant_key, may_be_grant},
+        suspend::one_way_label,
+    },
 };
 
 impl VatStep<'_> {
@@ -191,6 +195,9 @@ impl VatStep<'_> {
     fn write_maps(&mut self, draft: &mut Draft) {
         let mut has_maps = None;
         for write in draft.maps.all.drain(..) {
+            if may_be_grant(&write.key) {
+                self.vats[draft.vat].last_grant = None;
+            }
             let is_plain = has_maps == Some(write.key.0) && !write.has_references;
             if is_plain {
                 self.db.maps.set(write.stored, write.key, write.value);
@@ -199,33 +206,46 @@ impl VatStep<'_> {
                 self.write_map_entry(write);
             }
         }
+        self.db.maps.write(&mut draft.checked_writes);
+        for EntryHolds { owner, key, old, new } in &draft.entry_holds {
+            self.exchange_entry_holds(*owner, *key, old.as_deref(), new.as_deref());
+        }
     }
 
     #[inline(never)]
     fn write_map_entry(&mut self, MapWrite { key, value, stored, .. }: MapWrite) {
         let (owner, key_slot) = (key.0, key_slot(&key));
+        let new = value.as_ref().map(|value| Slots::from_slice(&value.slots));
+        let old = self.db.maps.set(stored, key, value);
+        self.exchange_entry_holds(owner, key_slot, old.as_ref().map(|old| &old.slots[..]), new.as_deref());
+    }
+
+    /// See [`EntryHolds`].
+    #[inline]
+    fn exchange_entry_holds(
+        &mut self,
+        owner: ObjectId,
+        key: Option<Slot>,
+        old: Option<&[Slot]>,
+        new: Option<&[Slot]>,
+    ) {
         let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
         let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
-        let (is_put, mut slots) = (value.is_some(), Slots::new());
-        if let Some(value) = &value {
-            let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
+        if let Some(new) = new {
+            let needed = (true, flags.1 || key.is_some() || !new.is_empty());
             if flags != needed {
                 let local = self.local_mut(owner);
                 (local.has_maps, local.maps_hold) = needed;
             }
-            if !value.slots.is_empty() {
-                slots.extend_from_slice(&value.slots);
-            }
         }
-        let old = self.db.maps.set(stored, key, value);
-        match (key_slot, old.is_some(), is_put) {
-            (Some(slot), false, true) => self.graph.hold(slot, by),
-            (Some(slot), true, false) => self.graph.release(slot, by),
+        match (key, old, new) {
+            (Some(slot), None, Some(_)) => self.graph.hold(slot, by),
+            (Some(slot), Some(_), None) => self.graph.release(slot, by),
             _ => {}
         }
-        let old = old.as_ref().map_or(&[][..], |old| &old.slots);
-        if !(old.is_empty() && slots.is_empty()) {
-            self.exchange_holds(vat, by, old, &slots);
+        let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
+        if !(old.is_empty() && new.is_empty()) {
+            self.exchange_holds(vat, by, old, new);
         }
     }
 

@@ -255,7 +255,7 @@ impl VatStep<'_> {
             return;
         }
         let changes =
-            draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
+            draft.map_writes() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
         let commits = verdict == Verdict::Commits;
         let is_batch = verdict != Verdict::Fails && fuel < FUEL_PER_QUESTION * draft.questions as u64;
         let is_chatty = commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS);

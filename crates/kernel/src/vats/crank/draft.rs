@@ -8,13 +8,16 @@ use vatkeep_abi::{
     MAX_STATE_REFS, Raise, Rejection, Until, Value,
 };
 
-use super::{Cause, map_writes::MapWrites};
+use super::{
+    Cause,
+    map_writes::{EntryHolds, MapWrites},
+};
 use crate::{
     Lookup,
     policy::Queue,
     state::{
         AlarmKey, AlarmKind, Call, CodeNo, Load, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo,
-        Report, Slot, VatId,
+        Report, Slot, VatId, Writes,
     },
 };
 
@@ -133,6 +136,9 @@ pub(super) struct Draft {
     pub handles: Vec<(Slot, Change)>,
     index: Lookup<Slot, Handle>,
     pub maps: MapWrites,
+    /// A stint moves those writes here, where the kernel's thread need not look at them, and lists what that must do for them.
+    pub checked_writes: Writes,
+    pub entry_holds: Vec<EntryHolds>,
     pub acts: Vec<Act>,
     /// The kinds of the vat's alarms, if the crank has added one or changed its advice.
     pub alarm_kinds: Option<Vec<AlarmKind>>,
@@ -175,8 +181,12 @@ impl Draft {
         };
     }
 
+    pub fn map_writes(&self) -> usize {
+        self.maps.len() + self.checked_writes.len()
+    }
+
     pub fn has_only_read(&self) -> bool {
-        let has_acted = !self.maps.is_empty() || !self.acts.is_empty() || self.alarm_kinds.is_some();
+        let has_acted = self.map_writes() > 0 || !self.acts.is_empty() || self.alarm_kinds.is_some();
         !has_acted && self.handles.iter().all(|(_, change)| matches!(change, Change::None))
     }
 
@@ -192,6 +202,8 @@ impl Draft {
         self.handles.clear();
         self.index.clear();
         self.maps.clear();
+        self.checked_writes = Writes::default();
+        self.entry_holds.clear();
         self.acts.clear();
         self.alarm_kinds = None;
         self.resolved.clear();

@@ -38,7 +38,8 @@ impl Draft {
             | Act::Revoke(_)
             | Act::Finish(_) => false,
         });
-        let in_map = self.maps.all.iter().any(|write| write.value.as_ref().is_some_and(has_it));
+        let in_map = self.maps.all.iter().any(|write| write.value.as_ref().is_some_and(has_it))
+            || self.entry_holds.iter().any(|entry| entry.new.as_ref().is_some_and(|new| new.contains(&slot)));
         (!(in_record || in_act || in_map)).then_some(Unmade { promise, resolver, deadline })
     }
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, ops::Bound};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
-use crate::state::{Key, MapKey, Message, Place};
+use crate::{
+    graph::Slots,
+    state::{Key, MapKey, Message, ObjectId, Place, Slot},
+};
 
 /// Up to this many are searched in place.
 const SEARCHED_WRITES: usize = 8;
@@ -17,10 +20,16 @@ pub(super) struct MapWrite {
     pub value: Option<Message>,
     /// The entry that it replaces. That is looked up once the crank has ended.
     pub stored: Option<Place>,
-    /// It is known already that there is none.
-    pub is_new: bool,
     /// Whether it or that entry may have any.
     pub has_references: bool,
+}
+
+/// What a write does to the graph. Each of the two values is `None` if there is no entry, or else its references.
+pub(super) struct EntryHolds {
+    pub owner: ObjectId,
+    pub key: Option<Slot>,
+    pub old: Option<Slots>,
+    pub new: Option<Slots>,
 }
 
 #[derive(Default)]
@@ -40,10 +49,6 @@ impl MapWrites {
         self.all.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-
     pub fn clear(&mut self) {
         self.all.clear();
         self.index.clear();
@@ -51,11 +56,6 @@ impl MapWrites {
             self.sorted.clear();
         }
         self.sifted = [0; BINS];
-    }
-
-    /// For changing the IDs in them. None can be found or walked afterwards.
-    pub fn renumbered(&mut self) -> &mut [MapWrite] {
-        &mut self.all
     }
 
     #[inline]
@@ -86,7 +86,7 @@ impl MapWrites {
         match self.search(&key) {
             Ok(place) => self.all[place].value = value,
             Err(hash) => {
-                self.all.push(MapWrite { key, value, stored: None, is_new: false, has_references: true });
+                self.all.push(MapWrite { key, value, stored: None, has_references: true });
                 if self.all.len() > SEARCHED_WRITES {
                     self.add_to_index(hash);
                 }

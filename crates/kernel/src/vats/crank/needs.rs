@@ -1,6 +1,9 @@
 //! The rows that a crank's end will read, probed while it can still be dropped.
 
-use super::draft::{Act, Change, Draft, Ending};
+use super::{
+    draft::{Act, Change, Draft, Ending},
+    map_writes::EntryHolds,
+};
 use crate::{
     graph::{Slots, Way},
     state::{Granted, Kind, PairId, REF_BYTES, ReplyTo, Slot, key_slot},
@@ -36,6 +39,14 @@ impl VatStep<'_> {
             }
         }
         (0..draft.maps.len()).for_each(|place| self.need_to_write(draft, place));
+        for EntryHolds { key, old, new, .. } in &draft.entry_holds {
+            self.need_for_entry(
+                draft,
+                *key,
+                old.as_deref().unwrap_or_default(),
+                new.as_deref().unwrap_or_default(),
+            );
+        }
         draft.acts.iter().for_each(|act| self.need_to_act(draft, act));
         match ending {
             Ending::Return(value) => {
@@ -71,10 +82,7 @@ impl VatStep<'_> {
     /// Also notes what the write replaces, and charges for the references that it lets go of.
     fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
         let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
-        if !write.has_references {
-            return; // A stint has looked.
-        }
-        if write.key.0.0 < draft.first_new_id && !write.is_new {
+        if write.key.0.0 < draft.first_new_id {
             let stored = self.db.maps.get_with_place(&write.key);
             write.stored = stored.map(|(_, place)| place);
             if let Some((stored, _)) = stored.filter(|(stored, _)| !stored.slots.is_empty()) {
@@ -90,10 +98,14 @@ impl VatStep<'_> {
         draft.bytes += REF_BYTES * old.len();
         let write = &draft.maps.all[place];
         let new = write.value.as_ref().map_or(&[][..], |value| &value.slots);
+        self.need_for_entry(draft, key_slot(&write.key), &old, new);
+    }
+
+    fn need_for_entry(&mut self, draft: &Draft, key: Option<Slot>, old: &[Slot], new: &[Slot]) {
         if !(old.is_empty() && new.is_empty()) {
-            self.need_to_exchange(draft, &old, new);
+            self.need_to_exchange(draft, old, new);
         }
-        if let Some(slot) = key_slot(&write.key).filter(|slot| slot.number() < draft.first_new_id) {
+        if let Some(slot) = key.filter(|slot| slot.number() < draft.first_new_id) {
             self.graph.need(slot);
         }
     }

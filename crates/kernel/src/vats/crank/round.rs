@@ -9,7 +9,7 @@ use std::{mem, sync::Arc};
 use super::stint::{Snapshot, Stint, Tools};
 use crate::{
     limits::{ROUND_BYTES, STINT_BYTES},
-    state::{ObjectId, Task, VatId},
+    state::{Chore, Maps, ObjectId, Task, VatId},
     vats::{VatPart, VatStep},
 };
 
@@ -21,6 +21,9 @@ pub trait Crew {
     /// Runs stints on about so many threads, in any order, and leaves them all there again. The kernel's own thread has `own` for that.
     /// The kernel runs the tasks of any that is left as it was.
     fn run(&mut self, stints: &mut Vec<Stint>, threads: usize, own: Tools<'_>);
+
+    /// Has other threads do these, if they have time.
+    fn offer(&mut self, chores: Vec<Chore>);
 
     /// The kernel has taken the next crank of the vat's stint.
     fn adopted(&mut self, _vat: u32) {}
@@ -94,6 +97,15 @@ pub(crate) struct Helpers {
     spare: Vec<Stint>,
 }
 
+impl Helpers {
+    fn offer_chores(&mut self, maps: &mut Maps) {
+        let chores = maps.take_chores(self.is_free);
+        if let Some(crew) = self.crew.as_mut().filter(|_| !chores.is_empty()) {
+            crew.offer(chores);
+        }
+    }
+}
+
 impl Round {
     #[inline]
     pub fn has_tickets(&self) -> bool {
@@ -123,6 +135,19 @@ impl VatPart {
             helpers.spare = Vec::new();
         }
         self.vats.round.threads = if helpers.is_busy || helpers.is_free { crew.threads() as u64 } else { 1 };
+        self.db.maps.set_help(self.vats.round.threads > 1);
+    }
+
+    #[inline]
+    pub fn offer_chores(&mut self) {
+        self.runner.helpers.offer_chores(&mut self.db.maps);
+    }
+
+    /// The batch has had its last step.
+    #[inline]
+    pub fn begin_to_log(&mut self) {
+        self.db.maps.begin_to_log();
+        self.offer_chores();
     }
 
     /// When the crew's threads and memory are to be let go.
@@ -250,7 +275,7 @@ impl VatStep<'_> {
         let threads = threads.min(self.vats.round.threads) as usize;
         if runnable.is_empty()
             || threads < 2 && !self.runner.helpers.is_free
-            || self.policy().may_decline_cranks()
+            || !self.policy().may_run_ahead()
         {
             return;
         }
@@ -292,6 +317,7 @@ impl VatStep<'_> {
         let Some(Stint(mut stint)) = self.vats[vat].share.stint.take() else { return };
         let helpers = &mut self.runner.helpers;
         helpers.crew.iter_mut().for_each(|crew| crew.ended(vat.0));
+        helpers.offer_chores(&mut self.db.maps);
         self.counters.cranks_left_by_stints += (stint.tasks - stint.adopted) as u64;
         if helpers.spare.len() < SPARE_STINTS.0
             && stint.cranks.bytes <= SPARE_STINTS.1

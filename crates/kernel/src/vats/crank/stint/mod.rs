@@ -55,6 +55,8 @@ pub(super) struct Cranks {
     code: Option<(CodeNo, CodeId)>,
     long_methods: Vec<(SmolStr, Venue)>,
     buffers: Buffers,
+    /// No later one will read what this one writes.
+    is_last: bool,
     pub bytes: usize,
     pub ahead: VecDeque<Ahead>,
     #[expect(clippy::vec_box, reason = "drafts are large, and are passed on")]
@@ -132,6 +134,7 @@ impl Stint {
         let mut unstored = unstored.iter();
         meter.lap_ns();
         for left in (0..*tasks).rev() {
+            cranks.is_last = left == 0;
             let ahead = match stored.next() {
                 Some(number) => {
                     view.task((cranks.vat, number)).and_then(|task| cranks.run_task(&task, &mut view, *vm))
@@ -142,9 +145,6 @@ impl Stint {
             let Ran { draft, concluded, elsewhere_ns, .. } = &mut cranks.ahead.push_back_mut(ahead).ran;
             cranks.bytes += draft.bytes;
             view.overlay.spare_bytes = view.overlay.spare_bytes.saturating_sub(draft.bytes);
-            if concluded.is_ok() {
-                view.place_writes(draft);
-            }
             // A vat that has passed a limit is about to be throttled, or to run aside.
             let goes_on = left > 0
                 && draft.alarm_kinds.is_none()
@@ -211,11 +211,14 @@ impl Cranks {
             self.buffers.deliver(crank, cause, How::Here(venue), false, |fuel, delivery, mut host| {
                 vm.run(code, fuel, delivery, &mut host)
             });
-        if view.is_stumped || matches!(end, End::HostFailed(_)) {
+        let concluded = draft.conclude(cause, &end);
+        let is_stumped =
+            view.is_stumped || concluded.is_ok() && view.check_writes(&mut draft, self.is_last).is_err();
+        if is_stumped || matches!(end, End::HostFailed(_)) {
             vm.discard();
             return None;
         }
-        let ran = Ran { concluded: draft.conclude(cause, &end), draft, fuel, elsewhere_ns: 0 };
+        let ran = Ran { concluded, draft, fuel, elsewhere_ns: 0 };
         vm.recycle(end);
         Some(Ahead { ran, venue, ids_drawn: view.overlay.next_id - first_new_id })
     }

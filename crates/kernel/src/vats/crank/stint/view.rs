@@ -8,19 +8,21 @@ use super::FIRST_PASSING_ID;
 use crate::{
     Limits, Lookup, Storage,
     clock::Clock,
+    graph::Slots,
     history::Names,
     secrets::Dice,
     state::{
-        AlarmKind, CallId, Cold, Identity, Kind, Lent, Local, MapKey, Message, Object, ObjectId, Promise,
-        PromiseId, PromiseState, Reads, Slot, Suspended, Task, VatId, Whereabouts, key_slot,
+        AlarmKind, CallId, Cold, Identity, Kind, Lent, LentMaps, Local, MapKey, MapReads, Message, Object,
+        ObjectId, Promise, PromiseId, PromiseState, REF_BYTES, Reads, Slot, Suspended, Task, VatId, key_slot,
     },
     vats::{
         VatStep,
         crank::{
             draft::{Change, Draft},
             ground::{Ground, Room},
-            map_writes::MapWrites,
+            map_writes::{EntryHolds, MapWrite, MapWrites},
         },
+        grants::may_be_grant,
     },
 };
 
@@ -28,7 +30,7 @@ use crate::{
 pub struct Snapshot {
     objects: Lent<ObjectId, Object>,
     promises: Lent<PromiseId, Promise>,
-    maps: Lent<MapKey, Message>,
+    maps: LentMaps,
     tasks: Lent<(VatId, u64), Task>,
     suspended: Lent<CallId, Suspended>,
     alarm_kinds: Lent<VatId, Vec<AlarmKind>>,
@@ -54,7 +56,7 @@ pub struct Overlay {
     resolved: Lookup<PromiseId, ()>,
     objects: Reads<ObjectId, Object>,
     promises: Reads<PromiseId, Promise>,
-    maps: Reads<MapKey, Message>,
+    maps: MapReads,
     tasks: Reads<(VatId, u64), Task>,
     suspended: Reads<CallId, Suspended>,
     alarm_kinds: Reads<VatId, Vec<AlarmKind>>,
@@ -105,7 +107,7 @@ impl Overlay {
             resolved: Lookup::default(),
             objects: Reads::new(hasher),
             promises: Reads::new(hasher),
-            maps: Reads::new(hasher),
+            maps: MapReads::default(),
             tasks: Reads::new(hasher),
             suspended: Reads::new(hasher),
             alarm_kinds: Reads::new(hasher),
@@ -116,7 +118,6 @@ impl Overlay {
         self.next_id = FIRST_PASSING_ID;
         self.objects.begin();
         self.promises.begin();
-        self.maps.begin();
         self.tasks.begin();
         self.suspended.begin();
         self.alarm_kinds.begin();
@@ -138,7 +139,7 @@ impl Overlay {
     }
 
     fn stored_bytes(&self) -> usize {
-        self.objects.stored_bytes + self.promises.stored_bytes + self.maps.stored_bytes
+        self.objects.stored_bytes + self.promises.stored_bytes + self.maps.stored_bytes()
     }
 }
 
@@ -163,38 +164,41 @@ impl View<'_> {
     }
 
     pub fn task(&mut self, key: (VatId, u64)) -> Option<Task> {
-        self.snapshot.tasks.read(&key, &mut self.overlay.tasks, self.storage).ok()?.cloned()
+        self.snapshot.tasks.read_for(&key, &mut self.overlay.tasks, self.storage).ok()?.cloned()
     }
 
     pub fn suspended(&mut self, id: CallId) -> Option<&Suspended> {
-        self.snapshot.suspended.read(&id, &mut self.overlay.suspended, self.storage).ok()?
+        self.snapshot.suspended.read_for(&id, &mut self.overlay.suspended, self.storage).ok()?
     }
 
-    /// Finds what the draft's writes replace, which spares the kernel's thread the search.
-    pub fn place_writes(&mut self, draft: &mut Draft) {
-        let (Overlay { entries, maps: reads, spare_bytes, .. }, maps) =
-            (&mut *self.overlay, &self.snapshot.maps);
-        for write in &mut draft.maps.all {
-            let is_plain = |value: &Message| value.slots.is_empty();
-            let found = match entries.find(&write.key) {
-                Some(place) if entries.all[place].value.is_some() => continue,
-                None if reads.stored_bytes > *spare_bytes => continue,
-                None if write.key.0.0 < FIRST_PASSING_ID => maps.locate(&write.key, reads, self.storage),
-                _ => Ok(Whereabouts::Absent),
-            };
-            match found {
-                Ok(Whereabouts::Absent) => write.is_new = true,
-                Ok(Whereabouts::Memory(place)) if is_plain(maps.at(place)) => write.stored = Some(place),
-                _ => continue,
+    /// Finds what the draft's writes replace, so that the kernel's thread need not look at them.
+    pub fn check_writes(&mut self, draft: &mut Draft, is_last: bool) -> Result<(), Cold> {
+        let (mut has_maps, count) = (None, draft.maps.len());
+        for MapWrite { key, value, .. } in draft.maps.all.drain(..) {
+            self.stumped_if(may_be_grant(&key))?;
+            let (old, new) =
+                (self.map_entry(&key)?.map(|old| &old.slots[..]), value.as_ref().map(|new| &new.slots[..]));
+            let (replaces, is_plain) = (old.is_some(), old.into_iter().chain(new).all(<[Slot]>::is_empty));
+            if !is_plain
+                || key_slot(&key).is_some()
+                || new.is_some() && has_maps.replace(key.0) != Some(key.0)
+            {
+                draft.bytes += REF_BYTES * old.map_or(0, <[Slot]>::len);
+                let [old, new] = [old, new].map(|slots| slots.map(Slots::from_slice));
+                draft.entry_holds.push(EntryHolds { owner: key.0, key: key_slot(&key), old, new });
             }
-            write.has_references =
-                key_slot(&write.key).is_some() || !write.value.as_ref().is_none_or(is_plain);
+            if !is_last {
+                self.overlay.entries.set(key.clone(), value.clone());
+            }
+            draft.checked_writes.push(key, value, replaces, count);
         }
+        draft.maps.clear();
+        Ok(())
     }
 
-    /// Later cranks see the rows as this draft will leave them.
+    /// Later cranks see objects and promises as this draft will leave them.
     pub fn lay_over(&mut self, draft: &Draft) {
-        let (Overlay { kinds, entries, resolved, root, .. }, vat) = (&mut *self.overlay, draft.vat);
+        let (Overlay { kinds, resolved, root, .. }, vat) = (&mut *self.overlay, draft.vat);
         for (slot, change) in &draft.handles {
             let Slot::Object(id) = *slot else { continue };
             let kind = match change {
@@ -216,7 +220,6 @@ impl View<'_> {
             };
             kinds.insert(id, kind);
         }
-        draft.maps.all.iter().for_each(|write| entries.set(write.key.clone(), write.value.clone()));
         resolved.extend(draft.acts.iter().filter_map(|act| Some((*act.resolves()?, ()))));
     }
 }
@@ -286,7 +289,7 @@ impl Ground for View<'_> {
         if let Some(kind) = self.overlay.kinds.get(&id) {
             return Ok(kind);
         }
-        let read = self.snapshot.objects.read(&id, &mut self.overlay.objects, self.storage);
+        let read = self.snapshot.objects.read_for(&id, &mut self.overlay.objects, self.storage);
         Ok(&read.inspect_err(|_| self.is_stumped = true)?.expect("what a crank has been given exists").kind)
     }
 
@@ -294,7 +297,7 @@ impl Ground for View<'_> {
     fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold> {
         self.stumped_if(id.0 >= FIRST_PASSING_ID || self.overlay.resolved.contains_key(&id))?;
         self.may_read()?;
-        let read = self.snapshot.promises.read(&id, &mut self.overlay.promises, self.storage);
+        let read = self.snapshot.promises.read_for(&id, &mut self.overlay.promises, self.storage);
         Ok(read.inspect_err(|_| self.is_stumped = true)?.map(|promise| &promise.state))
     }
 
@@ -305,7 +308,9 @@ impl Ground for View<'_> {
         match entries.find(key) {
             Some(place) => Ok(entries.all[place].value.as_ref()),
             None if key.0.0 >= FIRST_PASSING_ID => Ok(None),
-            None => self.snapshot.maps.read(key, maps, self.storage).inspect_err(|_| self.is_stumped = true),
+            None => {
+                self.snapshot.maps.read_for(key, maps, self.storage).inspect_err(|_| self.is_stumped = true)
+            }
         }
     }
 
@@ -327,7 +332,7 @@ impl Ground for View<'_> {
     }
 
     fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold> {
-        let read = self.snapshot.alarm_kinds.read(&vat, &mut self.overlay.alarm_kinds, self.storage);
+        let read = self.snapshot.alarm_kinds.read_for(&vat, &mut self.overlay.alarm_kinds, self.storage);
         read.inspect_err(|_| self.is_stumped = true)
     }
 
