@@ -49,7 +49,18 @@ The one run since had a 25 MB store, with about three runnable threads to each c
 |---|---|---|---|---|---|---|---|
 | | 666 | 79 | 34 | 42 | 53 | 26 | 16 |
 
-Not yet tried: reading and packing rows on several threads, installing a sorted chunk without netting it, and a refill's window of more than 2 MiB, which allows only 70 MB a second over 30 ms.
+One thread did all the work of each. These were then tried on an escrow's store whose backup is 72 MB, unencrypted, five times each. The machine was as overloaded, so only CPU times are given.
+
+| Change | Before | After |
+|---|---|---|
+| Rows that arrive sorted go straight into the tree's packers, with no netting, and no rewriting of the tree's edge for each chunk | A restore took 253 ms of user time | 108 ms |
+| A restore reads and checks on one thread, and stores on another | 195 ms of system time | 219 ms. Reading the file is a fifth of the CPU, and now overlaps. |
+| An idle store's rows are read in ranges of about 1 MiB, four at a time, for backups, refills and the archive | A backup took 244 ms of CPU, on one thread | 317 ms, on five |
+| An idle kernel's refill has 8 MiB in flight | At most 70 MB a second over 30 ms, by arithmetic | 280 |
+| An object is encoded straight into the cipher | Two buffers of its size, one of which grew | One. Not measured. |
+
+The ranges come from the blocks above the leaves, of the tree and of each run, so finding one reads no rows. Under traffic one thread still reads, at its old pace.
+The archive takes a new snapshot for each four ranges, since one that it kept while its store stalled would pin pages.
 
 ## A wrong guess
 

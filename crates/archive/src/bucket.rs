@@ -84,10 +84,14 @@ impl Archive {
 
     pub(crate) fn seal(&self, name: Name, contents: &impl Serialize) -> Bytes {
         let whole = (FORMAT, name.to_string(), contents);
-        let plain = postcard::experimental::serialized_size(&whole)
-            .and_then(|bytes| postcard::to_io(&whole, Vec::with_capacity(bytes)))
-            .expect("our types all have a postcard encoding");
-        age::encrypt(&self.key.0.1, &plain).expect("it has a recipient, and writes to memory").into()
+        let seal = || -> Result<Vec<u8>> {
+            let bytes = postcard::experimental::serialized_size(&whole)?;
+            // With room for the header and the tags, nothing is copied again.
+            let sealed = Vec::with_capacity(bytes + bytes / 1024 + 4096);
+            let encryptor = age::Encryptor::with_recipients([&self.key.0.1 as _].into_iter())?;
+            Ok(postcard::to_io(&whole, encryptor.wrap_output(sealed)?)?.finish()?)
+        };
+        seal().expect("it has a recipient, and writes our own types to memory").into()
     }
 
     /// It may be repeated with the same bytes.

@@ -148,7 +148,7 @@ pub struct Job {
 
 /// For another copy.
 enum Read {
-    Piece(Reading),
+    Piece(Box<Reading>),
     Entries(Entries, Vec<Entry>),
 }
 
@@ -162,6 +162,14 @@ impl Job {
     /// It reads a piece of a checkpoint, which would take the disk and the network from records that someone awaits.
     pub fn competes_with_traffic(&self) -> bool {
         matches!(self.reading, Some(Read::Piece(_))) && self.has_traffic
+    }
+
+    /// Lets it use other threads, unless that would take from traffic.
+    pub(crate) fn hurried(mut self) -> Self {
+        if let Some(Read::Piece(reading)) = &mut self.reading {
+            reading.is_hurried = !self.has_traffic;
+        }
+        self
     }
 
     pub fn run(mut self) -> Done {
@@ -448,7 +456,7 @@ impl Core {
             if is_their_turn || !self.wants_maintenance(running) {
                 let (running, context) = (self.running.as_mut()?, &self.context);
                 reading = running.next_entries(context).map(|unread| Read::Entries(unread, Vec::new()));
-                reading = reading.or_else(|| running.next_reading(context).map(Read::Piece));
+                reading = reading.or_else(|| running.next_reading(context).map(Box::new).map(Read::Piece));
             }
             self.pieces_since_maintenance =
                 if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
@@ -491,7 +499,7 @@ impl Core {
                     running.stand_by(context);
                 }
                 (Lane::Maintain, None, moved) => running.maintained(context, moved),
-                (Lane::Maintain, Some(Read::Piece(reading)), _) => running.send_piece(context, reading),
+                (Lane::Maintain, Some(Read::Piece(reading)), _) => running.send_piece(context, *reading),
                 (Lane::Maintain, Some(Read::Entries(_, read)), _) => running.send_entries(read),
             }
             Ok(())

@@ -398,7 +398,7 @@ impl Shared {
                 continue;
             };
             let (began, must_wait) = (Instant::now(), job.competes_with_traffic());
-            let done = job.run();
+            let done = job.hurried().run();
             self.with(|core| core.finish(done));
             if must_wait {
                 thread::sleep(began.elapsed() * DELAY_PER_PIECE);

@@ -10,6 +10,8 @@ use vatkeep_store::{Result, Snapshot, Store};
 use crate::message::{Body, Content, Piece, Question, TransferId};
 
 const WINDOW_PIECES: usize = 8;
+/// While they take the link from no traffic.
+const HURRIED_WINDOW_PIECES: usize = 32;
 const ASK_TICKS: u64 = 10;
 /// A receiver gives up after this long with no sign of the sender.
 const PATIENCE_TICKS: u64 = 200;
@@ -22,6 +24,7 @@ pub(crate) struct Sending {
     /// `None` while a piece is being read, and after the last.
     snapshot: Option<Snapshot>,
     ended: bool,
+    is_hurried: bool,
     /// Each with how many had been sent before it last was.
     window: VecDeque<(Piece, u64)>,
     next_number: u64,
@@ -39,6 +42,7 @@ impl Sending {
             index,
             snapshot: Some(snapshot),
             ended: false,
+            is_hurried: false,
             window: VecDeque::new(),
             next_number: 0,
             sent: 0,
@@ -48,7 +52,8 @@ impl Sending {
     }
 
     pub fn wants_piece(&self) -> bool {
-        self.snapshot.is_some() && self.window.len() < WINDOW_PIECES
+        let most = if self.is_hurried { HURRIED_WINDOW_PIECES } else { WINDOW_PIECES };
+        self.snapshot.is_some() && self.window.len() < most
     }
 
     /// Of two transfers the one that is further on goes first, since the kernel may be waiting for either to end. The
@@ -59,12 +64,12 @@ impl Sending {
 
     pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
         let snapshot = self.snapshot.take()?;
-        Some(Reading { copy, id: self.id, snapshot, piece_bytes, rows: None })
+        Some(Reading { copy, id: self.id, snapshot, piece_bytes, rows: None, is_hurried: false })
     }
 
     /// Takes back what was lent, and returns the piece that was read.
-    pub fn add(&mut self, Reading { snapshot, rows, .. }: Reading) -> Piece {
-        self.ended = rows.is_none();
+    pub fn add(&mut self, Reading { snapshot, rows, is_hurried, .. }: Reading) -> Piece {
+        (self.ended, self.is_hurried) = (rows.is_none(), is_hurried);
         let end = || Content::End {
             position: snapshot.position(),
             members: snapshot.members(),
@@ -129,11 +134,15 @@ pub(crate) struct Reading {
     pub id: TransferId,
     snapshot: Snapshot,
     piece_bytes: usize,
+    pub is_hurried: bool,
     rows: Option<Vec<u8>>,
 }
 
 impl Reading {
     pub fn run(&mut self) -> Result<()> {
+        if self.is_hurried {
+            self.snapshot.read_ahead(self.piece_bytes)?;
+        }
         self.rows = self.snapshot.next_chunk(self.piece_bytes)?;
         Ok(())
     }

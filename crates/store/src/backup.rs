@@ -6,7 +6,8 @@
 
 use std::{
     io::{self, Read, Write},
-    sync::Arc,
+    sync::{Arc, mpsc},
+    thread,
     time::Instant,
 };
 
@@ -23,6 +24,8 @@ const MAGIC: &[u8] = b"vatkeep backup\n";
 const VERSION: u32 = 1;
 /// A backup has no indexes, so a restored log counts on from this.
 const ROWS_INDEX: u64 = 1;
+/// A restore reads and checks this many parts while another thread stores them.
+const PARTS_AHEAD: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum Part {
@@ -54,10 +57,13 @@ impl Store {
                 to.flush()?;
             }
             std::thread::sleep(turns.delay(self.last().index, Instant::now()));
-            io::Result::Ok(())
+            io::Result::Ok(turns.is_log_idle())
         };
         while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
-            write(Part::Rows(chunk.into()))?;
+            let is_log_idle = write(Part::Rows(chunk.into()))?;
+            if is_log_idle {
+                snapshot.read_ahead(PIECE_BYTES)?;
+            }
         }
         for record in tail {
             write(Part::Record(record))?;
@@ -86,11 +92,21 @@ impl Store {
             _ => return Err(Error::BadBackup("it is of a later format than this version reads")),
         }
         let (mut restoring, mut sum) = (Restoring::begin(disk, options, ROWS_INDEX)?, 0);
+        let (sender, parts) = mpsc::sync_channel::<Result<Part>>(PARTS_AHEAD);
+        let filling = thread::spawn(move || {
+            loop {
+                match parts.recv().expect("parts come until the last or an error")? {
+                    Part::Rows(chunk) => restoring.add_rows(&chunk, &[], ROWS_INDEX)?,
+                    Part::Record(record) => restoring.add_record(record)?,
+                    Part::End => return restoring.finish(),
+                }
+            }
+        });
         loop {
-            match read_part(&mut from, &mut sum)? {
-                Part::Rows(chunk) => restoring.add_rows(&chunk, &[], ROWS_INDEX)?,
-                Part::Record(record) => restoring.add_record(record)?,
-                Part::End => return restoring.finish(),
+            let part = read_part(&mut from, &mut sum);
+            let is_last = matches!(part, Ok(Part::End) | Err(_));
+            if sender.send(part).is_err() || is_last {
+                return filling.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             }
         }
     }

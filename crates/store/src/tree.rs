@@ -14,6 +14,7 @@ mod cursor;
 mod draft;
 mod filter;
 mod merged;
+mod ranges;
 mod reader;
 mod runs;
 mod scatter;

@@ -30,9 +30,11 @@ pub(super) fn send(uplink: Arc<Uplink>, base: &Base, first: u64) -> mpsc::Receiv
     let ((sender, receiver), after, mut next_key) = (mpsc::channel(), base.after, base.next_key.clone());
     spawn("archive-rows", move || {
         let (store, putter) = (&uplink.tenure.store, uplink.clone());
+        let mut last_index = None;
         let chunks = (first..).map_while(|number| {
             let mut turns = Turns::new(store.last().index, Instant::now());
-            let (rows, next) = read(&uplink, next_key.take()?, after)?;
+            let is_log_idle = last_index.replace(store.last().index) == last_index;
+            let (rows, next) = read(&uplink, next_key.take()?, after, is_log_idle)?;
             next_key.clone_from(&next);
             uplink
                 .tenure
@@ -48,7 +50,7 @@ pub(super) fn send(uplink: Arc<Uplink>, base: &Base, first: u64) -> mpsc::Receiv
     receiver
 }
 
-fn read(uplink: &Uplink, from: Vec<u8>, after: u64) -> Option<(Rows, Option<Vec<u8>>)> {
+fn read(uplink: &Uplink, from: Vec<u8>, after: u64, is_log_idle: bool) -> Option<(Rows, Option<Vec<u8>>)> {
     let (store, tuning) = (&uplink.tenure.store, uplink.tenure.shared.tuning);
     while store.snapshot().position().index < after {
         (uplink.tenure.pause(tuning.gap) && uplink.ended.get().is_none()).then_some(())?;
@@ -56,7 +58,14 @@ fn read(uplink: &Uplink, from: Vec<u8>, after: u64) -> Option<(Rows, Option<Vec<
     let read = || {
         let mut snapshot = store.snapshot();
         snapshot.skip_to(from.clone());
-        let chunk = snapshot.next_chunk(tuning.rows_bytes)?.expect("it has a key to go on from").into();
+        if is_log_idle {
+            snapshot.read_ahead(tuning.rows_bytes)?;
+        }
+        let mut chunk = snapshot.next_chunk(tuning.rows_bytes)?.expect("it has a key to go on from");
+        while snapshot.has_read_ahead() && chunk.len() < 2 * tuning.rows_bytes {
+            chunk.extend(&snapshot.next_chunk(tuning.rows_bytes)?.expect("it has been read")[1..]);
+        }
+        let chunk = chunk.into();
         Ok((Rows { from: from.clone(), index: snapshot.position().index, chunk }, snapshot.into_next_key()))
     };
     uplink.insist(Job::Rows, |_| read())

@@ -48,21 +48,46 @@ impl Post for Postbox {
     }
 }
 
+fn start(disks: &[SimDisk; 3]) -> ([Option<Copies>; 3], mpsc::Receiver<Mail>) {
+    let (post, mail) = mpsc::channel();
+    let copies = [1, 2, 3].map(|this| {
+        let config = Config { may_found: this == 1, message_bytes: 2048, ..Config::new(this, vec![1, 2, 3]) };
+        let (events, disk) = (post.clone(), Arc::new(disks[this as usize - 1].clone()));
+        let events = Arc::new(move |event| _ = events.send(Mail::Event(this, event)));
+        Some(Copies::start(disk, Options::tiny(), config, events, Arc::new(Postbox(post.clone()))))
+    });
+    (copies, mail)
+}
+
+#[test]
+fn on_threads_copies_that_are_filled_in_a_hurry_have_every_row() {
+    let disks = [1, 2, 3].map(SimDisk::new);
+    let store = Store::open(Arc::new(disks[0].clone()), Options::tiny()).unwrap();
+    (0..2048).for_each(|number| _ = store.append_record(numbered(number, 7)));
+    store.commit(store.sync().unwrap());
+    while store.log_base() != store.last() {
+        store.maintain().unwrap();
+    }
+    drop(store);
+    let (copies, mail) = start(&disks);
+    let is_filled = |copy: &Copies| copy.status().checkpoints_received > 0;
+    for mail in mail.iter().take_while(|_| !copies[1..].iter().flatten().all(is_filled)) {
+        match mail {
+            Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
+            Mail::Job(job) => job(),
+            Mail::Event(..) => {}
+        }
+    }
+    drop(copies);
+    for disk in disks {
+        let store = Store::open(Arc::new(disk.image()), Options::tiny()).unwrap();
+        assert_eq!(Kernel::boot(0, &store).unwrap().history, [7; 2048]);
+    }
+}
+
 #[test]
 fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
-    let (post, mail) = mpsc::channel();
-    let mut copies = [1, 2, 3].map(|this| {
-        let config = Config { may_found: this == 1, ..Config::new(this, vec![1, 2, 3]) };
-        let (events, messages) = (post.clone(), post.clone());
-        let events = Arc::new(move |event| _ = events.send(Mail::Event(this, event)));
-        Some(Copies::start(
-            Arc::new(SimDisk::new(this)),
-            Options::tiny(),
-            config,
-            events,
-            Arc::new(Postbox(messages)),
-        ))
-    });
+    let (mut copies, mail) = start(&[1, 2, 3].map(SimDisk::new));
     let (mut stopped, mut last_ticket) = (None, 0);
     for mail in &mail {
         match mail {

@@ -46,6 +46,23 @@ impl Path {
         Ok(())
     }
 
+    /// Moves to the next leaf, if there is one. Returns whether that has another parent.
+    pub fn step(&mut self, source: &Source, keep: Keep) -> Result<Option<bool>> {
+        while self.above.last().is_some_and(|(block, nth)| nth + 1 == block.count()) {
+            self.above.pop();
+        }
+        let Some((block, nth)) = self.above.last_mut() else { return Ok(None) };
+        *nth += 1;
+        self.leaf = block.child(*nth);
+        let has_new_parent = block.level() > 1;
+        self.descend(source, &[], keep).map(|()| Some(has_new_parent))
+    }
+
+    /// Where the leaf's keys start, unless it is the first.
+    pub fn low(&self) -> Option<Row<'_>> {
+        self.above.iter().rfind(|(_, nth)| *nth > 0).map(|(block, nth)| block.row(*nth))
+    }
+
     pub fn fingerprints(&self) -> &[u8] {
         self.above.last().map_or(&[], |(parent, nth)| parent.fingerprints(*nth))
     }
@@ -82,14 +99,8 @@ impl Leaves {
     /// Returns whether there is another leaf. After an error, seek again.
     pub fn advance(&mut self, source: &Source) -> Result<bool> {
         let path = &mut self.path;
-        while path.above.last().is_some_and(|(block, nth)| nth + 1 == block.count()) {
-            path.above.pop();
-        }
-        let Some((block, nth)) = path.above.last_mut() else { return Ok(false) };
-        *nth += 1;
-        path.leaf = block.child(*nth);
-        if block.level() > 1 {
-            path.descend(source, &[], self.keep)?;
+        let Some(has_new_parent) = path.step(source, self.keep)? else { return Ok(false) };
+        if has_new_parent {
             path.read_ahead(source);
         }
         let (ahead, count) = &mut self.ahead;

@@ -4,6 +4,8 @@
 //! other subtree by its pointer. Full packers spill blocks into the level above, so there is no splitting or
 //! rebalancing: a packer that is nearly empty just takes in the next untouched block too.
 
+use vatkeep_wire::record::{self, Change};
+
 use super::{
     Version,
     ahead::Ahead,
@@ -14,8 +16,8 @@ use super::{
     space::{Extent, Space},
 };
 use crate::{
-    Result,
-    keys::shared_bytes,
+    Error, Result,
+    keys::{compare, shared_bytes},
     net::{Edit, Edits},
     pace::{PIECE_BYTES, Pace},
     sum::xxh3_64,
@@ -61,6 +63,7 @@ pub(crate) struct Draft {
     levels: Vec<Packer>,
     /// The last key of the leaf just before the next, if this draft wrote that one. Otherwise empty.
     last_key: Vec<u8>,
+    extended_to: Option<Vec<u8>>,
     block: Vec<u8>,
     /// Neighbouring pages, gathered into one write.
     gathered: Vec<u8>,
@@ -98,6 +101,7 @@ impl Draft {
             piece: None,
             levels: Vec::new(),
             last_key: Vec::new(),
+            extended_to: None,
             block: Vec::new(),
             gathered: Vec::new(),
             gathered_offset: 0,
@@ -140,6 +144,29 @@ impl Draft {
         }
         (self.root, self.ahead) = (self.finish()?, Ahead::default());
         self.flush()
+    }
+
+    /// Adds a record's rows to a draft that began empty. They must be in order, and follow all that it has.
+    pub fn extend(&mut self, rows: &[u8]) -> Result<()> {
+        let mut last = None;
+        for change in record::changes(rows) {
+            match change {
+                Ok(Change::Put { key, value })
+                    if last.or(self.extended_to.as_deref()).is_none_or(|last| compare(last, key).is_lt()) =>
+                {
+                    last = Some(key);
+                    self.push_edit((key, Some(value)))?;
+                }
+                _ => return Err(Error::Damaged("the rows that it was given are malformed".into())),
+            }
+        }
+        self.extended_to = last.map(Into::into).or(self.extended_to.take());
+        self.flush()
+    }
+
+    /// After the last [`Draft::extend`].
+    pub fn end_extension(&mut self) -> Result<()> {
+        self.finish().map(|root| self.root = root)
     }
 
     /// Takes the edits before `end`, the first key of the next subtree.

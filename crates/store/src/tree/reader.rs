@@ -430,7 +430,7 @@ fn add_finger<'a>(
     path: &Path,
     keep: Keep,
 ) -> Result<&'a mut Finger> {
-    let low = path.above.iter().rfind(|(_, nth)| *nth > 0).map(|(block, nth)| block.row(*nth));
+    let low = path.low();
     let high = path
         .above
         .iter()

@@ -5,6 +5,7 @@ mod damage;
 mod digests;
 mod echoes;
 mod model;
+mod ranges;
 mod rows;
 mod runs;
 mod solo;

@@ -7,7 +7,7 @@ use vatkeep_store::{Options, Reader, SimDisk, Store};
 
 use crate::{
     model::*,
-    runs::{change, get, mixed_record, random_key, roomy, write},
+    runs::{get, mixed_record, random_key, roomy, write},
 };
 
 /// Asks for keys that were never stored, until the store has made zones for them.
@@ -84,7 +84,9 @@ fn no_row_of_a_checkpoint_from_elsewhere_is_hidden() {
     ask_for_new_keys(&store, &reader, 2000);
     store.begin_install().unwrap();
     ask_for_new_keys(&store, &reader, 2000);
-    store.install_chunk(&change(500..1000, Some(b"theirs"))).unwrap();
+    let other = roomy(&SimDisk::new(2));
+    write(&other, 500..1000, Some(b"theirs"));
+    store.install_chunk(&other.snapshot().next_chunk(1 << 20).unwrap().unwrap()).unwrap();
     store.finish_install(vatkeep_store::Position { index: 100, term: 2 }, 0, Default::default()).unwrap();
     let (new_reader, _) = store.recover();
     assert!((500..1000).all(|number| get(&new_reader, &random_key(number)).is_some()));
