@@ -1,4 +1,4 @@
-//! The admin socket's protocol: one request, then one answer, any number of times.
+//! The protocol of the admin socket and the admin port: one request, then one answer, any number of times.
 //!
 //! A frame is a version byte, a big-endian 32-bit length and that many bytes of CBOR. CBOR names its fields, so a
 //! newer `vatkeep` program can still drive an older running node with the commands that both know.
@@ -18,6 +18,7 @@ use vatkeep_requests::admin::{Answer, Command};
 use crate::{
     Code, Error,
     node::{NodeAnswer, NodeCommand},
+    operators::{Invocation, Pass, SentFile},
 };
 
 const VERSION: u8 = 1;
@@ -30,6 +31,29 @@ pub enum AdminRequest {
     Node(NodeCommand),
     /// [`NodeAnswer::Done`] if a call sent to this copy would be run, as at `/health/ready`.
     Ready,
+    /// [`AdminAnswer::Line`]: one request of the [stream](crate::stream) form, made in the operator's name.
+    Line(String),
+    /// [`NodeAnswer::Done`], after which this connection leads to the copy that runs the kernel.
+    ToLeader,
+    /// [`NodeAnswer::Done`], once no other connection has the turn. This one has it until it closes.
+    TakeTurn,
+    /// [`NodeAnswer::Done`]: has this recorded, now or once some copy leads.
+    Note(String),
+    /// [`AdminAnswer::Output`] for each part of a backup's file, and then [`NodeAnswer::Done`].
+    Backup,
+    /// [`AdminAnswer::Line`]: the public key of the backups that this copy can open.
+    BackupRecipient,
+    /// [`AdminAnswer::Signed`]: the head of the record of actions.
+    SignRecord,
+    /// [`AdminAnswer::Signed`]: a settlement's outcome, as a vat's root gives it.
+    Prove {
+        vat: String,
+        id: String,
+    },
+    /// [`AdminAnswer::Operators`], once these changes have been taken in.
+    Operators(Vec<Pass>),
+    /// [`AdminAnswer::Output`] or [`AdminAnswer::Advice`] for each line that it prints, and then [`AdminAnswer::Exited`].
+    Run(Invocation),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,7 +61,40 @@ pub enum AdminRequest {
 pub enum AdminAnswer {
     Kernel(Answer),
     Node(NodeAnswer),
-    Failed { code: Code, effect: Effect, message: String },
+    Line(String),
+    Signed(String),
+    Operators {
+        all: Vec<Pass>,
+        /// Why the list would not outlast the loss of a copy, if it would not.
+        shortfall: Option<String>,
+    },
+    Output(#[serde(with = "serde_bytes")] Vec<u8>),
+    Advice(#[serde(with = "serde_bytes")] Vec<u8>),
+    Exited {
+        code: u8,
+        /// Those that it made or changed in its folder.
+        files: Vec<SentFile>,
+    },
+    Failed {
+        code: Code,
+        effect: Effect,
+        message: String,
+    },
+}
+
+/// Whatever carries frames.
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+impl AdminAnswer {
+    pub const DONE: Self = Self::Node(NodeAnswer::Done);
+
+    pub fn unless_failed(self) -> Result<Self, Error> {
+        match self {
+            Self::Failed { code, effect, message } => Err(Error::new(code, effect, message)),
+            answer => Ok(answer),
+        }
+    }
 }
 
 impl From<Error> for AdminAnswer {
@@ -50,11 +107,9 @@ fn invalid(message: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, message)
 }
 
-fn check_length(length: usize) -> io::Result<()> {
-    if length > MAX_FRAME_BYTES {
-        return Err(invalid(format!(
-            "an admin frame of {length} bytes is over the limit of {MAX_FRAME_BYTES}"
-        )));
+fn check_length(length: usize, limit: usize) -> io::Result<()> {
+    if length > limit {
+        return Err(invalid(format!("an admin frame of {length} bytes is over the limit of {limit}")));
     }
     Ok(())
 }
@@ -63,13 +118,21 @@ pub async fn write_frame(to: &mut (impl AsyncWrite + Unpin), message: &impl Seri
     let mut frame = vec![VERSION, 0, 0, 0, 0];
     ciborium::into_writer(message, &mut frame).map_err(|error| invalid(error.to_string()))?;
     let length = frame.len() - 5;
-    check_length(length)?;
+    check_length(length, MAX_FRAME_BYTES)?;
     frame[1..5].copy_from_slice(&(length as u32).to_be_bytes());
-    to.write_all(&frame).await
+    to.write_all(&frame).await?;
+    to.flush().await
 }
 
 /// Fails with [`ErrorKind::InvalidData`] if the frame cannot be understood.
 pub async fn read_frame<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    read_frame_within(from, MAX_FRAME_BYTES).await
+}
+
+pub async fn read_frame_within<T: DeserializeOwned>(
+    from: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+) -> io::Result<T> {
     let version = from.read_u8().await?;
     if version != VERSION {
         return Err(invalid(format!(
@@ -77,7 +140,7 @@ pub async fn read_frame<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)
         )));
     }
     let length = from.read_u32().await? as usize;
-    check_length(length)?;
+    check_length(length, limit)?;
     let mut frame = vec![0; length];
     from.read_exact(&mut frame).await?;
     ciborium::from_reader(&frame[..])

@@ -4,7 +4,9 @@
 pub mod admin;
 mod error;
 pub mod node;
+pub mod operators;
 pub mod stream;
+pub mod timeline;
 pub mod transcode;
 mod value;
 

@@ -45,6 +45,9 @@ impl ArchiveVerb {
                 let ca = ca.map(std::path::absolute).transpose()?;
                 let place = match place.is_empty() || place.contains("://") {
                     true => place,
+                    false if crate::remote::sent_folder().is_some() && !place.starts_with('/') => {
+                        anyhow::bail!("give the directory's whole path at the kernel's machine")
+                    }
                     false => std::path::absolute(place)?.to_str().context("the path is not UTF-8")?.into(),
                 };
                 set(dir, config, ArchiveSettings { place, endpoint, region, ca, keep_days }, *output)

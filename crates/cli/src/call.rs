@@ -8,10 +8,13 @@ use serde_json::json;
 use vatkeep_abi::REF_KEY;
 use vatkeep_api::REFS_PATH;
 use vatkeep_client::{Address, Client, Effect, Json, Options, Ref, Trust, new_key};
+use vatkeep_kernel::admin::{Command, UrlInfo};
 use vatkeep_wire::Name;
 
-use crate::operator::{Global, Operator};
-use crate::output::{Consent, printable, say};
+use crate::console::Console;
+use crate::operator::{Global, ask};
+use crate::output::{Consent, cells, or_dash, printable, say, span};
+use crate::paging::Pages;
 use crate::{Exit, files};
 
 /// The arguments of a call, a deploy or an upgrade.
@@ -58,15 +61,21 @@ impl Target {
     pub async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
         let mut earlier = None;
-        let (address, mut target): (Address, Ref) = if text.contains("://") {
+        let (address, mut target): (Address, Ref) = if text.contains("://") && !global.remote.is_set() {
             (text.parse()?, text.parse()?)
         } else {
-            let operator = Operator::open(global)?;
-            let target = operator.reference(&text).await?;
+            let console = Console::open(global).await?;
+            let target = match text.parse() {
+                Ok(token) => token,
+                Err(error) if text.contains("://") => {
+                    return Err(anyhow::Error::new::<vatkeep_client::Error>(error));
+                }
+                Err(_) => console.admin.stand_in(&text, false).await?,
+            };
             if key.is_some() && text.parse::<Ref>().is_err() {
-                earlier = Some(operator.admin.root_for_key(&text).await?).filter(|url| *url != target);
+                earlier = Some(console.admin.stand_in(&text, true).await?).filter(|url| *url != target);
             }
-            (operator.admin.info().await?.client_address.parse()?, target)
+            (console.address().await?, target)
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
@@ -159,9 +168,11 @@ fn print_outcome(global: &Global, result: Json, address: &Address) -> Result<Exi
 
 #[derive(clap::Subcommand)]
 pub enum UrlVerb {
+    /// List them by their IDs, which give no one their use
+    List(Pages),
     /// Keep a URL past its lease, until it is revoked
     Pin(Target),
-    /// End one URL and let go of its reference
+    /// End one URL and let go of its reference. An ID from `url list` will do as the target
     Revoke {
         #[command(flatten)]
         target: Target,
@@ -172,7 +183,35 @@ pub enum UrlVerb {
 
 impl UrlVerb {
     pub async fn run(self, global: &Global) -> Result<()> {
+        const LOSS: &str =
+            "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.";
         match self {
+            Self::List(pages) => {
+                let console = Console::open(global).await?;
+                let fetch = async |paging| ask!(console, Command::Urls { paging } => Urls);
+                let row = |url: &UrlInfo| {
+                    let lease = url.local.map(|_| url.lease_s.map_or("pinned".into(), span));
+                    let peer = url.peer.map(|peer| console.name(peer));
+                    cells![
+                        url.id,
+                        url.kind,
+                        or_dash(url.local),
+                        or_dash(url.vat.as_ref()),
+                        or_dash(peer),
+                        or_dash(lease)
+                    ]
+                };
+                pages
+                    .print(console.output, &["ID", "KIND", "LOCAL ID", "VAT", "PEER", "LEASE"], fetch, row)
+                    .await
+            }
+            Self::Revoke { target, consent } if target.target.starts_with("url:") => {
+                let (id, console) =
+                    (target.target.parse().map_err(anyhow::Error::msg)?, Console::open(global).await?);
+                consent.ask(LOSS)?;
+                console.admin.kernel(Command::RevokeUrl { id }).await?;
+                console.output.done("Revoked.")
+            }
             Self::Pin(target) => {
                 let (client, url, _) = target.open(global, None).await?;
                 client.pin(url).await?;
@@ -180,9 +219,7 @@ impl UrlVerb {
             }
             Self::Revoke { target, consent } => {
                 let (client, url, _) = target.open(global, None).await?;
-                consent.ask(
-                    "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.",
-                )?;
+                consent.ask(LOSS)?;
                 client.revoke(url).await?;
                 global.output().done("Revoked.")
             }
@@ -205,7 +242,7 @@ pub enum RefVerb {
 }
 
 impl RefVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Console) -> Result<()> {
         match self {
             Self::Share { target } => {
                 let name = operator

@@ -3,12 +3,13 @@
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use vatkeep_client::Code;
 use vatkeep_client::node::{CopiesInfo, CopyRole, NodeInfo};
+use vatkeep_client::{Admin, Code};
 use vatkeep_kernel::admin::{Mode, PromiseInfo, Status};
 
 use crate::Exit;
-use crate::operator::{Global, Operator};
+use crate::console::Console;
+use crate::operator::Global;
 use crate::output::{printable, span};
 use crate::paging::Pages;
 use crate::peer::{Peer, State, peers};
@@ -44,24 +45,39 @@ pub struct Survey {
     pub kernel: Option<Status>,
     /// The worst first.
     pub problems: Vec<Problem>,
+    /// At a copy that follows, what the one that leads says, if it was asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leader: Option<Box<Survey>>,
     #[serde(skip)]
     pub peers: Vec<Peer>,
 }
 
 impl Survey {
-    pub async fn take(operator: &Operator) -> Result<Self> {
-        let node = operator.admin.info().await?;
+    pub async fn take(operator: &Console, asks_leader: bool) -> Result<Self> {
+        let this = operator.admin.clone().following_the_lead(false);
+        let mut survey = Self::of(operator, &this, this.info().await?).await?;
+        if asks_leader && survey.kernel.is_none() && survey.follows().is_some() {
+            match async { Self::of(operator, &operator.admin, this.leaders_info().await?).await }.await {
+                Ok(leader) => survey.leader = Some(leader.into()),
+                Err(error) => survey.add(Severity::Warning, crate::explain(&error)),
+            }
+        }
+        Ok(survey)
+    }
+
+    async fn of(operator: &Console, admin: &Admin, node: NodeInfo) -> Result<Self> {
         let problems = node
             .alarms
             .iter()
             .take(NAMED)
             .map(|alarm| Problem { severity: Severity::Warning, text: alarm.clone() });
-        let mut survey = Self { problems: problems.collect(), node, kernel: None, peers: Vec::new() };
+        let mut survey =
+            Self { problems: problems.collect(), node, kernel: None, leader: None, peers: Vec::new() };
         if let Some(more @ 1..) = survey.node.alarms.len().checked_sub(NAMED) {
             survey
                 .add(Severity::Warning, format!("there are {more} more alarms; see `vatkeep status --json`"));
         }
-        match operator.admin.status().await {
+        match admin.status().await {
             Ok(status) => {
                 survey.peers = peers(operator).await?;
                 survey.judge_kernel(operator, &status);
@@ -96,6 +112,12 @@ impl Survey {
         let mut lines: Vec<_> = self.problems.iter().map(ToString::to_string).collect();
         match (&self.kernel, self.follows()) {
             (Some(_), _) if lines.is_empty() => lines.push(all_clear.into()),
+            (None, Some(number)) if let Some(leader) = &self.leader => {
+                lines.extend([
+                    format!("This copy follows copy {number}, which says:"),
+                    leader.verdict(all_clear),
+                ]);
+            }
             (None, Some(leader)) => {
                 lines.push(format!("This copy follows copy {leader}; ask there what is stuck."));
             }
@@ -127,7 +149,7 @@ impl Survey {
         }
     }
 
-    fn judge_kernel(&mut self, operator: &Operator, status: &Status) {
+    fn judge_kernel(&mut self, operator: &Console, status: &Status) {
         match &status.mode {
             Mode::Running => {}
             Mode::Fenced { by } => {
@@ -150,9 +172,8 @@ impl Survey {
                          lost its disk, run `vatkeep incarnation new`"
                     ),
                 );
-                let roster = operator.roster();
-                let is_unlisted = |peer: &&_| roster.as_ref().is_ok_and(|it| it.member(**peer).is_none());
-                for peer in waiting_for.iter().filter(is_unlisted).take(NAMED) {
+                for peer in waiting_for.iter().filter(|peer| operator.has_left_the_roster(**peer)).take(NAMED)
+                {
                     self.add(
                         Severity::Critical,
                         format!(
@@ -231,7 +252,7 @@ impl Survey {
 }
 
 pub async fn run(global: &Global) -> Result<Exit> {
-    let survey = async { Survey::take(&Operator::open(global)?).await };
+    let survey = async { Survey::take(&Console::open(global).await?, global.remote.is_set()).await };
     let critical = |text| {
         let problem = Problem { severity: Severity::Critical, text };
         (problem.to_string(), None, None, vec![problem])
@@ -239,12 +260,19 @@ pub async fn run(global: &Global) -> Result<Exit> {
     let (text, follows, archive_lag_ms, problems) =
         match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
             Ok(Ok(survey)) => {
-                (survey.verdict("OK"), survey.follows(), survey.node.archive_lag_ms, survey.problems)
+                let (text, follows) = (survey.verdict("OK"), survey.follows());
+                let of_leader = survey.leader.into_iter().flat_map(|leader| leader.problems);
+                (
+                    text,
+                    follows,
+                    survey.node.archive_lag_ms,
+                    survey.problems.into_iter().chain(of_leader).collect(),
+                )
             }
             Ok(Err(error)) => critical(crate::explain(&error)),
             Err(_) => critical("the kernel did not answer within 10 s".into()),
         };
-    let severity = problems.first().map_or(Severity::Ok, |problem| problem.severity);
+    let severity = problems.iter().map(|problem| problem.severity).max().unwrap_or(Severity::Ok);
     let data = json!({ "severity": severity, "problems": problems, "follows": follows, "archive_lag_ms": archive_lag_ms });
     global.output().either(&data, text)?;
     Ok(match severity {

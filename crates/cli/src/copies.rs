@@ -289,11 +289,15 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
     let tls = operator.config.client_tls.is_some();
     let client_ip = place.listen_for_clients(tls).ip();
     let listen = SocketAddr::new(place.listen_ip(), port(&member.address)?);
+    let is_portable = |port: &SocketAddr| port.ip().is_unspecified() && listen.ip().is_unspecified();
     let config = Config {
         peer_listen: place.listen_for_peers(),
         client_listen: (client_ip, port(&member.client_url)?).into(),
         client_url: tls.then(|| member.client_url.clone()),
         dial_from: None,
+        // Those of a copy that shares this machine, or that name one of its addresses, could not be opened.
+        admin_listen: operator.config.admin_listen.filter(is_portable),
+        monitor_listen: operator.config.monitor_listen.filter(is_portable),
         roster: "roster.toml".into(),
         code_cache: "cache".into(),
         copies: Some(Copies::new(number, listen, members, operator.config.copies.as_ref())),
@@ -304,6 +308,8 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
     dir.cancel_new_incarnation()?;
     history.copy_to(&dir, &config)?;
     operator.dir.share_archive_secrets(&dir)?;
+    operator.dir.pass_on_backup_keys(&dir)?;
+    vatkeep_node::Passes::load(&operator.dir)?.save(&dir)?;
     if tls {
         eprintln!("It needs its own certificate and key for clients, where kernel.toml says.");
     }

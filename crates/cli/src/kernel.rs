@@ -1,9 +1,9 @@
-//! `init`, `run`, `backup`, `restore` and `incarnation`: the life of a kernel's directory.
+//! `init`, `run`, `stop`, `restore` and `incarnation`: the life of a kernel's directory.
 
 use std::fs::DirBuilder;
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +14,12 @@ use vatkeep_node::{Config, Dir, DirLock, Key, LevelFilter, Log, Member, Roster, 
 use vatkeep_store::{RealDisk, Store};
 use vatkeep_wire::KernelId;
 
+use crate::Exit;
 use crate::aside::Aside;
+use crate::console::Console;
 use crate::members::print_card;
 use crate::operator::{Global, Operator};
-use crate::output::{Consent, size, with_progress};
+use crate::output::{Consent, with_progress};
 use crate::place::Place;
 use crate::source::Source;
 
@@ -80,68 +82,45 @@ pub struct Run {
     /// The least serious lines to log: error, warn, info or debug
     #[arg(long, env = "VATKEEP_LOG", default_value = "info", value_name = "LEVEL")]
     log: LevelFilter,
+    /// With json, each line is an object
+    #[arg(long, env = "VATKEEP_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
+    log_format: String,
 }
 
 impl Run {
-    pub fn run(self, global: &Global) -> Result<()> {
-        let _log = Log::start(self.log)?;
-        vatkeep_node::run(&Dir::new(self.directory.as_ref().unwrap_or(&global.dir)))
+    pub fn run(self, global: &Global) -> Result<Exit> {
+        let is_json = self.log_format == "json";
+        let _log = Log::start_as(self.log, is_json)?;
+        match vatkeep_node::run(&Dir::new(self.directory.as_ref().unwrap_or(&global.dir))) {
+            Err(error) if is_json => {
+                tracing::error!("{}", crate::explain(&error));
+                Ok(Exit::Failure)
+            }
+            ended => ended.map(Exit::from),
+        }
     }
 }
 
-pub async fn stop(operator: &Operator) -> Result<()> {
-    match operator.admin.node(NodeCommand::Stop).await {
+pub async fn stop(global: &Global) -> Result<()> {
+    match Console::open(global).await?.admin.node(NodeCommand::Stop).await {
         // The process may end before it has answered.
         Err(error) if error.code != Code::Interrupted => return Err(error.into()),
         _ => {}
     }
+    if global.remote.is_set() {
+        return global.output().done("It is stopping.");
+    }
+    let dir = Dir::new(&global.dir);
     // The store's threads may hold it open a moment longer than the directory.
-    let store_is_open = || {
-        RealDisk::open(operator.dir.store_path()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-    };
+    let store_is_open =
+        || RealDisk::open(dir.store_path()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
     let gone = async {
-        while operator.dir.lock().is_err() || store_is_open() {
+        while dir.lock().is_err() || store_is_open() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     with_progress(gone, async || "still stopping".into()).await;
-    operator.output.done("Stopped.")
-}
-
-pub async fn backup(operator: &Operator, to: &Path, consent: Consent) -> Result<()> {
-    ensure!(to != "-", "a backup is a file, and cannot go to standard output");
-    let command = NodeCommand::Backup { to: std::path::absolute(to)? };
-    let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
-    if let Ok(info) = operator.admin.info().await {
-        // A backup does not pass the gate. A status does, so no other copy had been elected when this began.
-        if info.copies.is_some() {
-            let status = operator.admin.status().await;
-            status.map_err(|error| anyhow::anyhow!("only the leader can be backed up: {}", error.message))?;
-        }
-        with_progress(operator.admin.node(command), describe).await?;
-        ensure!(
-            to.exists(),
-            "the kernel wrote {} where only it can see it, as in a private /tmp",
-            to.display()
-        );
-    } else {
-        ensure!(!stopped(operator).and_then(|_lock| is_empty(operator))?, "the store is empty");
-        if operator.config.copies.is_some() {
-            consent.ask("This copy is stopped, so it may lack what the other two have confirmed. If one leads, back up there.")?;
-        }
-        let (dir, to) = (operator.dir.clone(), to.to_owned());
-        let copy = tokio::task::spawn_blocking(move || vatkeep_node::backup_stopped(&dir, &to));
-        with_progress(copy, describe).await??;
-    }
-    eprintln!(
-        "A backup holds the kernel's secrets, but not its key: keep key.pem, kernel.toml and roster.* as well."
-    );
-    operator.output.done(format_args!("Backed up {} to {}.", size(bytes_in(to)), to.display()))
-}
-
-fn bytes_in(path: &Path) -> u64 {
-    let files = walkdir::WalkDir::new(path).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
-    files.filter(|file| file.is_file()).map(|file| file.len()).sum()
+    global.output().done("Stopped.")
 }
 
 #[derive(clap::Args)]
@@ -199,12 +178,12 @@ impl Restore {
 }
 
 /// Of a stopped kernel's store. An empty one has files too, once a kernel has refused to start on it.
-fn is_empty(operator: &Operator) -> Result<bool> {
+pub fn is_empty(operator: &Operator) -> Result<bool> {
     let disk = Arc::new(RealDisk::open(operator.dir.store_path())?);
     Ok(Store::open(disk, vatkeep_store::Options::default())?.is_empty())
 }
 
-fn stopped(operator: &Operator) -> Result<DirLock> {
+pub fn stopped(operator: &Operator) -> Result<DirLock> {
     operator.dir.lock().context("stop the kernel first")
 }
 

@@ -1,11 +1,14 @@
 //! The `vatkeep` program: a kernel, and the commands of its operator.
 
+mod actions;
 mod archive;
 mod aside;
+mod backup;
 mod bank;
 mod call;
 mod charter;
 mod check;
+mod console;
 mod copies;
 mod dashboard;
 mod demo;
@@ -17,14 +20,18 @@ mod members;
 mod moving;
 mod network;
 mod operator;
+mod operators;
 mod output;
 mod paging;
 mod peer;
 mod place;
 mod promise;
+mod proof;
 mod records;
+mod remote;
 mod source;
 mod status;
+mod trail;
 mod up;
 mod vat;
 mod why;
@@ -33,9 +40,11 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use clap::Parser;
+use anyhow::{Result, ensure};
+use clap::{CommandFactory, FromArgMatches, Parser};
+use console::Console;
 use operator::{Global, Operator};
+use remote::{NeedsDirectory, Typed, sent_folder};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatkeep_client::{Code, Effect};
@@ -119,9 +128,15 @@ enum Command {
     /// References and promises that broke when an incarnation ended or a peer was retired
     #[command(subcommand)]
     Broken(records::BrokenVerb),
-    /// The record of what operators have done
+    /// The record of who did what
     #[command(subcommand)]
-    Action(records::ActionVerb),
+    Action(actions::ActionVerb),
+    /// Signed proofs of settlements' outcomes
+    #[command(subcommand)]
+    Proof(proof::ProofVerb),
+    /// Who may give commands from another machine
+    #[command(subcommand)]
+    Operator(operators::OperatorVerb),
     /// Capability URLs
     #[command(subcommand)]
     Url(call::UrlVerb),
@@ -145,8 +160,9 @@ enum Command {
     /// The copies of this kernel
     #[command(subcommand)]
     Copies(copies::CopiesVerb),
-    /// Copy the kernel's store to a new file, while it runs or is stopped
+    /// Copy the kernel's store to a new, encrypted file, while it runs or is stopped
     Backup {
+        /// - is stdout, for a kernel that runs
         to: PathBuf,
         #[command(flatten)]
         consent: output::Consent,
@@ -182,31 +198,66 @@ impl From<()> for Exit {
 
 fn main() -> ExitCode {
     vatkeep_node::compile_in_children();
-    let Cli { global, command } = Cli::try_parse().unwrap_or_else(|error| {
+    let definition = Cli::command();
+    let parsed =
+        Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
+    let (Cli { global, command }, matches) = parsed.unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
             let _ = output::say!("{}", json!({ "error": { "message": error.to_string().trim_end() } }));
         }
         error.exit()
     });
-    let owner = || Operator::open(&global)?.owned();
-    let outcome = match command {
-        // A kernel and an archive make their own threads and runtimes.
-        Command::Run(run) => run.run(&global).map(Exit::from),
-        Command::Archive(verb) => owner().and_then(|owner| verb.run(&owner)).map(Exit::from),
-        Command::Restore(restore) => owner().and_then(|owner| restore.run(&owner)).map(Exit::from),
-        command => tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .map_err(Into::into)
-            .and_then(|runtime| runtime.block_on(command.run(&global))),
+    let typed = Typed::new(&definition, &matches);
+    let outcome = match command.start(&global, &typed) {
+        Err(error) if error.is::<NeedsDirectory>() => block_on(async {
+            typed.run_there(&global.remote.admin()?.expect("only --remote causes that"), global.json).await
+        }),
+        outcome => outcome.map(|exit| exit as u8),
     };
-    ExitCode::from(outcome.unwrap_or_else(|error| report(&global, &error)) as u8)
+    if let Err(error) = block_on(trail::record(&global, &typed.name, outcome.is_ok())) {
+        eprintln!("Note: this command is not in the record of actions: {error:#}");
+    }
+    ExitCode::from(outcome.unwrap_or_else(|error| report(&global, &error) as u8))
+}
+
+fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(job)
 }
 
 impl Command {
+    /// It starts a kernel, or needs one that is stopped.
+    fn is_for_this_machine(&self) -> bool {
+        use Command::*;
+        matches!(self, Demo | Up(_) | Init(_) | Run(_) | Restore(_) | Move(_) | Incarnation(_))
+    }
+
+    fn start(self, global: &Global, typed: &Typed) -> Result<Exit> {
+        let is_afar = global.remote.is_set() || sent_folder().is_some();
+        ensure!(
+            !(is_afar && self.is_for_this_machine()),
+            "`{}` works only at the kernel's machine; leave out --remote and VATKEEP_REMOTE",
+            typed.name
+        );
+        ensure!(
+            !(is_afar && typed.has("dir")),
+            "-d and --remote name two kernels; leave out one, or unset VATKEEP_REMOTE"
+        );
+        ensure!(!(global.remote.is_set() && sent_folder().is_some()), "a command is not sent on again");
+        global.remote.check_copy_is_chosen(&typed.name)?;
+        let owner = || Operator::open(global)?.owned();
+        match self {
+            // A kernel and an archive make their own threads and runtimes.
+            Self::Run(run) => run.run(global),
+            Self::Archive(verb) => verb.run(&owner()?).map(Exit::from),
+            Self::Restore(restore) => restore.run(&owner()?).map(Exit::from),
+            command => block_on(command.run(global)),
+        }
+    }
+
     async fn run(self, global: &Global) -> Result<Exit> {
         let operator = || Operator::open(global);
         let owner = || operator()?.owned();
+        let console = || Console::open(global);
         Ok(match self {
             Self::Demo => demo::run().await?,
             Self::Up(up) => up.run(global).await?.into(),
@@ -222,35 +273,41 @@ impl Command {
             Self::Run(_) | Self::Archive(_) | Self::Restore(_) => {
                 unreachable!("`main` runs these outside the runtime")
             }
-            Self::Stop => kernel::stop(&operator()?).await?.into(),
-            Self::Apply(apply) => apply.run(&owner()?).await?,
+            Self::Stop => kernel::stop(global).await?.into(),
+            Self::Apply(apply) => {
+                let mut owner = owner()?;
+                let _turn = owner.take_turn().await;
+                apply.run(&owner).await?
+            }
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,
             Self::Payroll(payroll) => payroll.run(global).await?,
             Self::Statement(statement) => statement.run(global).await?.into(),
             Self::Worker(verb) => verb.run(global).await?.into(),
-            Self::Status => status::status(&operator()?).await?.into(),
-            Self::Why(why) => why.run(&operator()?).await?,
+            Self::Status => status::status(&console().await?).await?.into(),
+            Self::Why(why) => why.run(&console().await?).await?,
             Self::Check => check::run(global).await?,
-            Self::Audit(audit) => audit.run(&operator()?).await?,
+            Self::Audit(audit) => audit.run(&console().await?).await?,
             Self::Dashboard(dashboard) => dashboard.run(global).await?.into(),
-            Self::Vat(verb) => verb.run(&operator()?).await?.into(),
-            Self::Peer(verb) => verb.run(&operator()?).await?.into(),
-            Self::Outbox(verb) => verb.run(&operator()?).await?.into(),
-            Self::Promise(verb) => verb.run(&operator()?).await?.into(),
-            Self::Object(verb) => verb.run(&operator()?).await?.into(),
-            Self::DeadLetter(verb) => verb.run(&operator()?).await?,
-            Self::Broken(verb) => verb.run(&operator()?).await?,
-            Self::Action(verb) => verb.run(&operator()?).await?.into(),
+            Self::Vat(verb) => verb.run(&console().await?).await?.into(),
+            Self::Peer(verb) => verb.run(global).await?.into(),
+            Self::Outbox(verb) => verb.run(&console().await?).await?.into(),
+            Self::Promise(verb) => verb.run(&console().await?).await?.into(),
+            Self::Object(verb) => verb.run(&console().await?).await?.into(),
+            Self::DeadLetter(verb) => verb.run(&console().await?).await?,
+            Self::Broken(verb) => verb.run(&console().await?).await?,
+            Self::Action(verb) => verb.run(global).await?.into(),
+            Self::Proof(verb) => verb.run(global).await?.into(),
+            Self::Operator(verb) => verb.run(global).await?,
             Self::Url(verb) => verb.run(global).await?.into(),
-            Self::Ref(verb) => verb.run(&operator()?).await?.into(),
+            Self::Ref(verb) => verb.run(&console().await?).await?.into(),
             Self::Member(verb) => verb.run(&operator()?).await?.into(),
             Self::Key(verb) => verb.run(&owner()?).await?.into(),
             Self::Join(join) => join.run(&owner()?).await?.into(),
             Self::Charter(verb) => verb.run(&owner()?).await?,
             Self::Governor(verb) => verb.run(global.output())?.into(),
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
-            Self::Backup { to, consent } => kernel::backup(&owner()?, &to, consent).await?.into(),
+            Self::Backup { to, consent } => backup::run(global, &to, consent).await?.into(),
             Self::Move(verb) => verb.run(&owner()?)?.into(),
             Self::Incarnation(verb) => verb.run(&owner()?)?.into(),
         })

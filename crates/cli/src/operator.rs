@@ -1,20 +1,22 @@
 //! The kernel that a command is about: its directory, and its admin socket.
 
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::geteuid;
-use serde_json::json;
+use vatkeep_api::admin::AdminRequest;
 use vatkeep_client::node::{NodeAnswer, NodeCommand};
-use vatkeep_client::{Admin, Code, Ref};
+use vatkeep_client::{Admin, Code, Exchange};
 use vatkeep_node::{Config, Dir, Editing, History, Roster, Withdrawn};
-use vatkeep_wire::KernelId;
 
+use crate::console::Console;
 use crate::output::Output;
+use crate::remote::{NeedsDirectory, Remote};
+use crate::trail::Trail;
 
 const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -37,32 +39,57 @@ pub struct Global {
     /// Print JSON
     #[arg(long, global = true, display_order = 101)]
     pub json: bool,
+    #[command(flatten)]
+    pub remote: Remote,
+    #[arg(skip)]
+    pub trail: Rc<Trail>,
 }
 
 impl Global {
     pub fn output(&self) -> Output {
         Output { json: self.json }
     }
+
+    pub fn kernel(&self) -> Result<(Dir, Config)> {
+        let (dir, path) = (Dir::new(&self.dir), self.dir.display());
+        ensure!(
+            dir.config_path().try_exists().map_err(|error| anyhow::anyhow!("cannot read {path}: {error}"))?,
+            "there is no kernel in {path}; name its directory with -d or VATKEEP_DIR, or make one with `vatkeep init`"
+        );
+        dir.config().map(|config| (dir, config))
+    }
 }
 
 pub struct Operator {
     pub dir: Dir,
     pub config: Config,
-    pub admin: Admin,
     pub output: Output,
-    names: OnceCell<BTreeMap<KernelId, String>>,
+    console: Console,
+    trail: Rc<Trail>,
+}
+
+impl Deref for Operator {
+    type Target = Console;
+
+    fn deref(&self) -> &Console {
+        &self.console
+    }
 }
 
 impl Operator {
+    /// With `--remote`, the error has `main` run the whole command at the kernel. So open it before doing anything else.
     pub fn open(global: &Global) -> Result<Self> {
-        let dir = Dir::new(&global.dir);
-        let path = global.dir.display();
-        ensure!(
-            dir.config_path().try_exists().map_err(|error| anyhow::anyhow!("cannot read {path}: {error}"))?,
-            "there is no kernel in {path}; name its directory with -d or VATKEEP_DIR, or make one with `vatkeep init`"
-        );
-        let (config, admin) = (dir.config()?, Admin::new(dir.admin_socket()));
-        Ok(Self { dir, config, admin, output: global.output(), names: OnceCell::new() })
+        ensure!(!global.remote.is_set(), NeedsDirectory);
+        let ((dir, config), output) = (global.kernel()?, global.output());
+        global.trail.has_opened.set(true);
+        Ok(Self { console: Console::here(&dir, output), dir, config, output, trail: global.trail.clone() })
+    }
+
+    /// For a command that must not run at two copies at once. Without the turn, it does not go on to the leader.
+    pub async fn take_turn(&mut self) -> Option<Exchange> {
+        let turn = self.admin.begin(&AdminRequest::TakeTurn).await.ok();
+        self.console.admin = self.admin.clone().following_the_lead(turn.is_some());
+        turn.map(|(_, connection)| connection)
     }
 
     /// For commands that write private files. Written by root, those would lock the kernel's own user out.
@@ -81,26 +108,6 @@ impl Operator {
 
     pub fn history(&self) -> Result<History> {
         History::read(&self.dir, &self.config)
-    }
-
-    /// The name of a member or a former one; the ID of any other kernel.
-    pub fn name(&self, id: KernelId) -> String {
-        // A roster with a mistake in it must not keep an operator from looking at a running kernel.
-        let names = self.names.get_or_init(|| self.history().map(|it| it.names()).unwrap_or_default());
-        names.get(&id).cloned().unwrap_or_else(|| id.to_string())
-    }
-
-    /// The reference behind a URL or token, or the root of the vat with this name.
-    pub async fn reference(&self, text: &str) -> Result<Ref> {
-        match text.parse() {
-            Err(_) if !text.contains("://") => Ok(self.admin.root(text).await?),
-            parsed => Ok(parsed?),
-        }
-    }
-
-    pub async fn print_url(&self, target: Ref) -> Result<()> {
-        let url = target.url(self.admin.info().await?.client_address);
-        self.output.either(&json!({ "url": url }), &url)
     }
 
     pub async fn is_running(&self) -> bool {
@@ -133,6 +140,7 @@ impl Operator {
         let _editing = Editing::begin(&self.dir)?;
         self.ask_node(NodeCommand::ReloadAfterEdits).await?;
         edit().await?;
+        self.trail.has_edited.set(true);
         self.reload().await
     }
 

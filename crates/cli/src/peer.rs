@@ -9,7 +9,8 @@ use vatkeep_kernel::Want;
 use vatkeep_kernel::admin::{Command, OutboxEntry, PeerInfo};
 use vatkeep_wire::KernelId;
 
-use crate::operator::{Operator, ask};
+use crate::console::Console;
+use crate::operator::{Global, Operator, ask};
 use crate::output::{Consent, cells, count, fields, or_dash, size, span};
 use crate::paging::Pages;
 use crate::status::wait_until_cleared;
@@ -92,7 +93,7 @@ impl Peer {
 }
 
 /// Every peer, those that hold things up first.
-pub async fn peers(operator: &Operator) -> Result<Vec<Peer>> {
+pub async fn peers(operator: &Console) -> Result<Vec<Peer>> {
     let mut known: BTreeMap<_, _> = operator.admin.peers().await?.into_iter().map(|it| (it.id, it)).collect();
     let links = operator.admin.links().await?;
     let mut peers: Vec<_> = links
@@ -112,7 +113,7 @@ pub async fn peers(operator: &Operator) -> Result<Vec<Peer>> {
 }
 
 /// The peer with this name or ID.
-pub async fn find(operator: &Operator, wanted: &str) -> Result<Peer> {
+pub async fn find(operator: &Console, wanted: &str) -> Result<Peer> {
     let is_wanted = |peer: &Peer| wanted.parse().map_or(peer.name == wanted, |id: KernelId| id == peer.id);
     let found = peers(operator).await?.into_iter().find(is_wanted);
     found.with_context(|| format!("there is no peer named {wanted}; see `vatkeep peer list`"))
@@ -133,7 +134,8 @@ pub enum PeerVerb {
 }
 
 impl PeerVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let operator = &Console::open(global).await?;
         match self {
             Self::List => {
                 let heads = &[
@@ -166,6 +168,7 @@ impl PeerVerb {
                 operator.output.either(&peer, describe(&peer))
             }
             Self::Retire { peer, consent } => {
+                let operator = &Operator::open(global)?;
                 let peer = find(operator, &peer).await?;
                 consent.ask(format_args!(
                     "This parts with {} ({}) for good. {} are waiting on it.\n\
@@ -230,7 +233,7 @@ pub enum OutboxVerb {
 }
 
 impl OutboxVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Console) -> Result<()> {
         let Self::Show { peer, pages } = self;
         let peer = find(operator, &peer).await?;
         eprintln!("{} is {}. {} are waiting on it.", peer.name, peer.state, peer.owed());

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use vatkeep_kernel::admin::{Command, PromiseInfo};
 
-use crate::operator::{Operator, ask};
+use crate::console::Console;
+use crate::operator::ask;
 use crate::output::{cells, or_dash, printable, span, time};
 use crate::paging::Pages;
 
@@ -24,7 +25,7 @@ pub enum PromiseVerb {
 }
 
 impl PromiseVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Console) -> Result<()> {
         let row = |promise: &PromiseInfo| {
             cells![
                 promise.id,
@@ -60,7 +61,7 @@ pub enum ObjectVerb {
 }
 
 impl ObjectVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Console) -> Result<()> {
         let Self::Why { id } = self;
         let path = ask!(operator, Command::Why { object: id } => Path)?;
         let steps: Vec<_> = path.iter().map(|step| printable(step)).collect();

@@ -1,10 +1,11 @@
-//! `dead-letter`, `broken` and `action`: the lists that a kernel keeps for its operator.
+//! `dead-letter` and `broken`: the lists that a kernel keeps for its operator.
 
 use anyhow::Result;
-use vatkeep_kernel::admin::{Action, Break, Command, DeadLetter};
+use vatkeep_kernel::admin::{Break, Command, DeadLetter};
 
 use crate::Exit;
-use crate::operator::{Operator, ask};
+use crate::console::Console;
+use crate::operator::ask;
 use crate::output::{Consent, cells, or_dash, time};
 use crate::paging::{Pages, export};
 use crate::status::wait_until_cleared;
@@ -26,7 +27,7 @@ pub enum DeadLetterVerb {
 }
 
 impl DeadLetterVerb {
-    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+    pub async fn run(self, operator: &Console) -> Result<Exit> {
         let exit = wait_until_cleared(operator).await?;
         let fetch =
             async |export, paging| ask!(operator, Command::DeadLetters { export, paging } => DeadLetters);
@@ -68,7 +69,7 @@ pub enum BrokenVerb {
 }
 
 impl BrokenVerb {
-    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+    pub async fn run(self, operator: &Console) -> Result<Exit> {
         let Self::List(pages) = self;
         let exit = wait_until_cleared(operator).await?;
         let fetch = async |paging| ask!(operator, Command::Breaks { paging } => Breaks);
@@ -79,26 +80,5 @@ impl BrokenVerb {
             .print(operator.output, &["ID", "AT", "PEER", "INCARNATION", "KIND", "LOCAL ID"], fetch, row)
             .await?;
         Ok(exit)
-    }
-}
-
-#[derive(clap::Subcommand)]
-pub enum ActionVerb {
-    /// List them, oldest first
-    List(Pages),
-    /// Print them all as JSON Lines
-    Export,
-}
-
-impl ActionVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
-        let fetch = async |paging| ask!(operator, Command::Actions { paging } => Actions);
-        match self {
-            Self::Export => export(fetch).await,
-            Self::List(pages) => {
-                let row = |action: &Action| cells![action.id, time(action.at), action.what];
-                pages.print(operator.output, &["ID", "AT", "ACTION"], fetch, row).await
-            }
-        }
     }
 }

@@ -21,6 +21,9 @@ type Fill = Box<dyn FnOnce(Arc<dyn Disk>, Options) -> Result<()>>;
 pub struct Source {
     #[arg(required_unless_present = "archive")]
     backup: Option<PathBuf>,
+    /// The kernel's key.pem of the time of the backup, if it has been rotated and backup.keys is lost
+    #[arg(long, conflicts_with = "archive", value_name = "FILE")]
+    key: Option<PathBuf>,
     /// Take the latest point of the archive that kernel.toml names, in place of a file
     #[arg(long, conflicts_with = "backup")]
     archive: bool,
@@ -40,8 +43,12 @@ impl Source {
         if let Some(path) = self.backup.clone() {
             ensure!(path.is_file(), "there is no backup file at {}", path.display());
             let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let (length, key) =
+                (file.metadata()?.len(), self.key.as_deref().map(vatkeep_node::Key::load).transpose()?);
+            let file =
+                operator.dir.open_backup(BufReader::new(file), key).context(failure(&path.display()))?;
             return Ok(Box::new(move |disk, options| {
-                let from = BufReader::new(bar(file.metadata()?.len(), FIGURES).wrap_read(file));
+                let from = BufReader::new(bar(length, FIGURES).wrap_read(file));
                 Store::restore(disk, options, from).context(failure(&path.display()))
             }));
         }

@@ -5,17 +5,18 @@ use vatkeep_kernel::admin::{JobInfo, Mode, Status};
 
 use crate::Exit;
 use crate::check::Survey;
-use crate::operator::Operator;
+use crate::console::Console;
 use crate::output::{count, fields, printable, size, span, with_progress};
 use crate::peer::{self, Peer, State};
 
-pub async fn status(operator: &Operator) -> Result<()> {
-    let survey = Survey::take(operator).await?;
+pub async fn status(operator: &Console) -> Result<()> {
+    let survey = Survey::take(operator, true).await?;
     let node = &survey.node;
     let mut lines =
         vec![("kernel", format!("{} ({})", node.name, node.id)), ("clients", node.client_address.clone())];
     lines.extend(node.copies.iter().map(|info| ("copy", crate::copies::role(info))));
-    lines.extend(survey.kernel.iter().flat_map(|status| describe(status, &survey.peers)));
+    let leading = survey.leader.as_deref().unwrap_or(&survey);
+    lines.extend(leading.kernel.iter().flat_map(|status| describe(status, &leading.peers)));
     let verdict = survey.verdict("Nothing is stuck.");
     operator.output.either(&survey, format_args!("{verdict}\n\n{}", fields(&lines)))
 }
@@ -54,7 +55,7 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
 }
 
 /// The progress of each job that is clearing up after an ended incarnation or a retired peer, and the kernel's mode.
-async fn clearing(operator: &Operator) -> Result<(Vec<String>, Mode)> {
+async fn clearing(operator: &Console) -> Result<(Vec<String>, Mode)> {
     const KINDS: [&str; 2] = ["clearing incarnation", "deleting dead letters"];
     let Status { jobs, mode, .. } = operator.admin.status().await?;
     let jobs = jobs.iter().filter(|job| KINDS.iter().any(|kind| job.what.starts_with(kind)));
@@ -63,7 +64,7 @@ async fn clearing(operator: &Operator) -> Result<(Vec<String>, Mode)> {
 
 /// Waits for those jobs, so that the dead letters and breaks that they make are all listed. A kernel that is not running
 /// gets no further with them, so there they are [`Exit::Unfinished`].
-pub async fn wait_until_cleared(operator: &Operator) -> Result<Exit> {
+pub async fn wait_until_cleared(operator: &Console) -> Result<Exit> {
     let cleared = async {
         loop {
             match clearing(operator).await? {
@@ -94,7 +95,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+    pub async fn run(self, operator: &Console) -> Result<Exit> {
         let peer = match &self.peer {
             Some(name) => Some(peer::find(operator, name).await?.id),
             None => None,

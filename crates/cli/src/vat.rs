@@ -4,13 +4,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use vatkeep_api::admin::AdminRequest;
 use vatkeep_client::node::{LogLine, NodeAnswer, NodeCommand};
 use vatkeep_kernel::admin::{CallInfo, Command, Page, Paging, VatInfo};
 
 use crate::call::Arguments;
-use crate::operator::{Operator, ask};
+use crate::console::Console;
+use crate::operator::ask;
 use crate::output::{Consent, cells, or_dash, print_json, printable, say, time};
 use crate::paging::Pages;
+use crate::remote::{sent_folder, sent_module};
 
 #[derive(clap::Subcommand)]
 pub enum VatVerb {
@@ -77,6 +80,9 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
             "there is no {source}; the examples are example:escrow, example:ledger, example:directory, example:questions, \
              example:bank, example:hub and example:screen"
         ),
+        None if let Some(folder) = sent_folder() => {
+            std::fs::read(folder.join(sent_module(source))).with_context(|| format!("{source} was not sent"))
+        }
         None if vatkeep_typescript::is_source(source.as_ref()) => {
             vatkeep_typescript::build(&base.join(source))
         }
@@ -88,7 +94,7 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
 }
 
 impl VatVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Console) -> Result<()> {
         let (admin, output) = (&operator.admin, operator.output);
         match self {
             Self::Deploy(code) => {
@@ -110,7 +116,12 @@ impl VatVerb {
                     cells![vat.name, code, vat.root, vat.queued, vat.cranks, vat.rolled_back, slow, stopped]
                 })
             }
-            Self::Url { name } => operator.print_url(admin.root(&name).await?).await,
+            Self::Url { name } => {
+                let root = admin.root(&name).await?;
+                // A kernel of an earlier release keeps no such record.
+                drop(admin.exchange(AdminRequest::Note(format!("see the URL of vat {name}"))).await);
+                operator.print_url(root).await
+            }
             Self::Logs { name, follow } => logs(operator, name, follow).await,
             Self::Calls { name, stuck, pages } => {
                 let fetch = async |paging| calls(operator, name.clone(), stuck, paging).await;
@@ -135,7 +146,7 @@ impl VatVerb {
 }
 
 async fn calls(
-    operator: &Operator,
+    operator: &Console,
     vat: Option<String>,
     stuck: bool,
     paging: Paging,
@@ -154,12 +165,12 @@ fn call_row(call: &CallInfo) -> Vec<String> {
     cells![call.id, call.vat, call.label, code, or_dash(call.deadline.map(time)), state]
 }
 
-async fn existing(operator: &Operator, name: &str) -> Result<VatInfo> {
+async fn existing(operator: &Console, name: &str) -> Result<VatInfo> {
     let found = operator.admin.vats().await?.into_iter().find(|vat| vat.name == name);
     found.with_context(|| format!("there is no vat named {name}; see `vatkeep vat list`"))
 }
 
-async fn terminate(operator: &Operator, name: String, consent: Consent) -> Result<()> {
+async fn terminate(operator: &Console, name: String, consent: Consent) -> Result<()> {
     const COUNTED: u64 = 1000;
     let queued = existing(operator, &name).await?.queued;
     let fetch = async |paging| calls(operator, Some(name.clone()), false, paging).await;
@@ -173,7 +184,7 @@ async fn terminate(operator: &Operator, name: String, consent: Consent) -> Resul
     operator.output.done(format_args!("Terminated {name}."))
 }
 
-async fn logs(operator: &Operator, vat: Option<String>, follow: bool) -> Result<()> {
+async fn logs(operator: &Console, vat: Option<String>, follow: bool) -> Result<()> {
     let mut from = 0;
     loop {
         let command = NodeCommand::Logs { vat: vat.clone(), from, limit: 1000 };

@@ -1,20 +1,26 @@
-//! `why`: what an open call is waiting for, found by its idempotency key or by an ID in its arguments.
+//! `why`: what an open call is waiting for, found by its idempotency key or by an ID in its arguments; or what a
+//! settlement that has ended waited for.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 use vatkeep_abi::Time;
-use vatkeep_client::Code;
+use vatkeep_api::timeline::Step;
+use vatkeep_client::{Code, Error};
 use vatkeep_kernel::admin::{Answer, CallInfo, Command, PromiseInfo};
+use vatkeep_node::Statement;
 
 use crate::Exit;
-use crate::operator::{Operator, ask};
+use crate::console::Console;
+use crate::operator::ask;
 use crate::output::{printable, span, time};
 use crate::paging::Pages;
+use crate::proof;
 
 /// Text that many calls share, such as a currency, names no one call.
 const MOST_CALLS: u64 = 10;
+const VAT_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Why {
@@ -24,7 +30,7 @@ pub struct Why {
 }
 
 impl Why {
-    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+    pub async fn run(self, operator: &Console) -> Result<Exit> {
         let find =
             async |paging| ask!(operator, Command::Find { text: self.text.clone(), paging } => Promises);
         let (mut calls, mut lines) = (Vec::new(), Vec::new());
@@ -48,7 +54,10 @@ impl Why {
             lines.extend(waits.iter().map(|promise| describe(operator, promise)));
             calls.push(waits);
         }
-        if calls.is_empty() {
+        let ended = ended(operator, &self.text).await?;
+        lines.extend(ended.iter().flat_map(describe_ended));
+        let is_found = !calls.is_empty() || !ended.is_empty();
+        if !is_found {
             let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome. \
                 Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
             lines.push(format!(
@@ -60,15 +69,53 @@ impl Why {
             blocked.iter().map(|it| format!("At this kernel, {} waits for {}.", it.what, it.waits_for)),
         );
         operator.output.either(
-            &json!({ "calls": calls, "unawaited": unawaited, "blocked": blocked }),
+            &json!({ "calls": calls, "unawaited": unawaited, "blocked": blocked, "ended": ended }),
             lines.join("\n"),
         )?;
-        Ok(if calls.is_empty() { Exit::Failure } else { Exit::Success })
+        Ok(if is_found { Exit::Success } else { Exit::Failure })
     }
 }
 
+/// What each escrow has of a settlement with this ID and an outcome.
+async fn ended(console: &Console, id: &str) -> Result<Vec<Value>> {
+    let mut found = Vec::new();
+    for vat in console.admin.vats().await?.iter().filter(|vat| vat.has_evidence) {
+        match tokio::time::timeout(VAT_PATIENCE, proof::by_name(console, &vat.name, id)).await {
+            Ok(Ok(proof)) => found.push(Statement::read(&proof)?.claims["settlement"].take()),
+            Ok(Err(error)) if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::UnknownKey) => {}
+            Ok(Err(error)) => eprintln!(
+                "The vat {} cannot say if it has ended: {}",
+                vat.name,
+                printable(&error.to_string())
+            ),
+            Err(_) => eprintln!("The vat {} has not said if it has ended.", vat.name),
+        }
+    }
+    Ok(found)
+}
+
+fn describe_ended(settlement: &Value) -> Vec<String> {
+    let submitted =
+        settlement["submitted"].as_u64().map(|ms| format!(" It was submitted at {}.", time(Time(ms))));
+    let mut lines = vec![format!("{}.{}", proof::outcome(settlement), submitted.unwrap_or_default())];
+    let steps = Step::all_of(settlement);
+    for leg in settlement["legs"].as_array().into_iter().flatten() {
+        let own = steps.iter().filter(|step| leg["ledger"] == step.ledger);
+        let times = own.map(|it| format!("; its {} was answered by {} ms", it.step, it.ms));
+        lines.push(format!("{}{}.", proof::leg(leg), String::from_iter(times)));
+    }
+    lines.push(match steps.iter().max_by_key(|step| step.ms.saturating_sub(step.began_ms)) {
+        None => "The escrow kept no timeline, as it does once a settlement has taken 250 ms.".into(),
+        Some(Step { ledger, step, ms, began_ms }) => printable(&format!(
+            "The longest wait was {} ms, for {ledger} to answer the {step}.",
+            ms.saturating_sub(*began_ms)
+        )),
+    });
+    lines
+}
+
 /// The promise and those that it waits on; none if it has settled since it was found.
-async fn chain(operator: &Operator, id: u64) -> Result<Vec<PromiseInfo>> {
+async fn chain(operator: &Console, id: u64) -> Result<Vec<PromiseInfo>> {
     match operator.admin.kernel(Command::Promise { id }).await {
         Ok(Answer::Promises(page)) => Ok(page.rows),
         Err(error) if error.code != Code::AdminRefused => Err(error.into()),
@@ -90,7 +137,7 @@ fn since(promise: &PromiseInfo) -> String {
     format!("for {}, since {}", span(promise.age_s), time(Time(now_ms.saturating_sub(1000 * promise.age_s))))
 }
 
-fn describe(operator: &Operator, promise: &PromiseInfo) -> String {
+fn describe(operator: &Console, promise: &PromiseInfo) -> String {
     let place = match (promise.peer, &promise.vat) {
         (Some(peer), _) => format!(", on peer {} {},", operator.name(peer), since(promise)),
         (None, Some(vat)) => format!(", in vat {vat},"),

@@ -11,9 +11,16 @@ pub struct Address {
     /// An IPv6 address is in brackets.
     pub(crate) host: String,
     pub(crate) port: u16,
+    pub(crate) admin: Option<crate::Admin>,
 }
 
 impl Address {
+    /// Has requests go by way of `admin`, in its operator's name.
+    #[must_use]
+    pub fn through(self, admin: &crate::Admin) -> Self {
+        Self { admin: Some(admin.clone()), ..self }
+    }
+
     pub(crate) fn bare_host(&self) -> &str {
         self.host.trim_matches(['[', ']'])
     }
@@ -37,7 +44,7 @@ impl FromStr for Address {
         let host = uri.host().filter(|host| !host.is_empty()).ok_or_else(bad)?;
         let names_no_port = uri.authority().is_some_and(|authority| authority.as_str() == host);
         let port = if names_no_port { default_port } else { uri.port_u16() }.ok_or_else(bad)?;
-        Ok(Self { tls, host: host.to_owned(), port })
+        Ok(Self { tls, host: host.to_owned(), port, admin: None })
     }
 }
 
@@ -45,7 +52,7 @@ impl FromStr for Address {
 impl From<SocketAddr> for Address {
     fn from(socket: SocketAddr) -> Self {
         let host = if socket.is_ipv6() { format!("[{}]", socket.ip()) } else { socket.ip().to_string() };
-        Self { tls: false, host, port: socket.port() }
+        Self { tls: false, host, port: socket.port(), admin: None }
     }
 }
 

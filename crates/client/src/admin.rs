@@ -1,17 +1,20 @@
-//! The client of a node's admin socket. Each command has its own connection, so a restart between two is not noticed,
-//! and none is retried.
+//! The client of a node's admin socket or admin port. No command is retried.
+
+mod exchange;
+mod lines;
 
 use std::{
     fmt::Debug,
-    io::ErrorKind,
+    hash::{Hash, Hasher},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
+pub use exchange::{Dial, Dialling, Exchange};
 use serde::Serialize;
-use tokio::net::UnixStream;
 use vatkeep_api::{
     Code, Effect, Error, Json, Ref,
-    admin::{AdminAnswer, AdminRequest, SocketName, read_frame, write_frame},
+    admin::{AdminAnswer, AdminRequest},
     node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo},
     transcode,
 };
@@ -25,7 +28,24 @@ use vatkeep_wire::{KernelId, Name};
 
 #[derive(Clone, Debug)]
 pub struct Admin {
+    /// For a remote kernel, only what messages call it.
     socket: PathBuf,
+    remote: Option<Arc<exchange::Remote>>,
+    follows_the_lead: bool,
+}
+
+impl PartialEq for Admin {
+    fn eq(&self, other: &Self) -> bool {
+        self.socket == other.socket
+    }
+}
+
+impl Eq for Admin {}
+
+impl Hash for Admin {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.socket.hash(hasher);
+    }
 }
 
 fn unexpected(answer: impl Debug) -> Error {
@@ -46,7 +66,18 @@ macro_rules! expect {
 
 impl Admin {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into() }
+        Self { socket: socket.into(), remote: None, follows_the_lead: false }
+    }
+
+    pub fn remote(name: &str, dialler: impl Dial + 'static) -> Self {
+        let remote = exchange::Remote { dialler: Box::new(dialler), idle: Default::default() };
+        Self { remote: Some(remote.into()), ..Self::new(name) }
+    }
+
+    /// Whether a copy that follows is asked to pass on what only the leader can answer.
+    #[must_use]
+    pub fn following_the_lead(self, follows_the_lead: bool) -> Self {
+        Self { follows_the_lead, ..self }
     }
 
     pub fn socket(&self) -> &Path {
@@ -57,25 +88,6 @@ impl Admin {
     pub fn arguments(args: &(impl Serialize + ?Sized)) -> Result<ClientValue, Error> {
         let json = Json::of(args)?;
         transcode::arguments(if json.as_str() == "null" { "" } else { json.as_str() })
-    }
-
-    async fn exchange(&self, request: AdminRequest) -> Result<AdminAnswer, Error> {
-        let path = self.socket.display();
-        let connect = async { UnixStream::connect(&SocketName::of(&self.socket)?.path).await };
-        let mut socket = connect.await.map_err(|error| {
-            let why = match error.kind() {
-                ErrorKind::NotFound | ErrorKind::ConnectionRefused => NOT_RUNNING.into(),
-                ErrorKind::PermissionDenied => "only the kernel's owner may use it".into(),
-                _ => error.to_string(),
-            };
-            Error::refused(Code::Unavailable, format!("cannot open the admin socket {path}: {why}"))
-        })?;
-        let answer = async { write_frame(&mut socket, &request).await.map(|()| &mut socket) };
-        match async { read_frame(answer.await?).await }.await {
-            Ok(AdminAnswer::Failed { code, effect, message }) => Err(Error::new(code, effect, message)),
-            Ok(answer) => Ok(answer),
-            Err(error) => Err(Error::interrupted(format!("no answer came on {path}: {error}"))),
-        }
     }
 
     /// Whether nothing listened on the socket. After any other failure, a kernel may be running.
@@ -161,9 +173,10 @@ impl Admin {
         self.url(Command::Root { vat: vat.into(), for_key: false, stand_in: false }).await
     }
 
-    /// Where to repeat or look up a key that was used by the vat's name. That may be a URL which has been revoked.
-    pub async fn root_for_key(&self, vat: &str) -> Result<Ref, Error> {
-        self.url(Command::Root { vat: vat.into(), for_key: true, stand_in: false }).await
+    /// What names a vat's root in calls [through](crate::Address::through) this, and is no secret. `for_key` asks where to
+    /// repeat or look up a key that was used by the vat's name, which may be a URL that has been revoked.
+    pub async fn stand_in(&self, vat: &str, for_key: bool) -> Result<Ref, Error> {
+        self.url(Command::Root { vat: vat.into(), for_key, stand_in: true }).await
     }
 
     /// The name by which another kernel's operator can import this object.

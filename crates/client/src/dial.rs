@@ -5,11 +5,11 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::timeout,
 };
-use vatkeep_api::{Code, Error, stream};
+use vatkeep_api::{Code, Error, admin::Socket, stream};
 
 use crate::Address;
 
@@ -20,9 +20,6 @@ const PROBES: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(1))
     .with_interval(Duration::from_secs(1))
     .with_retries(30);
-
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 
 /// Whom to accept at an `https` address.
 #[derive(Clone, Debug)]
@@ -61,6 +58,13 @@ pub(crate) enum Ask {
 }
 
 pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> Result<Upgraded, Error> {
+    if let Some(admin) = &address.admin {
+        match admin.stream().await {
+            // A kernel that has yet to be restarted with this program takes calls only at its client port.
+            Err(error) if error.code == Code::BadRequest => {}
+            stream => return Ok((Box::new(stream?), None)),
+        }
+    }
     if address.tls && trust.is_none() {
         return Err(Error::refused(
             Code::BadRequest,

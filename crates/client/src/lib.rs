@@ -10,7 +10,7 @@
 //! ```
 //!
 //! [`Client`] retries under an idempotency key until it knows a call's outcome, and finds a kernel's leader among
-//! its copies. [`Client::attempt`] and [`Connection`] try once. [`Admin`] speaks to the owner's socket.
+//! its copies. [`Client::attempt`] and [`Connection`] try once. [`Admin`] gives an operator's commands.
 
 // An error is an ordinary outcome here, and is moved once, so boxing it would only add an allocation.
 #![allow(clippy::result_large_err)]
@@ -27,7 +27,7 @@ mod retries;
 pub mod settlement;
 
 pub use address::Address;
-pub use admin::Admin;
+pub use admin::{Admin, Dial, Dialling, Exchange};
 pub use client::{Client, Options, new_key};
 pub use connection::{Answer, Connection};
 pub use dial::Trust;

@@ -8,11 +8,13 @@ const PERIOD_MS = 2000;
 const KERNEL_STATES = {
   down: { tone: "bad", mark: "×" },
   fenced: { tone: "bad", mark: "×" },
-  unconfirmed: { tone: "warn", mark: "!" },
+  unconfirmed: { tone: "bad", mark: "×" },
+  critical: { tone: "bad", mark: "×" },
   attention: { tone: "warn", mark: "!" },
   running: { tone: "good", mark: "" },
 };
 const LINK_TONES = { "given up": "bad", cut: "bad", up: "good" };
+const COPY_TONES = { away: "bad", sick: "bad", rejoining: "warn", leader: "good", follower: "good" };
 
 const byId = (id) => document.getElementById(id);
 const sum = (numbers) => numbers.reduce((total, number) => (number === null ? total : total + number), null);
@@ -63,9 +65,11 @@ function drawTable(id, columns, rows, whenEmpty) {
 }
 
 function drawTotals(view, kernels) {
-  const running = kernels.filter(({ state }) => state === "running" || state === "attention").length;
+  const within = (...states) => kernels.filter(({ state }) => states.includes(state)).length;
+  const [running, critical] = [within("running", "attention", "critical"), within("critical")];
   const totals = [
     ["Kernels running", `${count(running)} of ${count(kernels.length)}`, running < kernels.length],
+    ["Critical", count(critical), critical > 0],
     ["Cut links", count(view.cut_link_count), view.cut_link_count > 0],
     ["Entries in outboxes", count(sum(kernels.map((kernel) => kernel.outbox)))],
     ["Open promises", count(sum(kernels.map((kernel) => kernel.open_promises)))],
@@ -136,12 +140,26 @@ function drawKernels(view, kernels) {
   const columns = [
     ["Kernel", "", (kernel) => kernelLink(view, view.kernels.indexOf(kernel))],
     ["State", "", (kernel) => badge(KERNEL_STATES[kernel.state].tone, kernel.state)],
+    ["Sound copies", "number", (kernel) => kernel.copies?.join(" of ") ?? "–"],
     ["Outbox", "number", (kernel) => count(kernel.outbox)],
     ["Open promises", "number", (kernel) => count(kernel.open_promises)],
     ["Oldest", "number", (kernel) => age(kernel.oldest_s)],
     ["Notes", "prose", (kernel) => kernel.notes.join("; ")],
   ];
   drawTable("kernels", columns, rows, "No kernel has that name.");
+}
+
+function drawCopies(view) {
+  byId("copies").parentNode.hidden = !view.copy_count;
+  byId("copy-count").textContent = `${count(view.copies.length)} of ${count(view.copy_count)}`;
+  const columns = [
+    ["Kernel", "", (copy) => kernelLink(view, copy.kernel)],
+    ["Copy", "number", (copy) => count(copy.number)],
+    ["State", "", (copy) => badge(COPY_TONES[copy.state], copy.state)],
+    ["Entries behind", "number", (copy) => count(copy.behind)],
+    ["Trouble", "prose", (copy) => copy.trouble ?? ""],
+  ];
+  drawTable("copies", columns, view.copies, "");
 }
 
 function drawLinks(view) {
@@ -177,13 +195,14 @@ function draw() {
   if (!latest?.history.length) return;
   const whole = latest.selected === null;
   const kernels = whole ? latest.kernels : [latest.kernels[latest.selected]];
-  byId("scope").textContent = whole ? "network" : `kernel ${kernels[0].name}`;
+  byId("scope").textContent = whole && kernels.length > 1 ? "network" : `kernel ${kernels[0].name}`;
   byId("back").hidden = whole;
   drawTotals(latest, kernels);
   drawMap(latest);
   drawChart("chart", latest.history);
   drawChart("waits", latest.p99_history);
   drawKernels(latest, kernels);
+  drawCopies(latest);
   drawLinks(latest);
   drawPromises(latest);
 }

@@ -1,6 +1,6 @@
 //! `vatkeep dashboard`: a read-only page that answers "what is stuck, and on whom?".
 //!
-//! It reads kernels through their admin sockets and sends them only commands that change nothing. What it shows is
+//! It reads kernels through their admin sockets or ports, and sends them only commands that change nothing. What it shows is
 //! for their owner, so it listens only on loopback, under a random path that other users and web sites cannot guess.
 
 mod sample;
@@ -11,7 +11,6 @@ use std::{
     convert::Infallible,
     io,
     net::SocketAddr,
-    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -35,8 +34,8 @@ const MAX_CONNECTIONS: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Source {
     pub name: String,
-    /// One for each of its copies on this machine.
-    pub admin_sockets: Vec<PathBuf>,
+    /// One for each of its copies that can be reached.
+    pub copies: Vec<vatkeep_client::Admin>,
 }
 
 pub struct Dashboard {

@@ -13,7 +13,10 @@ use tokio::{
     task::JoinSet,
     time::{MissedTickBehavior, interval, timeout},
 };
-use vatkeep_client::{Admin, Code, Error, node::LinkInfo};
+use vatkeep_client::{
+    Admin, Error,
+    node::{CopiesInfo, CopyRole, LinkInfo},
+};
 use vatkeep_kernel::{
     Want,
     admin::{Paging, PeerInfo, PromiseInfo, Status, Waits},
@@ -43,6 +46,8 @@ pub(crate) struct Network {
 pub(crate) struct Kernel {
     pub source: Source,
     pub sample: Result<Sample, String>,
+    /// As its leader sees them, or else any copy that answers.
+    pub copies: Option<CopiesInfo>,
     pub outbox_history: VecDeque<Option<u64>>,
     /// The p99 wait of the calls that ended between two samples, if any did.
     pub p99_history: VecDeque<Option<u64>>,
@@ -69,6 +74,7 @@ impl Network {
         let kernel = |source| Kernel {
             source,
             sample: Err("not asked yet".into()),
+            copies: None,
             outbox_history: VecDeque::new(),
             p99_history: VecDeque::new(),
         };
@@ -80,9 +86,9 @@ impl Network {
         }
     }
 
-    fn record(&mut self, samples: Vec<(usize, Result<Sample, String>)>) {
+    fn record(&mut self, samples: Vec<(usize, Heard)>) {
         let mut all_waits = Waits::default();
-        for (index, sample) in samples {
+        for (index, Heard { sample, copies }) in samples {
             let kernel = &mut self.kernels[index];
             push(&mut kernel.outbox_history, sample.as_ref().ok().map(|sample| sample.status.outbox_entries));
             let waits = match (&sample, &kernel.sample) {
@@ -91,7 +97,7 @@ impl Network {
             };
             push(&mut kernel.p99_history, waits.p99_us());
             all_waits += &waits;
-            kernel.sample = sample;
+            (kernel.sample, kernel.copies) = (sample, copies);
             if let Ok(sample) = &mut kernel.sample {
                 self.names.extend(sample.links.iter().map(|link| (link.id, link.name.clone())));
                 self.names.insert(sample.status.id, kernel.source.name.clone());
@@ -122,7 +128,8 @@ pub(crate) async fn keep_sampling(network: &Mutex<Network>, long_polls: &Arc<[St
             let network = network.lock().expect("not poisoned");
             for (index, kernel) in network.kernels.iter().enumerate() {
                 let unnamed = |peer: &PeerInfo| !peer.retired && !network.names.contains_key(&peer.id);
-                let needs_names = kernel.sample.as_ref().is_ok_and(|sample| sample.peers.iter().any(unnamed));
+                let needs_names = network.times.is_empty() && index == 0
+                    || kernel.sample.as_ref().is_ok_and(|sample| sample.peers.iter().any(unnamed));
                 let (source, turns, long_polls) = (kernel.source.clone(), turns.clone(), long_polls.clone());
                 asking.spawn(async move {
                     let _turn = turns.acquire().await;
@@ -135,22 +142,52 @@ pub(crate) async fn keep_sampling(network: &Mutex<Network>, long_polls: &Arc<[St
     }
 }
 
-async fn ask_copies(source: Source, needs_names: bool, long_polls: Arc<[String]>) -> Result<Sample, String> {
-    let mut copies: JoinSet<_> = (source.admin_sockets.into_iter())
-        .map(|socket| timeout(PERIOD, ask(Admin::new(socket), needs_names, long_polls.clone())))
+/// What a kernel's copies have said.
+struct Heard {
+    sample: Result<Sample, String>,
+    copies: Option<CopiesInfo>,
+}
+
+async fn in_time<T>(asking: impl Future<Output = Result<T, Error>>) -> Result<T, String> {
+    let answer = timeout(PERIOD, asking).await;
+    answer
+        .map_err(|_| format!("it did not answer within {} s", PERIOD.as_secs()))?
+        .map_err(|error| error.message)
+}
+
+async fn ask_copies(source: Source, needs_names: bool, long_polls: Arc<[String]>) -> Heard {
+    let mut asking: JoinSet<_> = source
+        .copies
+        .into_iter()
+        .map(async |admin| in_time(admin.info()).await.map(|info| (admin, info.copies)))
         .collect();
-    let mut why = String::from("it has no admin socket");
-    while let Some(Ok(answer)) = copies.join_next().await {
-        why = match answer {
-            Ok(Ok(sample)) => return Ok(sample),
-            Ok(Err(error)) if error.code == Code::NotLeader => {
-                format!("its leader is not watched: {}", error.message)
-            }
-            Ok(Err(error)) => error.message,
-            Err(_) => format!("it did not answer within {} s", PERIOD.as_secs()),
-        };
+    let mut best = Err(String::from("no copy of it is watched"));
+    let rank = |copies: &Option<CopiesInfo>| {
+        copies.as_ref().map_or((true, true), |it| (it.role == CopyRole::Leader, it.leader.is_some()))
+    };
+    while let Some(Ok(answer)) = asking.join_next().await {
+        if answer.as_ref().ok().map(|it| rank(&it.1)) >= best.as_ref().ok().map(|(_, copies)| rank(copies)) {
+            best = answer;
+        }
+        if best.as_ref().is_ok_and(|(_, copies)| rank(copies).0) {
+            break;
+        }
     }
-    Err(why)
+    match best {
+        Err(why) => Heard { sample: Err(why), copies: None },
+        Ok((admin, copies))
+            if !rank(&copies).0
+                && let Ok(leader) = in_time(admin.leaders_info()).await =>
+        {
+            let mut sample = in_time(ask(admin.following_the_lead(true), needs_names, long_polls)).await;
+            if let Ok(Sample { alarms, .. }) = &mut sample {
+                alarms.retain(|alarm| !leader.alarms.contains(alarm));
+                alarms.extend(leader.alarms);
+            }
+            Heard { sample, copies: leader.copies }
+        }
+        Ok((admin, copies)) => Heard { sample: in_time(ask(admin, needs_names, long_polls)).await, copies },
+    }
 }
 
 async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Result<Sample, Error> {

@@ -4,11 +4,12 @@
 use std::cmp::Reverse;
 
 use serde::Serialize;
+use vatkeep_client::node::{CopiesInfo, CopyInfo};
 use vatkeep_kernel::admin::{Mode, PeerInfo};
 
 use crate::sample::{Kernel, Network, OLDEST_PROMISES, Sample, is_cut};
 
-const NETWORK_LINK_ROWS: usize = 10;
+const NETWORK_ROWS: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -16,6 +17,7 @@ enum State {
     Down,
     Fenced,
     Unconfirmed,
+    Critical,
     Attention,
     Running,
 }
@@ -24,10 +26,33 @@ enum State {
 struct KernelRow<'a> {
     name: &'a str,
     state: State,
+    /// The worst first.
     notes: Vec<String>,
+    /// How many are sound, of how many.
+    copies: Option<(usize, usize)>,
     outbox: Option<u64>,
     open_promises: Option<u64>,
     oldest_s: Option<u64>,
+}
+
+/// The worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum CopyState {
+    Away,
+    Sick,
+    Rejoining,
+    Leader,
+    Follower,
+}
+
+#[derive(Serialize)]
+struct CopyRow<'a> {
+    kernel: usize,
+    number: u64,
+    state: CopyState,
+    behind: Option<u64>,
+    trouble: Option<&'a str>,
 }
 
 #[derive(Serialize)]
@@ -64,6 +89,8 @@ struct View<'a> {
     link_count: usize,
     cut_link_count: usize,
     links: Vec<LinkRow<'a>>,
+    copy_count: usize,
+    copies: Vec<CopyRow<'a>>,
     promises: Vec<PromiseRow<'a>>,
 }
 
@@ -86,7 +113,13 @@ pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
         .flat_map(|(index, sample)| sample.peers.iter().map(move |peer| (index, sample, peer)))
         .collect();
     links.sort_by_key(|(_, _, peer)| Reverse((is_cut(peer), peer.outbox_entries, peer.awaited)));
-    let link_rows = if selected.is_some() { links.len() } else { NETWORK_LINK_ROWS };
+    let most_rows = if shown().count() == 1 { usize::MAX } else { NETWORK_ROWS };
+
+    let mut copies: Vec<_> = shown()
+        .filter_map(|(index, kernel)| Some((index, kernel.copies.as_ref()?)))
+        .flat_map(|(index, all)| all.copies.iter().map(move |copy| copy_row(index, all, copy)))
+        .collect();
+    copies.sort_by_key(|copy| copy.state.min(CopyState::Leader));
 
     let mut promises: Vec<_> = samples()
         .flat_map(|(index, sample)| sample.promises.iter().map(move |promise| (index, promise)))
@@ -100,9 +133,11 @@ pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
         p99_history: p99_history.collect(),
         link_count: links.len(),
         cut_link_count: links.iter().filter(|(_, _, peer)| is_cut(peer)).count(),
-        links: (links.iter().take(link_rows))
+        links: (links.iter().take(most_rows))
             .map(|&(kernel, sample, peer)| link_row(kernel, sample, peer, name(peer.id)))
             .collect(),
+        copy_count: copies.len(),
+        copies: copies.into_iter().take(most_rows).collect(),
         promises: (promises.iter().take(OLDEST_PROMISES))
             .map(|&(kernel, promise)| PromiseRow {
                 kernel,
@@ -117,8 +152,26 @@ pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
     serde_json::to_vec(&view).expect("the view serialises")
 }
 
+fn copy_row<'a>(kernel: usize, all: &CopiesInfo, copy: &'a CopyInfo) -> CopyRow<'a> {
+    let state = match copy {
+        CopyInfo { reachable: false, .. } => CopyState::Away,
+        CopyInfo { trouble: Some(_), .. } => CopyState::Sick,
+        CopyInfo { sound: false, .. } | CopyInfo { voter: false, .. } => CopyState::Rejoining,
+        _ if all.leader == Some(copy.number) => CopyState::Leader,
+        _ => CopyState::Follower,
+    };
+    CopyRow { kernel, number: copy.number, state, behind: copy.behind, trouble: copy.trouble.as_deref() }
+}
+
+fn counted<const N: usize>(counts: [(u64, &str); N]) -> impl Iterator<Item = String> {
+    let some = counts.into_iter().filter(|(count, _)| *count > 0);
+    some.map(|(count, what)| format!("{count} {what}{}", if count == 1 { "" } else { "s" }))
+}
+
 fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
     let name = &kernel.source.name;
+    let sound = |all: &CopiesInfo| all.copies.iter().filter(|copy| copy.sound && copy.voter).count();
+    let copies = kernel.copies.as_ref().map(|all| (sound(all), all.copies.len()));
     let sample = match &kernel.sample {
         Ok(sample) => sample,
         Err(why) => {
@@ -127,6 +180,7 @@ fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
                 name,
                 state: State::Down,
                 notes,
+                copies,
                 outbox: None,
                 open_promises: None,
                 oldest_s: None,
@@ -139,13 +193,22 @@ fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
         (status.rows.trapped_calls, "trapped call"),
         (status.rows.dead_letters, "dead letter"),
     ];
-    let counted = (counts.into_iter().filter(|(count, _)| *count > 0))
-        .map(|(count, what)| format!("{count} {what}{}", if count == 1 { "" } else { "s" }));
-    let of_vats = status.alarms.iter().map(ToString::to_string);
-    let notes: Vec<_> = counted.chain(of_vats).chain(sample.alarms.iter().cloned()).collect();
+    let full = sample.peers.iter().filter(|peer| peer.outbox_percent >= 100).count();
+    let given_up = sample.links.iter().filter(|link| link.given_up).count();
+    let mut notes = Vec::from_iter(status.alarms.iter().map(ToString::to_string));
+    notes.extend((status.outbox_percent >= Some(100)).then(|| "its outboxes are full".into()));
+    notes.extend(counted([(full as u64, "full link"), (given_up as u64, "long-unreachable peer")]));
+    let is_critical = !notes.is_empty() || copies.is_some_and(|(sound, _)| sound < 2);
+    notes.extend(
+        copies
+            .filter(|(sound, all)| sound < all)
+            .map(|(sound, all)| format!("{sound} of {all} copies are sound")),
+    );
+    notes.extend(counted(counts).chain(sample.alarms.iter().cloned()));
     let state = match status.mode {
         Mode::Fenced { .. } => State::Fenced,
         Mode::Unconfirmed { .. } => State::Unconfirmed,
+        Mode::Running if is_critical => State::Critical,
         Mode::Running if notes.is_empty() => State::Running,
         Mode::Running => State::Attention,
     };
@@ -153,6 +216,7 @@ fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
         name,
         state,
         notes,
+        copies,
         outbox: Some(status.outbox_entries),
         open_promises: Some(status.rows.open_promises),
         oldest_s: sample.promises.first().map(|promise| promise.age_s),

@@ -45,6 +45,10 @@ impl Backend for AtOnce {
         Box::pin(async { Ok(NodeAnswer::Done) })
     }
 
+    fn sign(&self, _: serde_json::Value) -> BoxFuture<String> {
+        unreachable!("nothing here asks for a proof")
+    }
+
     fn metrics(&self, _: &mut Metrics) {}
 }
 

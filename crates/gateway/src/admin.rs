@@ -11,17 +11,10 @@ use std::{
     path::Path,
 };
 
-use tokio::{
-    io::AsyncReadExt,
-    net::{UnixListener, UnixStream},
-};
-use vatkeep_api::{
-    Code, Error,
-    admin::{AdminAnswer, AdminRequest, SocketName, read_frame, write_frame},
-    node::NodeAnswer,
-};
+use tokio::net::UnixListener;
+use vatkeep_api::admin::SocketName;
 
-use crate::{health, session::Context};
+use crate::{Console, session::Context};
 
 pub(crate) struct AdminSocket<L = unix::net::UnixListener> {
     listener: L,
@@ -57,37 +50,8 @@ impl AdminSocket<UnixListener> {
         let context = context.clone();
         Ok(async move {
             if allowed {
-                drop(serve(&context, socket).await);
+                drop(context.backend.serve_owner(Console(context.clone()), socket).await);
             }
         })
-    }
-}
-
-async fn serve(context: &Context, mut socket: UnixStream) -> io::Result<()> {
-    loop {
-        let request = match read_frame(&mut socket).await {
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                let refusal = AdminAnswer::from(Error::refused(Code::BadRequest, error.to_string()));
-                return write_frame(&mut socket, &refusal).await;
-            }
-            request => request?,
-        };
-        let answer = match request {
-            AdminRequest::Kernel(command) => tokio::select! {
-                answer = context.command(command) => answer.map(AdminAnswer::Kernel),
-                // An audit may wait for days, and should not outlast its operator's Ctrl-C.
-                _ = socket.read_u8() => return Ok(()),
-            },
-            AdminRequest::Ready => match health::ready(context).await {
-                Ok(()) => Ok(AdminAnswer::Node(NodeAnswer::Done)),
-                Err(why) => Err(Error::refused(Code::Unavailable, why)),
-            },
-            // The node's commands run to their end, so that a backup is never left half made.
-            AdminRequest::Node(command) => match context.backend.admin(command).await {
-                Ok(answer) => Ok(AdminAnswer::Node(answer)),
-                Err(error) => Err(Error::refused(Code::AdminRefused, error.0)),
-            },
-        };
-        write_frame(&mut socket, &answer.unwrap_or_else(AdminAnswer::from)).await?;
     }
 }

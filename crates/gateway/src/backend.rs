@@ -1,13 +1,13 @@
 //! What the gateway needs from the node that owns it.
 
-use std::{net::IpAddr, pin::Pin, vec};
+use std::{io, net::IpAddr, pin::Pin, vec};
 
-use tokio::io::DuplexStream;
+use tokio::{io::DuplexStream, net::UnixStream};
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_kernel::{Request, RequestId, StreamId, admin::AdminError};
 use vatkeep_wire::Token;
 
-use crate::{Metrics, port::Charge};
+use crate::{Console, Metrics, port::Charge};
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -31,6 +31,24 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>>;
+
+    /// Serves a connection to the admin socket.
+    fn serve_owner(&self, console: Console, mut socket: UnixStream) -> BoxFuture<io::Result<()>> {
+        Box::pin(async move {
+            loop {
+                let request = Console::next_request(&mut socket, vatkeep_api::admin::MAX_FRAME_BYTES).await?;
+                console.respond("the owner", request, &mut socket).await?;
+            }
+        })
+    }
+
+    /// Says who makes these claims and when, and signs them.
+    fn sign(&self, claims: serde_json::Value) -> BoxFuture<String>;
+
+    /// If so, the client port serves no metrics.
+    fn has_monitor_port(&self) -> bool {
+        false
+    }
 
     /// Adds the node's own metrics to a scrape. The gateway adds the kernel's, the links' and its own.
     fn metrics(&self, metrics: &mut Metrics);

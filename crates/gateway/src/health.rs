@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use serde::Serialize;
 use tokio::{sync::Mutex, time::timeout};
-use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand};
+use vatkeep_api::node::{CopyInfo, LinkInfo, NodeAnswer, NodeCommand};
 use vatkeep_kernel::{
     Want,
     admin::{Answer, Command, Mode, Paging, PeerInfo, Status, WAIT_BOUNDS_US, WaitHistogram},
@@ -41,6 +41,19 @@ pub(crate) async fn ready(context: &Context) -> Result<(), String> {
         Mode::Running => hindrance.map_or(Ok(()), Err),
         Mode::Unconfirmed { .. } => Err("its store is a copy that its peers have not all confirmed".into()),
         Mode::Fenced { .. } => Err("it is fenced, because its store has gone back in time".into()),
+    }
+}
+
+/// Whether this copy does its part, so that another may be restarted.
+pub(crate) async fn sound(context: &Context) -> Result<(), String> {
+    let Some(NodeAnswer::Info(info)) = ask_node(context, NodeCommand::Info).await else {
+        return Err(format!("it did not answer within {} s", ANSWER_WITHIN.as_secs()));
+    };
+    let Some(copies) = info.copies else { return ready(context).await };
+    match copies.copies.into_iter().find(|copy| copy.number == copies.this) {
+        Some(CopyInfo { trouble: Some(trouble), .. }) => Err(trouble),
+        Some(CopyInfo { sound: true, .. }) => copies.leader.map(drop).ok_or("it knows of no leader".into()),
+        _ => Err("it has yet to rejoin the other copies".into()),
     }
 }
 

@@ -27,11 +27,12 @@ use vatkeep_wire::Token;
 
 use crate::{
     answer::{Asked, Outcome},
-    health,
     manners::{self, Objection, no_route},
+    monitor,
     patience::{LINGER, PATIENCE},
     places::Place,
     port::Charge,
+    proofs,
     requests::{self, bad, too_large},
     session::Session,
     stream,
@@ -95,16 +96,21 @@ impl Http {
         let context = &self.place.context;
         let reads = manners::reads(&head);
         let outcome = match head.uri.path() {
-            "/metrics" if reads => {
-                return respond(200, "text/plain; version=0.0.4", health::scrape(context).await);
+            path @ "/metrics" if reads && !context.backend.has_monitor_port() => {
+                return monitor::answer(context, path).await;
             }
-            "/health/live" if reads => return respond(200, "text/plain; charset=utf-8", "live\n".into()),
-            "/health/ready" if reads => {
-                let (status, text) = match health::ready(context).await {
-                    Ok(()) => (200, "ready\n".into()),
-                    Err(why) => (503, format!("not ready: {why}\n")),
-                };
-                return respond(status, "text/plain; charset=utf-8", text.into());
+            path @ ("/health/live" | "/health/ready" | "/health/sound") if reads => {
+                return monitor::answer(context, path).await;
+            }
+            _ if reads
+                && let Some((token, Some("proof"))) = split_path(&head)
+                && let Ok(token) = token.parse() =>
+            {
+                match Box::pin(proofs::for_client(context, token, head.uri.query().unwrap_or_default())).await
+                {
+                    Ok(body) => return respond(200, "application/json", body.into()),
+                    Err(error) => Err(error),
+                }
             }
             "/v1/leader" if reads => match self.serving_term(&head.uri).await {
                 Ok(term) => return respond(200, "application/json", format!("{{\"term\":{term}}}\n").into()),
@@ -316,7 +322,7 @@ impl AsRef<[u8]> for Charged {
     }
 }
 
-fn respond(status: u16, content_type: &'static str, body: Bytes) -> Response {
+pub(crate) fn respond(status: u16, content_type: &'static str, body: Bytes) -> Response {
     let mut response = Response::new(Full::new(body));
     *response.status_mut() = StatusCode::from_u16(status).expect("codes have valid statuses");
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));

@@ -10,14 +10,17 @@
 mod admin;
 mod answer;
 mod backend;
+mod console;
 mod health;
 mod http;
 mod listen;
 mod manners;
 mod metrics;
+mod monitor;
 mod patience;
 mod places;
 mod port;
+mod proofs;
 mod relay;
 mod requests;
 mod server;
@@ -27,6 +30,7 @@ mod throttle;
 mod uploads;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};
+pub use console::Console;
 pub use listen::listen;
 pub use metrics::{Family, Metrics};
 pub use port::Port;

@@ -1,7 +1,11 @@
 //! Checks what a client sent, by either form, and makes the kernel's request from it.
 
 use vatkeep_abi::MAX_METHOD_BYTES;
-use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, transcode};
+use vatkeep_api::{
+    Code, Error, MAX_REQUEST_BYTES, Ref,
+    stream::{Op, RequestLine},
+    transcode,
+};
 use vatkeep_kernel::{MAX_IDEMPOTENCY_KEY_BYTES, Request, plain_key};
 use vatkeep_wire::Token;
 
@@ -50,4 +54,22 @@ pub(crate) fn look_up(target: Token, with_key: Option<&str>, wait: bool) -> Resu
         Some(text) => Request::Outcome { target, key: key(text)?, wait },
         None => Request::Promise { promise: target, wait },
     })
+}
+
+pub(crate) fn target_of(line: &RequestLine<'_>) -> Result<Token, Error> {
+    line.target.as_ref().ok_or_else(|| bad("the request has no `ref`"))?.0.parse().map(|Ref(token)| token)
+}
+
+pub(crate) fn of_line(target: Token, line: RequestLine<'_>) -> Result<Request, Error> {
+    let key = line.key.as_ref().map(|key| &*key.0);
+    match line.op {
+        Op::Call => {
+            let method = line.method.ok_or_else(|| bad("the call has no `method`"))?;
+            call(target, &method.0, line.args.map_or("", |args| args.get()), key)
+        }
+        Op::Outcome => look_up(target, key, line.wait),
+        Op::Pin => Ok(Request::Pin(target)),
+        Op::Revoke => Ok(Request::Revoke(target)),
+        Op::Cancel | Op::Ping => unreachable!("the gateway answers these"),
+    }
 }

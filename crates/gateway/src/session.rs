@@ -6,11 +6,8 @@ use std::{
 };
 
 use foldhash::HashMap;
-use vatkeep_api::{Code, Error};
-use vatkeep_kernel::{
-    Reply, Request, RequestId, StreamId,
-    admin::{Answer, Command},
-};
+use vatkeep_api::Error;
+use vatkeep_kernel::{Request, RequestId, StreamId};
 
 use crate::{
     Backend, Batch, Input,
@@ -26,19 +23,6 @@ const REQUEST_OVERHEAD_BYTES: usize = 1024;
 pub(crate) struct Context {
     pub shared: Arc<Shared>,
     pub backend: Arc<dyn Backend>,
-}
-
-impl Context {
-    /// Operators are served however busy clients keep the gateway.
-    pub async fn command(&self, command: Command) -> Result<Answer, Error> {
-        let mut session = Session::new(self.clone());
-        session.stage(0, Request::Admin(Box::new(command)))?;
-        match session.next().await.1.reply.map_err(|error| *error)? {
-            Reply::Admin(answer) => answer.map_err(|error| Error::refused(Code::AdminRefused, error.0)),
-            Reply::Refused(refusal) => Err(refusal.into()),
-            other => unreachable!("the kernel answered an admin command with {other:?}"),
-        }
-    }
 }
 
 struct Open {

@@ -16,7 +16,7 @@ use vatkeep_api::{
     Error, MAX_REQUEST_BYTES, Ref,
     stream::{Op, RequestLine},
 };
-use vatkeep_kernel::{Refusal, Reply, Request};
+use vatkeep_kernel::{Refusal, Reply};
 use vatkeep_wire::Token;
 
 use crate::{
@@ -267,20 +267,9 @@ impl Stream<'_> {
         if line.op == Op::Ping {
             return Ok(Some(Reply::Done));
         }
-        let Ref(target) = line.target.ok_or_else(|| bad("the request has no `ref`"))?.0.parse()?;
+        let target = requests::target_of(&line)?;
         self.shown.extend(self.place.is_stranger().then_some(target));
-        let key = line.key.as_ref().map(|key| &*key.0);
-        let request = match line.op {
-            Op::Call => {
-                let method = line.method.ok_or_else(|| bad("the call has no `method`"))?;
-                requests::call(target, &method.0, line.args.map_or("", |args| args.get()), key)?
-            }
-            Op::Outcome => requests::look_up(target, key, line.wait)?,
-            Op::Pin => Request::Pin(target),
-            Op::Revoke => Request::Revoke(target),
-            Op::Cancel | Op::Ping => unreachable!("handled above"),
-        };
-        self.session.stage(line.id, request).map(|()| None)
+        self.session.stage(line.id, requests::of_line(target, line)?).map(|()| None)
     }
 }
 

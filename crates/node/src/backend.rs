@@ -2,10 +2,10 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use anyhow::{Context, Result};
-use tokio::{io::DuplexStream, sync::oneshot};
+use anyhow::Result;
+use tokio::{io::DuplexStream, net::UnixStream, sync::oneshot};
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
-use vatkeep_gateway::{Batch, BoxFuture, Metrics};
+use vatkeep_gateway::{Batch, BoxFuture, Console, Metrics};
 use vatkeep_kernel::admin::AdminError;
 use vatkeep_wire::Token;
 
@@ -62,9 +62,7 @@ impl vatkeep_gateway::Backend for Backend {
                 });
             }
             NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
-                let store =
-                    lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
-                backup::write(&to, |file| store.backup(file))?;
+                backup::write_backup(&to, |file| shared.back_up(file))?;
                 shared.mailbox.tell(KernelInput::Acted(format!("backed up to {}", to.display())));
                 Ok(())
             }),
@@ -75,6 +73,20 @@ impl vatkeep_gateway::Backend for Backend {
             read => self.0.mailbox.send(Input::Admin(read, answerer)),
         }
         Box::pin(async { answer.await.unwrap_or_else(|_| Err(AdminError("the kernel is stopping".into()))) })
+    }
+
+    fn serve_owner(&self, _: Console, socket: UnixStream) -> BoxFuture<std::io::Result<()>> {
+        Box::pin(self.0.clone().serve_owner(socket))
+    }
+
+    fn sign(&self, claims: serde_json::Value) -> BoxFuture<String> {
+        let shared = self.0.clone();
+        let signing = self.0.side.spawn(async move { shared.sign(claims) });
+        Box::pin(async { signing.await.unwrap_or_default() })
+    }
+
+    fn has_monitor_port(&self) -> bool {
+        self.0.config.monitor_listen.is_some()
     }
 
     fn metrics(&self, metrics: &mut Metrics) {

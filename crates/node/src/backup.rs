@@ -1,32 +1,111 @@
-//! Backup files. One holds the kernel's secrets, so only its owner can read it; it appears whole or not at all.
+//! Backup files. One holds the kernel's secrets, so it is encrypted; it appears whole or not at all.
+
+mod keys;
 
 use std::{
     fs::File,
-    io::{BufReader, BufWriter},
+    io::{self, BufReader, BufWriter, Write},
     os::fd::AsRawFd,
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
+use age::pq::Recipient;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
 use tempfile::NamedTempFile;
+use tokio::sync::mpsc;
+use vatkeep_api::{
+    Code, Error,
+    admin::{AdminAnswer, AdminRequest, Socket},
+};
+use vatkeep_kernel::admin::Command;
 use vatkeep_store::{Disk, Options, PacedFile, RealDisk, Store};
 
-use crate::{Dir, boot, files};
+use crate::{
+    Dir, Key,
+    admin::send_part,
+    boot, files,
+    shared::{Shared, lock},
+};
+
+const PART_BYTES: usize = 256 << 10;
+const COPY_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A key that is about to replace the present one opens it too.
+fn own_recipients(dir: &Dir, key: &Key) -> Vec<Recipient> {
+    dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).collect()
+}
 
 /// Backs up a kernel that is not running. This is also how the last of three copies is brought back: restore its
 /// backup, and start it with two empty copies.
 pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
     let (_config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    write(to, |file| Store::backup_stopped(disk, Options::default(), file))
+    let keys = own_recipients(dir, &dir.key()?);
+    write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
 }
 
-pub(crate) fn write(
-    to: &Path,
-    fill: impl FnOnce(BufWriter<PacedFile>) -> vatkeep_store::Result<u64>,
-) -> Result<()> {
+struct Parts(mpsc::Sender<Vec<u8>>);
+
+impl Write for Parts {
+    fn write(&mut self, part: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(part.into()).map(|()| part.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Shared {
+    pub fn backup_recipient(&self) -> String {
+        keys::recipient(&self.members().key).to_string()
+    }
+
+    /// This blocks.
+    pub fn back_up(self: &Arc<Self>, to: impl Write) -> Result<()> {
+        let store = lock(&self.figures).store.clone().context("this copy is not running the kernel")?;
+        let members = self.members();
+        let mut recipients = own_recipients(&self.dir, &members.key);
+        // Copies share a key until it is rotated.
+        if members.roster().member(self.config.id).is_some_and(|own| own.keys.len() > 1) {
+            for copy in self.other_copies() {
+                let asking = self.clone().ask_copy(copy, AdminRequest::BackupRecipient, COPY_PATIENCE);
+                if let Some(AdminAnswer::Line(text)) = self.side.block_on(asking) {
+                    recipients.extend(text.parse());
+                }
+            }
+        }
+        keys::seal(&recipients, to, |to| store.backup(to))
+    }
+
+    pub async fn send_backup(
+        self: &Arc<Self>,
+        by: &str,
+        socket: &mut impl Socket,
+    ) -> io::Result<Result<AdminAnswer, Error>> {
+        // A backup does not pass the gate. A status does, so no other copy had been elected when this began.
+        if let Err(error) = self.console().command(by, Command::Status).await {
+            return Ok(Err(error));
+        }
+        self.note(by, "take a backup").await;
+        let (shared, (sender, mut parts)) = (self.clone(), mpsc::channel(2));
+        let copying = self
+            .side
+            .spawn_blocking(move || shared.back_up(BufWriter::with_capacity(PART_BYTES, Parts(sender))));
+        while let Some(part) = parts.recv().await {
+            send_part(socket, &AdminAnswer::Output(part)).await?;
+            tokio::task::yield_now().await;
+        }
+        let failure = |error| Error::refused(Code::AdminRefused, format!("{error:#}"));
+        Ok(copying.await?.map(|()| AdminAnswer::DONE).map_err(failure))
+    }
+}
+
+/// Makes a new file, which has a name only once it is whole.
+pub fn write_backup(to: &Path, fill: impl FnOnce(BufWriter<PacedFile>) -> Result<()>) -> Result<()> {
     ensure!(!to.exists(), "{} already exists", to.display());
     let write = || -> Result<()> {
         let fill = |file: &File| -> Result<()> {
@@ -52,7 +131,8 @@ pub(crate) fn write(
 /// have confirmed that nothing happened after the backup, unless [`Dir::new_incarnation`] is called first.
 pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
     let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
-    restore_with(dir, |disk, options| Ok(Store::restore(disk, options, BufReader::new(from))?))
+    let from = dir.open_backup(BufReader::new(from), None)?;
+    restore_with(dir, |disk, options| Ok(Store::restore(disk, options, from)?))
 }
 
 /// Like [`restore`], from whatever `fill` reads.
@@ -75,10 +155,10 @@ mod tests {
     fn a_backup_that_is_under_way_has_no_file_for_a_crash_to_leave() {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
         let to = dir.path().join("backup");
-        super::write(&to, |mut file| {
+        super::write_backup(&to, |mut file| {
             file.write_all(b"whole").and_then(|()| file.flush())?;
             assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
-            Ok(5)
+            Ok(())
         })
         .unwrap();
         assert_eq!(fs::read(to).unwrap(), b"whole");

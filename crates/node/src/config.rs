@@ -32,6 +32,10 @@ pub struct Config {
     pub client_listen: SocketAddr,
     /// What capability URLs start with, if clients do not reach `client_listen` directly.
     pub client_url: Option<String>,
+    /// Where named operators connect, over mutual TLS. Without it, only the directory's owner gives commands.
+    pub admin_listen: Option<SocketAddr>,
+    /// Where health and metrics are served, over plain HTTP. The client port then has no metrics.
+    pub monitor_listen: Option<SocketAddr>,
     /// The local address that peers and copies are dialled from.
     pub dial_from: Option<IpAddr>,
     #[serde(default = "default_roster")]
@@ -127,6 +131,8 @@ impl Config {
             peer_listen,
             client_listen,
             client_url: None,
+            admin_listen: None,
+            monitor_listen: None,
             dial_from: None,
             roster: default_roster(),
             code_cache: default_code_cache(),

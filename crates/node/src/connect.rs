@@ -268,7 +268,7 @@ pub(crate) async fn accept_forever<
     }
 }
 
-async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub(crate) async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,

@@ -9,6 +9,9 @@
 //! roster.restored   while a store that may be old boots, since the keys that it admits are in doubt
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
+//! backup.keys       opens the backups from before each rotation
+//! operators.toml    the operators' [`Passes`](crate::Passes)
+//! *.unrecorded      actions that wait for the kernel's record
 //! archive.key       encrypts the archive; `archive.credentials` opens its bucket
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
@@ -193,6 +196,7 @@ impl Dir {
         if !self.roster()?.member(self.config()?.id).is_some_and(|member| member.keys.contains(&next)) {
             bail!("the roster does not list {next} for this kernel; add it to every member's roster first");
         }
+        self.pass_on_backup_keys(self)?;
         key.save(&self.key_path())?;
         fs::remove_file(self.next_key_path())?;
         files::sync_parent(&self.next_key_path())?;

@@ -68,6 +68,11 @@ impl Key {
         blake3::derive_key("vatkeep incarnations", &self.pkcs8)
     }
 
+    /// Another, which opens the backups that are made while this is the key.
+    pub(crate) fn backup_secret(&self) -> [u8; 32] {
+        blake3::derive_key("vatkeep backups", &self.pkcs8)
+    }
+
     pub(crate) fn signer(&self) -> Arc<dyn SigningKey> {
         self.signer.clone()
     }

@@ -1,6 +1,9 @@
 //! A kernel as a process: its directory, threads, sockets and TLS around one [`vatkeep_engine::Engine`].
 
 mod address;
+// An error is moved once, to the operator that it refuses.
+#[allow(clippy::result_large_err)]
+mod admin;
 mod appender;
 mod archive;
 mod archiving;
@@ -40,12 +43,14 @@ mod running;
 mod shared;
 mod sockets;
 mod stalls;
+mod statement;
 mod tls;
 mod turns;
 
 pub use address::{check_member, is_host};
+pub use admin::{Access, Door, Passes, gather, local_user, scatter};
 pub use archive::ArchiveSettings;
-pub use backup::{backup_stopped, restore, restore_with};
+pub use backup::{backup_stopped, restore, restore_with, write_backup};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};
 pub use cores::avoid_interrupted_core;
 pub use dir::{Dir, DirLock};
@@ -56,6 +61,7 @@ pub use moving::Moving;
 pub use names::Names;
 pub use process::{run, run_on};
 pub use roster::{Editing, History, Roster, Withdrawn};
-pub use tls::Members;
+pub use statement::Statement;
+pub use tls::{Members, http_client};
 pub use vatkeep_charter::{Member, ParseKeyError, PublicKey, Signature, Signer};
 pub use vatkeep_sandbox::compile_in_children;

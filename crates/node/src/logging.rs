@@ -15,7 +15,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tracing::{Event, Level};
 pub use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::{
+    Registry,
+    fmt::{
+        FmtContext, FormatEvent, FormatFields,
+        format::{DefaultFields, Writer},
+    },
+};
+use vatkeep_api::REFS_PATH;
+use vatkeep_kernel::without_secrets;
 
 const QUEUED_LINES: usize = 4096;
 /// How long a process that is ending waits for its last lines.
@@ -34,13 +44,19 @@ impl Log {
     /// From now on a panic in any thread is logged, and aborts the process. A kernel that had lost a thread or a task
     /// would go on looking alive, and never be restarted or replaced.
     pub fn start(level: LevelFilter) -> io::Result<Self> {
+        Self::start_as(level, false)
+    }
+
+    /// With `is_json`, each line is an object.
+    pub fn start_as(level: LevelFilter, is_json: bool) -> io::Result<Self> {
         let (lines, queued) = sync_channel::<Vec<u8>>(QUEUED_LINES);
         let queue = Arc::new(Queue { lines, unwritten: Arc::default(), dropped: Arc::default() });
         let (unwritten, dropped) = (queue.unwritten.clone(), queue.dropped.clone());
         thread::Builder::new().name("log".into()).spawn(move || {
             for line in queued {
                 // There is nowhere to report that the log cannot be written.
-                let _ = io::stderr().write_all(&line);
+                let _ = io::stderr()
+                    .write_all(without_secrets(&String::from_utf8_lossy(&line), REFS_PATH).as_bytes());
                 if unwritten.fetch_sub(1, Relaxed) == 1
                     && let count @ 1.. = dropped.swap(0, Relaxed)
                 {
@@ -49,7 +65,12 @@ impl Log {
             }
         })?;
         let logger = tracing_subscriber::fmt().with_writer(queue.clone()).with_max_level(level);
-        logger.with_target(false).log_internal_errors(false).init();
+        let logger = logger.with_target(false).log_internal_errors(false);
+        if is_json {
+            logger.event_format(Json).init()
+        } else {
+            logger.init()
+        }
 
         let last_words = queue.clone();
         std::panic::set_hook(Box::new(move |panic| {
@@ -58,13 +79,35 @@ impl Log {
             let (thread, trace) =
                 (thread::current(), trace.map(|trace| trace.to_string()).unwrap_or_default());
             let text = format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or_default());
-            last_words.push(
-                format!("{text}the kernel stopped on a bug; nothing unsynced has left it\n").as_bytes(),
-            );
+            let text = format!("{text}the kernel stopped on a bug; nothing unsynced has left it");
+            last_words.push(if is_json { json_line(&Level::ERROR, &text) } else { text + "\n" }.as_bytes());
             last_words.wait();
             std::process::abort();
         }));
         Ok(Self(queue))
+    }
+}
+
+struct Json;
+
+fn json_line(level: &Level, message: &str) -> String {
+    let timestamp = vatkeep_archive::Time::now().to_string();
+    format!(
+        "{}\n",
+        serde_json::json!({ "timestamp": timestamp, "level": level.as_str(), "message": message })
+    )
+}
+
+impl FormatEvent<Registry, DefaultFields> for Json {
+    fn format_event(
+        &self,
+        context: &FmtContext<'_, Registry, DefaultFields>,
+        mut to: Writer<'_>,
+        event: &Event<'_>,
+    ) -> std::fmt::Result {
+        let mut message = String::new();
+        context.format_fields(Writer::new(&mut message), event)?;
+        to.write_str(&json_line(event.metadata().level(), &message))
     }
 }
 

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use vatkeep_abi::{Level, Time};
-use vatkeep_api::node::LogLine;
+use vatkeep_api::{REFS_PATH, node::LogLine};
+use vatkeep_kernel::without_secrets;
 
 const RING_BYTES: usize = 128 << 10;
 /// What a line costs besides its text.
@@ -30,6 +31,7 @@ impl VatLogs {
             let stalest = self.rings.values().map(newest).min();
             self.rings.retain(|_, ring| Some(newest(ring)) != stalest);
         }
+        let text = if text.contains(REFS_PATH) { without_secrets(&text, REFS_PATH) } else { text };
         let ring = self.rings.entry(vat).or_default();
         ring.bytes += LINE_BYTES + text.len();
         ring.lines.push_back((self.next_number, at, level, text));

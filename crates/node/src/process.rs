@@ -124,6 +124,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         side,
         started: Instant::now(),
         relays: Relays::new(relays),
+        office: Default::default(),
         turns: Default::default(),
         outlets: Default::default(),
         figures: Default::default(),
@@ -140,6 +141,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     })?
     .with_public_address(config.client_url.as_deref())
     .with_relayed(relayed);
+    shared.open_office(gateway.port())?;
     // A command that found no admin socket has asked for no reload.
     shared.reload()?;
     shared.reload_after_edits();

@@ -27,6 +27,7 @@ use vatkeep_wire::{KernelId, Protocol};
 
 use crate::{
     PublicKey,
+    admin::Caller,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream},
     mailbox::KernelInput,
     pipe::move_stream,
@@ -52,8 +53,16 @@ pub(crate) enum Lead {
 
 #[derive(Serialize, Deserialize)]
 enum Introduction {
-    Peer { member: KernelId, key: PublicKey, alpn_name: Vec<u8>, address: SocketAddr, was_dialled: bool },
+    Peer {
+        member: KernelId,
+        key: PublicKey,
+        alpn_name: Vec<u8>,
+        address: SocketAddr,
+        was_dialled: bool,
+    },
     Client(IpAddr),
+    /// Any copy takes this, whether or not it leads.
+    Admin(Caller),
 }
 
 pub(crate) struct Relays {
@@ -85,7 +94,7 @@ impl Relays {
         self.lead.send_if_modified(|known| std::mem::replace(known, lead) != lead);
     }
 
-    async fn lead_leaves(&self, lead: Lead) {
+    pub async fn lead_leaves(&self, lead: Lead) {
         drop(self.lead.subscribe().wait_for(|now| *now != lead).await);
     }
 
@@ -170,6 +179,22 @@ impl Shared {
     /// Returns once the leader has taken the connection.
     async fn introduce(self: Arc<Self>, introduction: Introduction, guest: impl Socket) -> Option<()> {
         let lead @ Lead::At(number) = self.relays.lead() else { return None };
+        self.introduce_to(number, lead, introduction, guest).await
+    }
+
+    /// A connection to another copy, for admin requests.
+    pub async fn reach_copy_as(self: Arc<Self>, number: u64, caller: Caller) -> Option<DuplexStream> {
+        let ((ours, theirs), lead) = (duplex(BUFFER_BYTES), self.relays.lead());
+        self.introduce_to(number, lead, Introduction::Admin(caller), ours).await.map(|()| theirs)
+    }
+
+    async fn introduce_to(
+        self: Arc<Self>,
+        number: u64,
+        lead: Lead,
+        introduction: Introduction,
+        guest: impl Socket,
+    ) -> Option<()> {
         let members = lock(&self.copies).clone()?.members;
         let address = members.into_iter().find(|member| member.number == number)?.address;
         let bytes = postcard::to_stdvec(&introduction).expect("it is plain data");
@@ -196,7 +221,8 @@ impl Shared {
     pub async fn take_relay(self: Arc<Self>, mut follower: Connection) -> Option<()> {
         let introduction =
             timeout(HANDSHAKE_TIMEOUT, read_introduction(&mut follower.stream)).await.ok()?.ok()?;
-        self.is_serving().then_some(())?;
+        let lead = self.relays.lead();
+        (lead == Lead::Here || matches!(introduction, Introduction::Admin(_))).then_some(())?;
         follower.stream.write_u8(0).await.ok()?;
         follower.stream.flush().await.ok()?;
         match introduction {
@@ -210,6 +236,12 @@ impl Shared {
                     false => KernelInput::Accepted(connection),
                 };
                 self.tell_once_abreast(input);
+            }
+            Introduction::Admin(caller) => {
+                move_stream(&mut follower.stream, &self.side).ok()?;
+                let (ours, theirs) = duplex(BUFFER_BYTES);
+                self.side.spawn(self.clone().attend(caller, theirs));
+                self.join(lead, follower, ours).await;
             }
             Introduction::Client(address) => {
                 move_stream(&mut follower.stream, &self.side).ok()?;

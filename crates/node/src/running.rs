@@ -322,6 +322,7 @@ pub(crate) fn given_up(peer: &str) -> String {
 
 fn module_of(request: &Request) -> Option<&[u8]> {
     match request {
+        Request::By(by) => module_of(&by.1),
         Request::Admin(command) => match &**command {
             Command::Deploy { module, .. } | Command::Upgrade { module, .. } => Some(module),
             _ => None,

@@ -40,6 +40,7 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub turns: crate::turns::Turns,
     pub relays: Relays,
+    pub office: crate::admin::Office,
     pub roster: roster::Live,
     /// The roster in force, and this copy's key.
     pub members: watch::Sender<Arc<Members>>,
@@ -70,6 +71,7 @@ pub(crate) enum Condition {
     CharterUnsaved,
     RivalCharter,
     Certificate,
+    Operators,
 }
 
 #[derive(Default)]

@@ -238,6 +238,14 @@ fn under_charter(history: Option<&History>, listed: Roster, us: KernelId) -> Ros
     Roster::new(members)
 }
 
+/// The modules that a file gives a kernel from its operator's machine, each with its name in the file.
+pub fn modules(path: &Path, id: vatkeep_wire::KernelId) -> Result<Vec<(String, Vec<u8>)>> {
+    let (file, base) = (NetworkFile::load(path)?, path.parent().unwrap_or(Path::new("")));
+    let is_own = |vat: &&file::Vat| file.kernels.iter().any(|it| it.id == id && it.name == vat.kernel);
+    let own = file.vats.iter().filter(is_own).filter(|it| !it.module.starts_with("example:"));
+    own.map(|it| Ok((it.module.clone(), vat::module(&it.module, base)?))).collect()
+}
+
 fn losses(before: &Roster, after: &Roster) -> Vec<String> {
     let after = after.by_id();
     let of = |was: &Member| match after.get(&was.id) {

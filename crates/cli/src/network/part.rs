@@ -43,7 +43,7 @@ impl<'a> Part<'a> {
     pub async fn new(operator: &'a Operator, apply: &'a Apply, report: &'a mut Report) -> Result<Self> {
         let exchange = apply.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
         let trust = apply.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-        let address = operator.admin.info().await?.client_address.parse()?;
+        let address = operator.address().await?;
         let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
         let given = Given::load(operator, &exchange).await?;
         Ok(Self {

@@ -6,6 +6,7 @@ mod harness;
 
 mod alarms;
 mod archive;
+mod audit;
 mod bad_input;
 mod copies;
 mod deployments;
@@ -21,6 +22,7 @@ mod network_file;
 mod operators;
 mod reapply;
 mod recovery;
+mod remote;
 mod roster;
 mod roster_files;
 mod seaweed;

@@ -24,7 +24,8 @@ async fn a_deploy_carries_its_module_even_through_a_very_long_path() {
     let reply = Reply::Admin(Ok(Answer::Url(TARGET.0)).into());
     let (root, request) = tokio::join!(admin.deploy("ledger", &module, &()), stage.answer(reply));
     assert_eq!(root, Ok(TARGET));
-    let Request::Admin(command) = request else { panic!("expected a command") };
+    let Request::By(by) = request else { panic!("expected an operator") };
+    let Request::Admin(command) = by.1 else { panic!("expected a command") };
     assert!(matches!(*command, Command::Deploy { module: sent, .. } if sent == module));
 }
 

@@ -43,6 +43,10 @@ impl Backend for Script {
         Box::pin(async { Ok(NodeAnswer::Links(Vec::new())) })
     }
 
+    fn sign(&self, _: serde_json::Value) -> BoxFuture<String> {
+        unreachable!("nothing here asks for a proof")
+    }
+
     fn metrics(&self, metrics: &mut Metrics) {
         metrics.gauges("odd", "A label that needs escapes.").sample(&[("name", "a\"b\\c\nd")], 1);
     }

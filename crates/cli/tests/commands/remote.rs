@@ -1,0 +1,226 @@
+//! Named operators, at other machines and at copies that follow.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use vatkeep_local::{Network, Options, Slot};
+use vatkeep_node::{Config, Dir};
+
+use crate::harness::{At, Ran, VATKEEP, Workshop, World, eventually};
+
+pub fn configure(at: &At, change: impl FnOnce(&mut Config)) {
+    let dir = Dir::new(&at.0);
+    let mut config = dir.config().unwrap();
+    change(&mut config);
+    config.save(&dir.config_path()).unwrap();
+}
+
+fn open_port(shop: &mut Workshop, at: &At) -> SocketAddr {
+    let address = SocketAddr::from(([127, 0, 0, 1], shop.ports(2)));
+    configure(at, |config| {
+        (config.admin_listen, config.monitor_listen) = (Some(address), Some(monitor(address)));
+    });
+    address
+}
+
+fn monitor(admin: SocketAddr) -> SocketAddr {
+    (admin.ip(), admin.port() + 1).into()
+}
+
+fn get(address: SocketAddr, path: &str) -> String {
+    let Ok(mut socket) = TcpStream::connect(address) else { return String::new() };
+    let mut response = String::new();
+    write!(socket, "GET {path} HTTP/1.1\r\nHost: kernel\r\nConnection: close\r\n\r\n").unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    response
+}
+
+/// Someone whose machine has only their key and the access file.
+struct Person(At);
+
+impl Person {
+    async fn admit(shop: &Workshop, owner: &At, name: &str, role: &str, addresses: &[SocketAddr]) -> Self {
+        let home = shop.home(name);
+        let key = home.ok("operator keygen me.pem").await;
+        owner.ok(format_args!("operator add {name} {key} --role {role}")).await;
+        let addresses = Vec::from_iter(addresses.iter().map(ToString::to_string)).join(" ");
+        home.put("access.toml", owner.ok(format_args!("operator access {addresses}")).await);
+        Self(home)
+    }
+
+    fn line(line: impl Display) -> String {
+        format!("--remote access.toml --identity me.pem {line}")
+    }
+
+    async fn run(&self, line: impl Display) -> Ran {
+        self.0.run(Self::line(line)).await
+    }
+
+    async fn ok(&self, line: impl Display) -> String {
+        self.0.ok(Self::line(line)).await
+    }
+
+    async fn refuses(&self, line: impl Display, why: &str) {
+        self.0.refuses(Self::line(line), why).await;
+    }
+}
+
+/// Who did the first action that has this text.
+pub async fn who(at: &At, text: &str) -> String {
+    let rows = at.rows("action list --all").await;
+    let found = rows.iter().find(|row| row["what"].as_str().unwrap().contains(text));
+    found.unwrap_or_else(|| panic!("no action has {text:?}: {rows:#?}"))["by"].as_str().unwrap().into()
+}
+
+#[tokio::test]
+async fn each_role_does_its_own_work_from_afar_under_its_own_name_and_no_more() {
+    let mut shop = Workshop::new();
+    let (bank, other) = (shop.init("bank").await, shop.init("other").await);
+    let port = [open_port(&mut shop, &bank)];
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    let _running = shop.run(&bank).await;
+    let (otto, audrey) = (
+        Person::admit(&shop, &bank, "otto", "operator", &port).await,
+        Person::admit(&shop, &bank, "audrey", "auditor", &port).await,
+    );
+    let vic = Person::admit(&shop, &bank, "vic", "viewer", &port).await;
+
+    let root = ada.ok("vat deploy ledger example:ledger").await;
+    assert_eq!(otto.ok("call ledger open_accounts 1 1 999999999 --key first").await, "1");
+    assert_eq!(otto.ok("outcome ledger first").await, "1");
+    ada.0.put("other.card", other.ok("member card").await);
+    ada.ok("member add other.card").await;
+    ada.refuses("member add missing.card", "cannot read missing.card").await;
+    ada.refuses("member add me.pem", "never sent").await;
+    ada.refuses("member remove other", "--yes").await;
+    ada.refuses("incarnation new", "only at the kernel's machine").await;
+    assert!(vic.ok("member list").await.contains("other"));
+    assert!(vic.ok("status").await.contains("Nothing is stuck"));
+    otto.ok("backup saved").await;
+    assert!(fs::read(otto.0.0.with_file_name("saved")).unwrap().starts_with(b"age-encryption.org"));
+    assert!(audrey.ok("action verify").await.contains("whole"));
+
+    for (person, line) in [
+        (&vic, "action list"),
+        (&vic, "dead-letter export"),
+        (&audrey, "call ledger balance 1"),
+        (&audrey, &format!("call {root} open_accounts 2 1 5")),
+        (&audrey, "backup stolen"),
+        (&otto, "vat url ledger"),
+        (&otto, "ref share ledger"),
+        (&otto, "vat deploy more example:ledger"),
+        (&otto, "member remove other --yes"),
+        (&otto, "operator withdraw ada"),
+    ] {
+        person.refuses(line, "has the role").await;
+    }
+    for (text, name) in
+        [("deploy vat", "ada"), ("open_accounts [1,1,999999999]", "otto"), ("member add", "ada")]
+    {
+        assert_eq!(who(&bank, text).await, name);
+    }
+    bank.until("action export", r#""by":"vic","what":"was refused Actions""#).await;
+    bank.until("action export", "operator add ada").await;
+
+    let mut following = std::process::Command::new(VATKEEP);
+    following.args(Person::line("vat logs --follow").split(' ')).current_dir(audrey.0.0.parent().unwrap());
+    let following = std::cell::RefCell::new(shop.spawn(&mut following, &shop.dir.path().join("following")));
+    bank.until("action export", "read Logs").await;
+    ada.ok("operator withdraw audrey").await;
+    audrey.refuses("status", "has been withdrawn").await;
+    eventually("her command ended", async || following.borrow_mut().exit_status().is_some()).await;
+
+    let access = fs::read_to_string(ada.0.0.with_file_name("access.toml")).unwrap();
+    ada.0.put("access.toml", access.replace(&bank.ok("key show").await, &other.ok("key show").await));
+    ada.refuses("status", "its key is not in the access file").await;
+}
+
+#[tokio::test]
+async fn a_network_file_is_applied_from_afar_with_its_modules_and_references() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    let config = Dir::new(&bank.0).config().unwrap();
+    let (id, port, key) = (config.id, config.peer_listen.port(), bank.ok("key show").await);
+    ada.0.put("own.wasm", vatkeep_vats::QUESTIONS);
+    ada.0.put(
+        "network.toml",
+        format!(
+            "version = 1\n[machines]\nhere = '127.0.0.1'\n\
+             [[kernel]]\nname = 'bank'\nid = '{id}'\nkeys = ['{key}']\nmachines = ['here']\nport = {port}\n\
+             [[vat]]\nkernel = 'bank'\nname = 'own'\nmodule = 'own.wasm'\n\
+             [[reference]]\nname = 'asker'\nkernel = 'bank'\nvat = 'own'\nmethod = 'asker'\n"
+        ),
+    );
+
+    assert!(ada.ok("apply network.toml --references given").await.contains("Wrote given/asker.ref"));
+    assert!(
+        fs::read_to_string(ada.0.0.with_file_name("given").join("asker.ref"))
+            .unwrap()
+            .starts_with("vatkeep:")
+    );
+    assert_eq!(ada.ok("apply network.toml --references given").await, "Nothing to change.");
+    assert_eq!([who(&bank, "deploy vat own").await, who(&bank, "own.asker").await], ["ada", "ada"]);
+}
+
+#[tokio::test]
+async fn any_copy_takes_commands_and_one_that_missed_a_withdrawal_changes_nothing() {
+    let mut shop = Workshop::new();
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    let (slots, at) = (network.slots(), |slot: Slot| At(network.dir(slot)));
+    let ports = Vec::from_iter(slots.iter().map(|slot| open_port(&mut shop, &at(*slot))));
+    network.start_all().await.unwrap();
+    let is_sound = |place: usize| get(monitor(ports[place]), "/health/sound").contains("200 OK");
+    eventually("each copy was sound", async || (0..3).all(is_sound)).await;
+    let leader = network.ready(0).await.unwrap();
+    let place = slots.iter().position(|slot| *slot != leader).unwrap();
+    let (follower, via) = (slots[place], format!("--via {}", ports[place]));
+
+    assert!(get(monitor(ports[place]), "/metrics").contains("vatkeep_serving"));
+    assert!(get(network.addresses(follower).client, "/metrics").contains("404"));
+    assert!(get(monitor(ports[place]), "/v1/leader").contains("404"));
+
+    let ada = Person::admit(&shop, &at(follower), "ada", "admin", &ports).await;
+    at(follower).until("vat deploy ledger example:ledger", "/v1/refs/").await;
+    ada.0.until(Person::line(format_args!("{via} call ledger open_accounts 1 1 7 --key once")), "1").await;
+    at(follower).until("call ledger balance 1", r#""balance":7"#).await;
+    at(follower).until("status", "incarnation").await;
+    at(follower).until("backup saved", "Backed up").await;
+    at(follower).until("action export", r#""by":"ada","what":"call "#).await;
+    ada.refuses("stop", "--via").await;
+
+    network.kill(follower);
+    at(network.ready(0).await.unwrap()).until("operator withdraw ada", "Withdrew").await;
+    let others = || slots.iter().copied().filter(|slot| *slot != follower);
+    others().for_each(|slot| network.kill(slot));
+    network.start(follower).unwrap();
+    ada.0.until(Person::line(format_args!("{via} key show")), "ed25519").await;
+    assert!(!is_sound(place));
+    let key = ada.0.ok("operator keygen second.pem").await;
+    ada.refuses(format_args!("{via} operator add mallory {key} --role admin"), "reaches no other").await;
+
+    others().for_each(|slot| network.start(slot).unwrap());
+    eventually("it learned of the withdrawal", async || {
+        let ran = ada.run(format_args!("{via} key prepare")).await;
+        assert_ne!(ran.code, Some(0));
+        ran.err.contains("has been withdrawn")
+    })
+    .await;
+    assert!(!network.dir(follower).join("key.next.pem").exists());
+}
+
+#[tokio::test]
+async fn each_line_of_a_json_log_is_an_object_down_to_the_last_error() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    configure(&bank, |config| config.monitor_listen = taken.local_addr().ok());
+    let log = bank.run("run --log-format json").await.err;
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!([&lines[0]["level"], &lines[lines.len() - 1]["level"]], ["INFO", "ERROR"], "{log}");
+    assert!(log.contains("cannot listen for monitors"));
+}

@@ -1,0 +1,124 @@
+//! Answers operators' requests, once the node has said who is asking and that they may.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+};
+
+use tokio::io::AsyncReadExt;
+use vatkeep_api::{
+    Code, Error, MAX_REQUEST_BYTES,
+    admin::{AdminAnswer, AdminRequest, Socket, read_frame_within, write_frame},
+    stream::{Op, RequestLine},
+};
+use vatkeep_kernel::{
+    Reply, Request,
+    admin::{Answer, Command},
+};
+
+use crate::{
+    Backend, Port,
+    answer::{Asked, Outcome},
+    health, proofs,
+    requests::{self, bad, too_large},
+    session::{Context, Session},
+};
+
+impl Context {
+    /// Operators are served however busy clients keep the gateway.
+    pub async fn ask(&self, request: Request) -> Result<Outcome, Error> {
+        let mut session = Session::new(self.clone());
+        session.stage(0, request)?;
+        Ok(session.next().await.1)
+    }
+
+    pub async fn command(&self, command: Command) -> Result<Answer, Error> {
+        self.answer_to(Request::Admin(command.into())).await
+    }
+
+    async fn answer_to(&self, command: Request) -> Result<Answer, Error> {
+        match self.ask(command).await?.reply.map_err(|error| *error)? {
+            Reply::Admin(answer) => answer.map_err(|error| Error::refused(Code::AdminRefused, error.0)),
+            Reply::Refused(refusal) => Err(refusal.into()),
+            other => unreachable!("the kernel answered an admin command with {other:?}"),
+        }
+    }
+}
+
+/// It may be used on any thread.
+#[derive(Clone)]
+pub struct Console(pub(crate) Context);
+
+impl Console {
+    pub fn new(port: Port, backend: Arc<dyn Backend>) -> Self {
+        Self(Context { shared: port.0, backend })
+    }
+
+    /// A frame that cannot be understood is explained to its sender, and is an error here.
+    pub async fn next_request(socket: &mut impl Socket, most_bytes: usize) -> io::Result<AdminRequest> {
+        match read_frame_within(socket, most_bytes).await {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                write_frame(socket, &AdminAnswer::from(bad(error.to_string()))).await.and(Err(error))
+            }
+            request => request,
+        }
+    }
+
+    pub async fn respond(&self, by: &str, request: AdminRequest, socket: &mut impl Socket) -> io::Result<()> {
+        let answer = tokio::select! {
+            biased;
+            answer = self.answer(by, request) => answer,
+            // An audit may wait for days, and should not outlast its operator's Ctrl-C.
+            _ = socket.read_u8() => return Err(ErrorKind::ConnectionAborted.into()),
+        };
+        write_frame(socket, &answer.unwrap_or_else(AdminAnswer::from)).await
+    }
+
+    pub fn check_serving(&self) -> Result<(), Error> {
+        self.0.shared.check_serving()
+    }
+
+    pub async fn command(&self, by: &str, command: Command) -> Result<Answer, Error> {
+        self.0.answer_to(Request::By((by.into(), Request::Admin(command.into())).into())).await
+    }
+
+    async fn answer(&self, by: &str, request: AdminRequest) -> Result<AdminAnswer, Error> {
+        match request {
+            AdminRequest::Kernel(command) => self.command(by, command).await.map(AdminAnswer::Kernel),
+            AdminRequest::Line(line) => self.line(by, &line).await.map(AdminAnswer::Line),
+            AdminRequest::SignRecord => proofs::of_record(&self.0).await.map(AdminAnswer::Signed),
+            AdminRequest::Prove { vat, id } => {
+                proofs::at_root(&self.0, vat, &id).await.map(AdminAnswer::Signed)
+            }
+            AdminRequest::Ready => match health::ready(&self.0).await {
+                Ok(()) => Ok(AdminAnswer::DONE),
+                Err(why) => Err(Error::refused(Code::Unavailable, why)),
+            },
+            AdminRequest::Node(command) => match self.0.backend.admin(command).await {
+                Ok(answer) => Ok(AdminAnswer::Node(answer)),
+                Err(error) => Err(Error::refused(Code::AdminRefused, error.0)),
+            },
+            other => Err(bad(format!("{} is for a node to answer", other.kind()))),
+        }
+    }
+
+    async fn line(&self, by: &str, text: &str) -> Result<String, Error> {
+        self.check_serving()?;
+        if text.len() > MAX_REQUEST_BYTES {
+            return Err(too_large());
+        }
+        let line: RequestLine = serde_json::from_str(text).map_err(|_| bad("malformed request"))?;
+        let (id, mut answer) = (line.id, Vec::new());
+        let outcome = if matches!(line.op, Op::Ping | Op::Cancel) {
+            Outcome::of(Ok(Reply::Done), Asked::Change)
+        } else {
+            let request = requests::of_line(requests::target_of(&line)?, line)?;
+            Outcome {
+                asked: Asked::by(&request),
+                ..self.0.ask(Request::By((by.into(), request).into())).await?
+            }
+        };
+        outcome.write(&self.0.shared, Some(id), "", &mut answer);
+        Ok(String::from_utf8(answer).expect("JSON is UTF-8"))
+    }
+}

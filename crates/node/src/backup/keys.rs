@@ -1,0 +1,78 @@
+//! A backup is an [age](https://age-encryption.org) file, whose keys are derived from those of its kernel's copies. So `key.pem`,
+//! which a restore needs anyway, opens it, and there is no other secret to lose.
+
+use std::io::{BufRead, Read, Write};
+
+use age::{
+    Decryptor, Encryptor,
+    pq::{Identity, Recipient},
+    secrecy::ExposeSecret,
+};
+use anyhow::{Context, Result, anyhow, bail};
+use bech32::{Bech32, Hrp};
+
+use crate::{Dir, Key, files};
+
+/// Has what opens the backups from before each rotation.
+const EARLIER_KEYS: &str = "backup.keys";
+const MAGIC: &[u8] = b"age-encryption.org/";
+
+fn identity(key: &Key) -> Identity {
+    // The library takes keys only as text.
+    let text =
+        bech32::encode_upper::<Bech32>(Hrp::parse_unchecked("AGE-SECRET-KEY-PQ-"), &key.backup_secret());
+    text.expect("it is short").parse().expect("any 32 bytes are one")
+}
+
+pub(super) fn recipient(key: &Key) -> Recipient {
+    identity(key).to_public()
+}
+
+pub(super) fn seal(
+    recipients: &[Recipient],
+    to: impl Write,
+    fill: impl FnOnce(&mut dyn Write) -> vatkeep_store::Result<u64>,
+) -> Result<()> {
+    let mut sealed = Encryptor::with_recipients(recipients.iter().map(|it| it as _))?.wrap_output(to)?;
+    fill(&mut sealed)?;
+    Ok(sealed.finish()?.flush()?)
+}
+
+impl Dir {
+    fn earlier_backup_keys(&self) -> Result<String> {
+        let path = self.path().join(EARLIER_KEYS);
+        if files::exists(&path)? { files::read_secret(&path) } else { Ok(String::new()) }
+    }
+
+    /// Call it before the present key is replaced, or with the directory of a new copy.
+    pub fn pass_on_backup_keys(&self, to: &Self) -> Result<()> {
+        let text = format!(
+            "{}\n{}\n",
+            self.earlier_backup_keys()?.trim_end(),
+            identity(&self.key()?).to_string().expose_secret()
+        );
+        files::write_file(&to.path().join(EARLIER_KEYS), text.trim_start().as_bytes(), 0o600)
+    }
+
+    /// What is in a backup's file. Releases before 0.6 did not encrypt it.
+    pub fn open_backup<'a>(
+        &self,
+        mut file: impl BufRead + 'a,
+        other_key: Option<Key>,
+    ) -> Result<Box<dyn Read + 'a>> {
+        if !file.fill_buf()?.starts_with(MAGIC) {
+            return Ok(Box::new(file));
+        }
+        let mut identities =
+            Vec::from_iter([Some(self.key()?), self.next_key()?, other_key].iter().flatten().map(identity));
+        for line in self.earlier_backup_keys()?.split_whitespace() {
+            identities.push(line.parse().map_err(|_| anyhow!("{EARLIER_KEYS} is damaged"))?);
+        }
+        match Decryptor::new_buffered(file).and_then(|it| it.decrypt(identities.iter().map(|it| it as _))) {
+            Err(age::DecryptError::NoMatchingKeys) => bail!(
+                "it is another kernel's, or was made with an earlier key; put {EARLIER_KEYS} back, or give the key.pem of that time with --key"
+            ),
+            opened => Ok(Box::new(opened.context("it is damaged")?)),
+        }
+    }
+}
