@@ -129,6 +129,14 @@ paths:
         "200": { $ref: "#/components/responses/Text" }
         "503": { $ref: "#/components/responses/Text" }
 
+  /health/sound:
+    get:
+      operationId: sound
+      summary: Whether this copy leads, or follows a leader and has caught up
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "503": { $ref: "#/components/responses/Text" }
+
   /metrics:
     get:
       operationId: metrics

@@ -179,3 +179,8 @@ fn the_command_reference_names_every_command() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_operators_page_works_as_typed() {
+    assert!(follow("docs/operators.md").await.contains("Withdrew otto."));
+}
