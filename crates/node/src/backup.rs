@@ -88,7 +88,7 @@ impl Shared {
     ) -> io::Result<Result<AdminAnswer, Error>> {
         // A backup does not pass the gate. A status does, so no other copy had been elected when this began.
         if let Err(error) = self.console().command(by, Command::Status).await {
-            return Ok(Err(error));
+            return Ok(Err(Error::refused(error.code, error.message)));
         }
         self.note(by, "take a backup").await;
         let (shared, (sender, mut parts)) = (self.clone(), mpsc::channel(2));

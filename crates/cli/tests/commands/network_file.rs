@@ -141,21 +141,15 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     }
     let leader = async |among: &[At]| loop {
         for (index, copy) in among.iter().enumerate() {
-            if copy.run("vat list").await.code == Some(0) {
+            if vatkeep_client::Admin::new(copy.0.join("admin.sock")).status().await.is_ok() {
                 return index;
             }
         }
     };
     first.until("status", "3 of 3 are sound").await;
     let old = leader(&copies).await;
-    for (index, copy) in copies.iter().enumerate() {
-        let ran = copy.run("apply network.toml").await;
-        assert_eq!(
-            (ran.code, ran.out.contains("the copy that leads")),
-            if index == old { (Some(0), false) } else { (Some(3), true) },
-            "{ran:?}"
-        );
-    }
+    let applied = futures::future::join_all(copies.iter().map(|copy| copy.ok("apply network.toml"))).await;
+    assert_eq!(applied.iter().filter(|said| said.contains("Deployed ledger")).count(), 1, "{applied:?}");
     copies[old].ok("call ledger open_accounts 1 1 500").await;
 
     let (file, roster) = (

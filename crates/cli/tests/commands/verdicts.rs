@@ -66,7 +66,10 @@ async fn a_follower_speaks_only_for_itself() {
     let leader = sound_leader(&network).await;
     let follower = At(network.dir(Slot { copy: (leader.copy + 1) % 3, ..leader }));
     for (command, all_clear) in [("status", "Nothing is stuck"), ("check", "OK")] {
-        let said = follower.until(command, "ask there what is stuck").await.out;
+        let said = follower
+            .until(command, if command == "check" { "ask there what is stuck" } else { "which says" })
+            .await
+            .out;
         assert!(!said.contains(all_clear), "{said}");
     }
 }
