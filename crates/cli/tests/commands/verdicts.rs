@@ -65,13 +65,9 @@ async fn a_follower_speaks_only_for_itself() {
     let (network, _) = probe_on(3).await;
     let leader = sound_leader(&network).await;
     let follower = At(network.dir(Slot { copy: (leader.copy + 1) % 3, ..leader }));
-    for (command, all_clear) in [("status", "Nothing is stuck"), ("check", "OK")] {
-        let said = follower
-            .until(command, if command == "check" { "ask there what is stuck" } else { "which says" })
-            .await
-            .out;
-        assert!(!said.contains(all_clear), "{said}");
-    }
+    let said = follower.until("check", "ask there what is stuck").await.out;
+    assert!(!said.contains("OK"), "{said}");
+    follower.until("status", "which says:\nNothing is stuck").await;
 }
 
 #[tokio::test]
