@@ -62,6 +62,20 @@ One thread did all the work of each. These were then tried on an escrow's store 
 The ranges come from the blocks above the leaves, of the tree and of each run, so finding one reads no rows. Under traffic one thread still reads, at its old pace.
 The archive takes a new snapshot for each four ranges, since one that it kept while its store stalled would pin pages.
 
+## The whole benchmark
+
+One run on a quiet machine of 32 cores, with three copies and a million settlements, at 4341d555. That is **before** the changes in the last table, so the earlier miss was the overloaded machine's.
+Those changes matter only for a faster disk or a longer link, and have not been timed on either.
+
+| MB a second | Disk | Backup | Refill | Rows to the archive | Restore of a long log | Restore of fresh rows | Restore of a file |
+|---|---|---|---|---|---|---|---|
+| | 338 | 587 | 284 | 459 | 453 | 326 | 327 |
+
+The probe of the disk writes everything before it syncs, so it understates the disk, and the aim with it. Against 587, the refill is just under half.
+
+The worst lag was 1.07 s. At 5,000 swaps a second the leader's CPU for each went from 258.6 to 266.5 µs, or 3.1%. The p99 went from 12.04 to 13.45 ms, which misses the 5%, though 10 s of each
+cannot tell that from noise. The run took 134 s, so the default is now half as many settlements.
+
 ## A wrong guess
 
 The wait for the last entries at a clean stop was first a guard in the function that starts the loop. That function came to return before the loop ran, and a restore after `stop` lacked the last call.

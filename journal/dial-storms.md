@@ -21,7 +21,7 @@ Every row has X25519 in place of P-384, followers that hold and relay dials, and
 
 On a machine of 32 cores with nothing else to do, at 59202e8e and 100 settlements a second, the longest waits after three kills in a row were
 0.32, 0.20 and 0.31 s. A first burst of 400 a second had a longest wait of 15 ms there. Version 0.5.0 was not run beside it.
-`bench peers` is a harder trial, in which every peer calls at the moment of the kill.
+`bench peers` is a harder trial, in which every peer calls at the moment of the kill. In one run at 4341d555, on a starved host, five kills had a median of 0.82 s and a worst of 1.03, which misses. With no kill it took up to 0.40.
 
 ## Why
 

@@ -75,6 +75,11 @@ With every rule, 6,000 seeds of that pass, and 5,760 of crashes and a lost disk 
 
 On real processes a paused one stands for the snapshot, while a second runs on a copy of its files. That cannot fork a term, so forks are tested only in the model and the seeded world.
 
+## Cost
+
+`dead-site.toml` has only one follower near the leader. With four copies each commit then waits for a far one, and in one run on a starved host its calm median was 178 ms, and its p99 258, over the limit of 250.
+Three copies have had 36 and 40. So four need three sites that are near each other. The longest wait when the leaders' site died was 1.19 s, as with three.
+
 ## Not done
 
 - Three copies do not use the digests. They would catch most resumed leaders, but promise nothing.

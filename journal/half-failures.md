@@ -67,3 +67,6 @@ One run of each workload, on an idle 32-core AMD EPYC virtual machine, at 2,000 
 The floor is five commits and two round trips on a link: 24 ms when calm and 154 with the near follower dead, or 27 and 157 with syncs. So the p99 is 1.11 times
 the floor with that follower dead, and 1.45 times when calm, where the aim was 1.3. The 12 ms were not traced. The drill's proxy does not narrow a
 sender's window, so its loss is kinder than a network's.
+
+One run of each at 4341d555, on a starved host: with the near follower dead the p99 was 178 ms, or 1.13 times the floor, and 62 when calm. The longest waits were 2.7 s in `lost-carrier.toml`, whose generator ran late,
+and 1.11 s in `lossy-site.toml`, whose p99.9 of 1,023 ms missed its limit of 1,000.

@@ -26,7 +26,7 @@ const WINDOW: u64 = 1024;
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// How many the escrow has stored before it is moved.
-    #[arg(long, default_value_t = 1_000_000)]
+    #[arg(long, default_value_t = 500_000)]
     settlements: u64,
     /// In each of the two ledgers.
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
