@@ -29,7 +29,8 @@ Run apart, on a machine at a load of 30 to 90, they differed by more than any ch
 | And [the codec's heads out of line](alternatives/module-size/shared-heads.patch) | 1,752 | 267 | 85,900 | 1.10, 1.12 |
 
 Each smaller or quicker build makes cranks slower, so the chosen one is the smallest that does not. With 50 swaps together it took 2 to 3% more fuel, most of it
-the ledger's, so reading back one field is compiled for its type again.
+the ledger's, so reading back one field is compiled for its type again. That last build, whose escrow and ledger had gained features meanwhile, took 1.04 alone and
+1.03 with 50 together, in one run each.
 
 `scripts/build-vats` now builds every module that is a Cargo example with one command, and the drill's has become one. So four modules share one build of the library.
 
