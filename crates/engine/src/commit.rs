@@ -5,15 +5,13 @@
 //! outbox, are kept back to share the next sync.
 //!
 //! With three copies that are some way apart, the log is free once the leader's own sync has ended. So rounds overlap,
-//! and a record waits for its own round trip and not also for the one before. Such rounds are spaced evenly, which is
-//! the only time that a client or a peer's stream waits for a timer.
-
-use std::time::Duration;
+//! and a record waits for its own round trip and not also for the one before. Such rounds, and a crowded kernel's
+//! groups, are [spaced](crate::spacing). At no other time does a client or a peer's stream wait for a timer.
 
 use vatkeep_kernel::Pace;
 use vatkeep_wire::record::ends_epoch;
 
-use crate::{Record, Waiting};
+use crate::{Record, Waiting, spacing::Spacing};
 
 /// A batch ends after this long even if the log is busy, or after the second if all that it served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
@@ -22,11 +20,6 @@ const LONGEST_BULK_BATCH_US: u64 = 2000;
 const LONGEST_BATCH_WITH_COPIES_US: u64 = 20_000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
-/// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
-/// sync.
-const ROUNDS_IN_FLIGHT: u64 = 16;
-/// The gap between short rounds is doubled, by this much at most, since little of a wait is at stake.
-const MOST_EXTRA_GAP_US: u64 = 250;
 
 /// How long records are kept back while only acknowledgements wait for them, and while nothing does.
 const BOOKKEEPING_DELAY_US: u64 = 20_000;
@@ -43,7 +36,7 @@ pub enum Handover {
     Sync,
 }
 
-pub struct Committer {
+pub(crate) struct Committer {
     has_copies: bool,
     /// Sealed, and not yet given to the log.
     kept: Vec<Record>,
@@ -54,14 +47,10 @@ pub struct Committer {
     /// When the log was last given a record.
     handed_us: u64,
     batch_began_us: Option<u64>,
-    /// The batch would have ended, but for the spacing of rounds.
+    last_began_us: u64,
+    /// The batch would have ended, but for the spacing.
     is_held: bool,
-    next_round_us: u64,
-    /// The record whose round is being timed, and when the log was given it.
-    timed: Option<(u64, u64)>,
-    /// From handing a record over until it is durable.
-    round_us: Option<u64>,
-    pub recent_sync_time: Duration,
+    pub spacing: Spacing,
 }
 
 impl Committer {
@@ -75,17 +64,15 @@ impl Committer {
             unwritten: None,
             handed_us: 0,
             batch_began_us: Some(0),
+            last_began_us: 0,
             is_held: false,
-            next_round_us: 0,
-            timed: None,
-            round_us: None,
-            recent_sync_time: Duration::ZERO,
+            spacing: Spacing::new(has_copies),
         }
     }
 
     /// Cranks have run, or input has been taken, since the last seal.
     pub fn note_work(&mut self, now_us: u64) {
-        self.batch_began_us.get_or_insert(now_us);
+        self.last_began_us = *self.batch_began_us.get_or_insert(now_us);
     }
 
     pub fn has_batch(&self) -> bool {
@@ -94,8 +81,9 @@ impl Committer {
 
     /// Whether a batch could end now, and began so soon after the log was given the last that more input is likely.
     pub fn expects_more(&self) -> bool {
-        let soon_us = self.handed_us + 2 * self.recent_sync_time.as_micros() as u64;
-        self.unwritten.is_none() && self.batch_began_us.is_some_and(|began_us| began_us <= soon_us)
+        let soon_us = self.handed_us + 2 * self.spacing.sync_time.as_micros() as u64;
+        self.unwritten.is_none()
+            && self.batch_began_us.is_some_and(|began_us| began_us <= soon_us || self.spacing.is_crowded())
     }
 
     /// Whether to seal now. If not, ask again after more work, when the sync in progress ends, or at `wake_at`.
@@ -109,7 +97,7 @@ impl Committer {
             _ => LONGEST_BATCH_US,
         };
         let is_due = self.batch_began_us.is_some_and(|began_us| now_us >= began_us + length_us);
-        self.is_held = is_due && now_us < self.next_round_us;
+        self.is_held = is_due && now_us < self.spacing.next_us;
         self.batch_began_us.take_if(|_| is_due && !self.is_held).is_some()
     }
 
@@ -132,7 +120,7 @@ impl Committer {
 
     pub fn wake_at(&self) -> Option<u64> {
         let append_at_us = self.append_by_us.filter(|_| !self.kept.is_empty());
-        append_at_us.into_iter().chain(self.is_held.then_some(self.next_round_us)).min()
+        append_at_us.into_iter().chain(self.is_held.then_some(self.spacing.next_us)).min()
     }
 
     /// Gives `append` the records that should go to the log now. `waiting` says who waits for any that is kept.
@@ -149,9 +137,7 @@ impl Committer {
             return;
         }
         (self.kept_bytes, self.handed_us) = (0, now_us);
-        let gap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
-        self.next_round_us = now_us + gap_us + gap_us.min(MOST_EXTRA_GAP_US);
-        self.timed.get_or_insert((first.number, now_us));
+        self.spacing.handed(now_us, self.last_began_us, first.number);
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, record) in self.kept.drain(..).enumerate() {
             let handover = match record.bytes.is_empty() {
@@ -166,27 +152,24 @@ impl Committer {
 
     /// Every record up to this number is durable.
     pub fn durable(&mut self, now_us: u64, number: u64) {
-        self.written(number);
-        if let Some((_, since_us)) = self.timed.take_if(|(timed, _)| *timed <= number) {
-            // It rises slowly, so that a stall does not space out the rounds that follow it.
-            let most_us = self.round_us.map_or(u64::MAX, |last_us| last_us + last_us / 4 + ROUNDS_IN_FLIGHT);
-            self.round_us = Some(now_us.saturating_sub(since_us).min(most_us));
-        }
+        self.written(now_us, number);
+        self.spacing.durable(now_us, number);
     }
 
     /// Every record up to this number is on this copy's disk, though it may still wait for the others.
-    pub fn written(&mut self, number: u64) {
-        self.unwritten.take_if(|last| *last <= number);
-    }
-
-    pub fn note_sync_time(&mut self, time: Duration) {
-        self.recent_sync_time = (self.recent_sync_time * 7 + time) / 8;
+    pub fn written(&mut self, now_us: u64, number: u64) {
+        if self.unwritten.take_if(|last| *last <= number).is_some() {
+            self.spacing.freed(now_us);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::{Handover::*, *};
+    use crate::spacing::{MOST_EXTRA_GAP_US, ROUNDS_IN_FLIGHT};
 
     struct Rig(Committer, u64);
 
@@ -214,9 +197,9 @@ mod tests {
         assert!(rig.seal(10).turn(0, Waiting::NoOne).is_empty());
         assert!(rig.seal(10).turn(1, Waiting::Bookkeeping).is_empty());
         assert_eq!(rig.seal(10).turn(2, Waiting::Someone), [Stage, Stage, Sync]);
-        rig.0.written(2);
+        rig.0.written(0, 2);
         assert!(!rig.0.ends_batch(3, None), "the log is still busy");
-        rig.0.written(3);
+        rig.0.written(0, 3);
         assert_eq!((rig.0.ends_batch(3, None), rig.0.wake_at()), (true, None));
     }
 
@@ -252,12 +235,12 @@ mod tests {
     fn more_input_is_expected_only_when_a_batch_follows_hard_on_the_last() {
         for (began_us, is_expected) in [(500, true), (1100, true), (2100, false)] {
             let mut rig = Rig::new();
-            rig.0.recent_sync_time = Duration::from_millis(1);
+            rig.0.spacing.sync_time = Duration::from_millis(1);
             rig.0.ends_batch(0, None);
             rig.seal(10).turn(0, Waiting::Someone);
             rig.0.note_work(began_us);
             assert!(!rig.0.expects_more(), "the log is still busy");
-            rig.0.written(1);
+            rig.0.written(0, 1);
             assert_eq!(rig.0.expects_more(), is_expected);
         }
     }
@@ -276,7 +259,7 @@ mod tests {
         rig.seal(10).turn(0, Waiting::Someone);
         rig.0.durable(round_us, 1);
         rig.seal(10).turn(round_us, Waiting::Someone);
-        rig.0.written(2);
+        rig.0.written(0, 2);
         let next_us = round_us + 1000 + MOST_EXTRA_GAP_US;
         assert_eq!((rig.0.ends_batch(round_us + 300, None), rig.0.wake_at()), (false, Some(next_us)));
         assert_eq!((rig.0.ends_batch(next_us, None), rig.0.wake_at()), (true, None));
@@ -284,7 +267,7 @@ mod tests {
         let later_us = 100 * round_us;
         rig.0.durable(later_us, 2);
         rig.seal(10).turn(later_us, Waiting::Someone);
-        rig.0.written(3);
+        rig.0.written(0, 3);
         rig.0.note_work(later_us);
         assert!(rig.0.ends_batch(later_us + 1500 + MOST_EXTRA_GAP_US, None));
     }

@@ -18,6 +18,7 @@ mod muster;
 mod reservation;
 mod seal;
 mod sessions;
+mod spacing;
 
 use std::collections::{BTreeMap, VecDeque};
 

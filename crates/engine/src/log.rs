@@ -23,6 +23,17 @@ impl Engine {
         !self.is_ready && self.committer.expects_more()
     }
 
+    /// No batch will end before this `steady_us`, so requests and peers' bytes may as well wait until then.
+    pub fn rests_until(&self) -> Option<u64> {
+        let spacing = &self.committer.spacing;
+        (spacing.is_crowded() && !spacing.is_watching()).then_some(spacing.next_us)
+    }
+
+    /// Whether it wants the input that comes during the present sync no later than the news of its end.
+    pub fn is_watching(&self) -> bool {
+        self.committer.spacing.is_watching()
+    }
+
     /// Gives `append` the sealed records that should go to the log now.
     pub fn append_due(&mut self, append: impl FnMut(Record, Handover)) {
         if let Some(first) = self.committer.first_kept() {
@@ -38,15 +49,15 @@ impl Engine {
 
     /// Every record up to this number is on this copy's disk, though it may still wait for the others.
     pub fn written(&mut self, number: u64) {
-        self.committer.written(number);
+        self.committer.written(self.now_us, number);
     }
 
     pub fn note_sync_time(&mut self, time: Duration) {
-        self.committer.note_sync_time(time);
+        self.committer.spacing.sync_time = (self.recent_sync_time() * 7 + time) / 8;
     }
 
     pub fn recent_sync_time(&self) -> Duration {
-        self.committer.recent_sync_time
+        self.committer.spacing.sync_time
     }
 
     /// Who is waiting for record `number` or a later one.

@@ -107,6 +107,7 @@ impl Engine {
     /// Those that the budget does not reach keep their place at the front.
     fn serve_visits(&mut self, mut budget_bytes: u64) {
         let mut passed_over = 0;
+        self.committer.spacing.peers = 0;
         for _ in 0..self.visits.len() {
             let conn = self.visits[passed_over];
             let is_long =
@@ -137,6 +138,15 @@ impl Engine {
             self.gate.hold_message(conn, credit);
         }
 
+        session.holds_tidying = self.committer.spacing.is_crowded()
+            && !(session.has_backlog || session.is_hanging_up)
+            && session.last_read.is_some_and(|last| self.kernel.last_urgent(peer) <= last)
+            && (1..settings.ack_entries).contains(&self.kernel.backlog(peer));
+        if session.holds_tidying {
+            self.touch(conn);
+            return 0;
+        }
+
         let share_bytes = settings.pool_bytes / self.backlogged.max(1);
         let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
         let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes).min(most_bytes);
@@ -146,6 +156,8 @@ impl Engine {
         let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
         if let Some(batch) = batch {
             link.reserve(&batch);
+            session.last_read = Some(batch.first + u64::from(batch.count) - 1);
+            self.committer.spacing.peers += 1;
             self.gate.hold_message(conn, Message::Batch { batch, backlog });
         }
 

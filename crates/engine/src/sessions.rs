@@ -43,6 +43,10 @@ pub(crate) struct Session {
     pub is_listed: bool,
     /// It is counted in [`Engine::backlogged`].
     pub has_backlog: bool,
+    /// The last entry that was read from the outbox, if it was since the last tick.
+    pub last_read: Option<u64>,
+    /// Entries that only tidy the peer's tables wait for one that matters, or for the next tick.
+    pub holds_tidying: bool,
     /// The driver has been told of the bytes in `link.outbound()`.
     is_announced: bool,
 }
@@ -60,6 +64,8 @@ impl Session {
             held_ack: None,
             is_listed: false,
             has_backlog: false,
+            last_read: None,
+            holds_tidying: false,
             is_announced: false,
         }
     }
@@ -131,6 +137,7 @@ impl Engine {
                 }
                 Ok(Some(Event::Batch { .. })) if session.is_hanging_up => Ok(()),
                 Ok(Some(Event::Batch { batch, backlog })) => {
+                    self.committer.spacing.note_input(self.now_us);
                     self.kernel.hear_backlog(peer, backlog);
                     let taken = self.kernel.receive(peer, batch);
                     session.is_hanging_up = taken == Err(LinkError::Probe);
@@ -251,7 +258,8 @@ impl Engine {
         }
         let soonest_us = self.now_us + self.options.links.tick_ms * 1000;
         if self.tick_at_us.is_none_or(|at_us| at_us > soonest_us) {
-            let at_us = session.link.tick_by_us(self.peers[&session.peer].interest()).max(soonest_us);
+            let by_us = session.link.tick_by_us(self.peers[&session.peer].interest());
+            let at_us = if session.holds_tidying { soonest_us } else { by_us.max(soonest_us) };
             self.tick_at_us = Some(self.tick_at_us.map_or(at_us, |planned_us| planned_us.min(at_us)));
         }
     }
@@ -264,8 +272,9 @@ impl Engine {
             let ticked = session.link.tick(self.now_us, self.peers[&session.peer].interest());
             self.actions
                 .extend((ticked.is_ok() && session.link.is_about_to_expire()).then_some(Action::Doubt(conn)));
+            session.last_read = None;
             match ticked {
-                Ok(()) if session.link.is_granting() => self.visit(conn),
+                Ok(()) if session.link.is_granting() || session.holds_tidying => self.visit(conn),
                 Ok(()) => {}
                 Err(expired) => {
                     self.counters.silent_links += u64::from(expired == Expired::Silent);

@@ -75,6 +75,9 @@ impl EventLoop {
     pub fn run(&mut self) -> Result<Option<DueSync>> {
         let shared = self.shared.clone();
         let _context = shared.home.enter();
+        if self.running.as_ref().is_some_and(|running| running.engine.is_watching()) {
+            self.home.look();
+        }
         self.step(Self::take_inputs)?;
         while !self.has_stopped() {
             self.load.review(shared.started.elapsed().as_micros() as u64);
@@ -83,6 +86,8 @@ impl EventLoop {
             let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);
             if has_work || !self.inputs.is_empty() {
                 self.home.look();
+            } else if let Some(until) = self.running.as_ref().and_then(Running::rests_until) {
+                self.home.rest(&shared.mailbox, until);
             } else {
                 let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
                 let deadline =

@@ -43,6 +43,12 @@ impl Wake for Unpark {
     }
 }
 
+fn park(mailbox: &Mailbox, is_resting: bool, deadline: Option<Instant>) {
+    if !mailbox.poll_while(is_resting, &Waker::from(Arc::new(Unpark(thread::current())))) {
+        deadline.map_or_else(thread::park, |at| thread::park_timeout(at - Instant::now()));
+    }
+}
+
 impl Home {
     pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> Self {
         Self {
@@ -94,10 +100,7 @@ impl Home {
     /// Like `look`, after sleeping until there is mail or the deadline has come. It may end sooner.
     pub fn wait(&mut self, mailbox: &Mailbox, deadline: Option<Instant>) {
         if self.apart.is_some() {
-            if !mailbox.poll(&Waker::from(Arc::new(Unpark(thread::current())))) {
-                deadline.map_or_else(thread::park, |at| thread::park_timeout(at - Instant::now()));
-            }
-            return;
+            return park(mailbox, false, deadline);
         }
         let timer = &mut self.timer;
         // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
@@ -117,6 +120,14 @@ impl Home {
         }));
         // Mail that never stops must not keep the gateway and the sockets from being polled.
         if has_slept { self.run_tasks() } else { self.look() }
+    }
+
+    /// Like `wait`, but no socket or client ends it, so all that they bring meanwhile costs one wake-up.
+    pub fn rest(&self, mailbox: &Mailbox, until: Instant) {
+        park(mailbox, true, Some(until));
+        if until <= Instant::now() {
+            self.look();
+        }
     }
 
     pub fn write_last_replies(&mut self) {

@@ -67,11 +67,19 @@ pub(crate) enum KernelInput {
     Acted(String),
 }
 
+impl Input {
+    /// Whether it may wait for the end of a rest.
+    fn is_traffic(&self) -> bool {
+        matches!(self, Self::Kernel(KernelInput::Clients(_) | KernelInput::Ready(_) | KernelInput::Pumped(_)))
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     inputs: Vec<Input>,
     /// Set only while the loop is waiting.
     waiting: Option<Waker>,
+    is_resting: bool,
     turns: u64,
     /// The reads on other threads that calls are waiting for, numbered in order.
     reads: BTreeSet<u64>,
@@ -88,8 +96,9 @@ impl Mailbox {
 
     pub fn send(&self, input: Input) {
         let mut queue = self.lock();
+        let wakes = !(queue.is_resting && input.is_traffic());
         queue.inputs.push(input);
-        let waiting = queue.waiting.take();
+        let waiting = queue.waiting.take_if(|_| wakes);
         drop(queue);
         if let Some(waker) = waiting {
             waker.wake();
@@ -102,9 +111,14 @@ impl Mailbox {
 
     /// Whether there is mail. If not, `waker` is woken when there is.
     pub fn poll(&self, waker: &Waker) -> bool {
+        self.poll_while(false, waker)
+    }
+
+    /// The same, but a loop that `is_resting` does not count traffic.
+    pub fn poll_while(&self, is_resting: bool, waker: &Waker) -> bool {
         let mut queue = self.lock();
-        let is_empty = queue.inputs.is_empty();
-        queue.waiting = is_empty.then(|| waker.clone());
+        let is_empty = queue.inputs.iter().all(|input| is_resting && input.is_traffic());
+        (queue.waiting, queue.is_resting) = (is_empty.then(|| waker.clone()), is_resting);
         !is_empty
     }
 

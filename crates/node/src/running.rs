@@ -1,7 +1,11 @@
 //! One kernel's life in this process, from a boot until its store fails, it is deposed or the process stops.
 //! Dropping it closes its connections and discards every output that was not yet durable.
 
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{
+    mem::take,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 
@@ -261,6 +265,11 @@ impl Running {
 
     pub fn wake_at(&self) -> Option<u64> {
         self.engine.wake_at()
+    }
+
+    pub fn rests_until(&self) -> Option<Instant> {
+        let until = self.shared.started + Duration::from_micros(self.engine.rests_until()?);
+        (until > Instant::now()).then_some(until)
     }
 
     /// Everything that has run is durable.

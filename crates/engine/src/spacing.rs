@@ -1,0 +1,123 @@
+//! How far apart a kernel keeps its groups of records.
+//!
+//! A group costs a sync, a seal and a write to each peer, however little is in it, and keeps the disk from its other users. So a
+//! *crowded* kernel, one whose input comes during its syncs, rests between groups. A caller who is alone sends nothing during
+//! its own sync, and so never waits for that. journal/spacing.md has the figures.
+
+use std::time::Duration;
+
+/// A crowded kernel's groups begin this many syncs' time apart, up to a limit. With copies each costs three machines.
+const SYNCS_PER_GAP: u64 = 3;
+const LONGEST_GAP_US: u64 = 1000;
+const LONGEST_GAP_WITH_COPIES_US: u64 = 2000;
+/// A hub's are further apart, by the peers that the last one wrote to.
+const GAP_PER_PEER_US: u64 = 10;
+/// One group in this many is watched for input, since that costs a look at the sockets.
+const GROUPS_PER_WATCH: u64 = 4;
+/// Input during a watched group counts for this many groups. It takes two to make a kernel crowded.
+const CROWDING_GROUPS: u64 = 24;
+/// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
+/// sync.
+pub(crate) const ROUNDS_IN_FLIGHT: u64 = 16;
+/// The gap between short rounds is doubled, by this much at most, since little of a wait is at stake.
+pub(crate) const MOST_EXTRA_GAP_US: u64 = 250;
+
+#[derive(Default)]
+pub(crate) struct Spacing {
+    has_copies: bool,
+    /// No batch ends before this.
+    pub next_us: u64,
+    pub sync_time: Duration,
+    /// How many peers the last seal had entries for.
+    pub peers: u64,
+    groups: u64,
+    /// In groups.
+    crowding: u64,
+    /// Input until this moment came during a watched group.
+    watched_until_us: Option<u64>,
+    /// The record whose round is being timed, and when the log was given it.
+    timed: Option<(u64, u64)>,
+    /// From handing a record over until it is durable.
+    round_us: Option<u64>,
+}
+
+impl Spacing {
+    pub fn new(has_copies: bool) -> Self {
+        Self { has_copies, ..Self::default() }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.crowding > CROWDING_GROUPS && !self.sync_time.is_zero()
+    }
+
+    pub fn is_watching(&self) -> bool {
+        self.watched_until_us == Some(u64::MAX)
+    }
+
+    /// A request or a peer's entries have come.
+    pub fn note_input(&mut self, now_us: u64) {
+        if self.watched_until_us.take().is_some_and(|until_us| now_us <= until_us) {
+            self.crowding = (self.crowding + CROWDING_GROUPS).min(3 * CROWDING_GROUPS);
+        }
+    }
+
+    /// The log has been given a group that starts with record `number`, and whose last batch began at `began_us`.
+    pub fn handed(&mut self, now_us: u64, began_us: u64, number: u64) {
+        let longest_us = if self.has_copies { LONGEST_GAP_WITH_COPIES_US } else { LONGEST_GAP_US };
+        let for_syncs_us = (SYNCS_PER_GAP * self.sync_time.as_micros() as u64).min(longest_us);
+        let gap_us = for_syncs_us.max(GAP_PER_PEER_US * std::mem::take(&mut self.peers));
+        let rested_us = if self.is_crowded() { began_us.max(self.next_us).min(now_us) + gap_us } else { 0 };
+        let overlap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
+        self.next_us = rested_us.max(now_us + overlap_us + overlap_us.min(MOST_EXTRA_GAP_US));
+        self.timed.get_or_insert((number, now_us));
+        (self.groups, self.crowding) = (self.groups + 1, self.crowding.saturating_sub(1));
+        self.watched_until_us = self.groups.is_multiple_of(GROUPS_PER_WATCH).then_some(u64::MAX);
+    }
+
+    /// The log is free again.
+    pub fn freed(&mut self, now_us: u64) {
+        self.watched_until_us = self.watched_until_us.map(|until_us| until_us.min(now_us));
+    }
+
+    /// Every record up to this number is durable.
+    pub fn durable(&mut self, now_us: u64, number: u64) {
+        if let Some((_, since_us)) = self.timed.take_if(|(timed, _)| *timed <= number) {
+            // It rises slowly, so that a stall does not space out the rounds that follow it.
+            let most_us = self.round_us.map_or(u64::MAX, |last_us| last_us + last_us / 4 + ROUNDS_IN_FLIGHT);
+            self.round_us = Some(now_us.saturating_sub(since_us).min(most_us));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SYNC_US: u64 = 200;
+
+    /// The gap after each of a hundred groups, when input comes this long after the log is given one.
+    fn gaps_us(spacing: &mut Spacing, input_after_us: u64, peers: u64) -> Vec<u64> {
+        spacing.sync_time = Duration::from_micros(SYNC_US);
+        Vec::from_iter((0..100).map(|_| {
+            let now_us = spacing.next_us + 2 * SYNC_US;
+            spacing.peers = peers;
+            spacing.handed(now_us, now_us, 1);
+            spacing.freed(now_us + SYNC_US);
+            spacing.note_input(now_us + input_after_us);
+            spacing.next_us - now_us
+        }))
+    }
+
+    #[test]
+    fn a_caller_who_is_alone_never_waits_however_soon_it_calls_again() {
+        assert_eq!(gaps_us(&mut Spacing::new(false), SYNC_US + 1, 2), [0; 100]);
+    }
+
+    #[test]
+    fn groups_are_spaced_for_as_long_as_input_comes_during_syncs() {
+        let spacing = &mut Spacing::new(false);
+        assert_eq!(gaps_us(spacing, SYNC_US, 2)[10..], [SYNCS_PER_GAP * SYNC_US; 90]);
+        assert_eq!(gaps_us(spacing, SYNC_US, 300), [300 * GAP_PER_PEER_US; 100]);
+        assert_eq!(gaps_us(spacing, SYNC_US + 1, 2)[50..], [0; 50]);
+    }
+}
