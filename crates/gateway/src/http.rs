@@ -48,6 +48,8 @@ pub(crate) struct Http {
     pub public_address: Option<Arc<str>>,
     /// `HOST:PORT` for URLs, when a request has no usable `Host`.
     pub own_host: String,
+    /// The gateway's own runtime.
+    pub home: tokio::runtime::Handle,
 }
 
 impl Http {
@@ -150,11 +152,12 @@ impl Http {
         let stops = self.place.context.shared.stops.subscribe();
         let term = self.place.context.shared.serving_term(None).await?;
         let upgraded = hyper::upgrade::on(request);
-        tokio::spawn(async move {
+        let (home, roaming) = (self.home.clone(), self.place.context.shared.roaming.clone());
+        home.spawn(roaming.serve(Box::pin(async move {
             if let Ok(socket) = upgraded.await {
                 self.place.hold(stream::serve(&self.place, TokioIo::new(socket), stops)).await;
             }
-        });
+        })));
         let response = hyper::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
         let response = response.header(header::CONNECTION, "upgrade").header(header::UPGRADE, PROTOCOL);
         Ok(response.header(TERM_HEADER, term).body(Full::default()).expect("the headers are well formed"))

@@ -23,6 +23,7 @@ mod port;
 mod proofs;
 mod relay;
 mod requests;
+mod roaming;
 mod server;
 mod session;
 mod stream;

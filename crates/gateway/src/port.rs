@@ -15,13 +15,14 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{Notify, watch},
     time::timeout,
 };
 use vatkeep_api::{Code, Error, stream::STANDBY};
 use vatkeep_kernel::{Reply, RequestId};
 
-use crate::{Limits, Role, health::Scrapes, places::Places, throttle::Throttle};
+use crate::{Limits, Role, health::Scrapes, places::Places, roaming::Roaming, throttle::Throttle};
 
 /// A reply this small is bounded by its request's place among the open ones, and is never turned away.
 const SMALL_REPLY_BYTES: usize = 512;
@@ -129,6 +130,7 @@ pub(crate) struct Shared {
     pub untaken_bytes: Meter,
     pub reply_bytes: Meter,
     pub places: Places,
+    pub roaming: Arc<Roaming>,
     pub scrapes: Scrapes,
     pub throttle: Throttle,
     /// How many have been opened.
@@ -154,6 +156,7 @@ impl Port {
             untaken_bytes: Meter::default(),
             reply_bytes: Meter::default(),
             places: Places::new(limits.connections, limits.large_requests),
+            roaming: Arc::default(),
             scrapes: Scrapes::default(),
             throttle: Throttle::default(),
             streams: AtomicU64::new(0),
@@ -201,6 +204,11 @@ impl Port {
         }
         self.0.serving.send_replace((role == Role::Serving).then_some(table.term));
         table.role = role;
+    }
+
+    /// Has these runtimes serve clients' connections, or with none, the gateway's own. They must outlast the gateway.
+    pub fn spread_over(&self, runtimes: Vec<Handle>) {
+        self.0.roaming.spread_over(runtimes);
     }
 
     /// The copies' term in which this one is about to serve. Clients tell the later of two leaders by it.

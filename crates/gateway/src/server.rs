@@ -164,6 +164,7 @@ impl Gateway {
                 place: Place::take(context.clone(), client),
                 scheme: if self.tls.is_some() { "https" } else { "http" },
                 public_address: self.public_address.clone(),
+                home: tokio::runtime::Handle::current(),
                 own_host: own.to_string(),
             };
             Route::new(http, client)
@@ -172,7 +173,8 @@ impl Gateway {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, from)| {
                     let route = route(from.ip(), socket.local_addr().unwrap_or(self.address));
-                    connections.spawn(serve_client(route, socket, self.tls.clone()));
+                    let connection = Box::pin(serve_client(route, socket, self.tls.clone()));
+                    connections.spawn(context.shared.roaming.clone().serve(connection));
                 }),
                 Some((socket, client)) = async { self.relayed.as_mut()?.recv().await } => {
                     let route = route(client, self.address);

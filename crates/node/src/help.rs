@@ -3,7 +3,7 @@
 //! Handing work over costs two wake-ups, and makes for more and colder batches. It pays only once the thread would otherwise
 //! be short of time, so the choice follows the share of a core that the thread has lately used. journal/threads.md has the figures.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::meter::thread_time;
 
@@ -34,6 +34,15 @@ pub(crate) struct Load {
 }
 
 impl Load {
+    /// Ends once the thread that polls it, which must be new, needs help itself.
+    pub async fn until_busy() {
+        let (mut load, began) = (Self::default(), Instant::now());
+        while load.help == Help::None {
+            tokio::time::sleep(Duration::from_micros(WINDOW_US)).await;
+            load.review(began.elapsed().as_micros() as u64);
+        }
+    }
+
     /// At each turn of the loop.
     pub fn review(&mut self, now_us: u64) {
         let window_us = now_us - self.began_us;

@@ -1,7 +1,8 @@
 //! The runtime that has the gateway's connections and the first of the peers' sockets.
 //!
 //! The kernel's thread drives it between turns, so a call crosses no thread on its way in or out. While that thread
-//! [needs help](crate::help), one named `sockets` drives it instead. No socket or task has to move.
+//! [needs help](crate::help), one named `sockets` drives it instead. No socket or task has to move. If that one fills too, clients'
+//! connections are served in the [annexes](crate::annexes) until the help ends.
 
 use std::{
     future::poll_fn,
@@ -18,8 +19,9 @@ use tokio::{
     task::JoinHandle,
     time::{Sleep, sleep},
 };
+use vatkeep_gateway::Port;
 
-use crate::mailbox::Mailbox;
+use crate::{annexes::Annexes, help::Load, mailbox::Mailbox};
 
 /// How long a stopping kernel's last replies have to be written.
 const LAST_REPLIES: Duration = Duration::from_millis(10);
@@ -28,6 +30,8 @@ const LEAST_CORES: usize = 3;
 
 pub(crate) struct Home {
     runtime: Arc<Runtime>,
+    annexes: Annexes,
+    port: Port,
     gateway: JoinHandle<()>,
     timer: Pin<Box<Sleep>>,
     has_cores: bool,
@@ -49,9 +53,25 @@ fn park(mailbox: &Mailbox, is_resting: bool, deadline: Option<Instant>) {
     }
 }
 
+async fn help(annexes: Annexes, port: Port, mut recalled: oneshot::Receiver<()>) {
+    tokio::select! {
+        _ = &mut recalled => return,
+        () = Load::until_busy() => port.spread_over(annexes.all()),
+    }
+    _ = recalled.await;
+    port.spread_over(Vec::new());
+}
+
 impl Home {
-    pub fn new(runtime: Runtime, gateway: impl Future<Output = ()> + Send + 'static) -> Self {
+    pub fn new(
+        runtime: Runtime,
+        annexes: Annexes,
+        port: Port,
+        gateway: impl Future<Output = ()> + Send + 'static,
+    ) -> Self {
         Self {
+            annexes,
+            port,
             gateway: runtime.spawn(gateway),
             timer: {
                 let _context = runtime.enter();
@@ -69,8 +89,9 @@ impl Home {
             self.apart = None;
         } else if self.apart.is_none() && self.has_cores {
             let (runtime, (apart, recalled)) = (self.runtime.clone(), oneshot::channel());
+            let helping = help(self.annexes.clone(), self.port.clone(), recalled);
             let started =
-                thread::Builder::new().name("sockets".into()).spawn(move || runtime.block_on(recalled));
+                thread::Builder::new().name("sockets".into()).spawn(move || runtime.block_on(helping));
             self.apart = started.is_ok().then_some(apart);
         }
         self.apart.is_some()

@@ -4,6 +4,7 @@ mod address;
 // An error is moved once, to the operator that it refuses.
 #[allow(clippy::result_large_err)]
 mod admin;
+mod annexes;
 mod appender;
 mod archive;
 mod archiving;

@@ -20,7 +20,9 @@ use vatkeep_sandbox::Compiler;
 use vatkeep_store::{Disk, RealDisk};
 
 use crate::{
-    Dir, backend,
+    Dir,
+    annexes::Annexes,
+    backend,
     connect::{accept_forever, listen},
     event_loop::EventLoop,
     home::Home,
@@ -121,6 +123,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         config,
         mailbox: Default::default(),
         home: runtime.handle().clone(),
+        annexes: Annexes::for_cores(thread::available_parallelism()?.get()),
         side,
         started: Instant::now(),
         relays: Relays::new(relays),
@@ -147,7 +150,12 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     shared.reload_after_edits();
 
     let port = gateway.port();
-    let home = Home::new(runtime, gateway.serve(Arc::new(backend::Backend(shared.clone()))));
+    let home = Home::new(
+        runtime,
+        shared.annexes.clone(),
+        port.clone(),
+        gateway.serve(Arc::new(backend::Backend(shared.clone()))),
+    );
     let event_loop = EventLoop::new(shared.clone(), home, port, disk)?;
     tracing::info!(
         "kernel {} has peers on {} and clients on {}",

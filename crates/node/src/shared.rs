@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub compiler: Compiler,
     /// The kernel thread's runtime.
     pub home: Handle,
+    pub annexes: crate::annexes::Annexes,
     /// The side thread's runtime: handshakes, signals, and blocking jobs.
     pub side: Handle,
     pub started: Instant,

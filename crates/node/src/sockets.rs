@@ -89,7 +89,7 @@ pub(crate) struct Sockets {
 impl Sockets {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
-            pumps: Pumps::new(shared.mailbox.clone(), &shared.home),
+            pumps: Pumps::new(shared.mailbox.clone(), &shared.home, shared.annexes.clone()),
             shared,
             open: HashMap::default(),
             received: Vec::new(),

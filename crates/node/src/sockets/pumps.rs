@@ -1,32 +1,28 @@
 //! Tasks that make a kernel's system calls and do its TLS. The first is at [home](crate::home), and has work only while another thread
-//! than the kernel's drives that. Each of the others has a thread, which starts when it is first needed.
+//! than the kernel's drives that. Each of the others is in an [annex](crate::annexes).
 
 use std::{
-    cell::LazyCell,
-    io,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::Wake,
-    thread,
 };
 
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::Handle,
     sync::mpsc,
-    task::{JoinHandle, coop::unconstrained, yield_now},
+    task::{coop::unconstrained, yield_now},
 };
 use vatkeep_engine::ConnId;
 
 use super::line::Line;
-use crate::mailbox::{KernelInput, Mailbox};
+use crate::{
+    annexes::Annexes,
+    mailbox::{KernelInput, Mailbox},
+};
 
 pub(super) const HOME: usize = 0;
-/// With too few cores, they would only take the kernel's.
-const CORES_PER_THREAD: usize = 4;
-/// Together they are under a core busy when the kernel's thread is full.
-const MAX_THREADS: usize = 3;
 
 type Lines = Vec<Weak<Line>>;
 
@@ -43,7 +39,7 @@ struct Pump {
 pub(super) struct Pumps {
     mailbox: Mailbox,
     all: Vec<Pump>,
-    most_threads: LazyCell<usize>,
+    annexes: Annexes,
 }
 
 /// Has a line pumped when its socket is ready.
@@ -72,9 +68,9 @@ fn pump_all(lines: impl Iterator<Item = Weak<Line>>, mailbox: &Mailbox) {
 }
 
 impl Pump {
-    fn start(runtime: &Handle, mailbox: Mailbox, is_apart: bool) -> (Self, JoinHandle<()>) {
+    fn start(runtime: &Handle, mailbox: Mailbox, is_apart: bool) -> Self {
         let (sender, mut handed) = mpsc::unbounded_channel::<Lines>();
-        let task = runtime.spawn(unconstrained(async move {
+        runtime.spawn(unconstrained(async move {
             let mut batches = Vec::new();
             while handed.recv_many(&mut batches, usize::MAX).await > 0 {
                 pump_all(batches.drain(..).flatten(), &mailbox);
@@ -83,30 +79,13 @@ impl Pump {
                 }
             }
         }));
-        (
-            Self { runtime: runtime.clone(), sender, is_apart: Arc::new(is_apart.into()), due: Vec::new() },
-            task,
-        )
-    }
-
-    fn start_thread(mailbox: Mailbox) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_io().build()?;
-        let (pump, task) = Self::start(runtime.handle(), mailbox, true);
-        thread::Builder::new().name("pump".into()).spawn(move || runtime.block_on(task))?;
-        Ok(pump)
+        Self { runtime: runtime.clone(), sender, is_apart: Arc::new(is_apart.into()), due: Vec::new() }
     }
 }
 
 impl Pumps {
-    pub fn new(mailbox: Mailbox, home: &Handle) -> Self {
-        let most = || {
-            thread::available_parallelism().map_or(0, |cores| cores.get() / CORES_PER_THREAD).min(MAX_THREADS)
-        };
-        Self {
-            all: vec![Pump::start(home, mailbox.clone(), false).0],
-            mailbox,
-            most_threads: LazyCell::new(most),
-        }
+    pub fn new(mailbox: Mailbox, home: &Handle, annexes: Annexes) -> Self {
+        Self { all: vec![Pump::start(home, mailbox.clone(), false)], mailbox, annexes }
     }
 
     pub fn set_apart(&self, is_apart: bool) {
@@ -129,11 +108,9 @@ impl Pumps {
     }
 
     fn move_away(&mut self, line: &Line) -> Option<usize> {
-        let number = 1 + (line.conn.0 as usize).checked_rem(*self.most_threads)?;
+        let number = 1 + (line.conn.0 as usize).checked_rem(self.annexes.most)?;
         while self.all.len() <= number {
-            let started = Pump::start_thread(self.mailbox.clone());
-            self.all
-                .push(started.inspect_err(|error| tracing::warn!("cannot start a thread: {error}")).ok()?);
+            self.all.push(Pump::start(&self.annexes.get(self.all.len() - 1)?, self.mailbox.clone(), true));
         }
         line.move_to(&self.all[number].runtime).ok().map(|()| number)
     }

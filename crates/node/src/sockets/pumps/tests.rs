@@ -39,8 +39,7 @@ async fn connect() -> [Connection; 2] {
 #[tokio::test]
 async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_their_end() {
     let mailbox = Mailbox::default();
-    let mut pumps =
-        Pumps { most_threads: LazyCell::new(|| 1), ..Pumps::new(mailbox.clone(), &Handle::current()) };
+    let mut pumps = Pumps::new(mailbox.clone(), &Handle::current(), Annexes::for_cores(4));
     let mut conns = (0..).map(ConnId);
     let mut lines = Vec::from_iter(
         connect().await.map(|connection| Arc::new(Line::new(conns.next().unwrap(), connection.stream))),
