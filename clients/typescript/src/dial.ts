@@ -78,7 +78,12 @@ export function dial(
     tcp.on("error", onError);
     secure?.on("error", onError);
 
-    const headers = { host: url.host, connection: "upgrade", upgrade: "vatkeep-stream/1" };
+    const headers = {
+      host: url.host,
+      connection: "upgrade",
+      upgrade: "vatkeep-stream/1",
+      "vatkeep-order": "method",
+    };
     request({
       createConnection: () => socket,
       path: after === undefined ? "/v1/stream" : `/v1/stream?after=${after}`,

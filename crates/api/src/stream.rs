@@ -14,6 +14,8 @@ pub const PATH: &str = "/v1/stream";
 pub const PROTOCOL: &str = "vatkeep-stream/1";
 /// The header of the 101 that gives the term in which the copy serves.
 pub const TERM_HEADER: &str = "vatkeep-term";
+/// A stream that is opened with `method` in this header keeps the order only of calls to the same method.
+pub const ORDER_HEADER: &str = "vatkeep-order";
 /// With this header, any request that a follower would redirect is passed on to the leader.
 pub const RELAY_HEADER: &str = "vatkeep-relay";
 /// How long a request with `after=TERM` waits for its copy to serve in a later term.

@@ -4,7 +4,7 @@ use std::{io, net::IpAddr, pin::Pin, vec};
 
 use tokio::{io::DuplexStream, net::UnixStream};
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
-use vatkeep_kernel::{Request, RequestId, StreamId, admin::AdminError};
+use vatkeep_kernel::{Request, RequestId, admin::AdminError};
 use vatkeep_wire::Token;
 
 use crate::{Console, Metrics, port::Charge};
@@ -62,7 +62,7 @@ pub enum Input {
 }
 
 pub struct Batch {
-    pub stream: StreamId,
+    pub order: crate::Order,
     pub(crate) inputs: Vec<Input>,
     pub(crate) _charge: Charge,
 }

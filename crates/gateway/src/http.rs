@@ -20,7 +20,7 @@ use tokio::{
 };
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
-    stream::{PROTOCOL, TERM_HEADER},
+    stream::{ORDER_HEADER, PROTOCOL, TERM_HEADER},
 };
 use vatkeep_kernel::{Refusal, Reply, Request, plain_key};
 use vatkeep_wire::Token;
@@ -147,6 +147,10 @@ impl Http {
                 "a stream needs the header `Upgrade: {PROTOCOL}`, which a proxy must pass on in HTTP/1.1"
             )));
         }
+        let order_spans_methods = match request.headers().get(ORDER_HEADER) {
+            Some(order) if order != "method" => return Err(bad("`Vatkeep-Order` can only be `method`")),
+            order => order.is_none(),
+        };
         let uri = request.uri().clone();
         self.serving_term(&uri).await?;
         let stops = self.place.context.shared.stops.subscribe();
@@ -155,7 +159,9 @@ impl Http {
         let (home, roaming) = (self.home.clone(), self.place.context.shared.roaming.clone());
         home.spawn(roaming.serve(Box::pin(async move {
             if let Ok(socket) = upgraded.await {
-                self.place.hold(stream::serve(&self.place, TokioIo::new(socket), stops)).await;
+                self.place
+                    .hold(stream::serve(&self.place, TokioIo::new(socket), stops, order_spans_methods))
+                    .await;
             }
         })));
         let response = hyper::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);

@@ -7,10 +7,10 @@ use std::{
 
 use foldhash::HashMap;
 use vatkeep_api::Error;
-use vatkeep_kernel::{Request, RequestId, StreamId};
+use vatkeep_kernel::{Request, RequestId};
 
 use crate::{
-    Backend, Batch, Input,
+    Backend, Batch, Input, Order,
     answer::{Asked, Outcome},
     port::{Charge, Mailbox, Shared},
 };
@@ -34,7 +34,7 @@ struct Open {
 /// Requests are named by tags, which the client chooses.
 pub(crate) struct Session {
     context: Context,
-    stream: StreamId,
+    order: Order,
     mailbox: Arc<Mailbox>,
     open: HashMap<u64, Open>,
     staged: Vec<Input>,
@@ -46,7 +46,7 @@ impl Session {
         let staged_charge = context.shared.untaken_bytes.charge(0);
         Self {
             context,
-            stream: StreamId::default(),
+            order: Order::default(),
             mailbox: Arc::default(),
             open: HashMap::default(),
             staged: Vec::new(),
@@ -55,9 +55,10 @@ impl Session {
     }
 
     /// Its requests take turns with those of other streams.
-    pub fn for_stream(context: Context) -> Self {
+    pub fn for_stream(context: Context, spans_methods: bool) -> Self {
         let mut session = Self::new(context);
-        session.stream = StreamId(session.context.shared.streams.fetch_add(1, Relaxed) + 1);
+        session.order =
+            Order { stream: session.context.shared.streams.fetch_add(1, Relaxed) + 1, spans_methods };
         session
     }
 
@@ -96,7 +97,7 @@ impl Session {
         if !self.staged.is_empty() {
             let charge = mem::replace(&mut self.staged_charge, self.context.shared.untaken_bytes.charge(0));
             self.context.backend.submit(Batch {
-                stream: self.stream,
+                order: self.order,
                 inputs: mem::take(&mut self.staged),
                 _charge: charge,
             });

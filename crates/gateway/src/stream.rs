@@ -41,11 +41,12 @@ pub(crate) async fn serve(
     place: &Place,
     socket: impl AsyncRead + AsyncWrite,
     mut stops: watch::Receiver<()>,
+    order_spans_methods: bool,
 ) {
     let (mut reader, mut writer) = tokio::io::split(socket);
     let mut input = Input::default();
     let context = &place.context;
-    let session = Session::for_stream(context.clone());
+    let session = Session::for_stream(context.clone(), order_spans_methods);
     let mut stream =
         Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
     let last_word = loop {

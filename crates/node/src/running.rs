@@ -102,10 +102,12 @@ impl Running {
         let engine = &mut self.engine;
         match input {
             KernelInput::Clients(batch) => {
-                let stream = batch.stream;
+                let order = batch.order;
                 for input in batch {
                     match input {
-                        ClientInput::Request(id, request) => self.request(stream, id, request),
+                        ClientInput::Request(id, request) => {
+                            self.request(order.stream_of(&request), id, request)
+                        }
                         ClientInput::Cancel(id) => self.engine.cancel_request(id),
                     }
                 }

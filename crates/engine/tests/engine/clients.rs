@@ -195,12 +195,15 @@ fn requests_for_unknown_urls_cannot_fill_the_door() {
     assert!(world.is_fulfilled(0, member));
 }
 
-/// Each call is a stream and a key. Returns their places in the list, in the order of their replies.
+/// Each call is a stream and a key, and stream 0 only looks up. Returns their places in the list, in the order of their replies.
 fn order_of_replies(calls: impl IntoIterator<Item = (u64, u64)>) -> Vec<u64> {
     let World { members: [mut member, _], .. } = World::connected();
     for (place, (stream, key)) in (0..).zip(calls) {
-        let (target, key) = (member.own_url, Some(key.to_string()));
-        let call = Request::Call { target, method: "echo".into(), args: no_arguments(), key };
+        let (target, key) = (member.own_url, key.to_string());
+        let call = match stream {
+            0 => Request::Outcome { target, key, wait: true },
+            _ => Request::Call { target, method: "echo".into(), args: no_arguments(), key: Some(key) },
+        };
         member.engine.request_on(vatkeep_kernel::StreamId(stream), vatkeep_kernel::RequestId(place), call);
     }
     while member.engine.work(1000) {}
@@ -220,4 +223,10 @@ fn a_call_does_not_wait_behind_another_streams_flood_of_the_same_vat() {
 fn a_client_that_repeats_a_call_on_a_new_stream_does_not_overtake_it() {
     let order = order_of_replies((0..100).map(|key| (1, key)).chain([(2, 99), (2, 100)]));
     assert_eq!(order, Vec::from_iter(0..102));
+}
+
+#[test]
+fn a_look_up_passes_a_flood_but_not_the_call_that_has_its_key() {
+    let order = order_of_replies((0..100).map(|key| (1, key)).chain([(0, 99), (0, 500)]));
+    assert_eq!(order, Vec::from_iter([0, 1, 101].into_iter().chain(2..101)));
 }

@@ -107,6 +107,14 @@ impl Stage {
         }
     }
 
+    /// The line at the door of the next request, which must come by itself.
+    pub async fn line(&mut self) -> vatkeep_kernel::StreamId {
+        let batch = self.batches.recv().await.unwrap();
+        let order = batch.order;
+        let Some(Input::Request(_, request)) = batch.into_iter().next() else { panic!("expected a request") };
+        order.stream_of(&request)
+    }
+
     /// Answers the next request, and returns it.
     pub async fn answer(&mut self, reply: Reply) -> Request {
         let (id, request) = self.request().await;

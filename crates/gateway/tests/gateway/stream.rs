@@ -21,8 +21,13 @@ struct Raw(BufReader<TcpStream>);
 
 impl Raw {
     async fn open(stage: &Stage) -> Self {
+        Self::open_with(stage, "").await
+    }
+
+    async fn open_with(stage: &Stage, headers: &str) -> Self {
         let mut raw = Self(BufReader::new(TcpStream::connect(stage.address).await.unwrap()));
-        raw.send("GET /v1/stream HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n").await;
+        raw.send("GET /v1/stream HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n").await;
+        raw.send(&format!("{headers}\r\n")).await;
         while raw.line().await != "\r\n" {}
         raw
     }
@@ -216,4 +221,24 @@ async fn under_tls_a_client_speaks_only_to_a_certificate_that_it_trusts() {
     let payload = ("x".repeat(1 << 20),);
     let (echoed, _) = tokio::join!(trusting.call::<(String,)>(TARGET, "m", &payload), stage.echo());
     assert!(echoed.unwrap() == payload);
+}
+
+#[tokio::test]
+async fn look_ups_share_a_line_with_payments_only_where_their_order_is_promised() {
+    let mut stage = Stage::new();
+    let (mut lines, mut streams) = (Vec::new(), Vec::new());
+    for request in ["POST URL/settle", "POST URL/settle", "POST URL/status", "GET URL?key=k"] {
+        stage.http(request, "", b"");
+        lines.push(stage.line().await);
+    }
+    for headers in ["", "Vatkeep-Order: method\r\n"] {
+        let stream = streams.push_mut(Raw::open_with(&stage, headers).await);
+        let [settle, status] = ["settle", "status"].map(|method| format!(r#""call","method":"{method}""#));
+        for (id, op) in [&settle, &settle, &status, r#""outcome","key":"k""#].into_iter().enumerate() {
+            stream.send(&format!("{{\"id\":{id},\"ref\":\"TOKEN\",\"op\":{op}}}\n")).await;
+            lines.push(stage.line().await);
+        }
+    }
+    let firsts = lines.iter().map(|line| lines.iter().position(|other| other == line).unwrap());
+    assert_eq!(Vec::from_iter(firsts), [0, 0, 2, 3, 4, 4, 4, 7, 8, 8, 10, 11]);
 }

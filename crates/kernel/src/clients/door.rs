@@ -189,7 +189,9 @@ impl ClientStep<'_> {
         if is_crowded || door.queued_bytes > 2 * DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
-        let own_place = door.next_place(line, stream, now_us);
+        let mut own_place = door.next_place(line, stream, now_us);
+        // A look-up stays behind the call that has its key, whichever stream that came on.
+        own_place.0 = own_place.0.max(place.filter(|_| !is_call).map_or(0, |(round, _)| round));
         if matches!(request, Request::Revoke(_)) {
             door.revocation = Some(own_place);
         }

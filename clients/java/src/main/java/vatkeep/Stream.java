@@ -86,7 +86,7 @@ final class Stream {
     String request = "GET /v1/stream" + (after == NOW ? "" : "?after=" + after) + " HTTP/1.1\r\n"
         + "Host: " + address + "\r\n"
         + (isRelayed ? "Vatkeep-Relay: 1\r\n" : "")
-        + "Connection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n";
+        + "Vatkeep-Order: method\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n";
     output.write(request.getBytes(StandardCharsets.UTF_8));
     output.flush();
     String head = readHead();
