@@ -27,6 +27,8 @@ export interface Order {
   name?: string;
   /** Wait for funds. A higher priority, up to 255, is paid first. */
   queue?: { deadline: number; priority?: number };
+  /** If funds are short, fail and leave the ID unused. */
+  may_wait?: boolean;
 }
 
 export interface Payment {

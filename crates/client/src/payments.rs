@@ -68,11 +68,14 @@ pub struct Order {
     /// Pay only if the alias is in this name.
     pub name: Option<String>,
     pub queue: Option<Queueing>,
+    /// If funds are short, fail and leave the ID unused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_wait: bool,
 }
 
 impl Order {
     pub fn new(id: String, account: u64, to: Payee, amount: i64) -> Self {
-        Self { id, account, to, amount, reference: None, name: None, queue: None }
+        Self { id, account, to, amount, reference: None, name: None, queue: None, may_wait: false }
     }
 }
 

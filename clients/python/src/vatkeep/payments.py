@@ -53,6 +53,7 @@ class Order(_Order, total=False):
     reference: str
     name: str
     queue: Queueing
+    may_wait: bool
 
 
 class _Payment(_Terms):

@@ -33,11 +33,15 @@ async fn pause(failures: u32) {
     tokio::time::sleep(Duration::from_millis(100 << failures.min(7))).await;
 }
 
-/// Repeats a call for about 25 s, while its vat says to.
+/// Repeats a call for about 25 s, while its vat says to. Funds are not waited for.
 async fn insist<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     for failures in 0..8 {
         match call().await {
-            Err(error) if Refusal::of(&error).is_some_and(|it| it.repeat) => pause(failures).await,
+            Err(error)
+                if Refusal::of(&error).is_some_and(|it| it.repeat && it.code != "insufficient_funds") =>
+            {
+                pause(failures).await
+            }
             answer => return answer,
         }
     }

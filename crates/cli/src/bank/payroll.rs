@@ -109,7 +109,9 @@ impl Payroll {
         );
         global.output().either(&json!({ "rows": rows, "paid": orders.len(), "total": money.show(sum(&orders)), "problems": problems }), summary)?;
         Ok(if problems.iter().any(|it| it.unfinished) {
-            eprintln!("Some rows have no outcome yet. Send the file again with the same --id.");
+            eprintln!(
+                "Some rows have no outcome yet, or were short of funds. Send the file again with the same --id."
+            );
             Exit::Unfinished
         } else if problems.is_empty() {
             Exit::Success

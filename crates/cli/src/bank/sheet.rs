@@ -112,7 +112,7 @@ impl Sheet<'_> {
         let text = |cell: &str| (!cell.is_empty()).then(|| cell.to_owned());
         let name = text(name).filter(|_| matches!(payee, Payee::Alias(_)));
         let order = Order::new(format!("{}/{}-{count}", self.id, &digest[..16]), self.payer, payee, amount);
-        Ok(Order { name, reference: text(reference), ..order })
+        Ok(Order { name, reference: text(reference), may_wait: true, ..order })
     }
 }
 

@@ -72,7 +72,7 @@ pub(crate) enum Note {
     /// One with no holder is removed.
     Aliases(Vec<(String, Option<Holder>)>),
     Revoke(u64),
-    /// A queued payment would otherwise go out by itself, if the escrow too lost its voiding.
+    /// An order would otherwise be open again, if the escrow too lost its voiding.
     Cancel(OrderKey),
 }
 
@@ -251,7 +251,7 @@ impl Bank {
 
     pub async fn decline(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
         requests::check_is_request(&id)?;
-        orders::conclude(this, &(account, id), Mode::Void).await
+        Self::cancel(this, account, id).await
     }
 
     /// One account's lines, oldest first.

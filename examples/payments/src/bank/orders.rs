@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Bank, THE_HUB, aliases, requests, returns, switch};
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, answer, check_text,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, answer, check_text,
     companion::catch_up,
     hub::SwitchCalls,
     messages::{Likeness, Mode, Outcome, Side, Status, Transfer, VOIDED},
@@ -54,6 +54,9 @@ pub struct Order {
     /// Wait for funds, behind the account's other queued payments.
     #[serde(default)]
     pub queue: Option<Queueing>,
+    /// If funds are short, fail and leave the ID unused.
+    #[serde(default)]
+    pub may_wait: bool,
 }
 
 #[record(compact)]
@@ -248,7 +251,7 @@ pub(super) async fn pay(this: Ref<Bank>, order: Order) -> Result<Payment> {
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
     let mut kept = Kept { alias, ..Payment { name: order.name.clone(), ..payment }.into() };
     let Some(Queueing { deadline, priority }) = order.queue else {
-        return send(this, &kept, Mode::Pay).await;
+        return send(this, &kept, if order.may_wait { Mode::Offer } else { Mode::Pay }).await;
     };
     super::queue::check_deadline(deadline)?;
     kept.payment = Payment {
@@ -268,7 +271,19 @@ pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Res
     let Some(kept) = bank.read(|bank| bank.orders.get(key)) else {
         return show(bank, key, false).await?.ok_or_else(unknown);
     };
-    if kept.payment.outcome.is_final() { Ok(kept.payment) } else { send(bank, &kept, mode).await }
+    if kept.payment.outcome.is_final() {
+        return Ok(kept.payment);
+    }
+    // The account's errand may be offering it just now.
+    for tries in 0..10 {
+        match send(bank, &kept, mode).await {
+            Err(error) if error.data::<Refusal>().is_some_and(|it| it.code == "under_way") => {
+                sleep(Duration::from_millis(5 << tries)).await
+            }
+            answer => return answer,
+        }
+    }
+    send(bank, &kept, mode).await
 }
 
 pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Result<Option<Payment>> {

@@ -155,6 +155,7 @@ fn order(id: &str, to: &str, amount: i64) -> Order {
         reference: None,
         name: None,
         queue: None,
+        may_wait: false,
     }
 }
 

@@ -92,3 +92,28 @@ fn a_payee_that_is_recovering_holds_up_no_other() {
     world.heal();
     assert_eq!(scheme.fates(["south"]), ["committed"]);
 }
+
+#[test]
+fn a_restored_bank_that_was_expelled_does_not_call_a_paid_payment_refused() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.queue("paid", "bo@south", 1100, 0);
+    scheme.queue("unpaid", "bo@south", 1100, 0);
+    let backups = scheme.back_up(NORTH);
+    scheme.pay(2, "funds", "ann@north", 100);
+    assert_eq!(scheme.fates(["paid"]), ["committed"]);
+    scheme.centre.hub.expel("north").wait().unwrap();
+    scheme.restore(&backups);
+    assert_eq!(scheme.fates(["paid", "unpaid"]), ["committed", "refused not_allowed"]);
+}
+
+#[test]
+fn a_cancellation_waits_for_an_offer_that_is_under_way() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    for steps in 0..12 {
+        scheme.queue(&steps.to_string(), "bo@south", 1100, 0);
+        (0..steps).for_each(|_| _ = world.step());
+        assert_eq!(fate(scheme.banks[0].cancel(1, steps.to_string()).wait()), "refunded cancelled");
+    }
+}

@@ -46,29 +46,31 @@ public record Bank(Client client, Ref ref) {
   public record Queueing(long deadline, int priority) {}
 
   /** It goes to ALIAS@BANK or a Party. Save its ID first: a repeat under that never pays twice. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Order(
       String id, long account, Object to, long amount, String reference, String name,
-      Queueing queue) {
+      Queueing queue, @JsonProperty("may_wait") Boolean mayWait) {
     public Order(String id, long account, String to, long amount) {
-      this(id, account, to, amount, null, null, null);
+      this(id, account, to, amount, null, null, null, null);
     }
 
     public Order(String id, long account, Ledger.Party to, long amount) {
-      this(id, account, to, amount, null, null, null);
+      this(id, account, to, amount, null, null, null, null);
     }
 
     public Order withReference(String text) {
-      return new Order(id, account, to, amount, text, name, queue);
+      return new Order(id, account, to, amount, text, name, queue, mayWait);
     }
 
     /** Pays only if the alias is in this name. */
     public Order withName(String holder) {
-      return new Order(id, account, to, amount, reference, holder, queue);
+      return new Order(id, account, to, amount, reference, holder, queue, mayWait);
     }
 
     /** Waits for funds. */
     public Order queuedUntil(long deadline, int priority) {
-      return new Order(id, account, to, amount, reference, name, new Queueing(deadline, priority));
+      Queueing terms = new Queueing(deadline, priority);
+      return new Order(id, account, to, amount, reference, name, terms, mayWait);
     }
   }
 
