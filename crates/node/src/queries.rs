@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo};
+use vatkeep_charter::Standing;
 use vatkeep_copies::Copies;
 
 use crate::{
@@ -97,6 +98,11 @@ impl View<'_> {
         let known = self.running.map(|running| running.engine.links()).unwrap_or_default();
         let members = self.shared.members();
         let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
+        let charter = self.shared.roster.charter();
+        let suspension = |id| {
+            let standing = charter.as_ref()?.seats().get(&id)?.standing;
+            (standing == Standing::Suspended).then(|| "the governors have suspended it".into())
+        };
         let describe = |member: &crate::Member| {
             let link =
                 known.binary_search_by_key(&member.id, |link| link.peer).ok().map(|index| &known[index]);
@@ -107,7 +113,7 @@ impl View<'_> {
                 protocol: link.and_then(|link| link.protocol),
                 round_trip_us: link.and_then(|link| link.round_trip_us),
                 given_up: link.is_some_and(|link| link.given_up),
-                last_error: link.and_then(|link| link.last_error.clone()),
+                last_error: suspension(member.id).or(link.and_then(|link| link.last_error.clone())),
             }
         };
         others.map(describe).collect()

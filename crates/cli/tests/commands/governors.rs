@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use vatkeep_local::{Network, Options, Program, Slot};
 
-use crate::harness::{At, VATKEEP, Workshop, World, committed, eventually};
+use crate::harness::{At, VATKEEP, Workshop, World, committed, eventually, eventually_within};
 
 /// Signs a proposal, and leaves it in `change.toml`.
 async fn sign(at: &At, proposal: &str, governors: &[&str]) {
@@ -106,6 +106,7 @@ async fn a_payment_to_a_suspended_member_waits_until_the_next_governors_reinstat
     let all = [0, 1, 2].map(|kernel| world.at(kernel));
     found(&all).await;
     enact(&all[0], "suspend k2").await;
+    all[0].until("peer show k2", "have suspended it").await;
     let payment = world.submit("held", 5);
     eventually("the payer's leg was held", async || world.account(0).await == (0, 5)).await;
 
@@ -157,6 +158,34 @@ async fn a_kernel_that_was_down_or_is_restored_learns_of_a_withdrawal_though_eve
     all[0].refuses("charter show", "no governors").await;
     assert_eq!(entry(&all[0], "k1").await["keys"], keys);
     assert!(all[1].run("charter spread").await.out.contains("has not joined"));
+}
+
+#[tokio::test]
+async fn an_old_charter_lets_in_no_suspended_member_though_that_one_agrees_with_it() {
+    let (network, all) = governed(2, 1).await;
+    let file = all[0].0.join("roster.charter");
+    let founding = std::fs::read(&file).unwrap();
+    let root = network.deploy(0, "probe", vatkeep_vats::PROBE, json!([])).await.unwrap();
+    let there = vatkeep_client::Ref(network.introduce(0, root, 1).await.unwrap());
+    network.stop(1).await.unwrap();
+    enact(&all[0], "suspend k1").await;
+    let is_marked =
+        async || std::fs::read_to_string(all[0].0.join("roster.history")).unwrap().contains("statements = 2");
+    eventually("the suspension was marked", is_marked).await;
+    sign(&all[0], "reinstate k1", &["a", "b"]).await;
+    all[0].put("invitation", all[0].ok("charter invite").await);
+    network.stop(0).await.unwrap();
+    std::fs::write(&file, founding).unwrap();
+    network.start_all().await.unwrap();
+
+    let client = network.client(1);
+    let call = tokio::spawn(async move { client.call::<Value>(there, "caller", &()).await });
+    all[0].until("check", "lets no peer in").await;
+    all[0].ok("charter spread").await;
+    assert!(!eventually_within(1, async || call.is_finished()).await);
+    all[0].ok("join invitation").await;
+    all[0].ok("charter submit change.toml").await;
+    assert_eq!(call.await.unwrap().unwrap(), Value::Null);
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ pub(crate) struct Mark {
     /// How many networks the kernel has left.
     pub left: u32,
     pub network: Option<Digest>,
+    pub term: u32,
+    /// The founding, and the decisions and own changes that count. Within a term they only grow.
     pub statements: usize,
 }
 
@@ -34,8 +36,15 @@ impl Mark {
     }
 
     pub fn at(self, charter: Option<&Charter>) -> Self {
-        let statements = charter.map_or(0, |charter| charter.statements().count());
-        Self { network: charter.map(Charter::network), statements, ..self }
+        let count =
+            |it: &Charter| 1 + it.current().filter(|(_, it)| it.change().governors().is_none()).count();
+        let (term, statements) = charter.map_or((0, 0), |charter| (charter.term(), count(charter)));
+        Self { network: charter.map(Charter::network), term, statements, ..self }
+    }
+
+    /// Says only which network has been joined.
+    pub fn bare(self) -> Self {
+        Self { term: 0, statements: 0, ..self }
     }
 }
 

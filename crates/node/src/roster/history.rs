@@ -265,7 +265,9 @@ impl History {
     pub fn leave_network(dir: &Dir, config: &Config) -> Result<()> {
         let _locks = (dir.lock()?, lock(dir)?);
         let mut history = Self::read(dir, config)?;
-        let (before, after, mark) = (history.by_hand(), history.in_force(), history.amendments.charter);
+        let (before, mut after, mark) = (history.by_hand(), history.in_force(), history.amendments.charter);
+        // A suspended member is removed, so that its keys can come back with it.
+        after.members.retain(|member| !member.keys.is_empty() || member.id == config.id);
         history.amendments.record(&before, &after, Withdrawn::Stay);
         let seats = history.charter.iter().flat_map(|charter| charter.seats().values());
         seats.flat_map(|seat| &seat.withdrawn).for_each(|key| history.amendments.withdraw(*key));

@@ -181,9 +181,9 @@ impl Shared {
         self.enforce(state);
     }
 
-    pub(super) fn mark_charter(self: &Arc<Self>, network: Digest, statements: usize) {
+    pub(super) fn mark_charter(self: &Arc<Self>, next: impl FnOnce(Mark) -> Mark) {
         let mut amendments = self.roster.amendments();
-        let mark = Mark { network: Some(network), statements, ..amendments.charter };
+        let mark = next(amendments.charter);
         if std::mem::replace(&mut amendments.charter, mark) < mark {
             self.amend(amendments, false);
         }

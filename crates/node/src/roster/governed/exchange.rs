@@ -27,8 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_FRAME_BYTES: u32 = 16 << 20;
 /// Any more wait for the next exchange, which whoever takes these begins at once.
 const BATCH_BYTES: usize = 4 << 20;
-/// Each of a member's three copies may be in two.
-const MOST_AT_ONCE: usize = 6;
+/// Each of a member's copies may be in two.
+const MOST_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Reply {

@@ -101,7 +101,7 @@ impl Shared {
             let round = tokio::spawn(self.clone().round(has_news));
             if !*spreading.is_abreast.borrow() {
                 drop(timeout(START_PATIENCE, round).await);
-                self.review_wait(false);
+                self.review_wait();
             }
             sleep(LEAST_GAP).await;
             let gap = if *spreading.is_abreast.borrow() { QUIET_GAP } else { BEHIND_GAP };
@@ -110,11 +110,10 @@ impl Shared {
         }
     }
 
-    /// What the store says it has had may be lost for good, so it is enough to agree with another member.
-    fn review_wait(&self, has_agreed: bool) {
-        self.roster.spreading.is_abreast.send_modify(|it| *it |= has_agreed || !self.roster.is_behind());
-        let text = "this copy has less of the charter than the kernel has had, and lets no peer in until it has heard from \
-                    a member; if it can reach none, `vatkeep join` with a new invitation";
+    fn review_wait(&self) {
+        self.roster.spreading.is_abreast.send_modify(|it| *it |= !self.roster.is_behind());
+        let text = "this copy has less of the charter than the kernel has had, and lets no peer in until it has the rest; \
+                    if no member can give that, run `vatkeep charter leave`, and `vatkeep join` with a new invitation";
         self.alarm(
             Condition::CharterBehind,
             (!*self.roster.spreading.is_abreast.borrow()).then(|| text.into()),
@@ -122,7 +121,6 @@ impl Shared {
     }
 
     async fn round(self: Arc<Self>, has_news: bool) {
-        let was_waiting = !*self.roster.spreading.is_abreast.borrow();
         let members = Arc::new(self.correspondents());
         let after_us = members.partition_point(|(id, _)| *id < self.config.id);
         let random = std::iter::repeat_with(|| u32::from_le_bytes(crate::random()) as usize);
@@ -144,16 +142,13 @@ impl Shared {
             walks.spawn(async move {
                 for place in places {
                     if shared.try_member(members[place].0, &members[place].1).await {
-                        return true;
+                        break;
                     }
                 }
-                false
             });
         }
         self.tell_copies().await;
-        if walks.join_all().await.contains(&true) && was_waiting && self.roster.charter().is_some() {
-            self.review_wait(true);
-        }
+        walks.join_all().await;
     }
 
     async fn try_member(self: &Arc<Self>, member: KernelId, addresses: &[String]) -> bool {
@@ -172,7 +167,7 @@ impl Shared {
     async fn tell_copies(self: &Arc<Self>) {
         let (charter, copies) = (self.roster.charter(), lock(&self.copies).clone());
         // The others take no statement until they know which network the kernel has joined.
-        charter.iter().for_each(|charter| self.mark_charter(charter.network(), 0));
+        charter.iter().for_each(|charter| self.mark_charter(|mark| mark.at(Some(charter)).bare()));
         let others = copies.iter().flat_map(|all| all.members.iter().filter(|copy| copy.number != all.this));
         let mut exchanges = JoinSet::new();
         for address in others.map(|copy| copy.address.clone()) {
@@ -185,7 +180,7 @@ impl Shared {
         }
         exchanges.detach_all();
         if let Some(charter) = charter.filter(|_| is_safe) {
-            self.mark_charter(charter.network(), charter.statements().count());
+            self.mark_charter(|mark| mark.at(Some(&charter)));
         }
     }
 
