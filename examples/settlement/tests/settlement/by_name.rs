@@ -2,9 +2,15 @@
 
 use super::*;
 
-/// Members `k0`, `k1` and `k2`, each with a ledger, an escrow and that one's teller for its own accounts.
-fn members(world: &World) -> [(Remote<'_, Ledger>, Remote<'_, Escrow>, Ref<Teller>); 3] {
-    let kernels: [Kernel; 3] = world.kernels();
+/// A ledger, an escrow, and that one's teller for the ledger.
+type Member<'w> = (Remote<'w, Ledger>, Remote<'w, Escrow>, Ref<Teller>);
+
+fn members(world: &World) -> [Member<'_>; 3] {
+    members_at(world, world.kernels())
+}
+
+/// The kernels must be `k0`, `k1` and `k2`.
+fn members_at(world: &World, kernels: [Kernel; 3]) -> [Member<'_>; 3] {
     [0, 1, 2].map(|number| {
         let ledger = world.deploy::<Ledger>(kernels[number], "ledger", ledger::run, ());
         let escrow = world.deploy::<Escrow>(kernels[number], "escrow", escrow::run, ());
@@ -93,4 +99,34 @@ fn a_desk_gives_payees_only_as_its_operator_allows() {
     assert_eq!(pay(escrow, "paid", [own, desk.payee("k1").wait().unwrap()], 1), Ok(None));
     escrow.disconnect("k1").wait().unwrap();
     assert_refused(desk.payee("k1"), "has been disconnected");
+}
+
+#[test]
+fn payments_by_name_and_refusals_outlast_either_members_restore_and_need_no_directory() {
+    for lost in [0, 1] {
+        let world = World::new();
+        let [payer, payee, third, home] = world.kernels();
+        let all @ [(_, escrow, own), (ledger, ..), (_, stranger, _)] =
+            members_at(&world, [payer, payee, third]);
+        world.deploy::<Directory>(home, "directory", directory::run, ());
+        for (ledger, escrow, _) in all {
+            ledger.call::<()>("enrol", (home.address_of("directory"),)).wait().unwrap();
+            escrow.call::<()>("enrol", (home.address_of("directory"),)).wait().unwrap();
+        }
+        let (desk, backup) =
+            (world.remote(escrow.desk().wait().unwrap()), world.backup([payer, payee][lost]));
+        ledger.accept_members(Some(100), None).wait().unwrap();
+        ledger.refuse("k2").wait().unwrap();
+        escrow.pay_by_name(true).wait().unwrap();
+        let pay = |id| pay(escrow, id, [own, desk.payee("k1").wait().unwrap()], 40);
+        assert_eq!(pay("first"), Ok(None));
+
+        world.restore([payer, payee][lost], &backup);
+        world.advance(recovery::A_WHILE);
+        world.crash(home);
+        assert_eq!(["first", "second", "third"].map(pay), [Ok(None), Ok(None), Ok(Some(Cause::OverLimit))]);
+        assert_eq!(ledger.balance(2).wait().unwrap().balance, OPENING + 80);
+        assert_eq!(ledger.acceptance().wait().unwrap().map(|it| it.limit), Some(100));
+        assert_refused(stranger.payee("k1"), "gives no mandate");
+    }
 }
