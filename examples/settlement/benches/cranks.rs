@@ -73,7 +73,7 @@ fn measure(
     let logged =
         || [hub, east, west].map(|kernel| world.status(kernel).counters.record_bytes).iter().sum::<u64>();
     let logged_before = logged();
-    let count = 100_000 / legs;
+    let count = (10_000 / legs).max(3 * together);
     for n in 0..count {
         let legs = (0..legs).map(|leg| Leg {
             memo: Some(Bytes::from([1; 128])),
