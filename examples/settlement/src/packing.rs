@@ -48,17 +48,18 @@ pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
 }
 
 /// A part of a row that never changes. It is packed once, and unpacked only in the cranks that look at it.
-#[derive(Serialize, Deserialize)]
-#[serde(bound = "")]
 pub struct Fixed<T> {
     packed: Bytes,
-    #[serde(skip)]
     value: OnceCell<Box<T>>,
 }
 
 impl<T: Serialize> Fixed<T> {
     pub fn new(value: T) -> Self {
         Self { packed: pack(&value), value: Box::new(value).into() }
+    }
+
+    pub fn of_packed(packed: Bytes) -> Self {
+        Self { packed, value: OnceCell::new() }
     }
 
     pub fn packed(&self) -> &[u8] {

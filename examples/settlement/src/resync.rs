@@ -11,8 +11,8 @@ use crate::{
     wire::{End, Share},
 };
 
-/// What a page has at most, unless it is one try. It takes either side a few milliseconds.
-pub const PAGE_LEGS: usize = 250;
+/// What a page has at most, unless it is one try. Payments wait behind it, so it takes either side about a millisecond.
+pub const PAGE_LEGS: usize = 100;
 pub const PAGE_BYTES: usize = 128 << 10;
 
 #[record]

@@ -7,10 +7,12 @@
 //! may yet lose its disk. A commit needs a ledger at another kernel, and a refund needs every payer's. A try that comes to
 //! no outcome is forgotten, and its client gets an error.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{Label, Outcome, Posting, Status};
+use super::{Label, Outcome, Posting, Status, evidence::Delay};
 use crate::{
     Cause, Refusal,
     cause::Reason,
@@ -55,7 +57,7 @@ impl Part {
 }
 
 /// What a part's ledger has of it.
-#[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Default)]
 pub(super) enum Stage {
     /// It has yet to vote.
     #[default]
@@ -70,13 +72,15 @@ pub(super) enum Stage {
     Done,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Progress {
     pub stage: Stage,
     /// A message awaits the ledger's answer.
     pub is_sent: bool,
     /// Until the reserve has left.
     pub memo: Bytes,
+    /// Where the try's `row` has the ledger's name, if it does.
+    pub name: Range<usize>,
 }
 
 /// Why a try that did not commit cannot be called refunded.
@@ -93,15 +97,24 @@ pub(super) enum Bar {
     Deferred,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Try {
-    #[serde(with = "crate::id::Packed")]
     pub id: Id,
     pub terms: Fixed<Terms>,
+    /// These three repeat the terms, which few cranks unpack.
+    pub leg_count: u32,
+    pub is_early: bool,
+    pub has_when: bool,
     /// One for each part.
     pub progress: Vec<Progress>,
     /// Until it has finished.
     pub note: Bytes,
+    pub begun: Moment,
+    /// Its sealed terms, while its reserves wait for company.
+    pub sealed: Bytes,
+    /// The answers that were slow to come.
+    pub timeline: Vec<Delay>,
+    /// What it was read from.
+    pub row: Bytes,
     /// The fingerprint of its condition.
     pub when: Option<u64>,
     /// The last moment at which it may commit. It has none while it waits for its condition.
@@ -136,13 +149,20 @@ fn is_lost(error: &Error) -> bool {
 }
 
 impl Try {
-    pub fn new(id: Id, terms: Terms) -> Self {
+    pub fn new(id: Id, terms: Terms, begun: Moment) -> Self {
         let (note, when, due, end, reason, bar, outcome, has_reply, is_refused) = Default::default();
         let progress = terms.parts.iter().map(|_| Progress::default()).collect();
         Self {
             id,
             is_firm: terms.parts.len() == 1,
             may_wait: false,
+            leg_count: terms.parts.iter().map(|part| part.moves.len() as u32).sum(),
+            is_early: terms.is_early,
+            has_when: terms.has_when,
+            begun,
+            sealed: Bytes::new(),
+            timeline: Vec::new(),
+            row: Bytes::new(),
             terms: Fixed::new(terms),
             progress,
             note,
@@ -347,19 +367,19 @@ impl Try {
     /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it. Every ledger's hold
     /// shows a restored escrow that an early one committed, but not that a `when` was fulfilled.
     pub fn proven_outcome(&self, is_confirmed: bool) -> Outcome {
-        let mut parts = self.terms.parts.iter().zip(&self.progress);
+        let parts = || self.terms.parts.iter().zip(&self.progress);
         match (self.end, self.bar.as_deref()) {
             (Some(End::Committed), _)
-                if is_confirmed || self.terms.is_early && !self.terms.has_when || self.is_finished() =>
+                if is_confirmed || self.is_early && !self.has_when || self.is_finished() =>
             {
                 Outcome::Committed
             }
             (Some(End::Refunded), None)
-                if parts.all(|(part, it)| it.stage == Stage::Done || !part.pays()) =>
+                if parts().all(|(part, it)| it.stage == Stage::Done || !part.pays()) =>
             {
                 Outcome::Refunded
             }
-            (_, Some(Bar::Paid { .. })) if self.is_finished() && !self.terms.has_when => Outcome::Committed,
+            (_, Some(Bar::Paid { .. })) if self.is_finished() && !self.has_when => Outcome::Committed,
             _ => Outcome::Pending,
         }
     }
@@ -367,7 +387,7 @@ impl Try {
     /// What its client is told, once no more is to be waited for.
     pub fn answer(&self) -> Option<Result<Status>> {
         let has_outcome = self.outcome != Outcome::Pending;
-        let is_due = self.is_over() && self.end.is_some() || has_outcome && self.terms.is_early;
+        let is_due = self.is_over() && self.end.is_some() || has_outcome && self.is_early;
         if !is_due || self.is_deferred() && self.is_finished() && self.has_reply {
             return None;
         }
@@ -396,10 +416,8 @@ impl Try {
 
     pub fn status(&self) -> Status {
         let (outcome, mut in_doubt) = (self.outcome, Vec::new());
-        for (part, _) in
-            self.terms.parts.iter().zip(&self.progress).filter(|(_, it)| it.stage == Stage::Unknown)
-        {
-            in_doubt.extend(part.moves.iter().map(|it| it.leg));
+        for part in (0..self.progress.len()).filter(|&part| self.progress[part].stage == Stage::Unknown) {
+            in_doubt.extend(self.terms.parts[part].moves.iter().map(|it| it.leg));
         }
         in_doubt.sort_unstable();
         let reason = self.reason.as_ref().filter(|_| outcome == Outcome::Refunded);

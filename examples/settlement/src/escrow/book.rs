@@ -5,7 +5,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
-use crate::{Cursor, Page, id::Id, packing::unpack};
+use crate::{Cursor, Page, id::Id};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
 const PAGE_LEGS: usize = 25_000;
@@ -106,7 +106,7 @@ impl Escrow {
             let record = records.next_if(|(number, _)| tries.peek().is_none_or(|(next, _)| number < next));
             let record = record
                 .map(|(number, record)| self.show_record(number, record.with_progress(progress(number))));
-            record.or_else(|| tries.next().map(|(number, row)| self.show_try(number, unpack(&row))))
+            record.or_else(|| tries.next().map(|(number, row)| self.show_try(number, Try::from_row(row))))
         });
         let numbered = numbered.map(|kept| (Cursor::Number(kept.number), Some(kept)));
         page_of(earlier.chain(numbered), limit)

@@ -6,6 +6,7 @@ use super::{
     Escrow, EscrowReader, Filter, Status,
     courier::{Courier, Task},
     flight::{Flight, cancelled},
+    lone::Lone,
 };
 use crate::{Cursor, wire::End};
 
@@ -14,8 +15,15 @@ impl Escrow {
     /// still need their answers read, so another call takes its place.
     pub fn cancelled(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         let answer: Option<Promise<Status>> = match call.method {
-            "settling" | "carry" => {
-                let client = (call.method == "settling").then(|| call.args.take("number")).transpose()?;
+            "settling" => {
+                let (lone, answers): (Lone, Vec<_>) = (call.args.take("lone")?, call.args.take("answers")?);
+                this.update(|escrow| {
+                    escrow.cancel_flight(this, Some(lone.number), &escrow.flight_of(lone, &answers))
+                })
+            }
+            "still_settling" | "carry" => {
+                let client =
+                    (call.method == "still_settling").then(|| call.args.take("number")).transpose()?;
                 let flight: Flight = call.args.take("flight")?;
                 this.update(|escrow| escrow.cancel_flight(this, client, &flight))
             }
@@ -60,7 +68,14 @@ impl Escrow {
                 Restart::new("connect", (args.take::<String>("ledger")?, args.take::<Ref>("mandate")?))
             }
             "settling" => {
-                Restart::new("settling", (args.take::<u64>("number")?, args.take::<Flight>("flight")?))
+                let args: (Lone, Vec<Promise>, String) =
+                    (args.take("lone")?, args.take("answers")?, args.take("id")?);
+                Restart::new("settling", args)
+            }
+            "still_settling" => {
+                let args: (u64, Flight, String) =
+                    (args.take("number")?, args.take("flight")?, args.take("id")?);
+                Restart::new("still_settling", args)
             }
             "carry" => Restart::new("carry", (args.take::<Flight>("flight")?,)),
             "run_errand" => Restart::new("run_errand", (args.take::<Task>("task")?,)),

@@ -10,6 +10,7 @@ use super::{
     Escrow, Status,
     attempt::Stage,
     courier::{Courier, Task},
+    lone::Lone,
     round::{Round, find},
     settle::Next,
 };
@@ -22,7 +23,7 @@ use crate::{
 };
 
 /// How long answers that have come may wait for the rest of their flight's, or a timeout goes unchecked.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// Each wake writes the whole flight again, so one that wakes for each answer is split at this many.
 const MOST_WAKES: usize = 16;
 /// Each wake also writes its tries, so a single try with more messages than that lets its answers gather for this long.
@@ -67,12 +68,22 @@ pub(super) struct Flight {
 
 impl Flight {
     fn new(sent: Vec<Sent>, timeouts: Vec<Timeout>, is_joint: bool, is_patient: bool) -> Self {
+        Self::of_history(incarnation(), sent, timeouts, is_joint, is_patient)
+    }
+
+    pub fn of_history(
+        history: u64,
+        sent: Vec<Sent>,
+        timeouts: Vec<Timeout>,
+        is_joint: bool,
+        is_patient: bool,
+    ) -> Self {
         let due = timeouts.iter().map(|(_, due)| Moment(due.0.saturating_add(1))).min();
         let until = due.into_iter().chain((!is_patient).then(|| Moment::now() + PATIENCE)).min();
         let (messages, answers) = sent.into_iter().unzip();
         Self {
             answers,
-            manifest: pack(&Manifest { history: incarnation(), messages, timeouts }),
+            manifest: pack(&Manifest { history, messages, timeouts }),
             is_joint,
             until,
             is_wide: false,
@@ -145,7 +156,7 @@ impl Aloft {
             Courier::spawn(this, Task::Carry(Flight::new(some, Vec::new(), false, false)));
         }
         // Until its timeout, nothing needs the votes of a plain try but all together.
-        let has_only_votes = || round.iter().all(|it| it.attempt.end.is_none() && !it.attempt.terms.has_when);
+        let has_only_votes = || round.iter().all(|it| it.attempt.end.is_none() && !it.attempt.has_when);
         let is_patient = match self.sent.len() {
             0 if self.timeouts.is_empty() => return None,
             0 => false,
@@ -200,12 +211,13 @@ impl Escrow {
         awaited: &mut Vec<Sent>,
     ) {
         let mut answer = answer.map(|objections| objections.into_iter().peekable());
-        let (mut is_lost, mut is_refused) = (false, false);
+        let (mut is_lost, mut is_refused, now) = (false, false, Moment::now());
         for (place, &(number, part)) in (0..).zip(&message.parts) {
             let said = answer.as_mut().map(|objections| objections.next_if(|(its, _)| *its == place));
             let Some(it) = find(round, number).filter(|it| it.attempt.progress[part].is_sent) else {
                 continue;
             };
+            it.attempt.time_answer(part, now);
             match said {
                 Ok(Some((_, Objection::Screening)))
                     if !message.is_vote && it.attempt.progress[part].stage == Stage::Asked =>
@@ -289,12 +301,17 @@ impl Escrow {
             return Next::answer(self.attempt(number).and_then(|it| it.answer()).unwrap_or_else(dropped));
         };
         let count = aloft.earlier.len() + aloft.sent.len();
-        aloft.ids.extend((count > 0).then(|| attempt.id.clone().into()));
         let next = match attempt.answer().filter(|_| !attempt.is_deferred()) {
             Some(answer) => Some(Next::answer(answer)),
             None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,
             None => Some(Next::Later(self.promise_answer(number, attempt))),
         };
+        if next.is_none() && aloft.earlier.is_empty() && count == attempt.progress.len() {
+            let lone = Lone::new(number, attempt);
+            self.put_down(&mut round);
+            return Next::Alone(lone, aloft.sent.iter().map(|(_, answer)| answer.cast()).collect());
+        }
+        aloft.ids.extend((count > 0).then(|| attempt.id.clone().into()));
         self.put_down(&mut round);
         match (next, aloft.into_flight(this, &round)) {
             (Some(next), flight) => {

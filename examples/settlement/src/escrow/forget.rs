@@ -5,12 +5,12 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow, Outcome, Status,
+    attempt::Try,
     book::{Found, Kept},
 };
 use crate::{
     Cursor, Pruned, SLICE_ROWS,
     id::Id,
-    packing::unpack,
     party::{Party, Role},
 };
 
@@ -55,7 +55,7 @@ impl Escrow {
 
     fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, .. }, .. }: Kept) {
         match self.tries.remove(&number) {
-            Some(row) => self.note_forgotten(number, &unpack(&row)),
+            Some(row) => self.note_forgotten(number, &Try::from_row(row)),
             None => _ = self.records.remove(&number),
         }
         let id = Id::of(&id);

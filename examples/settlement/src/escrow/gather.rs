@@ -51,8 +51,10 @@ impl Load {
     /// Returns false if it does not fit. A try that has finished still counts a little.
     pub fn add(&mut self, next: Option<InHand>) -> bool {
         let (legs, bytes) = next.as_ref().map_or((1, 0), |InHand { attempt, .. }| {
-            let legs = attempt.terms.parts.iter().map(|part| part.moves.len()).sum();
-            (legs, attempt.progress.iter().map(|it| it.memo.len() + attempt.note.len()).sum())
+            (
+                attempt.leg_count as usize,
+                attempt.progress.iter().map(|it| it.memo.len() + attempt.note.len()).sum(),
+            )
         });
         (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
         let fits = self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES;

@@ -11,12 +11,14 @@ mod connections;
 mod courier;
 mod crowds;
 mod earlier;
+mod evidence;
 mod files;
 mod flight;
 mod forget;
 mod gather;
 mod known;
 mod links;
+mod lone;
 mod names;
 mod open;
 mod outcomes;
@@ -25,6 +27,7 @@ mod post;
 mod recovery;
 mod round;
 mod routes;
+mod row;
 mod seal;
 mod settle;
 mod tellers;
@@ -39,9 +42,11 @@ use crowds::Crowd;
 pub use crowds::Gate;
 pub use earlier::{Closer, Lookout};
 use earlier::{EarlierRecord, LegId, Record, Restores, Run, Waiting};
+pub use evidence::{Evidence, SlowAnswer};
 pub use files::{File, FileStatus, ItemOutcome, Payer, Payment, PaymentFile};
 use flight::Flight;
 use gather::Gathering;
+use lone::Lone;
 use open::Newest;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
@@ -113,6 +118,9 @@ pub struct Escrow {
     /// What ledgers have reported of tries whose terms have not come.
     #[map(name = "strays")]
     strays: Map<(u64, String), Bytes>,
+    /// The ledgers that have a try in each span of numbers.
+    #[map(name = "spans")]
+    spans: Map<(u64, String), ()>,
     /// The latest try at each ledger that has been pruned.
     #[map(name = "forgotten")]
     forgotten: Map<String, u64>,
@@ -209,6 +217,7 @@ impl Escrow {
             helpers: Map::new(),
             unjudged: Map::new(),
             strays: Map::new(),
+            spans: Map::new(),
             forgotten: Map::new(),
             outcomes: Map::new(),
 
@@ -249,9 +258,25 @@ impl Escrow {
     }
 
     /// A lone settlement's call, while it waits for its ledgers.
-    async fn settling(this: Ref<Self>, number: u64, flight: Flight) -> Result<Eventual<Status>> {
+    async fn settling(
+        this: Ref<Self>,
+        lone: Lone,
+        answers: Vec<Promise<()>>,
+        id: String,
+    ) -> Result<Eventual<Status>> {
+        let is_agreed = matches!(timeout_at(lone.until, try_join_all(&answers)).await, Ok(Ok(_)));
+        this.update(|escrow| escrow.land_lone(this, lone, &answers, is_agreed)).take(this, id, None).await
+    }
+
+    /// The same, once a ledger has objected or been slow.
+    async fn still_settling(
+        this: Ref<Self>,
+        number: u64,
+        flight: Flight,
+        id: String,
+    ) -> Result<Eventual<Status>> {
         flight.wait().await;
-        this.update(|escrow| escrow.land_alone(this, number, &flight)).take(this, None).await
+        this.update(|escrow| escrow.land_alone(this, number, &flight)).take(this, id, None).await
     }
 
     /// Waits for ledgers on behalf of any number of tries.
@@ -299,6 +324,11 @@ impl Escrow {
 
     pub fn status(&self, id: String) -> Option<Status> {
         self.find(&id).map(book::Found::status)
+    }
+
+    /// Its status, its terms, and the ledgers' answers that were slow.
+    pub fn evidence(&self, id: String) -> Option<Evidence> {
+        self.gather_evidence(&id)
     }
 
     /// Takes a file of payments, or a part of one, and answers once it has stored that. It may be repeated.
@@ -625,7 +655,16 @@ impl Desk {
 
     /// As [`Escrow::payee`], if the escrow's operator allows it.
     pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
-        payees::payee(this.read(|desk| desk.escrow), &member, false).await
+        let escrow = this.read(|desk| desk.escrow);
+        escrow.read(|escrow| escrow.check_gift(this))?;
+        payees::payee(escrow, &member, false).await
+    }
+
+    /// As [`Escrow::evidence`], with no legs and no reference.
+    pub fn evidence(&self, this: Ref<Self>, id: String) -> Result<Option<Evidence>> {
+        self.escrow.read(|escrow| {
+            escrow.check_gift(this).map(|()| escrow.gather_evidence(&id).map(Evidence::without_terms))
+        })
     }
 
     /// As [`Escrow::submit_file`], with only tellers.

@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Outcome, Status, book::Kept};
+use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept};
 use crate::{
     Cause, Cursor, Page, SLICE_ROWS,
     feed::{self, Row, Stamp},
@@ -166,6 +166,10 @@ impl EscrowReader {
         escrow.read(|escrow| {
             escrow.check_gift(this).and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter))
         })
+    }
+
+    pub fn evidence(&self, this: Ref<Self>, id: String) -> Result<Option<Evidence>> {
+        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.gather_evidence(&id)))
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {

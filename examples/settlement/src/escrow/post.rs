@@ -31,16 +31,11 @@ enum Sole {
 /// What all the shares of a try need.
 pub(super) struct Outline {
     sealed: Bytes,
-    leg_count: u32,
     /// For each currency, the payer and the payee.
     sides: Vec<[Sole; 2]>,
 }
 
 impl Try {
-    fn leg_count(&self) -> u32 {
-        self.terms.parts.iter().map(|part| part.moves.len() as u32).sum()
-    }
-
     pub fn outline(&self, number: u64, secret: &Secret) -> Outline {
         let mut sides = Vec::new();
         for (place, part) in self.terms.parts.iter().enumerate() {
@@ -51,7 +46,12 @@ impl Try {
                 *side = if *side == Sole::None || *side == own { own } else { Sole::Several };
             }
         }
-        Outline { sealed: secret.seal(number, &self.id, &self.terms), leg_count: self.leg_count(), sides }
+        let sealed = if self.sealed.is_empty() {
+            secret.seal(number, &self.id, &self.terms)
+        } else {
+            self.sealed.clone()
+        };
+        Outline { sealed, sides }
     }
 
     pub fn share(&self, part: usize, outline: &Outline) -> Share {
@@ -65,7 +65,7 @@ impl Try {
         Share {
             id: self.id.clone(),
             moves: part.moves.clone(),
-            leg_count: outline.leg_count,
+            leg_count: self.leg_count,
             named: part.named.clone(),
             payer: side(false),
             payee: side(true),
@@ -98,9 +98,20 @@ impl Escrow {
         round: &mut Round,
         draining: Option<&str>,
     ) -> (Vec<Sent>, Option<Error>) {
+        self.post_by(this, round, draining, Vec::new())
+    }
+
+    /// The same, given the links of the first try's parts if they have just been read.
+    pub(super) fn post_by(
+        &mut self,
+        this: Ref<Self>,
+        round: &mut Round,
+        draining: Option<&str>,
+        links: Vec<Link>,
+    ) -> (Vec<Sent>, Option<Error>) {
         let (mut sent, mut refusal, mut has_failed) = (Vec::new(), None, false);
         for (ledger, Batch { link, is_due, bytes, parts, expires, late_refund }) in
-            self.batches(round, draining)
+            self.batches(round, draining, links)
         {
             if !self.is_ready(&link) {
                 has_failed = true;
@@ -118,6 +129,10 @@ impl Escrow {
                     None => door.exchange(&ledger, bytes),
                 };
                 let Some(Err(error)) = answer.settled() else {
+                    let firsts = parts
+                        .iter()
+                        .filter(|&&(place, part)| round[place].attempt.progress[part].stage != Stage::Held);
+                    self.index_sent(&ledger, &link, firsts.map(|&(place, _)| round[place].number));
                     late_refund.inspect(|number| self.note_late_refund(&ledger, *number));
                     let parts = parts
                         .into_iter()
@@ -141,23 +156,23 @@ impl Escrow {
     /// A link that is not ready may have ended some tries, whose other ledgers must hear of that.
     fn gather_for_sound_links(&mut self, this: Ref<Self>, round: &Round) {
         for InHand { number, attempt, .. } in round {
-            let is_new =
-                |part: usize| !self.owed.contains(&(attempt.terms.parts[part].ledger.clone(), *number));
+            let is_new = |part: usize| !self.owed.contains(&(attempt.ledger(part).to_owned(), *number));
             if (0..attempt.progress.len()).any(|part| attempt.owes(part).is_some() && is_new(part)) {
                 self.enqueue(this, *number);
             }
         }
     }
 
-    fn batches(&self, round: &Round, draining: Option<&str>) -> Vec<(String, Batch)> {
+    fn batches(&self, round: &Round, draining: Option<&str>, links: Vec<Link>) -> Vec<(String, Batch)> {
+        let mut links = links.into_iter();
         let (mut batches, mut places, mut secret) = (Vec::<(String, Batch)>::new(), BTreeMap::new(), None);
         for (place, InHand { number, attempt, .. }) in round.iter().enumerate() {
-            let (number, mut outline, mut recalls) = (*number, None, None);
+            let (number, mut outline, mut recalls, mut tag) = (*number, None, None, None);
             for (part, progress) in attempt.progress.iter().enumerate() {
                 let Some(owed) = attempt.owes(part) else { continue };
-                let ledger = attempt.terms.parts[part].ledger.as_str();
-                let nth = *places.entry(ledger).or_insert_with(|| {
-                    let link = self.link(ledger);
+                let ledger = attempt.ledger(part);
+                let mut open = || {
+                    let link = links.next().unwrap_or_else(|| self.link(ledger));
                     let is_due =
                         link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
                     let (bytes, expires) = (Vec::with_capacity(512), Some(Moment(0)));
@@ -166,7 +181,8 @@ impl Escrow {
                         Batch { link, is_due, bytes, parts: Vec::new(), expires, late_refund: None },
                     ));
                     batches.len() - 1
-                });
+                };
+                let nth = if round.len() == 1 { open() } else { *places.entry(ledger).or_insert_with(open) };
                 let batch = &mut batches[nth].1;
                 batch.parts.push((place, part));
                 if !batch.is_due {
@@ -177,7 +193,7 @@ impl Escrow {
                     || attempt.share(part, outline.get_or_insert_with(|| attempt.outline(number, secret)));
                 let item = match owed {
                     Owed::Reserve => {
-                        let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
+                        let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
                         Item::Reserve {
                             may_wait: attempt.may_wait,
                             number,
@@ -191,14 +207,15 @@ impl Escrow {
                         let may_lack_keys = progress.stage != Stage::Held && attempt.terms.parts[part].pays();
                         let share = (end == End::Refunded && may_lack_keys).then(share);
                         batch.late_refund = batch.late_refund.or(share.as_ref().map(|_| number));
-                        Item::End { number, end, tag: secret.tag(number, end), share, note: &attempt.note }
+                        let tag = *tag.get_or_insert_with(|| secret.tag(number, end));
+                        Item::End { number, end, tag, share, note: &attempt.note }
                     }
                     Owed::Recall => {
                         let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))
                             [&batch.link.address]
                             .clone();
                         let owner = attempt.owner().cloned().unwrap_or_default();
-                        Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count(), terms }
+                        Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count, terms }
                     }
                 };
                 append(&mut batch.bytes, &item);
@@ -224,5 +241,6 @@ impl Escrow {
 fn note_sent(InHand { number, attempt, .. }: &mut InHand, part: usize) -> u64 {
     attempt.progress[part].is_sent = true;
     attempt.progress[part].memo.clear();
+    attempt.sealed.clear();
     *number
 }

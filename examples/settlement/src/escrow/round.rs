@@ -3,10 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Courier, Escrow, Outcome, Status, Task, attempt::Try};
-use crate::{
-    packing::{pack, unpack},
-    wire::End,
-};
+use crate::wire::End;
 
 pub(super) struct InHand {
     pub number: u64,
@@ -24,7 +21,7 @@ pub(super) fn find(round: &mut Round, number: u64) -> Option<&mut InHand> {
 
 impl Escrow {
     pub(super) fn attempt(&self, number: u64) -> Option<Try> {
-        self.tries.get(&number).map(|row| unpack(&row))
+        self.tries.get(&number).map(Try::from_row)
     }
 
     /// Leaves out those that have finished.
@@ -108,7 +105,6 @@ impl Escrow {
             let is_finished = attempt.is_finished();
             if is_finished {
                 finished.push(*number);
-                attempt.note.clear();
             }
             if is_finished && !has_outcome {
                 if attempt.is_deferred() && attempt.has_reply {
@@ -116,7 +112,7 @@ impl Escrow {
                 }
                 self.tries.remove(number);
             } else {
-                self.tries.insert(number, &pack(attempt));
+                self.tries.insert(number, &attempt.to_row());
             }
         }
         self.note_finished(&finished);
@@ -126,7 +122,7 @@ impl Escrow {
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
         let Try { when, due, may_wait, .. } = *deferred;
-        let fresh = Try::new(deferred.id.clone(), deferred.terms.clone());
+        let fresh = Try::new(deferred.id.clone(), deferred.terms.clone(), deferred.begun);
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
         let mut round = vec![self.enter(number, Try { when, due, may_wait, is_firm: true, ..fresh })];

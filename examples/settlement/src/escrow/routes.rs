@@ -59,7 +59,7 @@ impl Routes {
         self.parts.iter().map(|part| part.ledger.as_str()).zip(&self.links)
     }
 
-    pub fn into_parts(mut self) -> Result<Vec<Part>> {
+    pub fn into_parts(mut self) -> Result<(Vec<Part>, Vec<Link>)> {
         ensure!(
             self.sums.iter().all(|(_, sum)| *sum == 0),
             "the legs' amounts must add up to zero in each currency"
@@ -75,7 +75,7 @@ impl Routes {
                 .zip(&mut self.parts)
                 .for_each(|(place, part)| part.keeps_terms = place == payer || Some(place) == other);
         }
-        Ok(self.parts)
+        Ok((self.parts, self.links))
     }
 }
 

@@ -7,7 +7,8 @@ use super::{
     attempt::{Terms, Try},
     flight::{Aloft, Flight},
     known::Known,
-    links::Flow,
+    links::{Flow, Link},
+    lone::Lone,
     routes::Routes,
     when::fingerprint,
 };
@@ -17,7 +18,10 @@ use crate::{DEFAULT_TIMEOUT_MS, Refusal, id::Id, wire::Move};
 #[record]
 pub(super) enum Next {
     Now(Status),
+    /// The usual answer, which need not be saved.
+    Applied,
     Later(Promise<Status>),
+    Alone(Lone, Vec<Promise<()>>),
     Fly(u64, Flight),
     /// The try waits for its `when`, and this is the promise of its answer.
     Watch(u64, Promise<Status>),
@@ -46,15 +50,20 @@ impl Next {
 
 #[tails]
 impl Next {
-    pub async fn take(self, this: Ref<Escrow>, given: Option<&Settlement>) -> Result<Eventual<Status>> {
-        let when = given.and_then(|it| it.when);
+    pub async fn take(
+        self,
+        this: Ref<Escrow>,
+        id: String,
+        when: Option<Promise>,
+    ) -> Result<Eventual<Status>> {
         match self {
             Self::Now(status) => Ok(Eventual::Now(status)),
             Self::Later(answer) => Ok(Eventual::Later(answer)),
-            Self::Fly(number, flight) => tail!(Escrow::settling(this, number, flight)),
+            Self::Applied => Ok(Eventual::Now(Status::committed(id, true))),
+            Self::Alone(lone, answers) => tail!(Escrow::settling(this, lone, answers, id)),
+            Self::Fly(number, flight) => tail!(Escrow::still_settling(this, number, flight, id)),
             Self::Watch(number, answer) => {
-                let (given, when) = given.zip(when).expect("it has a `when`");
-                tail!(Escrow::await_when(this, number, answer, when, &given.id))
+                tail!(Escrow::await_when(this, number, answer, when.expect("it has a `when`"), id))
             }
             Self::Known(known) => known.answer(when).await.map(Eventual::Now),
         }
@@ -67,7 +76,9 @@ pub(super) async fn settle(
     settlement: Settlement,
     desk: Option<Ref<Desk>>,
 ) -> Result<Eventual<Status>> {
-    this.update(|escrow| escrow.begin(this, &settlement, desk))?.take(this, Some(&settlement)).await
+    this.update(|escrow| escrow.begin(this, &settlement, desk))?
+        .take(this, settlement.id, settlement.when)
+        .await
 }
 
 impl Escrow {
@@ -82,17 +93,20 @@ impl Escrow {
         }
         settlement.check()?;
         self.retention.check(&id)?;
-        let attempt = self.draft(this, id, settlement, is_operator)?;
+        let (attempt, links) = self.draft(this, id, settlement, is_operator)?;
         let has_company = self.has_company(&attempt);
         self.counts.admitted += 1;
         let number = self.counts.admitted;
         let mut round = vec![self.enter(number, attempt)];
         let aloft = if has_company {
+            // The crank that sends many is the one that others wait behind.
+            let attempt = &mut round[0].attempt;
+            attempt.sealed = self.secret().seal(number, &attempt.id, &attempt.terms);
             self.gather(this, &round);
             Aloft::default()
         } else {
             // Nothing has left yet, so to throw takes back the other reserves, and tells the client to try again.
-            let (sent, refusal) = self.post(this, &mut round, None);
+            let (sent, refusal) = self.post_by(this, &mut round, None, links);
             refusal.map_or(Ok(()), Err)?;
             Aloft::of(&round, sent)
         };
@@ -101,7 +115,13 @@ impl Escrow {
         Ok(if has_when { Next::Watch(number, next.into_promise()) } else { next })
     }
 
-    fn draft(&mut self, this: Ref<Self>, id: Id, settlement: &Settlement, is_operator: bool) -> Result<Try> {
+    fn draft(
+        &mut self,
+        this: Ref<Self>,
+        id: Id,
+        settlement: &Settlement,
+        is_operator: bool,
+    ) -> Result<(Try, Vec<Link>)> {
         let Settlement { legs, timeout_ms, when, note, wait_until, reference, .. } = settlement;
         let (timeout_ms, has_when) = (timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS), when.is_some());
         let (mut routes, mut memos) = (Routes::default(), Vec::new());
@@ -120,7 +140,7 @@ impl Escrow {
         for (ledger, link) in routes.links().filter(|(_, link)| link.flow == Flow::Stalled) {
             Self::probe(link, ledger, (!has_when).then_some(timeout_ms)).settled().transpose()?;
         }
-        let (parts, reference, is_early) =
+        let ((parts, links), reference, is_early) =
             (routes.into_parts()?, reference.clone(), *wait_until == WaitUntil::Decided);
         let mut attempt = Try::new(
             id,
@@ -133,12 +153,13 @@ impl Escrow {
                 is_early,
                 when_from: settlement.when_from.clone(),
             },
+            Moment::now(),
         );
         memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
         attempt.may_wait = settlement.may_wait;
         attempt.note = note.clone().unwrap_or_default();
         attempt.when = when.map(fingerprint);
-        attempt.due = (!has_when).then(|| Moment(Moment::now().0.saturating_add(timeout_ms)));
-        Ok(attempt)
+        attempt.due = (!has_when).then(|| Moment(attempt.begun.0.saturating_add(timeout_ms)));
+        Ok((attempt, links))
     }
 }

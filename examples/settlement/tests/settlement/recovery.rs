@@ -582,3 +582,24 @@ fn connect_all_waits_for_room() {
     world.heal();
     assert_eq!(pending.map(|it| it.wait().unwrap()), [[], [], [], []]);
 }
+
+#[test]
+fn a_quiet_ledgers_book_passes_over_a_busy_hubs_tries_and_misses_none_of_its_own() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backups = back_up(&world, &[market.banks[1]]);
+    let of_escrow = back_up(&world, &[market.hub]);
+    for round in 0..2 {
+        let inside = |it| market.exchange(&format!("{round}.{it}"), &[(0, 2, 0), (0, 3, 0)]);
+        assert!(Vec::from_iter((0..4200).map(inside)).into_iter().all(|it| it.wait().unwrap().applied));
+        market.pay(&round.to_string(), 10);
+    }
+    for _ in 0..2 {
+        let before = world.status(market.hub).counters.cranks;
+        restore(&world, &backups);
+        let cranks = world.status(market.hub).counters.cranks - before;
+        assert_eq!(market.balances(), [980, 1020]);
+        assert!(cranks < 20, "{cranks}");
+        restore(&world, &of_escrow);
+    }
+}

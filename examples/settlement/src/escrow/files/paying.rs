@@ -193,7 +193,7 @@ impl Escrow {
             return Err(Err(Cause::Busy.refusal(format!("the link to `{ledger}` has no room"))));
         }
         let (parts, reference, timeout_ms) =
-            (routes.into_parts().map_err(Err)?, reference.clone(), header.timeout_ms);
+            (routes.into_parts().map_err(Err)?.0, reference.clone(), header.timeout_ms);
         let terms = Terms {
             submitted: now(),
             parts,
@@ -203,7 +203,10 @@ impl Escrow {
             is_early: false,
             when_from: None,
         };
-        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), ..Try::new(id, terms) })
+        Ok(Try {
+            due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))),
+            ..Try::new(id, terms, Moment::now())
+        })
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {

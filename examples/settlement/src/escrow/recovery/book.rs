@@ -1,5 +1,5 @@
-//! The book that a restored ledger is given. It is read from the tries themselves, so a payment pays for no index, and its
-//! cost is that of all the escrow's tries since the ledger's last.
+//! The book that a restored ledger is given. It is read from the tries themselves. An index has only which ledgers there are
+//! in each *span* of numbers, so few payments write to it, and a quiet ledger's book passes over most of a busy hub's tries.
 
 use vatkeep_sdk::prelude::*;
 
@@ -8,17 +8,20 @@ use crate::{
     escrow::{
         Escrow, Label, Posting,
         attempt::{Stage, Try},
+        links::Link,
     },
     id::Id,
-    packing::{pack, unpack},
+    packing::pack,
     resync::{Booked, PAGE_BYTES, PAGE_LEGS},
     wire::{End, Move, Share},
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this ledger lacks; restore a newer backup";
 /// How many legs of any ledger's one crank looks at.
-const SCANNED_LEGS: usize = 2000;
+const SCANNED_LEGS: usize = 600;
 const MOST_SPANS: usize = 4;
+/// The first span is in no index, and always read.
+const SPAN_TRIES: u64 = 1024;
 
 /// The settlement after which a book goes on, and the ledger's gap.
 #[record]
@@ -45,6 +48,30 @@ impl Try {
 }
 
 impl Escrow {
+    pub(super) fn index_try(&mut self, ledger: &str, number: u64) {
+        self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
+    }
+
+    /// For tries of which the ledger may be hearing for the first time, in order.
+    pub(in crate::escrow) fn index_sent(
+        &mut self,
+        ledger: &str,
+        link: &Link,
+        numbers: impl Iterator<Item = u64>,
+    ) {
+        let mut span = link.standing.span;
+        for number in numbers {
+            if std::mem::replace(&mut span, number / SPAN_TRIES) != span {
+                self.index_try(ledger, number);
+            }
+        }
+        if span > link.standing.span {
+            let mut link = self.link(ledger);
+            link.standing.span = span;
+            self.keep_link(ledger, &link);
+        }
+    }
+
     /// A refund is being sent to a payer that may have no hold of it, and may have later tries.
     pub(in crate::escrow) fn note_late_refund(&mut self, ledger: &str, mut number: u64) {
         let mut link = self.link(ledger);
@@ -69,6 +96,16 @@ impl Escrow {
 
     /// A ledger that lacks this try can no longer be given it.
     pub(in crate::escrow) fn note_forgotten(&mut self, number: u64, attempt: &Try) {
+        let span = number / SPAN_TRIES;
+        let next =
+            self.tries.iter_from(&(span * SPAN_TRIES)).next().map_or(self.counts.admitted, |(next, _)| next);
+        if next / SPAN_TRIES > span {
+            let keys = self
+                .spans
+                .iter_from(&(span, String::new()))
+                .map_while(|(key, ())| (key.0 == span).then_some(key));
+            Vec::from_iter(keys).iter().for_each(|key| _ = self.spans.remove(key));
+        }
         for (place, part) in attempt.terms.parts.iter().enumerate() {
             let matters = attempt.is_booked(place) && (attempt.end == Some(End::Committed) || part.pays());
             if matters && self.forgotten.get(&part.ledger) < Some(number) {
@@ -111,13 +148,14 @@ impl Escrow {
         }
         let (secret, mut entries, mut unread) = (self.secret(), Vec::new(), Vec::new());
         let (mut scanned, mut legs, mut bytes, mut next) = (0, 0, 0, None);
-        for (number, row) in self.tries.iter_after(Some(&place.after)) {
-            let attempt: Try = unpack(&row);
+        let (mut tries, mut span) = (self.tries.iter_after(Some(&place.after)), 0);
+        while let Some((mut number, row)) = tries.next() {
+            let attempt = Try::from_row(row);
             match attempt.part_at(ledger) {
                 Some(part) if attempt.is_booked(part) => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
                     (legs, bytes) = (legs + share.moves.len(), bytes + share.sealed.len());
-                    let timeout_ms = (!attempt.terms.has_when).then_some(attempt.terms.timeout_ms);
+                    let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
                     let end = attempt.end.map(|end| (end, secret.tag(number, end)));
                     entries.push(Booked::Try { number, share, timeout_ms, end });
                 }
@@ -129,7 +167,13 @@ impl Escrow {
                 }
                 _ => {}
             }
-            scanned += attempt.terms.parts.iter().map(|part| part.moves.len()).sum::<usize>();
+            scanned += attempt.leg_count as usize;
+            if std::mem::replace(&mut span, number / SPAN_TRIES) != span
+                && !self.spans.contains(&(span, ledger.to_owned()))
+            {
+                (number, scanned) = (span * SPAN_TRIES + (SPAN_TRIES - 1), scanned + SCANNED_LEGS / 20);
+                tries = self.tries.iter_after(Some(&number));
+            }
             if scanned >= SCANNED_LEGS || legs >= PAGE_LEGS || bytes >= PAGE_BYTES {
                 next = Some(Place { after: number, ..place });
                 break;

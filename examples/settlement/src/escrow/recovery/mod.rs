@@ -19,7 +19,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Escrow, attempt::Stage, links::Link};
 use crate::{
     SLICE_ROWS,
-    packing::{pack, unpack},
+    packing::unpack,
     party::{self, DIRECTORY, Gift, Note, Party, Role, SILENT, Tie},
 };
 
@@ -63,6 +63,8 @@ pub(super) struct Standing {
     session: u64,
     /// Spans of numbers within which a refund has followed later tries: the refund's, and the newest at that time.
     late_refunds: Vec<(u64, u64)>,
+    /// The latest under which the book's index has it.
+    span: u64,
 }
 
 /// What an escrow's log has.
@@ -182,7 +184,7 @@ impl Role for Escrow {
                     (if is_over { progress.stage } else { Stage::Unknown }, false);
             }
             self.put_in_doubt(it);
-            self.tries.insert(&it.number, &pack(&it.attempt));
+            self.tries.insert(&it.number, &it.attempt.to_row());
         }
         rest
     }

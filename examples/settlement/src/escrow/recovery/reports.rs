@@ -94,7 +94,10 @@ impl InHand {
 impl Escrow {
     pub(super) fn put_in_doubt(&mut self, InHand { number, attempt, .. }: &InHand) {
         self.unjudged.insert(number, &());
-        attempt.terms.parts.iter().for_each(|part| self.owe(&part.ledger, *number));
+        for part in &attempt.terms.parts {
+            self.owe(&part.ledger, *number);
+            self.index_try(&part.ledger, *number);
+        }
     }
 
     fn owed_after(&self, ledger: &str, after: u64) -> impl Iterator<Item = u64> {
@@ -165,10 +168,10 @@ impl Escrow {
         if self.forgotten.get(ledger) >= Some(number) {
             return None;
         }
-        let mut it = InHand { number, attempt: Try::new(id, terms), is_confirmed: false };
+        let mut it = InHand { number, attempt: Try::new(id, terms, Moment::now()), is_confirmed: false };
         it.attempt.part_at(ledger)?;
         it.attempt.progress.iter_mut().for_each(|progress| progress.stage = Stage::Unknown);
-        it.attempt.when = it.attempt.terms.has_when.then_some(super::deals::LOST_WHEN);
+        it.attempt.when = it.attempt.has_when.then_some(super::deals::LOST_WHEN);
         if number > self.epoch.after {
             self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
         }

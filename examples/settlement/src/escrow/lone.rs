@@ -1,0 +1,79 @@
+//! The usual flight of a lone settlement: one message to each of its ledgers, none of which objects.
+//!
+//! Its try says what those messages were, so it saves only their answers' promises. If anything else happens, or a second
+//! passes, it becomes an ordinary [flight](super::flight).
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Escrow,
+    attempt::Try,
+    flight::{Aloft, Flight, Message, PATIENCE},
+    settle::Next,
+};
+use crate::wire::End;
+
+#[record(packed)]
+#[derive(Clone, Copy)]
+pub(super) struct Lone {
+    pub number: u64,
+    history: u64,
+    pub until: Moment,
+}
+
+impl Lone {
+    pub fn new(number: u64, attempt: &Try) -> Self {
+        let due =
+            attempt.due.filter(|_| attempt.end.is_none()).map_or(u64::MAX, |due| due.0.saturating_add(1));
+        Self { number, history: incarnation(), until: Moment(due).min(Moment::now() + PATIENCE) }
+    }
+}
+
+impl Escrow {
+    /// It `is_agreed` if every ledger has answered, with no objection.
+    pub(super) fn land_lone(
+        &mut self,
+        this: Ref<Self>,
+        lone: Lone,
+        answers: &[Promise<()>],
+        is_agreed: bool,
+    ) -> Next {
+        let number = lone.number;
+        let is_usual = is_agreed && lone.history == self.epoch.history && self.may_decide(number);
+        let mut round = Vec::from_iter(is_usual.then(|| self.in_hand(number)).flatten());
+        let Some(attempt) =
+            round.first_mut().map(|it| &mut it.attempt).filter(|it| it.progress.iter().all(|it| it.is_sent))
+        else {
+            return self.land_alone(this, number, &self.flight_of(lone, answers));
+        };
+        let now = Moment::now();
+        for part in 0..answers.len() {
+            attempt.time_answer(part, now);
+            attempt.hear(part, None);
+        }
+        attempt.advance(Some(now));
+        let is_applied = attempt.end == Some(End::Committed) && attempt.is_finished();
+        self.note_votes(&round);
+        if is_applied {
+            self.put_down(&mut round);
+            return Next::Applied;
+        }
+        let (sent, _) = self.post(this, &mut round, None);
+        let aloft = Aloft::of(&round, sent);
+        self.go_on_alone(this, number, round, aloft, true)
+    }
+
+    #[cold]
+    pub(super) fn flight_of(&self, Lone { number, history, .. }: Lone, answers: &[Promise<()>]) -> Flight {
+        let (mut sent, mut timeouts) = (Vec::new(), Vec::new());
+        if let Some(attempt) = self.attempt(number) {
+            for (part, answer) in answers.iter().enumerate() {
+                let ledger = attempt.ledger(part).to_owned();
+                let (is_remote, parts) = (self.link(&ledger).is_remote, vec![(number, part)]);
+                sent.push((Message { ledger, is_remote, is_vote: false, parts }, answer.cast()));
+            }
+            timeouts.extend(attempt.due.filter(|_| attempt.end.is_none()).map(|due| (number, due)));
+        }
+        Flight::of_history(history, sent, timeouts, true, true)
+    }
+}
