@@ -14,7 +14,7 @@ use crate::{
     Cause, Decision, MAX_NAME_BYTES,
     cause::Reason,
     id::{Id, check_id},
-    packing::{pack, unpack},
+    packing::{append, pack, unpack},
     wire::{self, End, Item, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Objection, Objections, Owner, Share},
 };
 
@@ -303,10 +303,14 @@ impl Ledger {
         share: Option<Share>,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
-        if let Some(row) = self.held.remove(&name) {
-            let held: Held = unpack(&row);
-            self.end_held(session, number, &held, end);
-            self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: Some(tag), at: now() }));
+        if let Some(mut row) = self.held.remove(&name) {
+            // Both rows begin with the share, so that is not packed again.
+            let (share, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
+            let ((since, first, group, mandate), share_bytes) = (unpack(rest), row.len() - rest.len());
+            self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
+            row.truncate(share_bytes);
+            append(&mut row, &(end, Some(tag), now()));
+            self.ended.insert(&name, &row);
             return Ok(());
         }
         let earlier = self.ended.get(&name).map(|row| unpack::<Ended>(&row).end);

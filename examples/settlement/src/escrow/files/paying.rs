@@ -3,6 +3,8 @@
 //! Chunks begin one after another, so that at most one is ahead of any client in the vat's queue. Each has a *lane* until any
 //! of its items has ended. So a slow payer's ledger slows the file, and a payee's that is cut off holds up only its own items.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
@@ -15,7 +17,7 @@ use crate::{
         book::Found,
         courier::{Courier, Task},
         links::Flow,
-        round::Round,
+        round::{InHand, Round},
         routes::Routes,
     },
     id::Id,
@@ -75,6 +77,8 @@ impl Ending {
     }
 }
 
+type Items = Vec<(u32, Option<u64>)>;
+
 /// Those items of one chunk that have yet to end.
 #[record]
 #[derive(Clone)]
@@ -82,9 +86,11 @@ pub(in crate::escrow) struct Step {
     file: Ref<File>,
     /// The places of the chunk's first and last items.
     chunk: (u32, u32),
-    /// Each has a promise while it has a try.
-    items: Vec<(u32, Option<Promise<Status>>)>,
-    /// When those with none are to get one. It is `None` once they have.
+    /// Each item's place, and its try's number if it has one, packed.
+    items: Bytes,
+    /// By place. At first only the last to each ledger has one, since the others will nearly always have ended before it.
+    answers: Vec<(u32, Promise<Status>)>,
+    /// When they are to get their tries. It is `None` once they have.
     begin_at: Option<Moment>,
     /// From then on, its items are tried less often.
     late_at: Moment,
@@ -94,8 +100,7 @@ pub(in crate::escrow) struct Step {
 #[tails]
 impl Step {
     pub async fn take(self, this: Ref<Escrow>) {
-        let answers: Vec<_> =
-            self.items.iter().filter_map(|(_, answer)| Some(answer.as_ref()?.cast::<Any>())).collect();
+        let answers = Vec::from_iter(self.answers.iter().map(|(_, answer)| answer.cast::<Any>()));
         match self.begin_at {
             Some(at) => sleep_until(at).await,
             None if self.has_lane && !answers.is_empty() => _ = timeout(PAUSE, first(&answers)).await,
@@ -103,7 +108,14 @@ impl Step {
         }
         let next = match self.begin_at {
             Some(_) => Some(this.update(|escrow| escrow.begin_items(this, &self))),
-            None => self.file.update(|file| file.collect(this, self.clone())),
+            None if self.has_lane => {
+                self.file.update(|file| {
+                    file.pace.lanes -= 1;
+                    file.go_on(this, self.file, false);
+                });
+                Some(Self { has_lane: false, ..self })
+            }
+            None => this.update(|escrow| escrow.collect_items(this, &self)),
         };
         if let Some(next) = next {
             tail!(Escrow::run_errand(this, Task::Pay(next)));
@@ -121,7 +133,8 @@ impl Escrow {
         let payments: Vec<Payment> = unpack(&row);
         let may_pay = self.ledger_of(this, &Leg::new(teller, header.payer.1, -1), true).is_ok();
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
-        for &(item, _) in &step.items {
+        let mut lasts = BTreeMap::new();
+        for (item, _) in unpack::<Items>(&step.items) {
             match self.draft_item(
                 this,
                 &format!("{id}/{item}"),
@@ -131,9 +144,11 @@ impl Escrow {
             ) {
                 Ok(attempt) => {
                     self.counts.admitted += 1;
-                    let mut it = self.enter(self.counts.admitted, attempt);
-                    items.push((item, Some(self.promise_answer(it.number, &mut it.attempt))));
-                    round.push(it);
+                    items.push((item, Some(self.counts.admitted)));
+                    // Only a promise keeps the cause of a refusal, so each that is tried again has one.
+                    let group = if step.has_lane { payments[(item - first) as usize].0 } else { round.len() };
+                    lasts.insert(group, (item, round.len()));
+                    round.push(self.enter(self.counts.admitted, attempt));
                 }
                 Err(answer) => match Ending::of(answer) {
                     Some(end) => ends.push((item, end)),
@@ -141,6 +156,11 @@ impl Escrow {
                 },
             }
         }
+        let promise = |(item, place): (u32, usize)| {
+            let InHand { number, attempt, .. } = &mut round[place];
+            (item, self.promise_answer(*number, attempt))
+        };
+        let answers = lasts.into_values().map(promise).collect();
         self.gather(this, &round);
         self.put_down(&mut round);
         step.file.update(|file| {
@@ -150,7 +170,47 @@ impl Escrow {
                 file.go_on(this, step.file, false);
             }
         });
-        Step { items, begin_at: None, ..*step }
+        Step { items: pack(&items), answers, begin_at: None, ..*step }
+    }
+
+    /// Notes how the step's tries have ended. It waits for any that have not, and then tries again those that came to nothing.
+    fn collect_items(&mut self, this: Ref<Self>, step: &Step) -> Option<Step> {
+        let (mut items, mut answers, mut ends) = (Items::new(), Vec::new(), Vec::new());
+        let mut pause = if Moment::now() > step.late_at { 30 * PAUSE } else { PAUSE };
+        for (item, number) in unpack::<Items>(&step.items) {
+            let promised = step.answers.iter().find(|(its, _)| *its == item).and_then(|(_, it)| it.settled());
+            let answer = match (promised, number) {
+                (None, Some(number)) => match self.attempt(number).map(|it| (it.answer(), it)) {
+                    Some((None, attempt)) => {
+                        let mut round = vec![InHand { number, attempt, is_confirmed: false }];
+                        answers.push((item, self.promise_answer(number, &mut round[0].attempt)));
+                        self.put_down(&mut round);
+                        items.push((item, Some(number)));
+                        continue;
+                    }
+                    Some((answer, _)) => answer,
+                    None => {
+                        // If it was refused, only another try can say why.
+                        pause = Duration::ZERO;
+                        self.pruned_item(step.file, item, number).map(Ok)
+                    }
+                },
+                (promised, _) => promised,
+            };
+            match answer.and_then(Ending::of) {
+                Some(end) => ends.push((item, end)),
+                None => items.push((item, None)),
+            }
+        }
+        step.file.update(|file| file.note_ends(this, step.chunk, ends.clone()));
+        let begin_at = answers.is_empty().then(|| Moment::now() + pause);
+        (!items.is_empty()).then(|| Step { items: pack(&items), answers, begin_at, ..*step })
+    }
+
+    /// A try that has no row was refused, unless its ID still leads to it.
+    fn pruned_item(&self, file: Ref<File>, item: u32, number: u64) -> Option<Status> {
+        let id = file.read(|file| format!("{}/{item}", file.status.id));
+        self.find(&id).filter(|_| self.numbers.get(&self.key(&id)) == Some(number)).map(Found::status)
     }
 
     /// Gives the item's answer instead, if it needs no try or can have none.
@@ -231,7 +291,7 @@ impl File {
             self.pace =
                 Pace { begun: last + 1, lanes: self.pace.lanes + 1, next_at: at + GAP, is_waiting: true };
             let timeout = Duration::from_millis(self.header.get(&0).map_or(0, |header| header.timeout_ms));
-            let (chunk, mut items, mut ends) = ((first, last), Vec::new(), Vec::new());
+            let (chunk, mut items, mut ends) = ((first, last), Items::new(), Vec::new());
             let earlier = self.ends.remove(&last).map(|row| unpack::<Vec<Option<Ending>>>(&row));
             let mut earlier = earlier.into_iter().flatten();
             for item in first..=last {
@@ -241,29 +301,17 @@ impl File {
                 }
             }
             self.note_ends(escrow, chunk, ends);
-            let step =
-                Step { file: this, chunk, items, begin_at: Some(at), late_at: at + timeout, has_lane: true };
+            let step = Step {
+                file: this,
+                chunk,
+                items: pack(&items),
+                answers: Vec::new(),
+                begin_at: Some(at),
+                late_at: at + timeout,
+                has_lane: true,
+            };
             Courier::spawn(escrow, Task::Pay(step));
         }
-    }
-
-    /// Frees the step's lane, or notes how its tries have ended.
-    fn collect(&mut self, escrow: Ref<Escrow>, mut step: Step) -> Option<Step> {
-        if std::mem::take(&mut step.has_lane) {
-            self.pace.lanes -= 1;
-            self.go_on(escrow, step.file, false);
-            return Some(step);
-        }
-        let (mut ends, is_late) = (Vec::new(), Moment::now() > step.late_at);
-        step.items.retain_mut(|(item, answer)| {
-            let end = answer.take().and_then(Promise::settled).and_then(Ending::of);
-            end.map(|end| ends.push((*item, end))).is_none()
-        });
-        self.note_ends(escrow, step.chunk, ends);
-        (!step.items.is_empty()).then(|| Step {
-            begin_at: Some(Moment::now() + if is_late { 30 * PAUSE } else { PAUSE }),
-            ..step
-        })
     }
 
     fn note_ends(&mut self, escrow: Ref<Escrow>, (first, last): (u32, u32), new: Vec<(u32, Ending)>) {
