@@ -104,6 +104,9 @@ impl Crew for Helpers {
     }
 
     fn run(&mut self, stints: &mut Vec<Stint>, threads: usize, own: Tools<'_>) {
+        if self.threads == 1 {
+            return;
+        }
         let pool = match self.pool.take().map_or_else(|| Pool::start(self.threads - 1, &self.compiler), Ok) {
             Ok(pool) => self.pool.insert(pool),
             Err(error) => {

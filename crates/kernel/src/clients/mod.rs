@@ -15,7 +15,7 @@ mod urls;
 mod waiters;
 mod waits;
 
-use std::{ops::Deref, rc::Rc};
+use std::{cell::LazyCell, ops::Deref, rc::Rc};
 
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
@@ -259,11 +259,12 @@ impl ClientStep<'_> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
         }
-        let key = key.map(|key| self.stored_key(target, key)).transpose()?.map(|key| {
-            (key, self.past.call_hash(&method, spelling::canonical(&args).as_ref().unwrap_or(&args)))
-        });
+        let (key, past) = (key.map(|key| self.stored_key(target, key)).transpose()?, self.past);
+        // It is most of what a call would cost to refuse.
+        let hash =
+            LazyCell::new(|| past.call_hash(&method, spelling::canonical(&args).as_ref().unwrap_or(&args)));
         let mut is_announced = false;
-        if let Some((key, hash)) = &key
+        if let Some(key) = &key
             && let Some(recorded) = self.recorded(key)?
         {
             // Until row format 5, the digest was of the arguments as they were spelt.
@@ -279,17 +280,18 @@ impl ClientStep<'_> {
             }
         }
         let target = self.url(target)?;
-        let (way, args) = (self.way(target), self.client_message(args)?);
+        let (way, args) = (self.way(target), self.client_message(args.clone())?);
         self.policy().admit_at_door(way, is_late).map_err(Refusal::Busy)?;
         self.clients.admitted += 1;
         let room = self.policy().admit_along(Class::Outside, way, args.size_bytes());
         room.map_err(|code| Refusal::Busy(undeliverable(code).into()))?;
         let result = PromiseId(self.ids.draw());
-        if let Some((key, call)) = &key {
-            self.open_key(key, *call, result);
+        if let Some(key) = &key {
+            self.open_key(key, *hash, result);
         }
-        let call = Call { method: method.into(), args, reply: ReplyTo::Promise(result), caller: None };
-        Ok(Verdict::Run { result, way, call, key: key.map(|(key, _)| key), is_announced })
+        let call =
+            Call { method: method.as_str().into(), args, reply: ReplyTo::Promise(result), caller: None };
+        Ok(Verdict::Run { result, way, call, key, is_announced })
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {

@@ -28,7 +28,9 @@ pub(super) fn may_be_grant(key: &MapKey) -> bool {
 }
 
 pub(crate) fn address(member: KernelId, vat: &str) -> Box<str> {
-    format!("{member}/{vat}").into()
+    let mut id = [0; 2 * size_of::<KernelId>()];
+    hex::encode_to_slice(member.0, &mut id).expect("it has that length");
+    [str::from_utf8(&id).expect("it is ASCII"), "/", vat].concat().into()
 }
 
 pub(crate) fn no_such_grant(why: &str) -> Rejection {

@@ -79,13 +79,22 @@ struct Step {
 }
 
 /// What the hub has done since it started: its CPU over all copies, and its leader's counts.
-const COSTS: [&str; 5] = ["cpu_us", "cranks", "entries", "records", "logged_bytes"];
+const COSTS: [&str; 7] =
+    ["cpu_us", "cranks", "cranks_run_ahead", "rounds", "entries", "records", "logged_bytes"];
 
 async fn costs(network: &Network) -> Result<[f64; COSTS.len()]> {
     let counted = network.status(HUB).await?.counters;
     let cpu_us = usages(network).map(|usage| usage.cpu.as_micros() as u64).sum();
-    Ok([cpu_us, counted.cranks, counted.entries_received, counted.records, counted.record_bytes]
-        .map(|it| it as f64))
+    Ok([
+        cpu_us,
+        counted.cranks,
+        counted.cranks_run_ahead,
+        counted.crank_rounds,
+        counted.entries_received,
+        counted.records,
+        counted.record_bytes,
+    ]
+    .map(|it| it as f64))
 }
 
 fn usages(network: &Network) -> impl Iterator<Item = Usage> {

@@ -34,10 +34,12 @@ impl VatStep<'_> {
             }
         }
         let ran = self.crank(vat, code, cause, ReplyTo::Nobody).map_err(AdminError::from);
+        if matches!(ran, Ok(Err(_))) {
+            self.unload_unused_code();
+        }
         let failed =
             |error| AdminError(format!("the code's first crank failed, so nothing changed: {error}"));
         if let Err(error) = ran.and_then(|ran| ran.map_err(failed)) {
-            self.unload_unused_code();
             self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
             return Err(error);
         }
