@@ -40,7 +40,10 @@ impl Kernel {
             }
             return self.eviction_is_due();
         }
-        let until_ns = self.stopwatch.clock_ns.saturating_add(budget_us.saturating_mul(1000));
+        let until_ns = self
+            .stopwatch
+            .clock_ns
+            .saturating_add(budget_us.saturating_mul(1000 * self.vats.round.stretch()));
         ScheduleStep::of(self).check_lateness();
         self.wake_sources();
         while self.stopwatch.clock_ns < until_ns

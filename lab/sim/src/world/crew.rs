@@ -37,7 +37,7 @@ impl Crew for SimCrew {
         }
     }
 
-    fn offer(&mut self, chores: Vec<Chore>) {
+    fn offer(&mut self, chores: Vec<Chore>, _: usize) {
         chores.into_iter().filter(|_| self.rng.bool()).for_each(Chore::run);
     }
 

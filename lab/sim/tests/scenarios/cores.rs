@@ -69,7 +69,7 @@ impl Crew for Threads {
     }
 
     /// They race with the kernel, unless there is only one thread.
-    fn offer(&mut self, chores: Vec<Chore>) {
+    fn offer(&mut self, chores: Vec<Chore>, _: usize) {
         chores.into_iter().filter(|_| self.0 > 1).for_each(|chore| self.3.send(chore).unwrap());
     }
 

@@ -20,8 +20,6 @@ use crate::state::{
     table::Books,
 };
 
-/// Fewer rows than this are not worth telling another thread of.
-const LEAST_OFFERED_ROWS: usize = 48;
 /// Orders take microseconds, which is less than a sleep would.
 const SPINS: usize = 4000;
 const TERMS: Terms = Terms { last_stored_id: u64::MAX };
@@ -155,10 +153,13 @@ impl Maps {
         self.unoffered = (self.unoffered.0 | 1 << nth, self.unoffered.1 + rows);
     }
 
-    /// Those that have gathered, if they are worth another thread's time or `all` are wanted.
-    pub fn take_chores(&mut self, all: bool) -> Vec<Chore> {
-        let is_due = all || self.unoffered.1 >= LEAST_OFFERED_ROWS;
-        let shards = if is_due { mem::take(&mut self.unoffered).0 } else { 0 };
+    #[inline]
+    pub fn unoffered_rows(&self) -> usize {
+        self.unoffered.1
+    }
+
+    pub fn take_chores(&mut self) -> Vec<Chore> {
+        let (shards, _) = mem::take(&mut self.unoffered);
         set_bits(shards).map(|nth| Chore(self.all_away().clone(), nth)).collect()
     }
 

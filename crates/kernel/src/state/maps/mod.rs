@@ -261,7 +261,8 @@ impl Maps {
             self.evicted_places[nth] = places.end;
             let allowance = (is_tight, bytes / self.unevicted.count_ones() as usize);
             let order = Order::Evict { places, checkpointed: self.backing.checkpointed.get(), allowance };
-            self.order(nth, order, EVICTED_PLACES);
+            // Most of its places are free, or stay.
+            self.order(nth, order, EVICTED_PLACES / 8);
         }
     }
 

@@ -22,8 +22,8 @@ pub trait Crew {
     /// The kernel runs the tasks of any that is left as it was.
     fn run(&mut self, stints: &mut Vec<Stint>, threads: usize, own: Tools<'_>);
 
-    /// Has other threads do these, if they have time.
-    fn offer(&mut self, chores: Vec<Chore>);
+    /// Has about so many other threads do these, if they have time.
+    fn offer(&mut self, chores: Vec<Chore>, helpers: usize);
 
     /// The kernel has taken the next crank of the vat's stint.
     fn adopted(&mut self, _vat: u32) {}
@@ -41,14 +41,16 @@ pub trait Crew {
 }
 
 /// The demand for help is judged this often. It is the time of the cranks that could run beside the busiest vat's, as a share of one core.
-const WINDOW_US: u64 = 20_000;
-const BUSY_PERCENT: u64 = 25;
-const STILL_BUSY_PERCENT: u64 = 12;
+const WINDOW_US: u64 = 10_000;
+const BUSY_PERCENT: u64 = 16;
+const STILL_BUSY_PERCENT: u64 = 8;
 const REST_US: u64 = 2_000_000;
 /// About what the kernel's thread spends to queue a task and adopt its crank. A shorter crank is better run at once.
 const ADOPTION_NS: u64 = 2500;
 /// Less work than this is not worth another thread.
-const LEAST_WORK_NS: u64 = 15_000;
+const LEAST_WORK_NS: u64 = 80_000;
+/// About what it takes to write, log or evict a row.
+const ROW_NS: u64 = 250;
 /// A round is due once it would take this long.
 const ROUND_NS: u64 = 500_000;
 const MOST_TICKETS: u64 = 1024;
@@ -89,7 +91,7 @@ pub(crate) struct Helpers {
     pub(super) crew: Option<Box<dyn Crew>>,
     is_free: bool,
     is_busy: bool,
-    last_round_us: Option<u64>,
+    last_help_us: Option<u64>,
     window_began_us: u64,
     /// Of all vats in this window, and of the busiest.
     demand_ns: (u64, u64),
@@ -98,15 +100,20 @@ pub(crate) struct Helpers {
 }
 
 impl Helpers {
-    fn offer_chores(&mut self, maps: &mut Maps) {
-        let chores = maps.take_chores(self.is_free);
-        if let Some(crew) = self.crew.as_mut().filter(|_| !chores.is_empty()) {
-            crew.offer(chores);
+    fn offer_chores(&mut self, maps: &mut Maps, threads: u64) {
+        let helpers = (maps.unoffered_rows() as u64 * ROW_NS / LEAST_WORK_NS).min(threads.saturating_sub(1));
+        if let Some(crew) = self.crew.as_mut().filter(|_| helpers > 0 || self.is_free) {
+            crew.offer(maps.take_chores(), helpers as usize);
         }
     }
 }
 
 impl Round {
+    /// How many times as long the kernel gathers for, so that each thread has its share.
+    pub fn stretch(&self) -> u64 {
+        (self.threads / 2).clamp(1, 4)
+    }
+
     #[inline]
     pub fn has_tickets(&self) -> bool {
         !self.vats.is_empty()
@@ -130,17 +137,20 @@ impl VatPart {
             (helpers.window_began_us, helpers.is_busy) =
                 (now_us, (all_ns - busiest_ns) / 10 >= least_percent * window_us);
         }
-        if helpers.last_round_us.take_if(|last_us| now_us >= *last_us + REST_US).is_some() {
+        if helpers.last_help_us.take_if(|last_us| now_us >= *last_us + REST_US).is_some() {
             crew.rest();
             helpers.spare = Vec::new();
         }
         self.vats.round.threads = if helpers.is_busy || helpers.is_free { crew.threads() as u64 } else { 1 };
+        if self.vats.round.threads > 1 && !helpers.is_free {
+            helpers.last_help_us = Some(now_us);
+        }
         self.db.maps.set_help(self.vats.round.threads > 1);
     }
 
     #[inline]
     pub fn offer_chores(&mut self) {
-        self.runner.helpers.offer_chores(&mut self.db.maps);
+        self.runner.helpers.offer_chores(&mut self.db.maps, self.vats.round.threads);
     }
 
     /// The batch has had its last step.
@@ -152,7 +162,7 @@ impl VatPart {
 
     /// When the crew's threads and memory are to be let go.
     pub fn rest_at_us(&self) -> Option<u64> {
-        self.runner.helpers.last_round_us.map(|last_us| last_us + REST_US)
+        self.runner.helpers.last_help_us.map(|last_us| last_us + REST_US)
     }
 
     /// Begins to give tickets, if the kernel is busy, or stops.
@@ -293,7 +303,6 @@ impl VatStep<'_> {
         let mut storage = self.log.backing().storage.borrow_mut();
         let vm = &mut **self.runner.vm.as_mut().expect("no crank is running");
         let helpers = &mut self.runner.helpers;
-        helpers.last_round_us = (!helpers.is_free).then_some(self.clock.now.steady_us);
         let crew = helpers.crew.as_mut().expect("only a kernel with a crew gives tickets");
         crew.run(&mut stints, threads, Tools { vm, storage: &mut **storage, meter: self.stopwatch });
         drop(storage);
@@ -317,7 +326,7 @@ impl VatStep<'_> {
         let Some(Stint(mut stint)) = self.vats[vat].share.stint.take() else { return };
         let helpers = &mut self.runner.helpers;
         helpers.crew.iter_mut().for_each(|crew| crew.ended(vat.0));
-        helpers.offer_chores(&mut self.db.maps);
+        helpers.offer_chores(&mut self.db.maps, self.vats.round.threads);
         self.counters.cranks_left_by_stints += (stint.tasks - stint.adopted) as u64;
         if helpers.spare.len() < SPARE_STINTS.0
             && stint.cranks.bytes <= SPARE_STINTS.1
