@@ -22,6 +22,10 @@ pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
 }
 
+pub(crate) fn process_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("a process's time is not negative")
+}
+
 /// The first use of the counter times it, which on a busy machine can take 200 ms. A new leader must not wait for that.
 pub(crate) fn calibrate() {
     Clock::new();
