@@ -96,5 +96,16 @@ nor run the slow disk again.
 `status` is a call to the escrow, so it shared the payments' line. With 4,000 look-ups in flight on one stream, 500 payments a second on another had a median of 58 ms, where
 it was 9. A line is now one stream's requests for one vat. In later runs on a much busier machine, the flood added 37 to 88 ms to the median before, and 6 to 14 after, and was itself served at about half the rate.
 
-A lane for methods that only read was not built: the kernel cannot tell them before they run. Plain HTTP requests share one line, since a client that has been told 202 may count on
-that call running before its next, on any connection. So a flood over HTTP still slows payments over HTTP, as a stream's does those on the same stream.
+A lane for methods that only read was not built: the kernel cannot tell them before they run. But it can tell methods apart. Plain HTTP had one line, for fear that a client that had been told 202
+might be overtaken by its own next call. That was wrong: the kernel says "pending" only of a call that has left the door. So HTTP has a line for each method, as has a stream that asks
+for that, and look-ups by key have their own. A stream cannot have that by default, since its calls to one object are promised their order.
+
+| A probe vat on a crowded machine, with a lightly optimised kernel | Another method's median, ms |
+|---|---|
+| 4,000 calls in flight on the same stream | 22, 22, 21, 22, 22 |
+| With `Vatkeep-Order: method` | 1.3, 2.0, 2.0, 0.9, 0.6 |
+| 2,700 HTTP connections that each call without pause | 348, 310 |
+| With [the annexes](spacing.md#clients-on-several-threads) | 42, 56 |
+
+Over HTTP the lines made no difference here, since the queue stood among the connections and not at the door. Each connection gets a turn, so a flood
+from thousands still delays a payment by one round of them.
