@@ -137,6 +137,14 @@ async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
 }
 
 #[tokio::test]
+async fn the_payments_page_works_as_typed_and_its_tour_nets_what_it_shows() {
+    let printed = follow("docs/payments.md").await;
+    let shown =
+        include_str!("../../../../docs/payments.md").lines().filter(|line| line.starts_with("{\"ledger\""));
+    assert_eq!(shown.filter(|position| printed.contains(position)).count(), 3, "{printed}");
+}
+
+#[tokio::test]
 async fn the_typescript_page_works_as_typed() {
     assert!(follow("docs/typescript.md").await.contains(r#"{"$ref":"http"#));
 }

@@ -8,6 +8,7 @@ mod alarms;
 mod archive;
 mod audit;
 mod bad_input;
+mod banks;
 mod copies;
 mod deployments;
 mod disks;

@@ -111,9 +111,13 @@ fn a_restored_bank_that_was_expelled_does_not_call_a_paid_payment_refused() {
 fn a_cancellation_waits_for_an_offer_that_is_under_way() {
     let world = World::new();
     let scheme = Scheme::new(&world);
-    for steps in 0..12 {
-        scheme.queue(&steps.to_string(), "bo@south", 1100, 0);
-        (0..steps).for_each(|_| _ = world.step());
-        assert_eq!(fate(scheme.banks[0].cancel(1, steps.to_string()).wait()), "refunded cancelled");
-    }
+    world.cut(scheme.centre.kernel, scheme.kernels[1]);
+    let to = Payee::Account { ledger: "south".into(), account: 1 };
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    scheme.banks[0].pay(Order { to, queue, ..order("x", "", 1100) }).wait().unwrap();
+    world.run();
+    let cancelling = scheme.banks[0].cancel(1, "x");
+    world.run();
+    world.heal();
+    assert_eq!(fate(cancelling.wait()), "refunded cancelled");
 }

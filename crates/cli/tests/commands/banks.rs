@@ -1,0 +1,139 @@
+//! A bank's commands, on the network of `up --banks`.
+
+use std::collections::HashMap;
+use std::process::Command;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ring::hmac;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::{At, PATIENCE, VATKEEP, Workshop, eventually_within};
+
+const SECRET: [u8; 32] = [7; 32];
+
+/// A request that the bank's own system has yet to answer.
+struct Post {
+    body: Value,
+    stream: BufReader<TcpStream>,
+}
+
+impl Post {
+    /// Checks its signature.
+    async fn next(listener: &TcpListener) -> Self {
+        let stream = tokio::time::timeout(PATIENCE, listener.accept()).await.unwrap().unwrap().0;
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        let headers = HashMap::<_, _>::from_iter(head.lines().filter_map(|line| line.split_once(": ")));
+        let mut body = vec![0; headers["content-length"].parse().unwrap()];
+        stream.read_exact(&mut body).await.unwrap();
+        let signed =
+            [format!("{}.{}.", headers["webhook-id"], headers["webhook-timestamp"]).as_bytes(), &body]
+                .concat();
+        let signature =
+            BASE64_STANDARD.decode(headers["webhook-signature"].strip_prefix("v1,").unwrap()).unwrap();
+        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &SECRET), &signed, &signature).unwrap();
+        Self { body: serde_json::from_slice(&body).unwrap(), stream }
+    }
+
+    async fn answer(mut self, status: u16, text: &str) -> Value {
+        let response = format!(
+            "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{text}",
+            text.len()
+        );
+        self.stream.write_all(response.as_bytes()).await.unwrap();
+        self.body
+    }
+}
+
+#[tokio::test]
+async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
+    let shop = Workshop::new();
+    let home = shop.dir.path();
+    let start = |name: &str, line: &str| {
+        shop.spawn(Command::new(VATKEEP).args(line.split(' ')).current_dir(home), &home.join(name))
+    };
+    let _network = start("up.log", "up --banks");
+    let log = || std::fs::read_to_string(home.join("up.log")).unwrap();
+    assert!(
+        eventually_within(600, async || log().contains("Ready") || log().contains("error")).await
+            && log().contains("Ready"),
+        "{}",
+        log()
+    );
+    let [north, south] = ["net/k1", "net/k2"].map(|dir| At(home.join(dir)));
+    vatkeep_node::files::write_file(
+        &home.join("secret"),
+        format!("whsec_{}\n", BASE64_STANDARD.encode(SECRET)).as_bytes(),
+        0o600,
+    )
+    .unwrap();
+    let url = async |call: &str| south.call(call).await["$ref"].as_str().unwrap().to_owned();
+    let route = async |call: &str| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (format!("{} http://{}/ --secret secret", url(call).await, listener.local_addr().unwrap()), listener)
+    };
+
+    south.ok("vat deploy questions example:questions").await;
+    south
+        .ok(format_args!("vat deploy screen example:screen '{}'", south.call("questions asker").await))
+        .await;
+    south
+        .ok(format_args!("call ledger screen '{}'", json!({ "hook": south.call("screen address").await })))
+        .await;
+    let (questions, screener) = route("questions worker").await;
+    let _answering = start("questions.log", &format!("worker questions {questions}"));
+
+    let payroll = "payroll bank wages.csv --account 2 --id may --yes";
+    north.put("wages.csv", "to,amount\nbo@south,5\nshop@south,1.234\n");
+    assert_eq!(
+        north.run(payroll).await.out,
+        "line 3: the amount `1.234` can be read in two ways; give --decimal-mark\nPaid 0 of 2: 0.00 EUR."
+    );
+    north.put(
+        "wages.csv",
+        "\u{feff}to;amount;reference\r\nal@south;1;\r\nbo@south;12,50;=1+1\r\nshop@south;7;guns\r\n",
+    );
+    let screen = async {
+        Post::next(&screener).await.answer(503, "").await;
+        for _ in 0..2 {
+            let post = Post::next(&screener).await;
+            let is_bad = post.body["data"]["text"].as_str().unwrap().contains("guns");
+            if is_bad { post.answer(422, "on a list") } else { post.answer(200, "accept") }.await;
+        }
+    };
+    let (ran, ()) = tokio::join!(north.run(payroll), screen);
+    let printed = "line 2: that bank has no alias `al`\nline 4: `south` declines it: on a list\nPaid 1 of 3: 12.50 EUR.";
+    assert_eq!((ran.code, &ran.out[..]), (Some(1), printed));
+    south.ok("call ledger end_screening").await;
+
+    let (webhooks, receiver) = route("ledger reader").await;
+    let webhooks = format!("worker webhooks {webhooks} --cursor cursor");
+    let posting = start("first.log", &webhooks);
+    let refused = Post::next(&receiver).await.answer(500, "").await;
+    let unanswered = Post::next(&receiver).await;
+    drop(posting);
+    let _posting = start("second.log", &webhooks);
+    let taken = Post::next(&receiver).await.answer(204, "").await;
+    assert_eq!([&refused, &unanswered.body], [&taken; 2]);
+    assert_eq!(taken["data"][10]["amount"], 1250);
+
+    north.put("wages.csv", "to,bank,account,amount\nBO@south,,,12.5\n,south,3,1\n");
+    assert_eq!(north.ok(payroll).await, "Paid 2 of 2: 13.50 EUR.");
+    let told = Post::next(&receiver).await.answer(200, "").await;
+    assert_eq!([&told["data"][0]["number"], &told["data"][0]["amount"]], [12, 100]);
+    assert_eq!(north.call("ledger balance 2").await["balance"], 1_000_000 - 1350);
+
+    north.put("wages.csv", "to,amount\ncy@west,10000\n");
+    assert_eq!(north.run(payroll).await.code, Some(3));
+    north.ok(r#"call bank pay '{"id": "loan", "account": 1, "to": "acme@north", "amount": 1350}'"#).await;
+    assert_eq!(north.ok(payroll).await, "Paid 1 of 1: 10000.00 EUR.");
+
+    let sheet = south.ok("statement bank 1").await;
+    let line = sheet.lines().nth(2).unwrap();
+    assert!(
+        line.contains(r#""12.50","10012.50","EUR","may/"#) && line.ends_with(r#""north","2","'=1+1""#),
+        "{sheet}"
+    );
+}
