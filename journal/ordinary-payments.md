@@ -28,6 +28,17 @@ Only the chosen ones were built. The others were turned down by argument, or by 
 | Where aliases are | At the payee's bank | At the hub: one round trip fewer, but the hub would hold every name |
 | A payroll's IDs | A digest of the payee | The row's place, as in the escrow's files: delete a rejected row and send it again, and the next payee takes its unused ID |
 
+## What a plain swap pays
+
+From `cost.rs`, with the escrow and ledger built just before and just after their change. The controls, screening and `may_wait` were measured together. The new vats cost nothing until they are deployed.
+
+| | Cranks | Fuel | Look-ups | Logged rows | Logged bytes |
+|---|---|---|---|---|---|
+| Alone, before | 7 | 277,323 | 402 | 87 | 6,191 |
+| Alone, after | 7 | 280,354 (1.1% more) | 402 | 87 | 6,200 |
+| One of 50, before | 2 | 133,519 | 118 | 24 | 1,891 |
+| One of 50, after | 2 | 135,594 (1.6% more) | 118 | 24 | 1,896 |
+
 ## Wrong guesses
 
 - `may_wait` was first a leg's memo, which needed no change to the escrow. But a try that a ledger puts off is begun again without its memo.
