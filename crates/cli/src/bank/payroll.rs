@@ -73,7 +73,9 @@ impl Payroll {
         let (client, target, _) = self.bank.open(global, None).await?;
         let bank = Bank(client, target);
         let money = self.notation.of(insist(async || bank.currency().await).await?)?;
-        let sheet = Sheet { id: &self.id, payer: self.account, money: &money };
+        let address: String = bank.0.read(bank.1, "address", &()).await?;
+        let kernel = address.split('/').next().unwrap_or_default();
+        let sheet = Sheet { id: &self.id, kernel, payer: self.account, money: &money };
         let (mut orders, mut problems) = (Vec::new(), Vec::new());
         for (line, order) in sheet.read(&text).with_context(|| self.file.display().to_string())? {
             match order {
@@ -121,6 +123,18 @@ impl Payroll {
     }
 }
 
+/// The ID is made of the payee, so a row is paid if its ID is, wherever its alias leads now.
+async fn pay_row(bank: &Bank, order: &Order) -> Result<Payment, Error> {
+    match bank.pay(order).await {
+        Err(error) if Refusal::of(&error).is_some_and(|it| it.code == "paid_before") => bank
+            .payment(order.account, &order.id, false)
+            .await?
+            .filter(|it| it.amount == order.amount)
+            .ok_or(error),
+        answer => answer,
+    }
+}
+
 /// Returns the rows that are not known to be paid, in order.
 async fn pay(bank: &Bank, orders: &[(u64, Order)]) -> Vec<Problem> {
     let (done, unfinished_in_a_row) = (Cell::new(0), Cell::new(0));
@@ -133,7 +147,7 @@ async fn pay(bank: &Bank, orders: &[(u64, Order)]) -> Vec<Problem> {
                 reason: "it was not sent this time".into(),
             });
         }
-        let problem = Problem::of(*line, insist(async || bank.pay(order).await).await);
+        let problem = Problem::of(*line, insist(async || pay_row(bank, order).await).await);
         unfinished_in_a_row
             .update(|count| if problem.as_ref().is_some_and(|it| it.unfinished) { count + 1 } else { 0 });
         done.update(|done| done + 1);

@@ -1,6 +1,6 @@
 //! A payroll as a spreadsheet saves it.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
@@ -19,6 +19,8 @@ const COLUMNS: [&str; 7] = ["to", "bank", "account", "amount", "currency", "name
 
 pub struct Sheet<'a> {
     pub id: &'a str,
+    /// The paying bank's kernel. All payers share an escrow's IDs.
+    pub kernel: &'a str,
     pub payer: u64,
     pub money: &'a Money,
 }
@@ -61,7 +63,7 @@ impl Sheet<'_> {
         let places @ [to, bank, account, ..] =
             COLUMNS.map(|column| header.iter().position(|cell| is_head(cell, column)));
         ensure!(to.or(bank.and(account)).is_some(), "line {line}: the header needs {needs}");
-        let mut seen = HashMap::new();
+        let mut seen = HashSet::new();
         let mut order = |row: &StringRecord| {
             let is_headless = |(place, cell): (usize, &str)| {
                 place > 0 && !cell.is_empty() && header.get(place).is_none_or(str::is_empty)
@@ -83,7 +85,7 @@ impl Sheet<'_> {
     }
 
     /// A payment's ID follows its payee and not its line, so a file may be sent again with rows moved, added or taken out.
-    fn order(&self, cells: [&str; COLUMNS.len()], seen: &mut HashMap<String, u32>) -> Result<Order> {
+    fn order(&self, cells: [&str; COLUMNS.len()], seen: &mut HashSet<String>) -> Result<Order> {
         let [to, bank, account, amount, currency, name, reference] = cells;
         let (payee, key) = match (to, bank, account) {
             ("", "", _) | ("", _, "") => bail!("it has no payee"),
@@ -107,11 +109,17 @@ impl Sheet<'_> {
             name.len().max(reference.len()) <= MAX_TEXT_BYTES,
             "a name or a reference is at most {MAX_TEXT_BYTES} bytes"
         );
-        let (amount, digest) = (self.money.parse(amount)?, blake3::hash(key.as_bytes()).to_hex());
-        let count = seen.entry(key).and_modify(|count| *count += 1).or_insert(1);
+        let (amount, digest) = (
+            self.money.parse(amount)?,
+            blake3::hash(format!("{} {} {key}", self.kernel, self.payer).as_bytes()).to_hex(),
+        );
+        ensure!(
+            seen.insert(key),
+            "an earlier row has this payee; add them up, or put this in a file with another --id"
+        );
         let text = |cell: &str| (!cell.is_empty()).then(|| cell.to_owned());
         let name = text(name).filter(|_| matches!(payee, Payee::Alias(_)));
-        let order = Order::new(format!("{}/{}-{count}", self.id, &digest[..16]), self.payer, payee, amount);
+        let order = Order::new(format!("{}/{}", self.id, &digest[..16]), self.payer, payee, amount);
         Ok(Order { name, reference: text(reference), may_wait: true, ..order })
     }
 }
@@ -121,7 +129,7 @@ mod tests {
     use super::{super::amount::tests::money, *};
 
     fn read(text: &str) -> Vec<(u64, Result<Order>)> {
-        Sheet { id: "may", payer: 1, money: &money("EUR", None) }.read(text).unwrap()
+        Sheet { id: "may", kernel: "k", payer: 1, money: &money("EUR", None) }.read(text).unwrap()
     }
 
     #[test]
@@ -129,9 +137,9 @@ mod tests {
         let terms = |text: &str| {
             Vec::from_iter(read(text).into_iter().map(|(_, it)| it.map(|it| (it.id, it.amount)).unwrap()))
         };
-        let plain = terms("to,amount\nann@north,1200.5\nbo@south,7\nbo@south,8");
+        let plain = terms("to,amount\nann@north,1200.5\nbo@south,7\ncy@west,8");
         let saved = terms(
-            "sep=;\r\nWages, May;;\r\n;;\r\nAmount;Team; To \r\n7;x;bo@south\r\n\r\n1.200,50 €;y;ANN@north\r\n8;;bo@south;;\r\n",
+            "sep=;\r\nWages, May;;\r\n;;\r\nAmount;Team; To \r\n7;x;bo@south\r\n\r\n1.200,50 €;y;ANN@north\r\n8;;cy@west;;\r\n",
         );
         assert_eq!(plain, [1, 0, 2].map(|place| saved[place].clone()));
         assert!(plain[0].1 == 120_050 && plain[1].0 != plain[2].0);
@@ -140,7 +148,7 @@ mod tests {
     #[test]
     fn each_bad_row_has_its_line() {
         let rows = read(
-            "to,bank,account,amount\r\n\r\na@b,,,1,50\r\n,south,1.2E+11,5\r\n\r\n\r\n,south,7,5\r\nTotal,,,9\r\na@b,,,\"5\r\nc@d,,,6",
+            "to,bank,account,amount\r\n\r\na@b,,,1,50\r\n,south,1.2E+11,5\r\n\r\n\r\n,south,7,5\r\n,south,7,9\r\na@b,,,\"5\r\nc@d,,,6",
         );
         assert_eq!(
             Vec::from_iter(rows.iter().map(|(line, it)| (*line, it.is_ok()))),

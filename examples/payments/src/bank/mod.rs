@@ -57,8 +57,11 @@ pub struct Bank {
     deadlines: Map<(u64, Time, u64), String>,
     /// Each account with an open order has an errand, which this wakes.
     watched: Map<u64, (Promise<()>, Resolver<()>)>,
-    /// The account that each request has come to.
+    /// These three are kept for ever: the account that each request has come to, the ID, account and amount of each of this
+    /// bank's own that was paid, and the orders that must never be.
     payers: Map<String, u64>,
+    paid_requests: Map<(String, u64, i64), ()>,
+    voided: Map<OrderKey, ()>,
     /// The requests that this bank has made.
     sent: Map<String, RequestStatus>,
     /// The orders that have ended, and with no account the requests.
@@ -72,8 +75,8 @@ pub(crate) enum Note {
     /// One with no holder is removed.
     Aliases(Vec<(String, Option<Holder>)>),
     Revoke(u64),
-    /// An order would otherwise be open again, if the escrow too lost its voiding.
-    Cancel(OrderKey),
+    /// A refund that something depends on. It could otherwise be paid, if the escrow and the ledger both lost it.
+    Void(OrderKey),
 }
 
 impl Companion for Bank {
@@ -96,8 +99,8 @@ impl Companion for Bank {
                 Some(holder) => self.aliases.insert(alias, holder),
                 None => _ = self.aliases.remove(alias),
             }),
-            Note::Cancel(key) => {
-                self.orders.update(&key, |kept| kept.is_cancelled = true);
+            Note::Void(key) => {
+                self.voided.insert(&key, &());
                 self.nudge(key.0);
             }
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
@@ -108,7 +111,9 @@ impl Companion for Bank {
         self.history.update(|history| lines.iter().for_each(|line| history.add(line)));
         for line in lines {
             self.see_request_paid(line);
-            self.nudge(line.account);
+            if self.nudge(line.account) {
+                self.see_order_paid(line);
+            }
         }
     }
 
@@ -126,20 +131,8 @@ impl Vat for Bank {
         let place = Place::new(args.take("ledger")?);
         args.finish()?;
         let (history, notices) = (Ref::new(History::default()), Ref::new(Notices::default()));
-        let (
-            hub,
-            aliases,
-            revoked,
-            orders,
-            queue,
-            requested,
-            deadlines,
-            watched,
-            payers,
-            sent,
-            ended,
-            serial,
-        ) = Default::default();
+        let (hub, aliases, revoked, orders, queue, requested, deadlines, watched) = Default::default();
+        let (payers, paid_requests, voided, sent, ended, serial) = Default::default();
         let this = Ref::new(Self {
             place,
             hub,
@@ -153,6 +146,8 @@ impl Vat for Bank {
             deadlines,
             watched,
             payers,
+            paid_requests,
+            voided,
             sent,
             ended,
             serial,
@@ -205,20 +200,21 @@ impl Bank {
     }
 
     /// An account's queue, in the order in which it is paid.
-    pub fn queued(
-        &self,
+    pub async fn queued(
+        this: Ref<Self>,
         account: u64,
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
-        self.list_queue(account, after.as_deref(), limit)
+        catch_up(this).await?;
+        this.read(|bank| bank.list_queue(account, after.as_deref(), limit))
     }
 
     /// Ends a queued payment. If it has been paid first, the answer says so.
     pub async fn cancel(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
         let payment = orders::conclude(this, &(account, id), Mode::Void).await?;
         if payment.outcome == Outcome::Refunded {
-            companion::note(this, &Note::Cancel(payment.key())).await?;
+            companion::note(this, &Note::Void(payment.key())).await?;
         }
         Ok(payment)
     }

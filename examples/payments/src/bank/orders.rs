@@ -3,7 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, THE_HUB, aliases, requests, returns, switch};
+use super::{Bank, Line, THE_HUB, aliases, requests, returns, switch};
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, answer, check_text,
     companion::catch_up,
@@ -123,12 +123,11 @@ pub(super) struct Kept {
     pub alias: Option<String>,
     /// Its place among open orders.
     pub serial: u64,
-    pub is_cancelled: bool,
 }
 
 impl From<Payment> for Kept {
     fn from(payment: Payment) -> Self {
-        Self { payment, alias: None, serial: 0, is_cancelled: false }
+        Self { payment, alias: None, serial: 0 }
     }
 }
 
@@ -195,10 +194,18 @@ impl Bank {
         kept.payment
     }
 
+    /// Ends an open order whose answer was lost, as in a restore.
+    pub(super) fn see_order_paid(&mut self, line: &Line) {
+        if let Some(kept) = line.id.clone().and_then(|id| self.orders.get(&(line.account, id)))
+            && (Some(&kept.payment.payee), -kept.payment.amount) == (line.payee.as_ref(), line.amount)
+        {
+            self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
+        }
+    }
+
     pub(super) fn forget_order(&mut self, key: &OrderKey) {
         if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) {
             self.orders.remove(key);
-            self.payers.remove(&key.1);
         }
     }
 }
@@ -207,8 +214,7 @@ impl Bank {
 pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Payment> {
     let Payment { id, account, payee, amount, reference, deadline, .. } = kept.payment.clone();
     let hub = switch(bank).await?.with_expiry(PATIENCE);
-    let is_cancelled =
-        bank.read(|bank| bank.orders.get(&kept.payment.key()).is_some_and(|it| it.is_cancelled));
+    let is_cancelled = bank.read(|bank| bank.voided.contains(&kept.payment.key()));
     let mode =
         if is_cancelled || deadline.is_some_and(|deadline| deadline <= now()) { Mode::Void } else { mode };
     let transfer = Transfer { id, account, payee, amount, reference, deadline, mode };
@@ -242,10 +248,34 @@ pub(super) async fn pay(this: Ref<Bank>, order: Order) -> Result<Payment> {
     for prefix in [requests::PREFIX, returns::PREFIX] {
         ensure!(!order.id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
     }
-    if let Some(repeat) = this.read(|bank| bank.repeat_of(&order)) {
-        return repeat;
+    let key = (order.account, order.id.clone());
+    if order.queue.is_some() || this.read(|bank| bank.orders.get(&key).is_some_and(|it| it.payment.is_open()))
+    {
+        catch_up(this).await?;
     }
-    let payee = resolve(this, &order).await?;
+    let answer = match this.read(|bank| bank.repeat_of(&order)) {
+        Some(repeat) => repeat,
+        None => take(this, &order).await,
+    };
+    let is_refused = answer.as_ref().is_err_and(|error| error.data::<Refusal>().is_some_and(|it| !it.repeat));
+    if is_refused {
+        // This may repeat a payment whose record was lost, and whose alias has changed since.
+        catch_up(this).await?;
+        if let Some(Payment { outcome: Outcome::Committed, id, amount, payee, .. }) =
+            this.read(|bank| bank.known_outcome(&key))
+        {
+            let Side { ledger, account } = payee;
+            return Err(refusal(
+                "paid_before",
+                format!("`{id}` has already paid {amount} to account {account} at {ledger}"),
+            ));
+        }
+    }
+    answer
+}
+
+async fn take(this: Ref<Bank>, order: &Order) -> Result<Payment> {
+    let payee = resolve(this, order).await?;
     let payment =
         Payment::new((order.account, order.id.clone()), payee, order.amount, order.reference.clone())?;
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
@@ -254,13 +284,16 @@ pub(super) async fn pay(this: Ref<Bank>, order: Order) -> Result<Payment> {
         return send(this, &kept, if order.may_wait { Mode::Offer } else { Mode::Pay }).await;
     };
     super::queue::check_deadline(deadline)?;
+    if this.read(|bank| bank.known_outcome(&kept.payment.key()).is_some()) {
+        return send(this, &kept, Mode::Offer).await;
+    }
     kept.payment = Payment {
         outcome: Outcome::Queued,
         deadline: Some(deadline),
         priority: Some(priority),
         ..kept.payment
     };
-    this.update(|bank| bank.repeat_of(&order).unwrap_or_else(|| Ok(bank.open_order(this, kept.clone()))))
+    this.update(|bank| bank.repeat_of(order).unwrap_or_else(|| Ok(bank.open_order(this, kept.clone()))))
 }
 
 /// Pays or voids an open order, out of its turn.
@@ -297,11 +330,11 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
             sleep(WAKE_GAP).await;
         }
     }
-    if let Some(payment) = find() {
+    if let Some(payment) = find().filter(|it| it.outcome.is_final()) {
         return Ok(Some(payment));
     }
     catch_up(bank).await?;
-    Ok(bank.read(|bank| bank.known_outcome(key)))
+    Ok(bank.read(|bank| bank.known_outcome(key)).or_else(find))
 }
 
 impl Bank {

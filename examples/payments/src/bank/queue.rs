@@ -99,11 +99,6 @@ impl Bank {
         Ok(Page::of(queue.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}"), kept.payment)), limit))
     }
 
-    fn has_paid(&self, payment: &Payment) -> bool {
-        let is_same = |it: Payment| (&it.payee, it.amount) == (&payment.payee, payment.amount);
-        self.known_outcome(&payment.key()).filter(|it| it.outcome == Outcome::Committed).is_some_and(is_same)
-    }
-
     fn find_work(&mut self, account: u64, passed: Option<Turn>) -> Option<Work> {
         let first =
             self.deadlines.iter_from(&(account, Time(0), 0)).next().filter(|(key, _)| key.0 == account);
@@ -172,8 +167,7 @@ impl Service {
     async fn offer(&mut self, bank: Ref<Bank>, kept: &Kept, is_late: bool) -> Option<bool> {
         if self.short == Some(kept.serial)
             && !is_late
-            && !kept.is_cancelled
-            && !bank.read(|bank| bank.has_paid(&kept.payment))
+            && !bank.read(|bank| bank.voided.contains(&kept.payment.key()))
             && let Ok(funds) = funds(bank, self.account).await
             && funds.balance.saturating_sub(funds.held) < kept.payment.amount
         {
@@ -193,10 +187,6 @@ impl Service {
             }
             // An earlier offer may have paid it, with an answer that was lost.
             _ if catch_up(bank).await.is_err() => return Some(true),
-            _ if bank.read(|bank| bank.has_paid(&kept.payment)) => {
-                let status = Status { outcome: Outcome::Committed, code: None, reason: None };
-                bank.update(|bank| bank.end_order(kept, status.clone()));
-            }
             refusal => {
                 let (code, reason) = (refusal.map(|it| it.code), Some(error.message().to_owned()));
                 let status = Status { outcome: Outcome::Refused, code, reason };

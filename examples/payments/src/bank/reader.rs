@@ -50,7 +50,7 @@ impl BankReader {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
-        bank(this).await?.read(|bank| bank.list_queue(account, after.as_deref(), limit))
+        Bank::queued(bank(this).await?, account, after, limit).await
     }
 
     pub async fn requests(

@@ -12,11 +12,11 @@ use super::{
     switch,
 };
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, Refusal, answer, check_text,
     companion::catch_up,
     for_now,
     hub::{self, Switch, SwitchCalls},
-    messages::{Demand, Outcome, RequestState, Side, Status},
+    messages::{Demand, Outcome, RequestState, Side},
 };
 
 pub(super) const PREFIX: &str = "request~";
@@ -77,23 +77,24 @@ pub(super) async fn send(this: Ref<Bank>, request: &Request) -> Result<RequestSt
     check_terms(amount, reference.as_deref())?;
     check_deadline(expires)?;
     let (alias, bank) = aliases::split(&payer)?;
-    match this.read(|bank| bank.sent_before(request))? {
-        Some(status) if status.state != RequestState::Open => return Ok(status),
-        Some(_) => {}
-        None => _ = funds(this, account).await?,
+    catch_up(this).await?;
+    funds(this, account).await?;
+    // It is stored before it leaves, so that no other payer is asked under its ID.
+    let is_new = this.read(|bank| !bank.sent.contains(&id));
+    let status = this.update(|bank| bank.keep_request(this, request, RequestState::Open))?;
+    if status.state != RequestState::Open {
+        return Ok(status);
     }
     let demand = Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires };
     let state =
-        answer(THE_HUB, RELAYED, switch(this).await?.with_expiry(PATIENCE).present(bank, demand)).await?;
-    this.update(|bank| {
-        if bank.sent_before(request)?.is_none() {
-            bank.sent
-                .insert(&request.id, &RequestStatus { state: RequestState::Open, terms: request.clone() });
-            Errand::begin(this, Task::Chase(request.id.clone(), 0));
-        }
-        bank.end_request(&request.id, state);
-        Ok(bank.sent.get(&request.id).expect("it has been stored"))
-    })
+        answer(THE_HUB, RELAYED, switch(this).await?.with_expiry(PATIENCE).present(bank, demand)).await;
+    if is_new && state.as_ref().is_err_and(|error| error.data::<Refusal>().is_none_or(|it| !it.repeat)) {
+        this.update(|bank| _ = bank.sent.remove(&request.id));
+        // An error takes back its own crank.
+        sleep(Duration::ZERO).await;
+    }
+    let state = state?;
+    this.update(|bank| bank.keep_request(this, request, state))
 }
 
 /// Returns whether the request is still open.
@@ -138,6 +139,22 @@ impl Bank {
         }
     }
 
+    fn keep_request(
+        &mut self,
+        this: Ref<Self>,
+        request: &Request,
+        state: RequestState,
+    ) -> Result<RequestStatus> {
+        if self.sent_before(request)?.is_none() {
+            self.sent
+                .insert(&request.id, &RequestStatus { state: RequestState::Open, terms: request.clone() });
+            Errand::begin(this, Task::Chase(request.id.clone(), 0));
+        }
+        let is_paid = self.paid_requests.contains(&(request.id.clone(), request.account, request.amount));
+        self.end_request(&request.id, if is_paid { RequestState::Paid } else { state });
+        Ok(self.sent.get(&request.id).expect("it has been stored"))
+    }
+
     /// A line that shows it paid counts for more than anything that was said before.
     fn end_request(&mut self, id: &str, state: RequestState) {
         let may_change = |it: &RequestStatus| {
@@ -153,10 +170,7 @@ impl Bank {
 
     /// A request stays with the account that it first came to, or that has paid it, though its alias moves.
     fn take_request(&mut self, this: Ref<Self>, id: &str, payee: &Side, demand: &Demand) -> Result<Payment> {
-        let paid = || {
-            self.history.read(|history| history.lines_of(id, None)).into_iter().find(|line| line.amount < 0)
-        };
-        let known = self.payers.get(id).or_else(|| Some(paid()?.account));
+        let known = self.payers.get(id);
         let key =
             (known.map_or_else(|| self.holder(&demand.alias).map(|holder| holder.0), Ok)?, id.to_owned());
         if let Some(payment) = self.known_outcome(&key).or_else(|| Some(self.orders.get(&key)?.payment)) {
@@ -206,16 +220,19 @@ impl Bank {
     pub(super) fn see_request_paid(&mut self, line: &Line) {
         let (Some(id), Some(payee)) = (&line.id, &line.payee) else { return };
         let Some((_, own)) = parts(id).filter(|(bank, _)| *bank == payee.ledger) else { return };
+        if line.amount < 0 {
+            if !self.payers.contains(id) {
+                self.payers.insert(id, &line.account);
+            }
+            return;
+        }
+        self.paid_requests.insert(&(own.to_owned(), line.account, line.amount), &());
         if self
             .sent
             .get(own)
             .is_some_and(|it| (it.terms.account, it.terms.amount) == (line.account, line.amount))
         {
             self.end_request(own, RequestState::Paid);
-        } else if let Some(kept) = self.orders.get(&(line.account, id.clone()))
-            && (&kept.payment.payee, -kept.payment.amount) == (payee, line.amount)
-        {
-            self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
         }
     }
 

@@ -6,10 +6,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Payment, orders};
+use super::{Bank, Note, OrderKey, Payment, orders};
 use crate::{
     MAX_ID_BYTES, check_text,
-    companion::catch_up,
+    companion::{catch_up, note},
     digest,
     messages::{Mode, Outcome, Side},
     refusal,
@@ -41,7 +41,8 @@ pub struct Return {
 }
 
 impl Bank {
-    fn draft_return(&self, terms: &Return) -> Result<Payment> {
+    /// Also returns the earlier refunds that this part relies on, and that are not yet in the log.
+    fn draft_return(&self, terms: &Return) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
         ensure!((1..=MOST_PARTS).contains(&part), "a return's parts are numbered from 1 to {MOST_PARTS}");
         let mut lines = self.history.read(|history| history.lines_of(id, Some(*account)));
@@ -64,34 +65,55 @@ impl Bank {
         let key = |part: u32| (*account, format!("{PREFIX}{shown}~{whose:016x}~{part}"));
 
         let mut left = lines.iter().fold(0_i64, |sum, line| sum.saturating_add(line.amount));
-        for earlier in 1..part {
-            let missing = || {
-                refusal(
-                    "part_missing",
-                    format!("part {earlier} has no outcome here; send that first, or again"),
-                )
-            };
-            let earlier = self.known_outcome(&key(earlier)).ok_or_else(missing)?;
-            left =
-                left.saturating_sub(if earlier.outcome == Outcome::Committed { earlier.amount } else { 0 });
-        }
+        let known = Vec::from_iter((1..=MOST_PARTS).map(|part| self.known_outcome(&key(part))));
+        let known = |part: u32| known[part as usize - 1].as_ref();
+        let paid = |part: u32| known(part).filter(|it| it.outcome == Outcome::Committed).map(|it| it.amount);
+        left =
+            (1..=MOST_PARTS).filter(|other| *other != part).filter_map(paid).fold(left, i64::saturating_sub);
         let amount = terms.amount.unwrap_or(left);
-        if let Some(known) = self.known_outcome(&key(part)) {
-            let other = format!("part {part} was for {}; to return more, give the next `part`", known.amount);
-            return if known.amount == amount { Ok(known) } else { Err(refusal("id_used", other)) };
+        match known(part) {
+            Some(known) if known.amount == amount || known.outcome == Outcome::Refunded => {
+                return Ok((known.clone(), Vec::new()));
+            }
+            Some(Payment { amount, .. }) => {
+                return Err(refusal(
+                    "id_used",
+                    format!("part {part} was for {amount}; to return more, give the next `part`"),
+                ));
+            }
+            None => {}
+        }
+        let reference = terms.reference.clone().unwrap_or_else(|| format!("Return of {id}"));
+        let draft = |amount| Payment::new(key(part), payer.clone(), amount, Some(reference));
+        if self.voided.contains(&key(part)) {
+            let (outcome, code) = (Outcome::Refunded, Some("refunded_before".to_owned()));
+            return Ok((
+                Payment { outcome, code, ..draft(terms.amount.unwrap_or(first.amount))? },
+                Vec::new(),
+            ));
+        }
+        let refunded =
+            Vec::from_iter((1..part).filter(|it| paid(*it).is_none() && !self.voided.contains(&key(*it))));
+        if let Some(earlier) = refunded.iter().find(|it| known(**it).is_none()) {
+            return Err(refusal(
+                "part_missing",
+                format!("part {earlier} has no outcome here; send that first, or again"),
+            ));
         }
         if amount > left || left <= 0 {
             return Err(refusal("exceeds_payment", format!("only {left} of `{id}` is left to return")));
         }
-        let reference = terms.reference.clone().unwrap_or_else(|| format!("Return of {id}"));
-        Payment::new(key(part), payer.clone(), amount, Some(reference))
+        Ok((draft(amount)?, refunded.into_iter().map(key).collect()))
     }
 }
 
 pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     check_text("an ID", &terms.payment, MAX_ID_BYTES)?;
     catch_up(bank).await?;
-    let payment = bank.read(|bank| bank.draft_return(terms))?;
+    let (payment, refunded) = bank.read(|bank| bank.draft_return(terms))?;
+    for earlier in refunded {
+        note(bank, &Note::Void(earlier)).await?;
+    }
     if payment.outcome.is_final() {
         Ok(payment)
     } else {

@@ -66,8 +66,26 @@ fn an_id_pays_once_at_any_hub_after_any_loss() {
         scheme.restore(&backups);
         assert_eq!(fate(scheme.banks[2].pay(order("x", "bo@south", 5)).wait()), "error: id_used");
         scheme.move_to_a_spare_hub();
-        assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: id_used");
+        assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: paid_before");
         scheme.pay(0, "x", "bo@south", 5);
         assert_eq!(scheme.balances(), [995, 1005, 1000]);
+    }
+}
+
+#[test]
+fn a_restored_bank_never_calls_a_paid_id_unused_though_its_alias_has_changed() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    scheme.pay(0, "gone", "bo@south", 5);
+    scheme.pay(0, "moved", "cy@west", 5);
+    scheme.banks[1].remove_aliases(vec!["bo".to_owned()]).wait().unwrap();
+    scheme.banks[2].set_aliases(vec![alias("cy", 2, "Cy Cooper")]).wait().unwrap();
+    scheme.restore(&backups);
+    for queue in [None, Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 })] {
+        for (id, to) in [("gone", "bo@south"), ("moved", "cy@west")] {
+            assert_eq!(fate(bank.pay(Order { queue, ..order(id, to, 5) }).wait()), "error: paid_before");
+            assert_eq!(bank.payment(1, id, None).wait().unwrap().unwrap().outcome, Outcome::Committed);
+        }
     }
 }

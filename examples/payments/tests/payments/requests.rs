@@ -93,3 +93,35 @@ fn a_payers_bank_gets_back_a_request_that_it_lost_and_its_follower_misses_no_not
     let told = payer.follow(cursor, None).wait().unwrap().rows.into_iter().map(|it| it.payment.unwrap().id);
     assert_eq!(Vec::from_iter(told), ["new", "lost"].map(full));
 }
+
+#[test]
+fn a_paid_request_is_not_opened_again_once_its_payers_bank_has_pruned_it() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([payer, payee, _], backups) = (scheme.banks, scheme.back_up(SOUTH));
+    let ask = || payee.request(request("a", 10, scheme.in_an_hour())).wait().unwrap().state;
+    ask();
+    payer.accept(1, full("a")).wait().unwrap();
+    payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
+    scheme.restore(&backups);
+    for bank in [payer, payee] {
+        while !bank.prune(world.now()).wait().unwrap() {}
+    }
+    assert_eq!((ask(), payer.requests(2, None, None).wait().unwrap().rows), (RequestState::Paid, Vec::new()));
+}
+
+#[test]
+fn one_id_reaches_only_one_payer() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ask = |payer: &str| {
+        scheme.banks[1].request(Request { payer: payer.into(), ..request("a", 10, scheme.in_an_hour()) })
+    };
+    assert_eq!(code(ask("al@north").wait().unwrap_err()), "error: no_alias");
+    let taken = ["ann@north", "cy@west"].map(ask).map(|it| usize::from(it.wait().is_ok()));
+    assert_eq!(
+        [0, 2].map(|bank| scheme.banks[bank].requests(1, None, None).wait().unwrap().rows.len()),
+        taken
+    );
+    assert_eq!(taken[0] + taken[1], 1);
+}

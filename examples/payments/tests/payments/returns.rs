@@ -51,3 +51,20 @@ fn returns_never_exceed_their_payment_at_any_hub_after_a_loss_at_any_step() {
         assert_eq!(scheme.balances(), [OPENING; 3], "{lost}, {steps}");
     }
 }
+
+#[test]
+fn a_refunded_part_stays_refunded_when_the_only_parties_that_knew_are_lost() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let give = |number| fate(scheme.banks[1].return_payment(part(number, 100)).wait());
+    scheme.banks[1].pay(Order { account: 2, ..order("x", "bo@south", 100) }).wait().unwrap();
+    let backups = scheme.back_up(SOUTH | HUB);
+    scheme.ledgers[1].freeze(1, None).wait().unwrap();
+    assert_eq!(give(1), "refunded frozen");
+    scheme.ledgers[1].unfreeze(1).wait().unwrap();
+    Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
+    assert_eq!(give(2), "committed");
+    scheme.restore(&backups);
+    assert_eq!([give(2), give(1)], ["committed", "refunded refunded_before"]);
+    assert_eq!(scheme.balances(), [OPENING; 3]);
+}
