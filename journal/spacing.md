@@ -9,7 +9,7 @@ that CPU. The guess was that small groups cause both, by crowding the disk and b
 
 Variants were built into one program, and every kernel changed to the next each 2 s of one long `main.toml`, on an idle 32-core virtual machine. The last 1.5 s of each slot count. A
 median is over two or three slots, and each p99 is one slot's. A slot inherits any backlog of the one before. Variants that hardly differ were up to 5% apart in CPU, and 1 ms at the median.
-The switches and scripts are in `alternatives/spacing/`.
+The switches and scripts are in `alternatives/spacing/`: apply `seal-first.patch` and then `switches.patch` to 8a1fdfcc.
 
 ## The wait, hop by hop
 
@@ -45,6 +45,21 @@ so that is the test. A kernel that rests also leaves its sockets unread, and hol
 
 The gap takes 7 to 9% off the CPU. Holding back `Finish` is within the noise. In the first five rows the busiest thread was full, so their p99s say nothing.
 
+| Three copies: the longest gap | p50, ms | p99, ms | CPU µs a swap |
+|---|---|---|---|
+| None | 18.7 | 38, 55 | 1,523 |
+| 1 ms | 18.6 | 35, 42 | 1,516 |
+| 2 ms | 21.2 | 59, 138 | 1,321 |
+| 3 ms | 22.6 | 43, 35 | 1,249 |
+| With vats on several cores: 1 ms | 21.8 | 47, 32 | 2,611 |
+| **1.5 ms** | 21.6 | 38, 29 | 2,625 |
+| 2 ms | 24.2 | 37, 35 | 2,605 |
+
+A round takes 1.6 ms when 36 logs share the disk, so the chosen gap hardly acts there. A longer one trades the wait for CPU.
+
+With gaps of 0, 10 and **30** µs for each peer, `bench hub --cores 16 --references 400` peaked at 26,900, 26,300 and 31,200 swaps a second, in one run each. What that costs bystanders while
+hundreds of peers return was not measured. A lone swap took 2.27 times the probe without spacing, and 2.23 with it.
+
 **Wrong guess.** We expected fewer syncs to be quicker ones, as they are for a bare probe. In place a sync took about 800 µs at any of these rates.
 
 ## What did not help
@@ -54,6 +69,8 @@ The gap takes 7 to 9% off the CPU. Holding back `Finish` is within the noise. In
 | Each kernel's thread on a core of its own; its other threads too | CPU 2 and 4% less. Threads wait for a core only 3% of the time. |
 | Time slices of 0.1 or 20 ms | The median was 2 to 3 ms longer. |
 | Huge pages for the heap | The eleven's threads 4% less, and 311 MiB against a limit of 256 |
+| Sealing a batch of 0.6 ms before running more: `seal-first.patch` | The busiest kernel made half as many groups again, for 5% more CPU. The median was 18.4 ms against 17.5, and with copies the same. |
+| On top of that, running short queues for 0.4 ms before a seal | A median 1 to 2 ms shorter, which the host's drift could explain. Nothing for a lone swap. |
 | No last looks at the sockets | CPU 3% less, and a median 1 ms longer |
 | No kernel ever has help; all always have | CPU 894 and 1,152 µs, against 1,011. Without help the busiest falls seconds behind. |
 | No echo, as a bound | A sync is 90 µs shorter, and the median no different |

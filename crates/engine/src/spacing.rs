@@ -9,9 +9,9 @@ use std::time::Duration;
 /// A crowded kernel's groups begin this many syncs' time apart, up to a limit. With copies each costs three machines.
 const SYNCS_PER_GAP: u64 = 3;
 const LONGEST_GAP_US: u64 = 1000;
-const LONGEST_GAP_WITH_COPIES_US: u64 = 2000;
+const LONGEST_GAP_WITH_COPIES_US: u64 = 1500;
 /// A hub's are further apart, by the peers that the last one wrote to.
-const GAP_PER_PEER_US: u64 = 10;
+const GAP_PER_PEER_US: u64 = 30;
 /// One group in this many is watched for input, since that costs a look at the sockets.
 const GROUPS_PER_WATCH: u64 = 4;
 /// Input during a watched group counts for this many groups. It takes two to make a kernel crowded.
