@@ -23,6 +23,8 @@ use crate::{Config, meter::thread_time};
 const MOST_THREADS: usize = 16;
 /// A third of the cores, up to this many, are left to sockets, the log and checkpoints.
 const MOST_OTHER_CORES: usize = 4;
+/// A kernel that needs this many cannot spare the time to wake them.
+const EAGER_THREADS: usize = 6;
 const WINDOW: Duration = Duration::from_millis(10);
 const FULL_PERCENT: u32 = 85;
 /// A helper is let go after so many windows under the first of these. The last helper stays until the second.
@@ -108,6 +110,8 @@ impl Crew for Helpers {
 
     fn run(&mut self, stints: &mut Vec<Stint>, threads: usize, own: Tools<'_>) {
         let (began, view) = (Instant::now(), self.reader.share());
+        let is_eager = self.size.threads >= EAGER_THREADS;
+        self.pool().set_eager(is_eager);
         let slept = self.pool().run(stints, threads - 1, view, own);
         self.slept += slept;
         let (work, took) = (Duration::from_nanos(stints.iter().map(Stint::spent_ns).sum()), began.elapsed());

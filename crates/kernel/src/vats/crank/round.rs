@@ -111,7 +111,7 @@ impl Helpers {
 impl Round {
     /// How many times as long the kernel gathers for, so that each thread has its share.
     pub fn stretch(&self) -> u64 {
-        (self.threads / 2).clamp(1, 4)
+        self.threads.saturating_sub(2).clamp(1, 4)
     }
 
     #[inline]
