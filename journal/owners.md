@@ -82,7 +82,7 @@ The owners for pairs and the scheduler cost another 5.5%, which [later changes](
 
 Ten files have `impl Kernel`: five of the router, three of operators' commands, the boot and the seal. `tests/owners.rs` lets that only fall. There is still one part of each kind.
 
-1. **The graph and the timers** have private tables, but are lent whole to one step at a time. This is what still keeps parts from
+1. **The graph and the timers** have private tables, but are lent whole to one step at a time. This keeps parts from
    running in parallel. Imports must go to the pairs, other nodes to their vats, and a hold on another part's node become mail.
    `Graph::way` must then read by `peek`. An ID must say whose it is on a machine of any size. Several parts will share each tag, so each needs its own stored count of rows,
    or no table can know that it is all in memory. Scans of a whole table, for audits, listings, terminations and ended pairs, must merge the parts.
@@ -90,4 +90,4 @@ Ten files have `impl Kernel`: five of the router, three of operators' commands, 
    counters and the random stream each need a copy for each thread, merged at the seal. `step.rs` lists them. `Pair::refused_bytes` is a `Cell`, and the pacers are lent to the pairs.
 3. **Probes** still use `get`, to which a cold row looks absent. Only a crank's reads and other owners' say `Cold`.
 
-Since settlements share messages, the pairs are [a small part](cost-of-a-message.md#where-the-threads-time-is-now) of a hub's work. So divide the vats and the clients first, and leave the pairs as one part.
+Since settlements share messages, the pairs are [a small part](cost-of-a-message.md#where-the-threads-time-is-now) of a hub's work. Vats' cranks now [run on many cores](cores.md) with one part of each kind. The list above is what more parts would need.
