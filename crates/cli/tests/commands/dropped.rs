@@ -283,4 +283,10 @@ async fn a_file_opens_vats_to_payments_by_name_with_no_reference_and_closes_them
     }
     pair.alpha.refuses(&payee, "pay_by_name").await;
     assert_eq!(pair.beta.call("ledger acceptance").await, json!(null));
+
+    // The mandate stays with the kernel, and not with its name.
+    let roster = pair.beta.0.join("roster.toml");
+    fs::write(&roster, fs::read_to_string(&roster).unwrap().replace("alpha", "renamed")).unwrap();
+    pair.beta.ok("member reload").await;
+    pair.beta.until("call ledger mandates", "member:renamed").await;
 }

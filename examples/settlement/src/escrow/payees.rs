@@ -15,9 +15,10 @@ use crate::{
 /// `south` is that member's vat `ledger`, and `south/eur` its vat `eur`.
 fn address_of(name: &str) -> Result<String> {
     check_name(name, "a member's")?;
-    let whole = member(name).map(|it| (it, "ledger"));
-    let found = whole.or_else(|| name.rsplit_once('/').and_then(|(name, vat)| Some((member(name)?, vat))));
-    match found.filter(|(it, _)| name.starts_with(&it.name)) {
+    // A ledger has only one such name, or another would get round `disconnect`.
+    let (name_only, vat) =
+        name.split_once('/').filter(|(_, vat)| *vat != "ledger").unwrap_or((name, "ledger"));
+    match member(name_only).filter(|it| it.name == name_only).zip(Some(vat)) {
         Some((member, vat)) => Ok(format!("{}/{vat}", member.id)),
         None => Err(Cause::NotAllowed.refusal(format!("no member is named `{name}`"))),
     }
@@ -70,6 +71,10 @@ impl Escrow {
             return refuse("this escrow's operator has not called `pay_by_name`".into());
         }
         let address = address_of(name)?;
+        let member = name.split('/').next().unwrap_or(name);
+        if self.links.contains(member) && !self.ledgers.contains(member) {
+            return refuse(format!("`{member}` has been disconnected"));
+        }
         match self.find_link(name) {
             None => Ok(false),
             Some(link) if link.address != address => {

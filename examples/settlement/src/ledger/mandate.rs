@@ -143,7 +143,7 @@ impl Ledger {
 
     pub(super) fn show_mandate(&self, name: &str, Grant { terms, revoked, .. }: Grant) -> Position {
         let Sums { net, held, incoming } = self.sums(name);
-        Position { name: name.to_owned(), terms, net, held, incoming, revoked }
+        Position { name: super::members::shown_name(name), terms, net, held, incoming, revoked }
     }
 
     pub(super) fn list_mandates(

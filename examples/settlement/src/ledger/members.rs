@@ -2,11 +2,14 @@
 //!
 //! The mandate `member:north` is for that member's vat `escrow`, and `member:north/spare` for its vat `spare`. The link proves
 //! who asks. A ledger that accepts members makes one for any member's `escrow` that has none, and it may debit nothing.
+//! Each is stored under its member's ID, so it neither passes to a later member of that name nor is lost with the name.
 
 use vatkeep_sdk::{member, prelude::*};
 
 use super::{Ledger, Mandate, Terms};
-use crate::{Accounts, Cause, MAX_NAME_BYTES};
+use crate::{Accounts, Cause, check_name};
+
+const PREFIX: &str = "member:";
 
 /// On what terms a member with no mandate may pay in.
 #[record]
@@ -17,12 +20,20 @@ pub struct Acceptance {
 }
 
 fn mandate_name(name_or_id: &str, vat: &str) -> Result<String> {
-    let member = member(name_or_id).ok_or_else(|| format!("no member is named `{name_or_id}`"))?;
-    let name = |whose: &str| {
-        if vat == "escrow" { format!("member:{whose}") } else { format!("member:{whose}/{vat}") }
+    let id = member(name_or_id).ok_or_else(|| format!("no member is named `{name_or_id}`"))?.id;
+    Ok(if vat == "escrow" { format!("{PREFIX}{id}") } else { format!("{PREFIX}{id}/{vat}") })
+}
+
+/// With its member's name in place of the ID, while that is on the roster.
+pub(super) fn shown_name(stored: &str) -> String {
+    let named = |rest: &str| {
+        let (id, vat) = rest.split_at_checked(16)?;
+        member(id)
+            .filter(|it| it.id == id && !it.name.contains('/'))
+            .map(|it| format!("{PREFIX}{}{vat}", it.name))
     };
-    let is_plain = !member.name.contains('/') && name(&member.name).len() <= MAX_NAME_BYTES;
-    Ok(name(if is_plain { &member.name } else { &member.id }))
+    let named = stored.strip_prefix(PREFIX).and_then(named);
+    named.filter(|it| it.len() <= crate::MAX_NAME_BYTES).unwrap_or_else(|| stored.to_owned())
 }
 
 fn nothing() -> Terms {
@@ -30,6 +41,16 @@ fn nothing() -> Terms {
 }
 
 impl Ledger {
+    /// The name under which the mandate that an operator calls this is kept.
+    pub(super) fn stored_name(&self, name: &str) -> Result<String> {
+        check_name(name, "a mandate's")?;
+        let Some(rest) = name.strip_prefix(PREFIX).filter(|_| !self.mandates.contains(name)) else {
+            return Ok(name.to_owned());
+        };
+        let (member, vat) = rest.split_once('/').unwrap_or((rest, "escrow"));
+        mandate_name(member, vat)
+    }
+
     pub(super) fn accept(&mut self, acceptance: Option<&Acceptance>) {
         match acceptance {
             Some(acceptance) => self.acceptance.insert(&0, acceptance),
@@ -39,7 +60,7 @@ impl Ledger {
 
     /// Unlike a revocation, this can be taken back without the member's doing anything.
     pub(super) fn refuse_member(&mut self, this: Ref<Self>, name: &str) -> Result<()> {
-        crate::check_name(name, "a member's")?;
+        check_name(name, "a member's")?;
         self.give_mandate(this, mandate_name(name, "escrow")?, nothing()).map(drop)
     }
 
@@ -55,7 +76,9 @@ impl Ledger {
         };
         match terms.filter(|terms| *terms != nothing()) {
             Some(terms) => self.give_mandate(this, name, terms),
-            None => Err(Cause::NotAllowed.refusal(format!("the ledger gives no mandate `{name}`"))),
+            None => {
+                Err(Cause::NotAllowed.refusal(format!("the ledger gives no mandate `{}`", shown_name(&name))))
+            }
         }
     }
 }

@@ -384,6 +384,7 @@ impl Ledger {
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
     pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
+        let name = this.read(|ledger| ledger.stored_name(&name))?;
         let is_new = this.read(|ledger| !ledger.mandates.contains(&name));
         let mandate = this.update(|ledger| ledger.give_mandate(this, name.clone(), terms.clone()))?;
         if is_new { Ok(mandate) } else { recorded(this).await.map(|()| mandate) }
@@ -417,12 +418,14 @@ impl Ledger {
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
     pub async fn revoke_mandate(this: Ref<Self>, name: String) -> Result<Position> {
+        let name = this.read(|ledger| ledger.stored_name(&name))?;
         let position = this.update(|ledger| ledger.take_mandate(&name, false))?;
         recorded(this).await.map(|()| position)
     }
 
     /// For `vatkeep apply`: whether the mandate has other terms than these.
     pub fn drift_of_mandate(&self, _given: Ref, name: String, terms: Terms) -> Result<Option<crate::Drift>> {
+        let name = self.stored_name(&name)?;
         self.mandate_drift(&name, &terms)
     }
 
@@ -449,12 +452,14 @@ impl Ledger {
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.
     pub fn renew_mandate(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
+        let name = self.stored_name(&name)?;
         self.renew_grant(this, name)
     }
 
     /// Adds to a mandate's net position, as when its counterparty has settled up by other means.
     /// With an `id`, it may be repeated.
     pub fn shift_position(&mut self, name: String, amount: i64, id: Option<String>) -> Result<Position> {
+        let name = self.stored_name(&name)?;
         self.check_has_log()?;
         let (grant, id) = (self.grant(&name)?, id.unwrap_or_else(|| format!("{:016x}", random())));
         check_id(&id)?;

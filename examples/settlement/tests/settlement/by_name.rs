@@ -99,6 +99,8 @@ fn a_desk_gives_payees_only_as_its_operator_allows() {
     assert_eq!(pay(escrow, "paid", [own, desk.payee("k1").wait().unwrap()], 1), Ok(None));
     escrow.disconnect("k1").wait().unwrap();
     assert_refused(desk.payee("k1"), "has been disconnected");
+    assert_refused(desk.payee("k1/other"), "has been disconnected");
+    assert_refused(desk.payee("k1/ledger"), "no member is named");
 }
 
 #[test]
