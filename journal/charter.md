@@ -20,7 +20,7 @@ A reinstatement names the suspensions that it ends. A withdrawal or an expulsion
 rule such as "the lower digest wins" lets a late one take over a name that payments go by.
 
 One case has no good answer. A decision that honestly crossed an appointment looks exactly like one that the replaced governors signed afterwards. To honour it
-leaves a founder's first key its power for ever. To undo it brings back a key. So it lapses, but what it withdrew stays out where it was in force, and an alarm asks for new
+leaves a founder's first key its power for ever. To undo it brings back a key. So it lapses, but what it shut out stays out where it was in force, and an alarm asks for new
 signatures. `submit` refuses an appointment that misses a known decision, so this takes a cut, or two submissions within a second. Rival appointments are alike: a rule that
 made kernels agree would let old governors take the network back, so each keeps the first that it heard.
 
@@ -67,3 +67,6 @@ A kernel that was behind its mark was first released by agreeing with any member
 
 An expulsion retires the member at every kernel, and each at which it held a reference then asks all the others about it. With a mandate's reference kept for each pair, that
 would be a million handshakes. So a [connection by name](paying-by-name.md) keeps none.
+
+A second reader found that a lapsed suspension ended with no alarm, that a key withdrawn between a founding's drafting and `join` stayed in the charter, and that
+`submit` took a card which the member's own changes had overtaken. Each now has a test.

@@ -2,7 +2,7 @@
 //!
 //! A decision *counts* if the present governors have signed it, or their appointment upholds it. Any other is refused, so
 //! governors who have been replaced have no power. One that was taken before their replacement was known has *lapsed*: it
-//! is not passed on, and all that remains of it is what it withdrew for good.
+//! is not passed on, and all that remains of it is whom and what it shut out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,7 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Author, Change, Digest, Governors, Seat, Signed,
-    seats::{MOST_OWN_STATEMENTS, seats},
+    seats::{MOST_OWN_STATEMENTS, Seats, reseat, without_clashes},
 };
 
 #[derive(Clone, Debug)]
@@ -27,7 +27,9 @@ pub struct Charter {
     authors: BTreeSet<Author>,
     /// How many statements each member has made, by generation.
     spoken: BTreeMap<(KernelId, u32), usize>,
-    seats: Arc<BTreeMap<KernelId, Seat>>,
+    /// Before and after clashes between members are settled.
+    seats_apart: Seats,
+    seats: Arc<Seats>,
     fingerprint: Digest,
 }
 
@@ -110,11 +112,12 @@ impl Charter {
             terms: BTreeMap::new(),
             authors: BTreeSet::new(),
             spoken: BTreeMap::new(),
+            seats_apart: Seats::new(),
             seats: Arc::default(),
             fingerprint: Digest([0; 32]),
         };
         statements.for_each(|signed| charter.hold(signed.statement.digest(), signed.into()));
-        charter.review();
+        charter.review(|_| true);
         Ok(charter)
     }
 
@@ -145,7 +148,9 @@ impl Charter {
             }
         }
         if !taken.new.is_empty() {
-            self.review();
+            // An appointment is about no one member, and may change any.
+            let about: Option<BTreeSet<_>> = taken.new.iter().map(|it| it.change().member()).collect();
+            self.review(|id| about.as_ref().is_none_or(|about| about.contains(id)));
         }
         taken
     }
@@ -196,7 +201,7 @@ impl Charter {
         self.held.push(Held { digest, signed, counts: true });
     }
 
-    fn review(&mut self) {
+    fn review(&mut self, has_changed: impl Fn(&KernelId) -> bool) {
         let counts = |it: &Held| match it.signed.change() {
             change if change.is_decision() => self.upholds(it.digest, &it.signed),
             change => change.term().is_some(),
@@ -220,7 +225,8 @@ impl Charter {
             hasher.update(&held.digest.0);
         }
         self.fingerprint = Digest(hasher.finalize().into());
-        self.seats = seats(&self.held).into();
+        reseat(&mut self.seats_apart, &self.held, has_changed);
+        self.seats = without_clashes(&self.seats_apart).into();
     }
 
     pub fn network(&self) -> Digest {
@@ -258,7 +264,7 @@ impl Charter {
     }
 
     /// Every member that has ever been admitted.
-    pub fn seats(&self) -> &BTreeMap<KernelId, Seat> {
+    pub fn seats(&self) -> &BTreeMap<KernelId, Arc<Seat>> {
         &self.seats
     }
 

@@ -40,7 +40,12 @@ impl Charter {
                 let seat = self.seats().get(&member.id);
                 let keys = seat.iter().flat_map(|seat| &seat.card.keys).copied();
                 let withdrawn = keys.filter(|key| !member.keys.contains(key)).collect();
-                Change::Admit { generation: self.next_generation(member.id), member, withdrawn }
+                Change::Admit {
+                    generation: self.next_generation(member.id),
+                    seen: self.own_changes(member.id),
+                    member,
+                    withdrawn,
+                }
             }
             Motion::Suspend(id) => Change::Suspend { member: subject(id)? },
             Motion::Reinstate(id) => {
@@ -66,9 +71,16 @@ impl Charter {
             return Ok(());
         }
         match proposal.change() {
-            Change::Admit { member, generation, .. } => {
+            Change::Admit { member, generation, seen, .. } => {
                 let name = &member.name;
                 require!(*generation == self.next_generation(member.id), "{name} has been admitted {AGAIN}");
+                // A thief with its key could otherwise overtake every proposal.
+                let is_suspended =
+                    self.seats().get(&member.id).is_some_and(|it| it.standing == Standing::Suspended);
+                require!(
+                    is_suspended || *seen == self.own_changes(member.id),
+                    "{name} has changed its keys or addresses {AGAIN}, or suspend it first"
+                );
                 self.vet_card(member)?;
             }
             Change::Suspend { member } | Change::Expel { member } => _ = self.seat_of(member)?,
@@ -90,6 +102,10 @@ impl Charter {
         self.seats().get(&id).map_or(0, |seat| seat.generation.saturating_add(1))
     }
 
+    fn own_changes(&self, id: KernelId) -> u32 {
+        self.current().filter(|(_, it)| it.change().author().is_some_and(|by| by.id == id)).count() as u32
+    }
+
     fn decisions(&self) -> BTreeSet<Digest> {
         let decisions = self.held().iter().filter(|it| it.counts && it.signed.change().is_decision());
         decisions.map(|it| it.digest).collect()
@@ -102,7 +118,9 @@ impl Charter {
         require!(namesake.is_none(), "another member has or had the name {name}");
         let claimed = self.authors().iter().find(|it| it.id != *id && keys.contains(&it.key));
         require!(claimed.is_none(), "another member has or had one of the keys of {name}");
-        let Some(Seat { card, standing, withdrawn, .. }) = self.seats().get(id) else { return Ok(()) };
+        let Some(Seat { card, standing, withdrawn, .. }) = self.seats().get(id).map(|it| &**it) else {
+            return Ok(());
+        };
         require!(*standing != Standing::Expelled, "{name} was expelled, and can return only as a new kernel");
         let was = &card.name;
         require!(was == name || *was == id.to_string(), "the member with that ID is named {was}, for good");

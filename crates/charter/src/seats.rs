@@ -4,7 +4,10 @@
 //! the withdrawn one had rightly added, so whatever a thief adds with it, before or after, is cut off with it. Where statements
 //! contradict each other, less is admitted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::Serialize;
 use vatkeep_wire::KernelId;
@@ -32,7 +35,7 @@ pub struct Seat {
     pub withdrawn: BTreeSet<PublicKey>,
     /// Whether it has ever had other addresses.
     pub has_moved: bool,
-    /// A lapsed decision has expelled it or withdrawn a key, so other kernels may admit what this one does not.
+    /// A lapsed decision has suspended or expelled it or withdrawn a key, so other kernels may admit what this one does not.
     pub is_disputed: bool,
     pub(crate) generation: u32,
     pub(crate) version: u32,
@@ -60,31 +63,44 @@ struct File<'a> {
     statements: Vec<&'a Held>,
 }
 
-pub(crate) fn seats(held: &[Held]) -> BTreeMap<KernelId, Seat> {
+pub(crate) type Seats = BTreeMap<KernelId, Arc<Seat>>;
+
+/// Works out again those that may have changed, each as if there were no other member.
+pub(crate) fn reseat(seats: &mut Seats, held: &[Held], has_changed: impl Fn(&KernelId) -> bool) {
     let mut files = BTreeMap::<KernelId, File>::new();
     for held in held {
         let (cards, generation) = held.signed.change().cards();
-        cards.iter().for_each(|card| files.entry(card.id).or_default().cards.push((held, card, generation)));
-        held.signed.change().member().inspect(|id| files.entry(*id).or_default().statements.push(held));
+        for card in cards.iter().filter(|card| has_changed(&card.id)) {
+            files.entry(card.id).or_default().cards.push((held, card, generation));
+        }
+        if let Some(id) = held.signed.change().member().filter(&has_changed) {
+            files.entry(id).or_default().statements.push(held);
+        }
     }
-    let mut seats = BTreeMap::from_iter(files.iter().filter_map(|(id, file)| Some((*id, file.seat()?))));
-    settle_clashes(&mut seats);
-    seats
+    seats.extend(files.iter().filter_map(|(id, file)| Some((*id, file.seat()?.into()))));
+}
+
+fn repeated<T: Ord + Copy>(items: impl Iterator<Item = T>) -> BTreeSet<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort_unstable();
+    items.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect()
 }
 
 /// Admissions that knew nothing of each other may give two members one name or key. Then neither has it.
-fn settle_clashes(seats: &mut BTreeMap<KernelId, Seat>) {
-    let (mut names, mut keys) = (BTreeMap::<String, usize>::new(), BTreeMap::<PublicKey, usize>::new());
-    for seat in seats.values().filter(|seat| seat.standing != Standing::Lapsed) {
-        *names.entry(seat.card.name.clone()).or_default() += usize::from(seat.is_on_the_roster());
-        seat.card.keys.iter().chain(&seat.withdrawn).for_each(|key| *keys.entry(*key).or_default() += 1);
-    }
-    for Seat { card, .. } in seats.values_mut().filter(|seat| seat.is_on_the_roster()) {
-        card.keys.retain(|key| keys[key] == 1);
-        if names[&card.name] > 1 || card.name.parse::<KernelId>().is_ok() {
-            card.name = card.id.to_string();
+pub(crate) fn without_clashes(apart: &Seats) -> Seats {
+    let admitted = apart.values().filter(|seat| seat.standing != Standing::Lapsed);
+    let keys = repeated(admitted.flat_map(|seat| seat.card.keys.iter().chain(&seat.withdrawn)));
+    let names = repeated(apart.values().filter(|seat| seat.is_on_the_roster()).map(|seat| &seat.card.name));
+    let mut seats = apart.clone();
+    for seat in seats.values_mut().filter(|seat| seat.is_on_the_roster()) {
+        if seat.card.keys.iter().any(|key| keys.contains(key)) {
+            Arc::make_mut(seat).card.keys.retain(|key| !keys.contains(key));
+        }
+        if names.contains(&seat.card.name) || seat.card.name.parse::<KernelId>().is_ok() {
+            Arc::make_mut(seat).card.name = seat.card.id.to_string();
         }
     }
+    seats
 }
 
 impl File<'_> {
@@ -118,7 +134,8 @@ impl File<'_> {
         let mut places = self.cards.iter().map(|it| &it.1.addresses).chain(revisions.map(|it| it.2));
         let has_moved = places.any(|addresses| *addresses != card.addresses);
 
-        let (suspensions, expulsion) = (self.suspensions(), self.expulsion());
+        let (suspensions, expulsion) = (self.suspensions(|_| true), self.expulsion());
+        let is_disputed = is_disputed || suspensions != self.suspensions(|held| held.counts);
         let standing = match expulsion {
             Some(_) => Standing::Expelled,
             None if !admission.counts => Standing::Lapsed,
@@ -165,12 +182,14 @@ impl File<'_> {
         *name == id.to_string() || self.cards.iter().any(|(_, card, _)| card.name == *name)
     }
 
-    fn suspensions(&self) -> BTreeSet<Digest> {
+    fn suspensions(&self, heeds: impl Fn(&Held) -> bool) -> BTreeSet<Digest> {
         let (mut imposed, mut lifted) = (BTreeSet::new(), BTreeSet::new());
-        for held in self.statements.iter().filter(|held| held.counts) {
+        for held in self.statements.iter().filter(|held| heeds(held)) {
             match held.signed.change() {
                 Change::Suspend { member } if self.is_about(member) => _ = imposed.insert(held.digest),
-                Change::Reinstate { member, lifts } if self.is_about(member) => lifted.extend(lifts),
+                Change::Reinstate { member, lifts } if held.counts && self.is_about(member) => {
+                    lifted.extend(lifts)
+                }
                 _ => {}
             }
         }

@@ -73,10 +73,11 @@ pub enum Change {
         governors: Governors,
         upholds: BTreeSet<Digest>,
     },
-    /// A later generation replaces all the keys and addresses of earlier ones.
+    /// A later generation replaces all the keys and addresses of earlier ones. Its drafter had `seen` this many of the member's own changes.
     Admit {
         member: Member,
         generation: u32,
+        seen: u32,
         withdrawn: BTreeSet<PublicKey>,
     },
     Suspend {
@@ -189,7 +190,7 @@ impl Governors {
     }
 
     pub fn have_passed(&self, signed: &Signed) -> bool {
-        self.among(signed).len() >= self.quorum as usize
+        self.keys.values().filter(|key| signed.signatures.contains_key(key)).count() >= self.quorum as usize
     }
 }
 
@@ -282,7 +283,7 @@ impl fmt::Display for Change {
                 write!(f, "found a network of {}, governed by {governors}", members.len())
             }
             Self::Appoint { term, governors, .. } => write!(f, "appoint for term {term} {governors}"),
-            Self::Admit { member, generation, withdrawn } => {
+            Self::Admit { member, generation, withdrawn, .. } => {
                 let verb = if *generation == 0 { "admit" } else { "replace every key of the member" };
                 write!(f, "{verb} {member}")?;
                 withdrawn.first().map_or(Ok(()), |_| write!(f, ", and withdraw {}", list(withdrawn)))

@@ -234,6 +234,29 @@ fn decisions_that_an_appointment_missed_lapse_but_an_expulsion_stays_and_can_be_
 }
 
 #[test]
+fn a_suspension_that_an_appointment_missed_stays_in_dispute_until_it_is_lifted() {
+    let (mut one, mut other) = (founded(), founded());
+    decide(&mut one, Motion::Appoint(two_of([102, 103, 104])));
+    decide(&mut other, Motion::Suspend(id(2)));
+    agree(&mut one, &mut other);
+    assert!(standing(&other, 2) == Standing::Suspended && other.seats()[&id(2)].is_disputed);
+    decide(&mut other, Motion::Reinstate(id(2)));
+    agree(&mut one, &mut other);
+    assert_eq!(one.seats(), other.seats());
+}
+
+#[test]
+fn a_members_own_change_overtakes_a_new_card_for_it_unless_it_is_suspended() {
+    let mut charter = founded();
+    let proposal = passed(&charter, Motion::Admit(card(1, 1))).unwrap();
+    let addition = charter.add_key(id(1), &key(1), &key(11)).unwrap();
+    enact(&mut charter, addition);
+    assert!(charter.vet(&proposal).is_err());
+    decide(&mut charter, Motion::Suspend(id(1)));
+    assert_eq!(charter.vet(&proposal), Ok(()));
+}
+
+#[test]
 fn an_appointment_that_both_sides_sign_unites_the_followers_of_rival_ones() {
     let (mut one, mut other) = (founded(), founded());
     decide(&mut one, Motion::Appoint(two_of([103, 104, 105])));

@@ -80,6 +80,7 @@ impl MemberVerb {
                         );
                     }
                 }
+                crate::charter::publish_withdrawals(operator).await?;
                 return finish(operator, "The roster is in force.").await;
             }
             Self::Add { file, consent } => {

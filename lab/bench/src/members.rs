@@ -125,7 +125,10 @@ impl Trial<'_> {
             ensure!(is_own || text.contains(&key.to_string()) == is_admitted, "{slot} is wrong about {key}");
             Ok(())
         })
-        .await
+        .await?;
+        // Writing out every roster is no part of the next change's cost.
+        self.bystanders.gap().await;
+        Ok(())
     }
 }
 
@@ -157,6 +160,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     History::save_charter(&Dir::new(rig.network.dir(newcomer)), &trial.board.charter)?;
     rig.network.reload(newcomer);
     trial.submit("admit", secretary).await?;
+    // Kernels log their marks of a change over the next seconds.
+    let start = Instant::now();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    trial.bystanders.watched("marking", start);
     trial.check(keys[0], true).await?;
     let governors = two_of(&[&trial.board.keys[..2], &[Key::generate()]].concat());
     for (event, motion, is_admitted) in [

@@ -191,8 +191,18 @@ fn check_successors(signed: &Signed) -> Result<()> {
     )
 }
 
+/// For keys of this kernel's that were withdrawn before it joined, or by an edit of its roster.
+pub async fn publish_withdrawals(operator: &Operator) -> Result<()> {
+    let seen = operator.history()?;
+    if seen.charter.is_some() && seen.has_unpublished_withdrawal(operator.dir.key()?.public()) {
+        operator.save_roster(&seen, &seen.in_force(), vatkeep_node::Withdrawn::Stay).await?;
+    }
+    Ok(())
+}
+
 async fn save(operator: &Operator, charter: &Charter) -> Result<()> {
     operator.edit(async || History::save_charter(&operator.dir, charter)).await?;
+    publish_withdrawals(operator).await?;
     if !operator.is_running().await {
         eprintln!("The kernel is not running, so it tells no one until it is.");
     }

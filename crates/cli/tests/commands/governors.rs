@@ -189,6 +189,21 @@ async fn an_old_charter_lets_in_no_suspended_member_though_that_one_agrees_with_
 }
 
 #[tokio::test]
+async fn a_key_that_was_withdrawn_after_the_founding_was_drafted_leaves_the_charter_as_its_member_joins() {
+    let mut shop = Workshop::new();
+    let at = shop.init("only").await;
+    let (old, governor) = (at.ok("key show").await, at.ok("governor new a.pem").await);
+    at.ok("key prepare").await;
+    sign(&at, &format!("found --governor a={governor}"), &["a"]).await;
+    for line in
+        ["key switch --yes", &format!("member set only --withdraw-key {old}"), "join change.toml --yes"]
+    {
+        at.ok(line).await;
+    }
+    assert!(at.ok("charter log").await.contains(&format!("withdraw [{old}]")));
+}
+
+#[tokio::test]
 async fn a_member_moves_by_itself() {
     let (network, all) = governed(2, 1).await;
     let address = network.spare_address().unwrap();

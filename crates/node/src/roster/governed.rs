@@ -132,10 +132,18 @@ pub(super) fn check_change(
 }
 
 /// The charter with this kernel's signed word for the change to its own entry. A key that the charter lacks can sign nothing.
-pub(super) fn publish(charter: &Charter, dir: &Dir, was: &Member, own: &Member) -> Result<Charter> {
+pub(super) fn publish(
+    charter: &Charter,
+    dir: &Dir,
+    amendments: &Amendments,
+    was: &Member,
+    own: &Member,
+) -> Result<Charter> {
     let (mut charter, key) = (charter.clone(), dir.key()?);
     let can_sign = |seat: &&Seat| seat.is_on_the_roster() && seat.card.keys.contains(&key.public());
-    let Some(card) = charter.seats().get(&own.id).filter(can_sign).map(|seat| seat.card.clone()) else {
+    let Some(card) =
+        charter.seats().get(&own.id).map(|it| &**it).filter(can_sign).map(|seat| seat.card.clone())
+    else {
         return Ok(charter);
     };
     let enact =
@@ -151,7 +159,10 @@ pub(super) fn publish(charter: &Charter, dir: &Dir, was: &Member, own: &Member) 
         let signed = charter.add_key(own.id, &key, &next)?;
         enact(&mut charter, signed)?;
     }
-    let withdrawn = was.keys.iter().filter(|it| !own.keys.contains(it) && card.keys.contains(it));
+    let withdrawn = card
+        .keys
+        .iter()
+        .filter(|it| !own.keys.contains(it) && (was.keys.contains(it) || amendments.is_withdrawn(**it)));
     let withdrawn = BTreeSet::from_iter(withdrawn.copied());
     let addresses = Some(own.addresses.clone()).filter(|it| ![&was.addresses, &card.addresses].contains(&it));
     if addresses.is_some() || !withdrawn.is_empty() {
@@ -166,7 +177,7 @@ pub(super) fn trouble(charter: &Charter, us: KernelId, key: PublicKey) -> Option
     let disputed = || {
         let name = &charter.seats().values().find(|seat| seat.is_disputed)?.card.name;
         Some(format!(
-            "this kernel shuts out a key of {name} on the word of governors who had been replaced, and others may not; \
+            "this kernel shuts out {name}, or a key of it, on the word of governors who had been replaced, and others may not; \
              see `vatkeep charter log --lapsed`, and have the present ones sign it"
         ))
     };

@@ -214,7 +214,9 @@ impl History {
             governed::check_change(charter, &history.by_hand(), [&before, after], config.id)?;
             let own = before.member(config.id).zip(after.member(config.id));
             let own = own.filter(|(was, own)| was != own || before == *after);
-            published = own.map(|(was, own)| governed::publish(charter, dir, was, own)).transpose()?;
+            published = own
+                .map(|(was, own)| governed::publish(charter, dir, &history.amendments, was, own))
+                .transpose()?;
         }
         history.amendments.record(&before, after, withdrawn);
         let mut in_force = history.by_hand();
@@ -281,6 +283,14 @@ impl History {
             Some(charter) => governed::roster(charter, self.by_hand(), &self.amendments, self.id),
             None => self.by_hand(),
         }
+    }
+
+    /// Whether the charter gives this kernel a key that was withdrawn here, and `key` could sign for that. Any change publishes it.
+    pub fn has_unpublished_withdrawal(&self, key: PublicKey) -> bool {
+        let seat = self.charter.as_ref().and_then(|charter| charter.seats().get(&self.id));
+        let keys = seat.filter(|seat| seat.is_on_the_roster()).map_or(&[][..], |seat| &seat.card.keys);
+        let is_withdrawn = |key: &PublicKey| self.amendments.is_withdrawn(*key);
+        keys.contains(&key) && !is_withdrawn(&key) && keys.iter().any(is_withdrawn)
     }
 
     /// Without the charter.

@@ -151,7 +151,7 @@ impl Live {
         lock(&self.state).history.clone()
     }
 
-    fn amendments(&self) -> Amendments {
+    pub(super) fn amendments(&self) -> Amendments {
         lock(&self.state).history.amendments.clone()
     }
 }
@@ -218,7 +218,7 @@ impl Shared {
 
     fn amend(self: &Arc<Self>, amendments: Amendments, is_logged: bool) {
         let state = &mut *lock(&self.roster.state);
-        let (before, was_logged) = (state.history.amendments.clone(), state.is_logged());
+        let (mut before, was_logged) = (state.history.amendments.clone(), state.is_logged());
         state.history.amendments.merge(&amendments);
         if is_logged {
             state.logged.merge(&amendments);
@@ -227,7 +227,13 @@ impl Shared {
             if state.lead_over_mark().is_lt() {
                 self.roster.spreading.catch_up();
             }
-            self.enforce(state);
+            before.charter = state.history.amendments.charter;
+            if state.history.amendments == before {
+                self.mailbox.send(Input::Reloaded);
+                self.announce(state);
+            } else {
+                self.enforce(state);
+            }
             self.side.spawn(self.clone().save_roster());
         } else if state.is_logged() != was_logged {
             self.announce(state);
@@ -295,11 +301,16 @@ impl Shared {
             .then(|| format!("the roster does not list this kernel's key, {key}, under its ID, {id}"));
         self.alarm(Condition::Roster, unlisted.or(state.history.relapse.clone()));
         let History { charter, amendments, .. } = &state.history;
-        let trouble = |charter: &Charter| match amendments.charter.network {
+        let trouble = |charter: &Charter| {
+            match amendments.charter.network {
             Some(other) if other != charter.network() => {
                 Some(format!("another copy has joined the network {other}; see `vatkeep charter leave`"))
             }
+            _ if state.history.has_unpublished_withdrawal(key) => {
+                Some("this kernel has withdrawn a key of its own that other members still take; run `vatkeep member reload`".into())
+            }
             _ => governed::trouble(charter, id, key),
+        }
         };
         self.alarm(Condition::Charter, charter.as_deref().and_then(trouble));
         let copies = lock(&self.figures).copies.upgrade();
@@ -328,6 +339,8 @@ pub(crate) struct Row {
     stored: Option<Amendments>,
     /// The record that they wait for.
     unlogged: Option<u64>,
+    /// The roster whose names the kernel has.
+    named: std::sync::Weak<Members>,
 }
 
 impl Row {
@@ -351,7 +364,9 @@ impl Row {
         retired.extend(others.filter(|(_, seat)| seat.standing == Standing::Expelled).map(|(id, _)| *id));
         shared.note_retirements(retired);
         let members = shared.members();
-        engine.set_names(&Vec::from_iter(members.roster().members.iter().map(|it| (it.id, &*it.name))));
+        if std::mem::replace(&mut self.named, Arc::downgrade(&members)).as_ptr() != Arc::as_ptr(&members) {
+            engine.set_names(&Vec::from_iter(members.roster().members.iter().map(|it| (it.id, &*it.name))));
+        }
         let amendments = shared.roster.amendments();
         amendments.retired.iter().for_each(|peer| engine.recall_retirement(*peer));
         if *stored != amendments {

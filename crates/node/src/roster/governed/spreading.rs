@@ -20,6 +20,7 @@ use vatkeep_wire::KernelId;
 
 use super::file;
 use crate::{
+    Member,
     connect::NO_SUCH_PROTOCOL,
     mailbox::KernelInput,
     shared::{Condition, Shared, lock},
@@ -48,6 +49,7 @@ pub(crate) struct Spreading {
     is_abreast: watch::Sender<bool>,
     /// Held from reading the charter until its successor is in force.
     taking: Mutex<()>,
+    saved: Mutex<Option<file::Saved>>,
     earlier_releases: Mutex<BTreeMap<KernelId, Instant>>,
     /// Each exchange that a member has begun holds a clone.
     pub(super) answering: Mutex<BTreeMap<KernelId, Arc<()>>>,
@@ -60,6 +62,7 @@ impl Spreading {
             concerned: Mutex::default(),
             is_abreast: watch::Sender::new(!is_governed),
             taking: Mutex::default(),
+            saved: Mutex::default(),
             earlier_releases: Mutex::default(),
             answering: Mutex::default(),
         }
@@ -122,12 +125,12 @@ impl Shared {
 
     async fn round(self: Arc<Self>, has_news: bool) {
         let members = Arc::new(self.correspondents());
-        let after_us = members.partition_point(|(id, _)| *id < self.config.id);
+        let after_us = members.partition_point(|id| *id < self.config.id);
         let random = std::iter::repeat_with(|| u32::from_le_bytes(crate::random()) as usize);
         let mut firsts = Vec::from_iter(random.take(if has_news { RANDOM_MEMBERS } else { 1 }));
         if has_news {
             let concerned = std::mem::take(&mut *lock(&self.roster.spreading.concerned));
-            let places = concerned.iter().filter_map(|id| members.binary_search_by_key(id, |it| it.0).ok());
+            let places = concerned.iter().filter_map(|id| members.binary_search(id).ok());
             firsts.extend(places.take(RANDOM_MEMBERS).chain(after_us..after_us + NEXT_MEMBERS));
         }
         let firsts = std::collections::BTreeSet::from_iter(
@@ -141,30 +144,31 @@ impl Shared {
             let (shared, members) = (self.clone(), members.clone());
             walks.spawn(async move {
                 for place in places {
-                    if shared.try_member(members[place].0, &members[place].1).await {
+                    if shared.try_member(members[place]).await {
                         break;
                     }
                 }
             });
         }
-        self.tell_copies().await;
+        self.tell_copies(has_news).await;
         walks.join_all().await;
     }
 
-    async fn try_member(self: &Arc<Self>, member: KernelId, addresses: &[String]) -> bool {
+    async fn try_member(self: &Arc<Self>, member: KernelId) -> bool {
         let earlier = &self.roster.spreading.earlier_releases;
         if lock(earlier).get(&member).is_some_and(|at| at.elapsed() < EARLIER_RELEASE_GAP) {
             return false;
         }
-        let ended = self.exchange_with(member, addresses).await;
+        let ended = self.exchange_with_member(member).await;
         if ended.as_ref().is_err_and(|why| why.to_string().contains(NO_SUCH_PROTOCOL)) {
             lock(earlier).insert(member, Instant::now());
         }
         ended.inspect_err(|why| tracing::debug!("no exchange of charters with {member}: {why:#}")).is_ok()
     }
 
-    /// The log is told of a statement only once two copies have it, so any later leader can fetch it.
-    async fn tell_copies(self: &Arc<Self>) {
+    /// The log is told of a statement only once two copies have it, so any later leader can fetch it. An only copy leaves
+    /// that for a quiet round, so that kernels which share a disk do not all sync at once.
+    async fn tell_copies(self: &Arc<Self>, has_news: bool) {
         let (charter, copies) = (self.roster.charter(), lock(&self.copies).clone());
         // The others take no statement until they know which network the kernel has joined.
         charter.iter().for_each(|charter| self.mark_charter(|mark| mark.at(Some(charter)).bare()));
@@ -174,7 +178,7 @@ impl Shared {
             let shared = self.clone();
             exchanges.spawn(async move { shared.exchange_with(shared.config.id, &[address]).await });
         }
-        let mut is_safe = exchanges.is_empty();
+        let mut is_safe = exchanges.is_empty() && !has_news;
         while !is_safe && let Some(ended) = exchanges.join_next().await {
             is_safe = matches!(ended, Ok(Ok(())));
         }
@@ -185,37 +189,39 @@ impl Shared {
     }
 
     /// The other members that can be dialled, by ID. With no charter yet, any peer may be one.
-    fn correspondents(&self) -> Vec<(KernelId, Vec<String>)> {
-        let mut all = self.fellow_members();
-        all.retain(|(id, addresses)| !addresses.is_empty() && !self.roster.is_retired(*id));
+    fn correspondents(&self) -> Vec<KernelId> {
+        let retired = self.roster.amendments().retired;
+        let mut all = self.fellow_members(|it| !it.addresses.is_empty() && !retired.contains(&it.id));
         all.sort_unstable();
         all
     }
 
-    fn fellow_members(&self) -> Vec<(KernelId, Vec<String>)> {
+    fn fellow_members(&self, is_wanted: impl Fn(&Member) -> bool) -> Vec<KernelId> {
         let (members, charter) = (self.members(), self.roster.charter());
-        let is_fellow =
-            |id| id != self.config.id && charter.as_ref().is_none_or(|it| it.seats().contains_key(&id));
-        members
-            .roster()
-            .members
-            .iter()
-            .filter(|it| is_fellow(it.id))
-            .map(|it| (it.id, it.addresses.clone()))
+        let wanted = members.roster().members.iter().filter(|it| is_wanted(it)).map(|it| it.id);
+        wanted
+            .filter(|id| {
+                *id != self.config.id && charter.as_ref().is_none_or(|it| it.seats().contains_key(id))
+            })
             .collect()
+    }
+
+    async fn exchange_with_member(self: &Arc<Self>, member: KernelId) -> anyhow::Result<()> {
+        let addresses = self.members().roster().member(member).map(|it| it.addresses.clone());
+        self.exchange_with(member, &addresses.unwrap_or_default()).await
     }
 
     /// Exchanges with every member, and says of each why that failed, if it did.
     pub async fn survey(self: Arc<Self>) -> Vec<(KernelId, Option<String>)> {
         let places = Arc::new(Semaphore::new(SURVEYED_AT_ONCE));
-        let ask = |(member, addresses): (KernelId, Vec<String>)| {
+        let ask = |member: KernelId| {
             let (shared, places) = (self.clone(), places.clone());
             async move {
                 let _place = places.acquire().await;
-                (member, shared.exchange_with(member, &addresses).await.err().map(|why| format!("{why:#}")))
+                (member, shared.exchange_with_member(member).await.err().map(|why| format!("{why:#}")))
             }
         };
-        JoinSet::from_iter(self.fellow_members().into_iter().map(ask)).join_all().await
+        JoinSet::from_iter(self.fellow_members(|_| true).into_iter().map(ask)).join_all().await
     }
 
     /// Returns the term of an appointment that rivals ours, if there is one.
@@ -238,8 +244,8 @@ impl Shared {
             let statements =
                 filed.into_iter().flat_map(Charter::statements).map(|(_, signed)| signed.clone());
             self.take_statements(|| filed.cloned(), statements.collect());
-            self.save_charter();
         }
+        self.save_charter();
     }
 
     /// They are in force even if they cannot be saved.
@@ -276,7 +282,9 @@ impl Shared {
     }
 
     fn save_charter(self: &Arc<Self>) {
-        let failure = self.roster.charter().and_then(|charter| file::save(&self.dir, &charter).err());
+        let mut saved = lock(&self.roster.spreading.saved);
+        let Some(charter) = self.roster.charter() else { return };
+        let failure = file::save_after(&self.dir, charter, saved.take()).map(|now| *saved = now).err();
         let text = failure.map(|error| {
             format!("a change to the charter is in force, but is not saved at this copy: {error:#}")
         });
