@@ -170,6 +170,9 @@ fn waits(run: &Run, report: &mut Report) -> Vec<StreamWaits> {
         workload.pass.bystander_p99_ms.map_or(f64::INFINITY, |stated| stated + slow_disk_ms(report));
     timeline::report(run, &samples, worst_calm_ms, report);
     report.phases = phases::by_stream(run, &samples);
+    // If every touched operation needs a lost kernel, what can recover is a wiped one. A fenced one waits for its operator.
+    let wipes = report.faults.iter().filter(|fault| fault.kind == crate::workload::FaultKind::WipeDisk);
+    let recovery_s = recovery_s.or(wipes.filter_map(|fault| fault.commits_after_s.0).reduce(f64::max));
     (report.max_wait_s, report.recovery_s) = (Figure(max_wait_s), Figure(recovery_s));
     streams
 }
