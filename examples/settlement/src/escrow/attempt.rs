@@ -180,7 +180,7 @@ impl Try {
     pub fn owes(&self, part: usize) -> Option<Owed> {
         match (&self.progress[part], self.end) {
             (Progress { is_sent: true, .. } | Progress { stage: Stage::Done, .. }, _) => None,
-            (Progress { stage: Stage::Recalled, .. }, _) => Some(Owed::Recall),
+            (Progress { stage: Stage::Recalled, .. }, _) => self.owner().map(|_| Owed::Recall),
             (Progress { stage: Stage::Asked, .. }, None) => Some(Owed::Reserve),
             (_, end) => end.map(Owed::End),
         }
@@ -239,7 +239,12 @@ impl Try {
             return;
         }
         let needs_payers = self.end == Some(End::Refunded) && self.bar.is_none();
+        // Once one ledger has failed to confirm a repeat, the others have no try to be asked about.
+        let has_owner = self.owner().is_some();
         for (progress, part) in self.progress.iter_mut().zip(&self.terms.parts) {
+            if progress.stage == Stage::Recalled && !progress.is_sent && !has_owner {
+                progress.stage = Stage::Done;
+            }
             if matches!(progress.stage, Stage::Asked | Stage::Absent) && !progress.is_sent {
                 let stage = if needs_payers && part.pays() { Stage::Absent } else { Stage::Done };
                 *progress = Progress { stage, ..Progress::default() };
@@ -445,5 +450,35 @@ impl Try {
     /// The try that had paid its ID.
     pub fn owner(&self) -> Option<&Owner> {
         if let Bar::Paid { owner, .. } = self.bar.as_deref()? { Some(owner) } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_ledger_is_asked_about_a_repeat_once_another_cannot_say() {
+        let part = |amount| {
+            let moves = vec![Move { leg: 0, account: 1, amount }];
+            Part { ledger: "bank".into(), named: None, moves, currency: 0, keeps_terms: true }
+        };
+        let (submitted, reference, timeout_ms, has_when, is_early, when_from) = Default::default();
+        let terms = Terms {
+            submitted,
+            parts: vec![part(-5), part(5)],
+            reference,
+            timeout_ms,
+            has_when,
+            is_early,
+            when_from,
+        };
+        let mut repeat = Try::new(Id::of("x"), terms, Moment(0));
+        repeat.hear(0, Some(Objection::Paid(Owner::default())));
+        repeat.advance(None);
+        assert!(repeat.owes(1) == Some(Owed::Recall));
+        repeat.hear(0, Some(Objection::Refused(Reason::new(Cause::UnderWay, "held"))));
+        repeat.advance(None);
+        assert!(!repeat.owes_anything() && repeat.is_finished());
     }
 }

@@ -214,7 +214,7 @@ impl Escrow {
                         let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))
                             [&batch.link.address]
                             .clone();
-                        let owner = attempt.owner().cloned().unwrap_or_default();
+                        let owner = attempt.owner().cloned().expect("a try with no owner owes no recall");
                         Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count, terms }
                     }
                 };
