@@ -282,3 +282,9 @@ pub(crate) async fn wait_for(news: Option<Promise<()>>) {
         _ = timeout(LONGEST_WAIT, news).await;
     }
 }
+
+/// For a follower of a restored party that has yet to hear what was revoked. An error would end its loop.
+pub(crate) async fn nothing_yet<Row>(after: Option<Cursor>) -> Result<Page<Row, Cursor>> {
+    sleep(Duration::from_millis(250)).await;
+    Ok(Page { rows: Vec::new(), next: after, more: Some(true) })
+}

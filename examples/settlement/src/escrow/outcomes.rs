@@ -6,6 +6,7 @@ use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept};
 use crate::{
     Cause, Cursor, Page, SLICE_ROWS,
     feed::{self, Row, Stamp},
+    party::Role,
 };
 
 /// A settlement's number, and when it was decided.
@@ -157,11 +158,17 @@ impl EscrowReader {
     ) -> Result<Page<Decided, Cursor>> {
         let (escrow, filter) = (this.read(|reader| reader.escrow), filter.unwrap_or_default());
         let news = |escrow: &mut Escrow| -> Result<_> {
+            if !escrow.has_log() {
+                return Ok(None);
+            }
             escrow.check_gift(this)?;
             let start = escrow.start_of_outcomes(after.as_ref(), &filter)?;
             Ok(escrow.feed.news(start))
         };
         feed::wait_for(escrow.update(news)?).await;
+        if !escrow.read(Escrow::has_log) {
+            return feed::nothing_yet(after).await;
+        }
         ensure!(this.is_own(), "this reference has been revoked");
         escrow.read(|escrow| {
             escrow.check_gift(this).and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter))

@@ -160,12 +160,19 @@ impl LedgerReader {
         after: Option<Cursor>,
         limit: Option<usize>,
     ) -> Result<Page<Entry, Cursor>> {
-        let ledger = this.read(|reader| reader.look(this, |_| Ok(reader.ledger)))?;
+        let ledger = this.read(|reader| reader.ledger);
         let news = |ledger: &mut Ledger| -> Result<_> {
+            if !ledger.has_log() {
+                return Ok(None);
+            }
+            ledger.party().read(|party| party.check_gift(this.cast()))?;
             let start = ledger.feed.start(&ledger.statement, after.as_ref())?;
             Ok(ledger.feed.news(start))
         };
         feed::wait_for(ledger.update(news)?).await;
+        if !ledger.read(Ledger::has_log) {
+            return feed::nothing_yet(after).await;
+        }
         // It may have been revoked meanwhile.
         ensure!(this.is_own(), "this reference has been revoked");
         this.read(|reader| reader.statement(this, after.clone(), limit.or(Some(SLICE_ROWS))))

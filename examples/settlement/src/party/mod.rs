@@ -61,6 +61,10 @@ pub(crate) trait Role: Object {
     /// The party's stage has changed.
     fn review(&mut self);
 
+    fn has_log(&self) -> bool {
+        self.party().read(Party::has_log)
+    }
+
     /// What to wait for until the directory has the log as it is now.
     fn receipt(&self) -> Option<Promise<()>> {
         self.party().update(Party::receipt).inspect(|_| self.wake())

@@ -255,6 +255,10 @@ fn a_restore_revives_no_revoked_reader_or_desk_and_spoils_no_new_one() {
         world.restore(kernel, &backup);
         let early = [(); 5].map(|()| make());
         assert!(!works(revoked));
+        if kind < 2 {
+            let page = world.remote(kept).call::<Page<Any, Cursor>>("follow", ()).wait().unwrap();
+            assert!(page.rows.is_empty());
+        }
         world.heal();
         world.advance(recovery::A_WHILE);
         assert!(!works(revoked) && works(kept) && works(make()) && early.into_iter().all(works));
