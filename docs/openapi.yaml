@@ -47,6 +47,27 @@ paths:
         "429": { $ref: "#/components/responses/Backpressure" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/refs/{token}/proof:
+    get:
+      operationId: proof
+      summary: The kernel's signed word on a settlement's outcome, from an escrow, its desk or its reader
+      parameters:
+        - $ref: "#/components/parameters/Token"
+        - { name: id, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: A compact JSON Web Signature, as docs/audit.md describes.
+          content:
+            application/json:
+              schema: { type: object, required: [proof], properties: { proof: { type: string } } }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/Unknown" }
+        "410": { $ref: "#/components/responses/UrlRevoked" }
+        "422": { $ref: "#/components/responses/Rejected" }
+        "429": { $ref: "#/components/responses/Backpressure" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/refs/{token}:
     parameters:
       - $ref: "#/components/parameters/Token"

@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import socket
 from collections.abc import Iterator
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
@@ -53,6 +55,47 @@ def test_it_shows_what_is_stuck_and_on_whom_until_that_heals(cluster: Cluster, p
     cluster.restart(1)
     expect(page.locator("#legend")).to_have_text("3 running")
     expect(page.locator("#promises")).to_have_text("No open promises to show.")
+
+
+def test_a_vats_alarm_is_critical_and_comes_before_a_warning(cluster: Cluster, page: Page) -> None:
+    cluster.operate(2, "vat", "deploy", "ledger", "example:ledger")
+    cluster.client().call(cluster.introduce(2, cluster.deploy_probe(2), 0), "add", 1)
+    cluster.kill(2)
+    cluster.operate(2, "incarnation", "new", "--yes")
+    cluster.restart(2)
+    page.goto(dashboard(cluster))
+    expect(page.locator("#kernels tr").nth(2)).to_contain_text("k0attention")
+    expect(page.locator("#kernels tr").nth(1)).to_contain_text("k2critical")
+    expect(page.locator("#kernels .bad")).to_have_text("critical")
+
+
+def test_a_viewer_sees_every_kernel_and_copy_through_one_admin_port_of_each(
+    tmp_path: Path, page: Page
+) -> None:
+    with Cluster(tmp_path / "net", kernels=2, copies=3) as cluster:
+        identity, access = tmp_path / "viewer.pem", tmp_path / "network.access"
+        key, files = cluster.operate(0, "operator", "keygen", identity), []
+        for slot in (0, 3):
+            # It keeps the port from others, and lets the kernel listen on it.
+            held = cluster.enter_context(socket.socket())
+            held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            held.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{held.getsockname()[1]}"
+            cluster.operate(slot, "copies", "status", "--wait")
+            cluster.operate(slot, "operator", "add", "scheme", key, "--role", "viewer")
+            cluster.kill(slot)
+            config = Path(cluster.slots[slot]["dir"], "kernel.toml")
+            config.write_text(f'admin_listen = "{address}"\n{config.read_text()}')
+            files.append(cluster.operate(slot, "operator", "access", address))
+            cluster.restart(slot)
+        access.write_text("\n".join(files))
+        remote = ["--remote", access, "--identity", identity]
+        page.goto(cluster.serve(*remote, "dashboard", "--listen", "127.0.0.1:0")["url"])
+        expect(page.locator("#copies .good")).to_have_count(6)
+
+        cluster.kill(5)
+        expect(page.locator("#copies tr").nth(1)).to_contain_text("k13away")
+        expect(page.locator("#kernels tr").nth(1)).to_contain_text("k1attention2 of 3")
 
 
 def test_it_charts_the_p99_wait_of_calls(cluster: Cluster, page: Page) -> None:

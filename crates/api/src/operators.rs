@@ -43,7 +43,7 @@ impl Role {
     pub fn needed_for(request: &AdminRequest) -> Self {
         use {AdminRequest as R, Command as C, NodeCommand as N};
         match request {
-            R::Ready | R::ToLeader | R::Node(N::Info | N::Links | N::Roster) => Self::Viewer,
+            R::Ready | R::ToLeader | R::Node(N::Info | N::Links | N::Roster | N::Charter) => Self::Viewer,
             R::Kernel(C::Status | C::Vats | C::Peers | C::Waits | C::Calls { .. } | C::Outbox { .. }) => {
                 Self::Viewer
             }
@@ -67,7 +67,7 @@ impl Role {
     pub fn needed_to_run(command: &str) -> Self {
         match command {
             "member list" | "member card" | "key show" | "copies status" | "archive list" => Self::Viewer,
-            "operator access" | "charter show" => Self::Viewer,
+            "operator access" | "charter show" | "charter log" | "charter invite" => Self::Viewer,
             "archive verify" => Self::Auditor,
             "copies hand-over" => Self::Operator,
             _ => Self::Admin,

@@ -52,6 +52,9 @@ pub struct RequestLine<'a> {
     pub wait: bool,
     #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
     pub args: Option<&'a RawValue>,
+    /// As the HTTP header of that name.
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub traceparent: Option<Text<'a>>,
 }
 
 /// A string that is borrowed from the line unless it has escapes. (`serde` never borrows an `Option<Cow>`.)
@@ -61,7 +64,7 @@ pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 impl<'a> RequestLine<'a> {
     pub fn bare(id: u64, op: Op) -> Self {
-        Self { id, op, target: None, method: None, key: None, wait: false, args: None }
+        Self { id, op, target: None, method: None, key: None, wait: false, args: None, traceparent: None }
     }
 
     pub fn with_args(self, args: &'a Json) -> Self {

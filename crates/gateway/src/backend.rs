@@ -45,6 +45,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Says who makes these claims and when, and signs them.
     fn sign(&self, claims: serde_json::Value) -> BoxFuture<String>;
 
+    fn exports_spans(&self) -> bool {
+        false
+    }
+
+    fn export_span(&self, _span: crate::Span) {}
+
     /// If so, the client port serves no metrics.
     fn has_monitor_port(&self) -> bool {
         false

@@ -28,7 +28,7 @@ impl Context {
     /// Operators are served however busy clients keep the gateway.
     pub async fn ask(&self, request: Request) -> Result<Outcome, Error> {
         let mut session = Session::new(self.clone());
-        session.stage(0, request)?;
+        session.stage(0, request, None)?;
         Ok(session.next().await.1)
     }
 
@@ -112,7 +112,7 @@ impl Console {
         let outcome = if matches!(line.op, Op::Ping | Op::Cancel) {
             Outcome::of(Ok(Reply::Done), Asked::Change)
         } else {
-            let request = requests::of_line(requests::target_of(&line)?, line)?;
+            let request = requests::of_line(requests::target_of(&line)?, &line)?;
             Outcome {
                 asked: Asked::by(&request),
                 ..self.0.ask(Request::By((by.into(), request).into())).await?

@@ -205,14 +205,14 @@ impl Http {
 
         let waits = matches!(head.method, Method::POST | Method::GET | Method::HEAD);
         let mut session = Session::new(self.place.context.clone());
-        session.stage(0, request)?;
+        session.stage(0, request, head.headers.get("traceparent").and_then(|header| header.to_str().ok()))?;
         staged.notify_one();
         if let Some(wait) = wait.filter(|_| waits) {
             if let Ok((_, outcome)) = timeout(wait, session.next()).await {
                 return Ok(outcome);
             }
             // If this is refused, the role has changed, and the first request's reply is on its way.
-            if session.stage(1, requests::look_up(target, key, false)?).is_ok() {
+            if session.stage(1, requests::look_up(target, key, false)?, None).is_ok() {
                 let (tag, outcome) = session.next().await;
                 // A call may have been passed by its look-up, or have been refused and left no key.
                 if tag == 0 || manners::reads(head) || matches!(outcome.reply, Ok(Reply::Pending)) {

@@ -29,6 +29,7 @@ mod server;
 mod session;
 mod stream;
 mod throttle;
+mod traces;
 mod uploads;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};
@@ -38,4 +39,5 @@ pub use metrics::{Family, Metrics};
 pub use order::Order;
 pub use port::Port;
 pub use server::{BindError, Config, Gateway, Limits};
+pub use traces::Span;
 pub use vatkeep_api::node;

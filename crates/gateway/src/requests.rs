@@ -60,11 +60,11 @@ pub(crate) fn target_of(line: &RequestLine<'_>) -> Result<Token, Error> {
     line.target.as_ref().ok_or_else(|| bad("the request has no `ref`"))?.0.parse().map(|Ref(token)| token)
 }
 
-pub(crate) fn of_line(target: Token, line: RequestLine<'_>) -> Result<Request, Error> {
+pub(crate) fn of_line(target: Token, line: &RequestLine<'_>) -> Result<Request, Error> {
     let key = line.key.as_ref().map(|key| &*key.0);
     match line.op {
         Op::Call => {
-            let method = line.method.ok_or_else(|| bad("the call has no `method`"))?;
+            let method = line.method.as_ref().ok_or_else(|| bad("the call has no `method`"))?;
             call(target, &method.0, line.args.map_or("", |args| args.get()), key)
         }
         Op::Outcome => look_up(target, key, line.wait),

@@ -13,6 +13,7 @@ use crate::{
     Backend, Batch, Input, Order,
     answer::{Asked, Outcome},
     port::{Charge, Mailbox, Shared},
+    traces::Trace,
 };
 
 /// What a waiting request is taken to cost, besides its arguments.
@@ -28,6 +29,7 @@ pub(crate) struct Context {
 struct Open {
     id: RequestId,
     asked: Asked,
+    trace: Option<Box<Trace>>,
     _place: Charge,
 }
 
@@ -71,11 +73,14 @@ impl Session {
     }
 
     /// Adds a request to the next batch. `tag` must not be open.
-    pub fn stage(&mut self, tag: u64, request: Request) -> Result<(), Error> {
+    pub fn stage(&mut self, tag: u64, request: Request, traceparent: Option<&str>) -> Result<(), Error> {
         let shared = &self.context.shared;
         let id = shared.open(&self.mailbox, tag)?;
-        self.open
-            .insert(tag, Open { id, asked: Asked::by(&request), _place: shared.open_requests.charge(1) });
+        let trace = traceparent.and_then(|header| Trace::begin(&self.context, header, &request));
+        self.open.insert(
+            tag,
+            Open { id, trace, asked: Asked::by(&request), _place: shared.open_requests.charge(1) },
+        );
         let argument_bytes = match &request {
             Request::Call { args, .. } => args.body.capacity() + size_of_val(&args.refs[..]),
             _ => 0,
@@ -111,7 +116,9 @@ impl Session {
             // The tag may have been cancelled, and even used again, since the reply was delivered.
             if let Some(open) = self.open.get(&delivery.tag).filter(|open| open.id == delivery.id) {
                 let outcome = Outcome { reply: delivery.reply, asked: open.asked, charge: delivery.charge };
-                self.open.remove(&delivery.tag);
+                if let Some(Open { trace: Some(mut trace), .. }) = self.open.remove(&delivery.tag) {
+                    trace.end(&outcome);
+                }
                 return Some((delivery.tag, outcome));
             }
         }

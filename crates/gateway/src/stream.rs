@@ -270,7 +270,9 @@ impl Stream<'_> {
         }
         let target = requests::target_of(&line)?;
         self.shown.extend(self.place.is_stranger().then_some(target));
-        self.session.stage(line.id, requests::of_line(target, line)?).map(|()| None)
+        self.session
+            .stage(line.id, requests::of_line(target, &line)?, line.traceparent.as_ref().map(|it| &*it.0))
+            .map(|()| None)
     }
 }
 

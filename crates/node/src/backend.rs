@@ -85,6 +85,14 @@ impl vatkeep_gateway::Backend for Backend {
         Box::pin(async { signing.await.unwrap_or_default() })
     }
 
+    fn exports_spans(&self) -> bool {
+        self.0.traces.is_some()
+    }
+
+    fn export_span(&self, span: vatkeep_gateway::Span) {
+        self.0.traces.as_ref().inspect(|traces| traces.export(span));
+    }
+
     fn has_monitor_port(&self) -> bool {
         self.0.config.monitor_listen.is_some()
     }
@@ -92,6 +100,7 @@ impl vatkeep_gateway::Backend for Backend {
     fn metrics(&self, metrics: &mut Metrics) {
         lock(&self.0.figures).write(metrics);
         self.0.write_archive_metrics(metrics);
+        self.0.traces.iter().for_each(|traces| traces.write_metrics(metrics));
         let help = "Connections with peers and clients that reach this copy only through another.";
         metrics.gauge("relayed_connections", help, self.0.relays.count());
         let certificate = self.0.certificate.as_ref();

@@ -36,6 +36,8 @@ pub struct Config {
     pub admin_listen: Option<SocketAddr>,
     /// Where health and metrics are served, over plain HTTP. The client port then has no metrics.
     pub monitor_listen: Option<SocketAddr>,
+    /// The OpenTelemetry collector that takes spans, as OTLP over HTTP.
+    pub traces_url: Option<String>,
     /// The local address that peers and copies are dialled from.
     pub dial_from: Option<IpAddr>,
     #[serde(default = "default_roster")]
@@ -133,6 +135,7 @@ impl Config {
             client_url: None,
             admin_listen: None,
             monitor_listen: None,
+            traces_url: None,
             dial_from: None,
             roster: default_roster(),
             code_cache: default_code_cache(),
@@ -184,6 +187,9 @@ impl Config {
         }
         if let Some(url) = &self.client_url {
             check_url(url).map_err(|problem| Mistake::new("client_url", problem))?;
+        }
+        if let Some(url) = &self.traces_url {
+            check_url(url).map_err(|problem| Mistake::new("traces_url", problem))?;
         }
         self.links.check().map_err(|(key, problem)| Mistake::new(format!("links.{key}"), problem))?;
         if let Some(bytes @ ..LEAST_MEMORY_BYTES) = self.memory_bytes {

@@ -46,6 +46,7 @@ mod sockets;
 mod stalls;
 mod statement;
 mod tls;
+mod traces;
 mod turns;
 
 pub use address::{check_member, is_host};

@@ -41,6 +41,7 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub turns: crate::turns::Turns,
     pub relays: Relays,
+    pub traces: Option<crate::traces::Exporter>,
     pub office: crate::admin::Office,
     pub roster: roster::Live,
     /// The roster in force, and this copy's key.

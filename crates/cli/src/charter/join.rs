@@ -93,10 +93,8 @@ impl Join {
     async fn open_bank(&self, operator: &Operator, charter: &Charter, limit: u64) -> Result<()> {
         let (admin, name) = (&operator.admin, operator.name(operator.config.id));
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-        let client = Client::with_options(
-            &[admin.info().await?.client_address.parse()?],
-            Options { trust, ..Options::default() },
-        );
+        let client =
+            Client::with_options(&[operator.address().await?], Options { trust, ..Options::default() });
         let running = admin.vats().await?;
         let party = async |vat: &str, module: &[u8], args: Value| -> Result<Ref> {
             let root = match running.iter().any(|it| it.name == vat) {

@@ -192,3 +192,8 @@ fn the_command_reference_names_every_command() {
 async fn the_operators_page_works_as_typed() {
     assert!(follow("docs/operators.md").await.contains("Withdrew otto."));
 }
+
+#[tokio::test]
+async fn the_audit_page_works_as_typed() {
+    assert!(follow("docs/audit.md").await.contains("invoice-17 was committed"));
+}

@@ -27,6 +27,7 @@ mod remote;
 mod roster;
 mod roster_files;
 mod seaweed;
+mod slow;
 mod stuck;
 mod under_load;
 mod upgrade;

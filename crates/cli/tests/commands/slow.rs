@@ -1,0 +1,94 @@
+//! What can be learned of a settlement after it has ended.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use vatkeep_local::Network;
+use vatkeep_node::{Key, Statement};
+
+use crate::harness::{At, PATIENCE, World};
+use crate::remote::configure;
+
+/// Plays a collector until it has a span with this name.
+async fn spans_until(collector: &TcpListener, name: &str) -> Vec<Value> {
+    let mut spans = Vec::<Value>::new();
+    while spans.iter().all(|span| span["name"] != name) {
+        let (mut socket, mut request) = (collector.accept().await.unwrap().0, Vec::new());
+        let body: Value = loop {
+            assert_ne!(socket.read_buf(&mut request).await.unwrap(), 0);
+            let text = String::from_utf8_lossy(&request);
+            if let Some(Ok(body)) = text.split_once("\r\n\r\n").map(|(_, body)| serde_json::from_str(body)) {
+                break body;
+            }
+        };
+        assert!(request.starts_with(b"POST /v1/traces "));
+        socket
+            .write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}")
+            .await
+            .unwrap();
+        spans.extend(body["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap().clone());
+    }
+    spans
+}
+
+#[tokio::test]
+async fn a_slow_settlement_is_explained_traced_and_proved_after_it_has_ended() {
+    let (network, collector) =
+        (Network::create(World::options()).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = collector.local_addr().unwrap();
+    configure(&At(network.dir(0)), |config| config.traces_url = Some(format!("http://{address}")));
+    let world = World::on(network).await;
+    let (hub, trace, parent) = (world.at(0), "ab".repeat(16), "cd".repeat(8));
+    let desk = hub.call("escrow desk").await["$ref"].as_str().unwrap().to_owned();
+
+    world.network.pause(2);
+    let url = format!("{desk}/settle").parse().unwrap();
+    let request = vatkeep_node::http_client(&url, None)
+        .unwrap()
+        .post(url)
+        .body(json!([world.terms("slow", 5)]).to_string());
+    let settling = tokio::spawn(request.header("traceparent", format!("00-{trace}-{parent}-01")).send());
+    hub.until(r#"call escrow evidence '"slow"'"#, r#""step":"reserve""#).await;
+    hub.refuses("proof get escrow slow", "no outcome yet").await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    world.network.resume(2);
+    assert!(settling.await.unwrap().unwrap().status().is_success());
+
+    let ended = hub.json("why slow").await["ended"][0].take();
+    let [quick, late] = [0, 1].map(|leg| ended["legs"][leg]["ledger"].as_str().unwrap());
+    let said = hub.ok("why slow").await;
+    assert!(said.contains(&format!("5 in account 1 at {late}; its reserve was answered by")), "{said}");
+
+    let spans =
+        tokio::time::timeout(PATIENCE, spans_until(&collector, &format!("reserve {late}"))).await.unwrap();
+    let named = |name: &str| spans.iter().find(|span| span["name"] == name).unwrap();
+    let [call, quick, late] = ["settle", &format!("reserve {quick}"), &format!("reserve {late}")].map(named);
+    assert!(spans.iter().all(|span| span["traceId"] == trace));
+    assert_eq!([&call["parentSpanId"], &late["parentSpanId"]], [&json!(parent), &call["spanId"]]);
+    assert!(quick["endTimeUnixNano"].as_str() < late["endTimeUnixNano"].as_str());
+    assert!(!json!(spans).to_string().contains(&desk[desk.len() - 32..]));
+
+    let proof = hub.ok(format_args!("proof get {} slow", hub.call("escrow reader").await["$ref"])).await;
+    hub.refuses(format_args!("proof get {desk} unknown"), "no settlement there").await;
+    hub.put("hub.card", hub.ok("member card").await);
+    world.network.kill(0);
+    let mut claims = Statement::read(&proof).unwrap().claims;
+    claims["settlement"]["status"]["outcome"] = json!("refunded");
+    let forged = Statement::sign(&Key::generate(), &claims);
+    let claims_of = |proof: &str| proof.split('.').nth(1).unwrap().to_owned();
+    for (text, why) in [
+        (proof.replace(&claims_of(&proof), &claims_of(&forged)), "signature is wrong"),
+        (forged, "not that kernel's"),
+    ] {
+        hub.put("proof", text);
+        hub.refuses("proof verify proof --card hub.card", why).await;
+    }
+    hub.put("proof", proof);
+    assert!(
+        hub.ok("proof verify proof --card hub.card")
+            .await
+            .contains("slow was committed by the vat escrow.\n  Leg 0, -5")
+    );
+}
