@@ -39,6 +39,6 @@ A URL's ID has three bytes of its token, so that its row is found with no index.
 Signing each outcome, or each batch, puts work on every payment for the few that are ever disputed. The kernel signs on request, and only the answer to `evidence`.
 
 For a slow payment's timeline, the kernel could have kept each link's stalls, and `why` matched them by time. That is a guess, and is lost in a failover.
-The escrow keeps the times instead, once 250 ms have passed. It waited for all of a payment's ledgers together, and so could not tell which was late. It now wakes once at that age.
+The escrow keeps the times instead, once 250 ms have passed. It waited for all of a payment's ledgers together, and so could not tell which was late. It now wakes once, after a second; sooner would add cranks in overload.
 
 Spans are written as OTLP's JSON directly. The OpenTelemetry SDK builds spans as they happen, and these are made afterwards from the escrow's times.

@@ -23,7 +23,7 @@ In the store, the list would have come with replication. But it is needed most w
 So it is a file that copies merge, and a withdrawal wins.
 
 The first design only pushed changes. A copy that was down or cut off would then obey a withdrawn admin, who could add a new key there, which the merge
-would spread. Now a copy merges with one other before each request that changes something. A withdrawal is done at two of three, so the two sets meet.
+would spread. Now a copy merges with one other before each request that changes something. A withdrawal is done at all copies but one, so the two sets meet.
 It costs a handshake between copies for each such request. Reads skip it, so that a copy that is cut off can be looked at.
 
 ## Calls

@@ -40,6 +40,7 @@ pub enum ActionVerb {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Line {
     #[serde(flatten)]
     action: Action,

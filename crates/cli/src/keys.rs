@@ -39,6 +39,9 @@ impl KeyVerb {
                 if !is_governed()? {
                     eprintln!("Have every other member run `vatkeep member set {name} --add-key KEY`.");
                 }
+                if operator.config.admin_listen.is_some() {
+                    eprintln!("Send remote operators a new `operator access` file.");
+                }
                 eprintln!("Then run `vatkeep key switch` here.");
                 return operator.output.either(&json!({ "key": key, "next": next }), next);
             }
@@ -69,6 +72,12 @@ impl KeyVerb {
                     is_governed()?,
                     "with no governors, every member must add the next key; see `vatkeep key prepare`"
                 );
+                if operator.config.admin_listen.is_some() && next.is_none() {
+                    consent.ask(
+                        "This shuts out remote operators until they have a new `operator access` file.\n\
+                         To avoid that, run `key prepare` and send them one first.",
+                    )?;
+                }
                 let next = prepare(operator).await?;
                 check_copies(operator, next).await?;
                 unheard(operator).await?.map_or(Ok(()), |warning| consent.ask(warning))?;
@@ -84,6 +93,9 @@ impl KeyVerb {
                 next
             }
         };
+        eprintln!(
+            "Keep the new key.pem. The old one opens new backups too; if it was stolen, move backup.keys elsewhere."
+        );
         operator.output.either(&json!({ "key": next, "old": key }), next)
     }
 }

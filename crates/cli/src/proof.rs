@@ -40,7 +40,7 @@ pub enum ProofVerb {
 /// Who must have signed.
 #[derive(clap::Args)]
 pub struct Signer {
-    /// The card of the kernel that must have signed it, or a roster that has that
+    /// The card of the kernel that must have signed it
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     card: Option<PathBuf>,
     /// The public key that must have signed it
@@ -56,6 +56,9 @@ impl Signer {
     pub fn check(&self, Statement { key, claims }: &Statement) -> Result<()> {
         ensure!(self.is_given(), "anyone can sign, so say who must have: give --card FILE or --key KEY");
         let is_expected = match &self.card {
+            Some(path) if path.ends_with("roster.toml") => {
+                bail!("a roster's file may list keys that were withdrawn; give the signer's `member card`")
+            }
             Some(path) => Roster::load(path)?
                 .members
                 .iter()

@@ -78,10 +78,11 @@ impl Remote {
 
     /// Fails if it matters which copy this command reaches, and that is left to chance.
     pub fn check_copy_is_chosen(&self, command: &str) -> Result<()> {
-        const FOR_ONE_COPY: [&str; 7] = [
+        const FOR_ONE_COPY: [&str; 8] = [
             "stop",
             "key prepare",
             "key switch",
+            "key rotate",
             "copies set",
             "copies force-join",
             "archive set",

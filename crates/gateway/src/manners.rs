@@ -44,13 +44,11 @@ pub(crate) fn objection(head: &Parts) -> Option<Objection> {
 
 fn methods(path: &str) -> Option<&'static str> {
     Some(match path {
-        _ if let Some(rest) = path.strip_prefix(REFS_PATH) => {
-            if rest.contains('/') {
-                "POST"
-            } else {
-                "GET, HEAD, PUT, DELETE"
-            }
-        }
+        _ if let Some(rest) = path.strip_prefix(REFS_PATH) => match rest.split_once('/') {
+            Some((_, "proof")) => "GET, HEAD, POST",
+            Some(_) => "POST",
+            None => "GET, HEAD, PUT, DELETE",
+        },
         _ if path.starts_with("/health/") => "GET, HEAD, OPTIONS",
         "/metrics" | "/v1/leader" => "GET, HEAD",
         stream::PATH => "GET",

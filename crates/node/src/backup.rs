@@ -33,9 +33,11 @@ use crate::{
 const PART_BYTES: usize = 256 << 10;
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
-/// A key that is about to replace the present one opens it too.
-fn own_recipients(dir: &Dir, key: &Key) -> Vec<Recipient> {
-    dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).collect()
+/// A key that is about to replace the present one opens it too. So do earlier ones, since one of them may be all that was kept
+/// off the machine.
+fn own_recipients(dir: &Dir, key: &Key) -> Result<Vec<Recipient>> {
+    let earlier = dir.earlier_identities()?.into_iter().map(|identity| identity.to_public());
+    Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(earlier).collect())
 }
 
 /// Backs up a kernel that is not running. This is also how the last of three copies is brought back: restore its
@@ -43,7 +45,7 @@ fn own_recipients(dir: &Dir, key: &Key) -> Vec<Recipient> {
 pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
     let (_config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    let keys = own_recipients(dir, &dir.key()?);
+    let keys = own_recipients(dir, &dir.key()?)?;
     write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
 }
 
@@ -68,7 +70,7 @@ impl Shared {
     pub fn back_up(self: &Arc<Self>, to: impl Write) -> Result<()> {
         let store = lock(&self.figures).store.clone().context("this copy is not running the kernel")?;
         let members = self.members();
-        let mut recipients = own_recipients(&self.dir, &members.key);
+        let mut recipients = own_recipients(&self.dir, &members.key)?;
         // Copies share a key until it is rotated.
         if members.roster().member(self.config.id).is_some_and(|own| own.keys.len() > 1) {
             for copy in self.other_copies() {

@@ -48,6 +48,7 @@ async fn every_way_to_create_money_is_recorded_and_no_edit_of_an_export_passes()
         (export.replace("[0,1,990]", "[0,1,1]"), "has been changed"),
         ([&lines[..2], &lines[3..]].concat().join("\n"), "action 3 is missing"),
         (lines[..lines.len() - 1].join("\n"), "cut short"),
+        (export.replacen('{', r#"{"note":"approved","#, 1), "line 1 is not a chained action"),
         (rechained, "not the one that was signed"),
         (peer.ok("action export").await, "not that kernel's key"),
     ] {
@@ -100,12 +101,14 @@ async fn urls_are_listed_and_revoked_by_id_and_are_in_no_backup_even_after_a_rot
     }
 
     fs::copy(bank.0.join("key.pem"), bank.0.with_file_name("old.pem")).unwrap();
-    for line in ["key prepare", "key switch --yes", "stop", "restore saved --yes"] {
+    for line in ["key prepare", "key switch --yes", "backup later", "stop", "restore saved --yes"] {
         bank.ok(line).await;
     }
     fs::remove_file(bank.0.join("backup.keys")).unwrap();
     bank.refuses("restore saved --yes", "an earlier key").await;
     bank.ok("restore saved --yes --key old.pem").await;
+    fs::copy(bank.0.with_file_name("old.pem"), bank.0.join("key.pem")).unwrap();
+    bank.ok("restore later --yes").await;
     let _running = shop.run(&bank).await;
     assert_eq!(bank.call(format_args!("{} balance 1", urls[1])).await["balance"], 500);
 }

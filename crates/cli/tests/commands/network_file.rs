@@ -59,8 +59,11 @@ async fn each_member_applies_its_own_part_and_applying_again_changes_nothing() {
     assert!(alpha.ok("apply network.toml").await.contains("Imported beta-mandate"));
 
     for at in [&alpha, &beta] {
-        let state =
-            async || (at.ok("action export").await, at.json("status").await["kernel"]["rows"]["urls"].take());
+        let state = async || {
+            let mut actions = at.rows("action list").await;
+            actions.retain(|action| action["what"] != "run apply network.toml");
+            (actions, at.json("status").await["kernel"]["rows"]["urls"].take())
+        };
         let before = state().await;
         assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
         assert_eq!(state().await, before);

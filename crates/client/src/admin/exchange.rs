@@ -98,7 +98,10 @@ impl Admin {
         let mut exchange = self.connect().await?;
         // A follower would answer these itself, with nothing to say.
         let is_elsewhere = self.follows_the_lead
-            && matches!(request, AdminRequest::Node(Links | Logs { .. } | HandOver { .. }))
+            && matches!(
+                request,
+                AdminRequest::Ready | AdminRequest::Node(Links | Logs { .. } | HandOver { .. })
+            )
             && matches!(
                 exchange.ask(&AdminRequest::Node(Info)).await?,
                 AdminAnswer::Node(NodeAnswer::Info(NodeInfo { copies: Some(CopiesInfo { this, leader: Some(leader), .. }), .. }))

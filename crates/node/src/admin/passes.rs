@@ -1,7 +1,7 @@
 //! The operators' keys, in `operators.toml`.
 //!
 //! The list is not in the store, since it is needed when no copy leads and must not go back with a backup. Copies merge
-//! theirs instead, and a withdrawal wins every merge. A change is done once two of three have saved it, and a copy lets an
+//! theirs instead, and a withdrawal wins every merge. A change is done once all but one have saved it, and a copy lets an
 //! operator change something only after it has merged with another. So none acts for an operator whose withdrawal is done.
 
 use std::{cmp::Reverse, fs::File, sync::Arc, time::Duration};
@@ -103,6 +103,12 @@ impl Passes {
     }
 }
 
+/// Whether, by the other copies' answers, a change is at one of any two copies, and at more than this one.
+fn is_widely_saved(answers: &[Option<bool>]) -> bool {
+    let saved = answers.iter().filter(|answer| **answer == Some(true)).count();
+    saved > 0 && answers.len() - saved <= 1
+}
+
 impl Shared {
     /// They are in force at once, even if they cannot be saved.
     async fn take_passes(self: &Arc<Self>, passes: &Passes) -> Result<()> {
@@ -193,12 +199,15 @@ impl Shared {
 
     async fn spread_passes(self: &Arc<Self>, by: &str, changes: &Passes) -> Result<()> {
         let saved = self.take_passes(changes).await;
-        let is_shared = self.merge_with_each().join_all().await.contains(&Some(true));
+        let answers = self.merge_with_each().join_all().await;
         for change in Vec::from_iter(changes.describe()) {
             self.note(by, &change).await;
         }
         saved?;
-        ensure!(is_shared || self.is_alone(), "no other copy has saved it; see `vatkeep copies status`");
+        ensure!(
+            is_widely_saved(&answers) || self.is_alone(),
+            "too few other copies have saved it; see `vatkeep copies status`"
+        );
         Ok(())
     }
 }
@@ -208,6 +217,12 @@ mod tests {
     use vatkeep_api::operators::Role;
 
     use super::*;
+
+    #[test]
+    fn a_change_is_not_done_while_two_copies_lack_it() {
+        assert!(is_widely_saved(&[Some(true), None]) && is_widely_saved(&[Some(true), Some(true), None]));
+        assert!(!is_widely_saved(&[None]) && !is_widely_saved(&[Some(true), Some(false), None]));
+    }
 
     #[test]
     fn no_later_change_brings_back_a_withdrawn_key_however_it_is_spelt() {

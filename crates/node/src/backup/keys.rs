@@ -44,6 +44,11 @@ impl Dir {
         if files::exists(&path)? { files::read_secret(&path) } else { Ok(String::new()) }
     }
 
+    pub(super) fn earlier_identities(&self) -> Result<Vec<Identity>> {
+        let parse = |line: &str| line.parse().map_err(|_| anyhow!("{EARLIER_KEYS} is damaged"));
+        self.earlier_backup_keys()?.split_whitespace().map(parse).collect()
+    }
+
     /// Call it before the present key is replaced, or with the directory of a new copy.
     pub fn pass_on_backup_keys(&self, to: &Self) -> Result<()> {
         let text = format!(
@@ -65,9 +70,7 @@ impl Dir {
         }
         let mut identities =
             Vec::from_iter([Some(self.key()?), self.next_key()?, other_key].iter().flatten().map(identity));
-        for line in self.earlier_backup_keys()?.split_whitespace() {
-            identities.push(line.parse().map_err(|_| anyhow!("{EARLIER_KEYS} is damaged"))?);
-        }
+        identities.extend(self.earlier_identities()?);
         match Decryptor::new_buffered(file).and_then(|it| it.decrypt(identities.iter().map(|it| it as _))) {
             Err(age::DecryptError::NoMatchingKeys) => bail!(
                 "it is another kernel's, or was made with an earlier key; put {EARLIER_KEYS} back, or give the key.pem of that time with --key"
