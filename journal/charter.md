@@ -59,6 +59,15 @@ An admission with two signatures is about 900 bytes of JSON. So as one row, or o
 is a file that is appended to. The log has only a mark: the network, the term and a count. By that a new leader or a restored store knows that it lacks something, and an
 ordinary failover waits for nothing.
 
+## With 1,000 kernels
+
+One run of `bench members` on the benchmark machine gave a `spread_s` of 3.57, with 2.2 to 2.7 s for each change but the admission, and 0.43 s for a kernel that had been down.
+All 61,650 payments were right. But their p99 rose from 18 ms to between 1.7 and 4.1 s during each change.
+
+Every kernel parsed its whole file to see what to append, worked out every seat, built its roster twice, and synced a mark, all at once. It now appends from memory, works out only the seats
+that a statement is about, builds the roster once, and if it is an only copy marks a few seconds later. Those were found by reading, not by a profile, and were not measured singly. The
+roster, and the list of digests in an exchange, still cost in proportion to the members.
+
 ## What went wrong
 
 The mark was first written only once two copies had the charter. But a copy takes none until the mark has told it the network, so no kernel with three copies could join.
