@@ -26,7 +26,7 @@ Only the chosen ones were built.
 | Operators' acts | The same log. Opening 5,000 accounts is one entry of a few bytes. | Replay by the operator alone: a revocation would then depend on someone's memory. A log in the clear: the directory could give itself a mandate. |
 | An epoch | A jump in the escrow's try numbers, with 47 random bits | A field in each batch. The kernel already orders incarnations, and a link takes no batch until it has been resynced. The time as the epoch: two restores can share it, and clocks go back. |
 | Where a book begins | The ledger's last try, found by halving when it is needed | A mark in each batch, and a write for it |
-| Finding one ledger's tries | A scan of all the escrow's since then | An index, which is two more rows for each swap. The scan is slow for a quiet ledger of a busy hub. |
+| Finding one ledger's tries | A scan of each span of 1,024 tries in which it has one | An exact index, which is two more rows for each swap. A scan of all, which was slow for a quiet ledger of a busy hub. |
 | Who leads | The escrow, in one call for each ledger, which starts again after any failure | A ledger that pulls: its pages would cross the escrow's batches. |
 | Waking after a restore | The kernel wakes one object of each vat | A call that sleeps for ever, which would keep old code through every upgrade |
 | A party that no directory vouches for | Closed until its operator's word | Opening once every known counterparty has answered: that is the old wrong answer. A new address that the directory does not know may also be a lost party of 0.5. |

@@ -141,6 +141,9 @@ impl Arbiter {
                 sleep(Duration::ZERO).await;
             }
         }
+        if this.read(|arbiter| arbiter.deals.get(&id).is_some_and(|it| it.is_refused())) {
+            ensure!(!matches!(ask_again(this, &id).await, Ok(Some(_))), "there is already a deal `{id}`");
+        }
         let (open, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
         tail!(Self::finish_opening(this, id, open, status))
     }
@@ -276,18 +279,21 @@ impl Arbiter {
     }
 }
 
-/// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way.
+/// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way. Nor is a
+/// refusal, since a restored escrow may drop a deal's first try and then get back its second.
 async fn ask_again(arbiter: Ref<Arbiter>, id: &str) -> Result<Option<Promise<Status>>> {
     let question = arbiter.read(|arbiter| -> Result<_> {
         let open = arbiter.find(id)?;
-        let is_unknown = match open.outcome.settled() {
-            None => false,
-            Some(Ok(status)) => status.outcome == Outcome::Pending,
-            Some(Err(_)) => !open.is_refused(),
-        };
-        Ok(is_unknown.then(|| arbiter.escrow.status(open.deal.settlement)))
+        let is_unknown = open
+            .outcome
+            .settled()
+            .is_some_and(|it| it.is_err() || it.is_ok_and(|it| it.outcome == Outcome::Pending));
+        Ok(is_unknown.then(|| (open.is_refused(), arbiter.escrow.status(open.deal.settlement))))
     })?;
-    let Some(question) = question else { return Ok(None) };
+    let Some((is_refused, question)) = question else { return Ok(None) };
+    if is_refused && !matches!(question.await, Ok(Some(_))) {
+        return Ok(None);
+    }
     ensure!(
         question.await != Ok(None),
         "the escrow has no record of `{id}`, as after a restore; the ledgers' statements show whether it was paid"

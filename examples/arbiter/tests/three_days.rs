@@ -334,3 +334,33 @@ fn a_funded_deal_waits_for_its_ruling_or_its_term_through_a_restore_of_the_escro
         assert_eq!(status().outcome, outcome);
     }
 }
+
+#[test]
+fn a_large_deal_can_be_ruled_after_a_restore_from_any_step_of_its_opening() {
+    let mut ruled = 0;
+    for steps in 0..12 {
+        let world = World::new();
+        let Sale { banks, .. } = Sale::open(&world);
+        let [hub] = world.kernels();
+        let escrow = world.deploy::<Escrow>(hub, "escrow", escrow::run, ());
+        let arbiter = world.deploy::<Arbiter>(hub, "arbiter", run, (escrow.desk().wait().unwrap(),));
+        let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
+            let terms = Terms { debit: Accounts::all(), credit: None, limit: 50 };
+            let mandate = banks[side].mandate("hub", terms).wait().unwrap();
+            Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
+        });
+        arbiter.open("bell", legs.to_vec());
+        (0..steps).for_each(|_| _ = world.step());
+        let backup = world.backup(hub);
+        world.run();
+        world.restore(hub, &backup);
+        world.advance(Duration::from_secs(20));
+        if arbiter.deal("bell").wait().is_ok() {
+            escrow.open_without("directory").wait().unwrap();
+            assert!(arbiter.open("bell", legs.to_vec()).wait().is_err());
+            assert_eq!(arbiter.rule("bell", Ruling::Release, "-").wait(), Ok(()), "{steps}");
+            ruled += 1;
+        }
+    }
+    assert!(ruled > 6, "{ruled}");
+}
