@@ -105,7 +105,7 @@ fn describe_ended(settlement: &Value) -> Vec<String> {
         lines.push(format!("{}{}.", proof::leg(leg), String::from_iter(times)));
     }
     lines.push(match steps.iter().max_by_key(|step| step.ms.saturating_sub(step.began_ms)) {
-        None => "The escrow kept no timeline, as it does once a settlement has taken 250 ms.".into(),
+        None => "It has no timeline; the escrow keeps one only for those that take 250 ms.".into(),
         Some(Step { ledger, step, ms, began_ms }) => printable(&format!(
             "The longest wait was {} ms, for {ledger} to answer the {step}.",
             ms.saturating_sub(*began_ms)

@@ -11,9 +11,12 @@ pub struct Action {
     /// From 1, with no gaps.
     pub id: u64,
     pub at: Time,
+    /// This and the hash are empty from a kernel before 0.6.
+    #[serde(default)]
     pub by: String,
     pub what: String,
     /// Of this action and all before it.
+    #[serde(default)]
     pub hash: String,
 }
 

@@ -116,7 +116,7 @@ fn read_part(from: &mut impl Read, sum: &mut u64) -> Result<Part> {
     let length = u32::from_le_bytes(read_array(from)?);
     let stated = u64::from_le_bytes(read_array(from)?);
     let mut body = Vec::new();
-    if from.take(length.into()).read_to_end(&mut body)? < length as usize {
+    if from.take(length.into()).read_to_end(&mut body).map_err(unreadable)? < length as usize {
         return Err(Error::BadBackup("it ends too soon"));
     }
     *sum = xxh3_64_with_seed(&body, *sum);
@@ -125,10 +125,14 @@ fn read_part(from: &mut impl Read, sum: &mut u64) -> Result<Part> {
 
 fn read_array<const N: usize>(from: &mut impl Read) -> Result<[u8; N]> {
     let mut bytes = [0; N];
-    match from.read_exact(&mut bytes) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-            Err(Error::BadBackup("it ends too soon"))
-        }
-        result => Ok(result.map(|()| bytes)?),
+    from.read_exact(&mut bytes).map(|()| bytes).map_err(unreadable)
+}
+
+/// A reader that decrypts finds damage before the checksums here do.
+fn unreadable(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::BadBackup("it ends too soon"),
+        io::ErrorKind::InvalidData => Error::BadBackup("it ends too soon, or it fails a checksum"),
+        _ => error.into(),
     }
 }

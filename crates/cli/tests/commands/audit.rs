@@ -104,6 +104,8 @@ async fn urls_are_listed_and_revoked_by_id_and_are_in_no_backup_even_after_a_rot
     for line in ["key prepare", "key switch --yes", "backup later", "stop", "restore saved --yes"] {
         bank.ok(line).await;
     }
+    fs::write(bank.0.with_file_name("cut"), &backup[..backup.len() - 100]).unwrap();
+    bank.refuses("restore cut --yes", "not a whole backup").await;
     fs::remove_file(bank.0.join("backup.keys")).unwrap();
     bank.refuses("restore saved --yes", "an earlier key").await;
     bank.ok("restore saved --yes --key old.pem").await;

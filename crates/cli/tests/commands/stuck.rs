@@ -51,7 +51,9 @@ async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is
     assert_eq!(escrow.rows("vat calls escrow --all").await.len(), 120);
     let why = escrow.ok("why stuck-1").await;
     assert!(why.matches("has been open").count() == 1 && why.contains("on peer k2 for"), "{why}");
-    assert_eq!(escrow.run("why first").await.code, Some(1));
+    let why = escrow.ok("why first").await;
+    assert!(why.starts_with("first was committed") && !why.contains("has been open"), "{why}");
+    assert_eq!(escrow.run("why unknown").await.code, Some(1));
 
     world.restart(2).await;
     for (id, settlement) in ids.iter().zip(stuck) {
