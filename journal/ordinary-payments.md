@@ -44,6 +44,8 @@ From `cost.rs`, with the escrow and ledger built just before and just after thei
 - `may_wait` was first a leg's memo, which needed no change to the escrow. But a try that a ledger puts off is begun again without its memo.
 - Voiding was taken to make a cancellation final. It involves only the escrow and the payer's ledger, and the test that lost both had the restored queue pay a cancelled payment by itself. A cancellation, or the declining of a request, is now also a note.
 - An unscreened hold was going to be reported as any other. A restored escrow commits a `"decided"` settlement that every ledger holds, so that would have passed the hook by.
+- A restored hub finished recounting a window once its escrow was whole. But that lists a commit from its backup only when a ledger has confirmed it again, and random runs on real kernels moved such payments to a later window.
+  A window's note now has its count, which the hub waits for.
 - A payroll's rows were plain payments. One of 20,000 rows ran into a mandate's limit, and 12,000 IDs were refunded, to be picked out by hand for a new file. Rows now have `may_wait`, so the same file is sent again.
 
 ## What it gives up

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::{ReaderBuilder, StringRecord};
 use vatkeep_client::{
     payments::{Order, Payee},
     settlement::Party,
@@ -28,10 +28,10 @@ pub struct Sheet<'a> {
 /// The rows that are not empty, each with the number of its first line.
 fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     let records =
         builder.from_reader(text.as_bytes()).into_records().map(|it| it.expect("it is UTF-8 in memory"));
-    records.filter(|record| record.iter().any(|cell| !cell.is_empty())).map(|record| {
+    records.filter(|record| record.iter().any(|cell| !cell.trim().is_empty())).map(|record| {
         let start = record.position().expect("it has been read");
         let blank = text[start.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
         (start.line() + blank as u64, record)
@@ -39,23 +39,21 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord
 }
 
 fn is_head(cell: &str, column: &str) -> bool {
-    cell.eq_ignore_ascii_case(column)
+    cell.trim().eq_ignore_ascii_case(column)
 }
 
 impl Sheet<'_> {
     /// Each row's line, and its payment or what is wrong with it.
     pub fn read(&self, text: &str) -> Result<Vec<(u64, Result<Order>)>> {
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
         let found = DELIMITERS.into_iter().find_map(|delimiter| {
-            let mut rows = records(&text, delimiter);
-            let header = rows
-                .by_ref()
-                .take(MOST_TITLES)
-                .find(|(_, row)| row.iter().any(|cell| is_head(cell, "amount")))?;
-            Some((header, rows))
+            let rows = records(&text, delimiter);
+            let header =
+                rows.take(MOST_TITLES).find(|(_, row)| row.iter().any(|cell| is_head(cell, "amount")))?;
+            Some((header, delimiter))
         });
         let needs = "the columns `amount`, and `to` or else `bank` and `account`";
-        let ((line, header), rows) = found.with_context(|| format!("it has no header with {needs}"))?;
+        let ((line, header), delimiter) = found.with_context(|| format!("it has no header with {needs}"))?;
         for column in COLUMNS {
             let count = header.iter().filter(|cell| is_head(cell, column)).count();
             ensure!(count <= 1, "line {line}: the header has `{column}` twice");
@@ -66,7 +64,7 @@ impl Sheet<'_> {
         let mut seen = HashSet::new();
         let mut order = |row: &StringRecord| {
             let is_headless = |(place, cell): (usize, &str)| {
-                place > 0 && !cell.is_empty() && header.get(place).is_none_or(str::is_empty)
+                place > 0 && !cell.trim().is_empty() && header.get(place).is_none_or(str::is_empty)
             };
             ensure!(
                 !row.iter().enumerate().any(is_headless),
@@ -77,11 +75,16 @@ impl Sheet<'_> {
                 "it has a line break in a cell, or a quote that is never closed"
             );
             self.order(
-                places.map(|place| place.and_then(|place| row.get(place)).unwrap_or_default()),
+                places.map(|place| place.and_then(|place| row.get(place)).unwrap_or_default().trim()),
                 &mut seen,
             )
         };
-        Ok(rows.map(|(line, row)| (line, order(&row))).collect())
+        let rows = records(&text, delimiter).filter_map(|(own, row)| match order(&row) {
+            order if own > line => Some((own, order)),
+            Ok(_) => Some((own, Err(anyhow!("it stands above the header")))),
+            Err(_) => None,
+        });
+        Ok(rows.collect())
     }
 
     /// A payment's ID follows its payee and not its line, so a file may be sent again with rows moved, added or taken out.
@@ -147,6 +150,7 @@ mod tests {
 
     #[test]
     fn each_bad_row_has_its_line() {
+        assert!(matches!(read("a@b,1\nto,amount\nc@d,\"12")[..], [(1, Err(_)), (3, Err(_))]));
         let rows = read(
             "to,bank,account,amount\r\n\r\na@b,,,1,50\r\n,south,1.2E+11,5\r\n\r\n\r\n,south,7,5\r\n,south,7,9\r\na@b,,,\"5\r\nc@d,,,6",
         );

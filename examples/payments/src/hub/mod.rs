@@ -176,7 +176,14 @@ impl Hub {
 
 async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
     catch_up(hub).await?;
-    Ok(hub.read(|hub| hub.windows))
+    let windows = hub.read(|hub| hub.windows);
+    match windows.read(Windows::is_recounting) {
+        true => Err(crate::for_now(
+            "unavailable",
+            "the hub was restored, and a closed window has yet to get its payments back",
+        )),
+        false => Ok(windows),
+    }
 }
 
 /// For whoever settles the members' positions. It can only read.

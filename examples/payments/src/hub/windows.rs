@@ -22,6 +22,8 @@ const MOST_PENDING: usize = 100_000;
 const DIGEST_BYTES: usize = 8;
 /// Nothing is read for this long at a time, while the directory has yet to answer.
 const RECORDING: Duration = Duration::from_millis(500);
+/// A recovered escrow lists a commit only once a ledger has confirmed it again. One that takes longer was undone by the loss.
+const RECOUNTING: Duration = Duration::from_secs(300);
 
 const MISSED: Alarm = Alarm::new(
     "missed_outcomes",
@@ -114,6 +116,7 @@ pub(crate) struct Closed {
     window: Window,
     cut: Cut,
     origin: u64,
+    settlements: u64,
 }
 
 #[object]
@@ -125,8 +128,12 @@ pub struct Windows {
     placed: Map<String, u64>,
     cuts: Map<u64, Cut>,
     closed: Map<u64, Window>,
-    /// The origin of the hub that closed each window which was fetched from the log.
-    origins: Map<u64, u64>,
+    /// How many settlements have been counted in each window.
+    counts: Map<u64, u64>,
+    /// For each window that was fetched from the log: the origin of the hub that closed it, and how many it had.
+    fetched: Map<u64, (u64, u64)>,
+    /// When to stop waiting for those that such windows lack.
+    gives_up: Option<Moment>,
     /// How many outcomes had been pruned before this hub read any.
     origin: u64,
     /// The first window that may take more settlements, and the last that the directory has.
@@ -150,6 +157,7 @@ impl Windows {
 impl Windows {
     pub(super) fn count(&mut self, rows: &[Decided]) {
         let (mut cuts, mut sums) = (BTreeMap::new(), BTreeMap::<_, i128>::new());
+        let mut counts = BTreeMap::<_, u64>::new();
         for row in rows.iter().filter(|row| row.outcome == Outcome::Committed && !row.legs.is_empty()) {
             let mut window = self.counting;
             while cuts
@@ -161,6 +169,7 @@ impl Windows {
                 window += 1;
             }
             self.placed.insert(&row.id, &window);
+            *counts.entry(window).or_default() += 1;
             let mut amounts = BTreeMap::<_, i128>::new();
             for Posting { ledger, amount } in &row.legs {
                 let ledger = match ledger {
@@ -175,7 +184,23 @@ impl Windows {
                 *sums.entry((window, ledger)).or_default() += amount;
             }
         }
+        counts.iter().for_each(|(window, more)| self.counts.insert(window, &(self.count_of(*window) + more)));
         sums.into_iter().for_each(|(key, amount)| self.add(&key, amount));
+    }
+
+    fn count_of(&self, window: u64) -> u64 {
+        self.counts.get(&window).unwrap_or(0)
+    }
+
+    /// Whether a window that was fetched from the log has yet to get its settlements back.
+    pub(super) fn is_recounting(&self) -> bool {
+        self.fetched.iter().any(|(window, _)| self.lacks_some(window))
+    }
+
+    fn lacks_some(&self, window: u64) -> bool {
+        self.fetched
+            .get(&window)
+            .is_some_and(|(origin, count)| origin == self.origin && self.count_of(window) < count)
     }
 
     fn add(&mut self, key: &(u64, String), amount: i128) {
@@ -195,11 +220,12 @@ impl Windows {
     }
 
     /// Takes a window from the log, unless it was closed in this history.
-    pub(super) fn recover(&mut self, Closed { window, cut, origin }: &Closed) {
+    pub(super) fn recover(&mut self, Closed { window, cut, origin, settlements }: &Closed) {
         if !self.closed.contains(&window.number) {
             self.cuts.insert(&window.number, cut);
             self.closed.insert(&window.number, window);
-            self.origins.insert(&window.number, origin);
+            self.fetched.insert(&window.number, &(*origin, *settlements));
+            self.gives_up = None;
             self.recorded = window.number;
         }
     }
@@ -216,7 +242,7 @@ impl Windows {
             *rest.entry(ledger).or_default() -= net;
         }
         self.counting += 1;
-        if self.origins.remove(&window) == Some(self.origin) {
+        if self.fetched.remove(&window).is_some_and(|(origin, _)| origin == self.origin) {
             rest.into_iter()
                 .filter(|it| it.1 != 0)
                 .for_each(|(ledger, net)| self.add(&(window + 1, ledger), net));
@@ -274,6 +300,11 @@ impl Windows {
     fn next_step(&mut self) -> Option<Step> {
         let window = self.counting;
         if window <= self.recorded {
+            if self.lacks_some(window)
+                && Moment::now() < *self.gives_up.get_or_insert(Moment::now() + RECOUNTING)
+            {
+                return Some(Step::Wait);
+            }
             self.finish_count();
             self.cuts.remove(&window);
             Some(Step::Again)
@@ -295,7 +326,9 @@ impl Windows {
         let (mut cut, listing) =
             (self.cuts.remove(&self.counting).expect("it is being listed"), self.listing.take());
         let Some(page) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else { return };
-        let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
+        // A try that was dropped may outlast the one that paid its ID.
+        let pending =
+            page.rows.iter().filter(|it| it.outcome == Outcome::Pending && !self.placed.contains(&it.id));
         cut.pending.extend(pending.flat_map(|it| digest(&it.id).to_be_bytes()));
         if cut.pending.len() > MOST_PENDING * DIGEST_BYTES {
             self.wanted = self.recorded;
@@ -323,13 +356,19 @@ impl Windows {
 
     fn unrecorded(&self) -> Option<Closed> {
         let number = self.recorded + 1;
-        Some(Closed { window: self.closed.get(&number)?, cut: self.cuts.get(&number)?, origin: self.origin })
+        Some(Closed {
+            window: self.closed.get(&number)?,
+            cut: self.cuts.get(&number)?,
+            origin: self.origin,
+            settlements: self.count_of(number),
+        })
     }
 }
 
 #[record]
 enum Step {
     Again,
+    Wait,
     Cut,
     Seal,
     Record,
@@ -349,6 +388,7 @@ pub(super) async fn go_on(hub: Ref<Hub>) -> Option<Reading> {
     let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
     match windows.update(Windows::next_step)? {
         Step::Again => {}
+        Step::Wait => return Some(Reading::Unsure),
         // What is submitted in the cut's own millisecond must be listed too.
         Step::Cut => sleep(Duration::from_millis(2)).await,
         Step::Seal => {

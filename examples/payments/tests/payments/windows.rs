@@ -118,3 +118,27 @@ fn a_window_is_closed_only_once_the_directory_has_it_and_a_repeat_elsewhere_is_n
     scheme.pay(0, "x", "bo@south", 5);
     assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions, []);
 }
+
+#[test]
+fn a_closed_window_keeps_a_payment_that_was_at_any_step_in_the_backup() {
+    for (steps, recovering) in (4..6).flat_map(|steps| (30..48).map(move |it| (steps, it))) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let Centre { hub, escrow, tellers: [_, south, west], .. } = scheme.centre;
+        for (id, payer) in [("between", south), ("within", west)] {
+            escrow.settle(Settlement::new(id, vec![Leg::new(payer, 1, -7), Leg::new(west, 2, 7)]));
+        }
+        (0..steps).for_each(|_| _ = world.step());
+        let (kernel, backup) = scheme.back_up(HUB).remove(0);
+        world.run();
+        let window = hub.close_window(1).wait().unwrap();
+        world.restore(kernel, &backup);
+        // At some step, this is between the ledgers' reports and their confirmations.
+        (0..recovering).for_each(|_| _ = world.step());
+        scheme.kernels.iter().for_each(|bank| world.cut(kernel, *bank));
+        world.advance(A_WHILE);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(scheme.audit(&window).len(), 2, "{steps}");
+    }
+}
