@@ -30,6 +30,9 @@ A hash chain alone can be recomputed by whoever edits the export, so the kernel 
 | Encrypt them to the kernel's Ed25519 keys, as X25519 | Written first, since the roster has every copy's public key. The age library now leaves that kind out unless asked, as it is not post-quantum, and a backup is kept for years. |
 | **Encrypt them to post-quantum keys derived from each copy's `key.pem`** | Chosen. It also covers balances and names. The leader asks the other copies for their public halves. |
 
+Earlier keys open new backups too, until `backup.keys` is moved. At first they did not, and whoever forgot to keep the new key after a rotation had backups that nothing opened.
+The price is one more step after a theft.
+
 The live store is not encrypted. It lies beside `key.pem`, so a key there would add nothing.
 
 A URL's ID has three bytes of its token, so that its row is found with no index. That leaves 104 secret bits. The usual cursor of 64 bits would have given away half of a token.
