@@ -26,7 +26,7 @@ macro_rules! old {
 
 old! {
     #[record(compact)]
-    OldAccount { balance: i64, held, incoming, unlimited }
+    OldAccount { balance: i64, held, incoming, unlimited, controls }
 }
 
 #[record(version = 2, from = OldAccount)]
@@ -60,7 +60,7 @@ old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
         counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
-        unkeyed, retention, swept, listens_in, only_debtor
+        unkeyed, retention, swept, listens_in, only_debtor, has_screened
     }
 }
 
