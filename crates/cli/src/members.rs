@@ -85,6 +85,16 @@ impl MemberVerb {
             }
             Self::Add { file, consent } => {
                 let mut cards = read_cards(&file)?;
+                // An old card would withdraw the keys that the member has had since.
+                let in_force = roster.by_id();
+                for card in &cards.members {
+                    ensure!(
+                        seen.charter.as_ref().is_none_or(|charter| !charter.seats().contains_key(&card.id))
+                            || in_force.get(&card.id) == Some(&card),
+                        "the charter speaks for {}, so no card changes it here; see `vatkeep charter propose admit`",
+                        card.name
+                    );
+                }
                 leave_out_withdrawn(&seen, &mut cards);
                 add(&mut roster, cards.members, consent)?
             }

@@ -89,6 +89,9 @@ async fn a_running_network_adopts_governors_and_changes_its_members_and_keys_wit
     all[0].refuses(format_args!("member set k1 --add-key {stranger}"), "only k1 or the governors").await;
     all[0].refuses("member remove newcomer --yes", "only the governors").await;
 
+    all[0].put("card", all[1].ok("member card").await.replace(&all[1].ok("key show").await, &stranger));
+    all[0].refuses("member add card --yes", "the charter speaks for k1").await;
+
     enact(&all[0], "suspend newcomer").await;
     comes_to_list(&all[2], "newcomer", "keys", json!([])).await;
     newcomer.until("check", "have suspended this kernel").await;
