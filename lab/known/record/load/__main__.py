@@ -41,7 +41,7 @@ def parser() -> argparse.ArgumentParser:
     flag("prepare start load", "--net", type=path, required=True, help="the folder that `prepare` makes")
     flag("prepare", "--hosts", required=True, help="names, with commas between")
     flag("prepare local", "--kernels", type=int, default=3)
-    flag("prepare local", "--copies", type=int, default=3, choices=(1, 3))
+    flag("prepare local", "--copies", type=int, default=3, choices=(1, 3, 4))
     flag("prepare local", "--port", type=int, default=12000, help="the first of the ports to use")
     flag("prepare local judge doctor", "--limit", action="append", default=[], metavar="KEY=N", help="a line of [limits]; also memory_bytes and links.KEY")
     flag("start", "--host", required=True)

@@ -67,6 +67,8 @@ async def storm(box: Box, settings: Settings, args: argparse.Namespace) -> list[
     three, overlap = len(box.plan.copies) > len(box.plan.kernels), args.overlap
     kinds = faults.THREE_COPIES if three else faults.ONE_COPY
     kinds = kinds | ((faults.OWN_DISKS | (faults.THREE_DISKS if three else {})) if box.disks else {})
+    if args.copies == 4:
+        kinds = kinds | faults.FOUR_COPIES
     kinds = {kind: faults.ALL[kind] for kind in args.only or kinds}
     await box.proxy.listen()
     box.start(*box.plan.copies)

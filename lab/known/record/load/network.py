@@ -124,9 +124,10 @@ class Program:
         while time.monotonic() < deadline:
             for directory in directories:
                 try:
-                    if len(directories) == 3:
+                    if len(directories) > 1:
                         seen = self.ask(directory, "copies", "status", timeout_s=2)
-                        if seen["role"] != "leader" or sum(c["sound"] and c["voter"] for c in seen["copies"]) < 3:
+                        sound = sum(c["sound"] and c["voter"] for c in seen["copies"])
+                        if seen["role"] != "leader" or sound < len(directories):
                             continue
                     self.ask(directory, "vat", "list", timeout_s=2)
                     return directory
