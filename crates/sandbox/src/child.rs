@@ -43,7 +43,7 @@ pub(crate) fn check() -> Result<(), String> {
     let program = std::fs::read_link(PROGRAM).map_err(failed)?;
     if run(b"").is_ok_and(|output| output.status.code().is_some_and(|code| code != REFUSED)) {
         return Err(format!(
-            "a kernel runs itself again to compile, but this process's program is {}; start it directly",
+            "a kernel runs itself as its compiler, but this process's program is {}; start it directly",
             program.display()
         ));
     }

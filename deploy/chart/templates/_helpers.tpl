@@ -1,0 +1,15 @@
+{{- define "vatkeep.labels" -}}
+app.kubernetes.io/name: vatkeep
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{/* Takes the chart's context and a pod's index. */}}
+{{- define "vatkeep.host" -}}
+{{- $release := (first .).Release -}}
+{{ $release.Name }}-{{ last . }}.{{ $release.Name }}.{{ $release.Namespace }}.svc
+{{- end }}
+
+{{- define "vatkeep.clientUrl" -}}
+{{- $urls := (first .).Values.clientUrls -}}
+{{- if $urls }}{{ index $urls (last .) }}{{ else }}https://{{ include "vatkeep.host" . }}:7401{{ end }}
+{{- end }}
