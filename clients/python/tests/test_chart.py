@@ -1,4 +1,4 @@
-"""Runs the chart's own scripts, settings and probes as processes. Each pod has a folder and a loopback address."""
+"""Runs the chart's scripts, settings and probes as processes, each pod at its own loopback address."""
 
 import os
 import random
@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import yaml
 from cluster import PROGRAM, ROOT, eventually
@@ -13,12 +14,12 @@ from cluster import PROGRAM, ROOT, eventually
 CHART = ROOT / "deploy/chart"
 
 
-def run(*words, **options):
-    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+def run(*words: str | Path, cwd: Path | None = None) -> str:
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, cwd=cwd).stdout
 
 
 class Pod:
-    def __init__(self, home, objects, network, index):
+    def __init__(self, home: Path, objects: dict[str, Any], network: str, index: int) -> None:
         self.root, self.address = home / f"pod-{index}", f"{network}.{index + 1}"
         self.container = objects["StatefulSet"]["spec"]["template"]["spec"]["containers"][0]
         self.swaps = {"0.0.0.0": self.address} | {
@@ -41,22 +42,22 @@ class Pod:
         self.env["PATH"] = f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
         self.start()
 
-    def here(self, text):
+    def here(self, text: str) -> str:
         for old, new in self.swaps.items():
             text = text.replace(old, new)
         return text
 
-    def start(self):
+    def start(self) -> None:
         self.process = subprocess.Popen(list(map(self.here, self.container["command"])), env=self.env)
 
-    def stop(self):
+    def stop(self) -> None:
         self.process.terminate()
         self.process.wait()
 
-    def exec(self, line):
+    def exec(self, line: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(self.here(line).split(), env=self.env, stdout=subprocess.PIPE, text=True)
 
-    def passes(self, probe):
+    def passes(self, probe: str) -> bool:
         url = "http://{}:{port}{path}".format(self.address, **self.container[probe]["httpGet"])
         try:
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url):
@@ -65,7 +66,7 @@ class Pod:
             return False
 
 
-def test_three_pods_are_founded_once_and_outlast_a_rolling_restart_and_a_lost_volume(tmp_path):
+def test_three_pods_outlast_a_rolling_restart_and_a_lost_volume(tmp_path: Path) -> None:
     card = yaml.safe_load(run(PROGRAM, "--json", "init", tmp_path / "bank"))
     request = "openssl req -x509 -newkey ed25519 -nodes -keyout tls.key -out tls.crt -subj /CN=test"
     run(*request.split(), cwd=tmp_path)

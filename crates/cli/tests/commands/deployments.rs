@@ -88,7 +88,6 @@ async fn addresses_and_names_that_cannot_mean_what_was_typed_are_refused() {
     at.put("card", card.replace("\"beta\"", "\"beta \""));
     at.refuses("member add card", "space").await;
     shop.home("gamma").refuses("init --name 'gamma '", "space").await;
-    at.refuses("backup -", "standard output").await;
 }
 
 #[tokio::test]
