@@ -13,7 +13,7 @@ use vatkeep_node::{Key, Roster};
 use vatkeep_store::{RealDisk, Store};
 
 use crate::example::Example;
-use crate::harness::{World, committed, eventually};
+use crate::harness::{World, committed, eventually, share_code};
 use crate::network_file::entry;
 
 /// Each archive, and how many copies its kernels have.
@@ -51,6 +51,7 @@ fn unpack_network(archive: &Path, options: Options) -> (Network, TempDir) {
     assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status().unwrap().success());
     let root = scratch.path().join("net");
     let network = Network::create(Options { dir: Some(root.clone()), ..options }).unwrap();
+    share_code(&network.dir(0));
 
     let keys = [(); 3].map(|()| Key::generate());
     let mut roster = Roster::load(&root.join("roster.toml")).unwrap();

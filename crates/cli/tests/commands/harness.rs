@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -105,6 +106,15 @@ pub async fn eventually_within(seconds: u64, holds: impl AsyncFn() -> bool) -> b
     tokio::time::timeout(Duration::from_secs(seconds), wait).await.is_ok()
 }
 
+/// Gives a kernel that has no code cache yet the one of all these tests, which would otherwise spend most of their time compiling.
+pub fn share_code(kernel: &Path) {
+    let shared = Path::new(env!("CARGO_TARGET_TMPDIR")).join("code");
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&shared).unwrap();
+    if let Ok(config) = vatkeep_node::Dir::new(kernel).config() {
+        _ = std::os::unix::fs::symlink(shared, kernel.join(config.code_cache));
+    }
+}
+
 /// Room for kernels that are set up by hand.
 pub struct Workshop {
     group: Group,
@@ -148,6 +158,7 @@ impl Workshop {
     }
 
     pub fn start(&self, at: &At) -> Process {
+        share_code(&at.0);
         self.spawn(std::process::Command::new(VATKEEP).arg("run").arg(&at.0), &at.0.join("kernel.log"))
     }
 
@@ -175,6 +186,7 @@ impl World {
     }
 
     pub async fn on(network: Network) -> Self {
+        share_code(&network.dir(0));
         network.start_all().await.unwrap();
         let example = Example::install(&network).await.unwrap();
         Self::of(network, example)
