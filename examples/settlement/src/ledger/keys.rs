@@ -75,6 +75,15 @@ impl Ledger {
         self.retention.check(id).map_err(Objection::Refused)
     }
 
+    /// An escrow that knows this ledger by several names sends a share of one try under each.
+    pub(super) fn are_one_try(&self, one: TryName, other: TryName) -> bool {
+        let escrow = |number| {
+            let tie = self.connection_name(number);
+            self.connections.get(&tie).filter(|it| it.number == number).map(|it| (tie.0, it.identity))
+        };
+        one.1 == other.1 && escrow(one.0).is_some_and(|it| Some(it) == escrow(other.0))
+    }
+
     fn owner(&self, (connection, number): TryName) -> Owner {
         let name = self.connection_name(connection);
         let escrow =

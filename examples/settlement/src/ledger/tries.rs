@@ -128,7 +128,13 @@ impl Ledger {
     }
 
     /// Whether the try may have its keys. It is declined only if none of them has paid.
-    fn check_keys(&self, session: &mut Session, share: &Share, is_deal: bool) -> Result<(), Objection> {
+    fn check_keys(
+        &self,
+        session: &mut Session,
+        number: u64,
+        share: &Share,
+        is_deal: bool,
+    ) -> Result<(), Objection> {
         let refused = |leg: u32, reason: Reason| Objection::Refused(reason.at(leg));
         if !self.is_open() || self.unmarked > 0 {
             let why = if self.is_open() { STILL_READING } else { IS_CLOSED };
@@ -148,6 +154,9 @@ impl Ledger {
             match self.check_key(&share.id, account, None, is_deal) {
                 Ok(()) => {}
                 Err(Objection::Declined(reason)) => verdict = Err(Objection::Declined(reason.at(leg))),
+                Err(Objection::Refused(_))
+                    if matches!(self.key_of(&share.id, account), Some(Key::Try(holder))
+                        if self.are_one_try(holder, (session.connection.number, number))) => {}
                 Err(Objection::Refused(reason)) => return Err(refused(leg, reason)),
                 other => return other,
             }
@@ -171,7 +180,7 @@ impl Ledger {
                 "the ledger already holds this try",
             )));
         }
-        let checked = self.check_keys(session, &share, timeout_ms.is_none());
+        let checked = self.check_keys(session, number, &share, timeout_ms.is_none());
         let verdict = checked.and_then(|()| {
             let scope =
                 session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
@@ -317,7 +326,7 @@ impl Ledger {
         match (earlier, end, share) {
             // It may have confirmed this before its restore, so the escrow is to ask again.
             (None, End::Refunded, Some(_)) if !self.is_open() => Err(Objection::Lost),
-            (None, End::Refunded, Some(share)) => match self.check_keys(session, &share, false) {
+            (None, End::Refunded, Some(share)) => match self.check_keys(session, number, &share, false) {
                 Ok(()) | Err(Objection::Declined(_)) => {
                     self.check_payers(&share)?;
                     if session.scope().is_ok() {

@@ -603,3 +603,23 @@ fn a_quiet_ledgers_book_passes_over_a_busy_hubs_tries_and_misses_none_of_its_own
         restore(&world, &of_escrow);
     }
 }
+
+#[test]
+fn an_account_pays_under_two_names_of_its_ledger_once_and_gets_both_legs_back() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, spare, backups) = (market.ledgers[0], market.spare(), back_up(&world, &[market.banks[0]]));
+    let pay = |market: &Market<'_>, id, second: i64| {
+        let alias = market.escrow.connect("alias", ledger.mandate("hub", any_terms()).wait().unwrap());
+        let mut settlement = market.swap(id, 5);
+        settlement.legs[1].amount += second;
+        settlement.legs.push(Leg::new(alias.wait().unwrap(), 1, -second));
+        market.escrow.settle(settlement).wait().unwrap().outcome
+    };
+    for market in [&market, &spare] {
+        assert_eq!([pay(market, "x", 7), pay(market, "y", 5000)], [Outcome::Committed, Outcome::Refunded]);
+        restore(&world, &backups);
+        assert_eq!(market.balances(), [988, 1012]);
+        market.assert_nothing_frozen();
+    }
+}

@@ -223,6 +223,7 @@ impl Ledger {
         for &Move { account, .. } in share.debits() {
             let key = self.key_of(&share.id, account);
             let earlier = match key {
+                Some(Key::Try(other)) if self.are_one_try(other, name) => None,
                 Some(Key::Try(other)) if other != name && !self.held.contains(&other) => Some("paid"),
                 Some(Key::Hold(_, hold)) if !self.holds.contains(&hold) => Some("paid"),
                 Some(Key::Refunded) if self.is_open() => Some("refunded"),
