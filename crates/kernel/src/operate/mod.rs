@@ -103,6 +103,18 @@ fn runs_a_vat(command: &Command) -> bool {
 }
 
 impl Kernel {
+    /// Records what the command that is running has done, or else something that the node did, such as a backup.
+    pub fn record_action(&mut self, what: String) {
+        let by = self.operator.acting.clone().unwrap_or_else(|| record::OWNER.into());
+        self.record(Deed { by, what, call: None });
+    }
+
+    pub(crate) fn record(&mut self, deed: Deed) {
+        let at = self.wall();
+        self.log.count_written(deed.what.len() as u64);
+        self.operator.record(at, deed);
+    }
+
     pub(crate) fn command(&mut self, id: RequestId, by: Option<String>, command: Command) {
         if runs_a_vat(&command) && self.vats.has_put_off() && self.is_running() {
             if self.is_stalled() && self.is_space_low() {

@@ -5,7 +5,6 @@ use smol_str::SmolStr;
 
 use super::{Operator, routine::RECORDED_CALLS};
 use crate::{
-    Kernel,
     state::{EarlierAction, Message, ObjectId},
     without_secrets,
 };
@@ -68,27 +67,17 @@ impl Operator {
         self.db.actions.create(action.id, action);
         self.db.head.put(0, head);
     }
-}
 
-impl Kernel {
-    /// Records what the command that is running has done, or else something that the node did, such as a backup.
-    pub fn record_action(&mut self, what: String) {
-        let by = self.operator.acting.clone().unwrap_or_else(|| OWNER.into());
-        self.record(Deed { by, what, call: None });
-    }
-
-    pub(crate) fn record(&mut self, Deed { by, what, call }: Deed) {
-        let at = self.wall();
-        self.log.count_written(what.len() as u64);
-        self.operator.append(at, by, what);
+    pub(super) fn record(&mut self, at: vatkeep_abi::Time, Deed { by, what, call }: Deed) {
+        self.append(at, by, what);
         if let Some((root, method)) = call
-            && self.operator.routines.count(root, &method)
+            && self.routines.count(root, &method)
         {
             let what = format!(
                 "take {method} at object {} for routine after {RECORDED_CALLS} calls, until the next start",
                 root.0
             );
-            self.operator.append(at, "the kernel".into(), what);
+            self.append(at, "the kernel".into(), what);
         }
     }
 }
