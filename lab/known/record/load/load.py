@@ -387,12 +387,18 @@ class Load:
         return state
 
     async def set_up(self) -> Json:
-        """Has every escrow meet every ledger, which leaves a reference for good. Then opens this run's accounts."""
+        """Has every escrow make a deal at every ledger, which leaves references for good. Then opens this run's accounts."""
         for kernel in self.kernels:
             await self.fetch(kernel, "ledger", "open_accounts", 0, 1, 0, key=fresh())
         legs = [{"ledger": Ref(f"teller@{kernel}"), "account": 0, "amount": 0} for kernel in self.kernels]
         for kernel in self.kernels:
-            await self.fetch(kernel, "escrow", "settle", {"id": fresh(), "legs": legs}, key=fresh())
+            client, tag = self.clients[kernel], fresh()
+            await self.fetch(kernel, "tracer", "open", tag, True, key=fresh())
+            client.tokens[tag] = (await self.fetch(kernel, "tracer", "promise", tag, key=fresh()))[0]["$ref"]
+            await self.fetch(kernel, "tracer", "fulfil", tag, key=fresh())
+            await self.fetch(kernel, "escrow", "settle", {"id": tag, "legs": legs, "when": Ref(tag)}, key=fresh())
+            await client.by_stream(Request("revoke", tag, None, [], recorded=False, revokes=True))
+            await self.fetch(kernel, "tracer", "forget", tag, key=fresh())
         for first in range(0, self.settings.ballast, 200):
             await asyncio.gather(
                 *(self.fetch(it, "tracer", "stow", first, 200, ROW_BYTES, key=fresh()) for it in self.kernels)
