@@ -124,7 +124,7 @@ impl Store {
             damage: Mutex::default(),
             lost_file: Mutex::default(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
-            rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None, arrears: 0 }),
+            rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None, arrears: 0, deferred: 0 }),
             has_merges: version.has_merges().into(),
             merge_at_us: 0.into(),
             copied: copied.into(),

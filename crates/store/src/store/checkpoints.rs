@@ -21,6 +21,8 @@ const BUSY_SHARE: u64 = 32;
 const MOST_OWED_FACTOR: u64 = 6;
 /// Those that are overdue may take this many times the weight of those runs, which counts the rows that they hide.
 const MOST_OVERDUE_FACTOR: u64 = 2;
+/// One checkpoint waits for only this share of what they are owed, unless space is low. Later ones wait for the rest.
+const OVERDUE_SHARE: usize = 6;
 const SLOW_SCAN_TOMBSTONES: u64 = 1 << 16;
 const MERGE_RETRY_US: u64 = 5_000_000;
 /// While space is low, a checkpoint may take this share of what is left before it is made frugally instead.
@@ -38,6 +40,8 @@ pub(super) struct Rows {
     pub arriving: Option<Draft>,
     /// Steps of merging that come before the next checkpoint.
     pub arrears: usize,
+    /// Steps of overdue merges that are left for later checkpoints to wait for.
+    pub deferred: usize,
 }
 
 impl Store {
@@ -91,7 +95,7 @@ impl Store {
     }
 
     fn try_checkpoint(&self, rows: &mut Rows, is_frugal: bool) -> Result<bool> {
-        let Rows { tree, net: spare, arriving: None, arrears } = rows else {
+        let Rows { tree, net: spare, arriving: None, arrears, deferred } = rows else {
             return Ok(false);
         };
         let header = tree.version().header.clone();
@@ -122,11 +126,14 @@ impl Store {
         let trim = || self.0.log.trim(position.index, log_start, allowance);
         self.publish(tree, draft, position, log_start, members, trim)?;
         let steps = |bytes: u64| bytes.div_ceil(self.0.options.merge_bytes as u64) as usize;
-        *arrears = match (tree.version(), MOST_OWED_FACTOR * run_bytes) {
+        (*arrears, *deferred) = match (tree.version(), MOST_OWED_FACTOR * run_bytes) {
             (version, most_bytes) if version.is_overdue() => {
-                steps(most_bytes.max(MOST_OVERDUE_FACTOR * run_weight))
+                let owed = *deferred + steps(most_bytes.max(MOST_OVERDUE_FACTOR * run_weight));
+                let share = if self.is_space_low() { 1 } else { OVERDUE_SHARE };
+                let due = owed.div_ceil(share).max(version.arrears().min(steps(most_bytes)));
+                (due, owed - due)
             }
-            (version, most_bytes) => version.arrears().min(steps(most_bytes)),
+            (version, most_bytes) => (version.arrears().min(steps(most_bytes)), 0),
         };
         if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
             net.clear();
@@ -137,10 +144,10 @@ impl Store {
 
     /// A checkpoint that is ready goes first, unless merges are falling behind.
     fn try_merge(&self, rows: &mut Rows) -> Result<bool> {
-        let Rows { tree, arriving: None, arrears, .. } = rows else { return Ok(false) };
+        let Rows { tree, arriving: None, arrears, deferred, .. } = rows else { return Ok(false) };
         let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
         if !tree.version().is_overdue() {
-            *arrears = tree.version().arrears().min(*arrears);
+            (*arrears, *deferred) = (tree.version().arrears().min(*arrears), 0);
         }
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
         let wanted_bytes = self.wanted_bytes();
@@ -153,6 +160,7 @@ impl Store {
         self.0.pages.passed_lately.store(0, Relaxed);
         let is_owed = *arrears > 0;
         *arrears -= usize::from(is_owed);
+        *deferred = deferred.saturating_sub(usize::from(!is_owed));
         self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
         let Header { position, log_start, members, .. } = tree.version().header.clone();
         let mut draft = tree.draft(self.0.log.pace(epochs + tree.version().arrears()))?;

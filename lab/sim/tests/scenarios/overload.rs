@@ -80,7 +80,11 @@ fn a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload() {
 }
 
 fn overload_for_20_s(seed: u64) {
-    let (mut world, [vat]) = held_up_by_checkpoints(seed);
+    let (world, [vat]) = held_up_by_checkpoints(seed);
+    overload(world, vat, seed);
+}
+
+fn overload(mut world: World, vat: Vat, seed: u64) {
     let clients = Clients::default();
 
     for _ in 0..2000 {
@@ -115,6 +119,15 @@ fn the_last_calls_of_an_overload_are_refused_in_a_long_stall_though_nothing_else
 #[test]
 #[should_panic(expected = "a call waited")]
 fn known_issue_overload_is_refused_late_if_the_first_stalls_are_long() {
+    for seed in 1..=8 {
+        let (mut world, [vat]) = held_up_by_checkpoints(seed);
+        world.setup.checkpoint_us = 3_000_000;
+        overload(world, vat, seed);
+    }
+}
+
+#[test]
+fn overdue_merges_do_not_put_off_the_refusal_of_an_overload() {
     (9..=100).for_each(overload_for_20_s);
 }
 
@@ -147,9 +160,20 @@ fn a_kernel_held_up_by_checkpoints_stores_no_long_queue_for_a_slow_vat() {
 
 #[test]
 fn a_leader_makes_checkpoints_while_it_sends_one_to_a_copy() {
+    call_during_a_refill(1);
+}
+
+/// Steps of merges that are owed come before a checkpoint, and take turns with the pieces of a refill.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn known_issue_calls_wait_for_merges_that_share_a_slow_disk_with_a_refill() {
+    (2..=30).for_each(call_during_a_refill);
+}
+
+fn call_during_a_refill(seed: u64) {
     let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
     let (mut world, [vat]) =
-        World::with_setup(1, Setup { copies: 3, trace: false, limits, ..Setup::default() });
+        World::with_setup(seed, Setup { copies: 3, trace: false, limits, ..Setup::default() });
     let (early, late) = (Clients::default(), Clients::default());
     early.call(&mut world, vat, 4000);
     early.wait(&mut world);
