@@ -109,7 +109,9 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
 /// The payment was made in the history that is lost, and its repeat times out behind two cuts.
 pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Result<()> {
     const TIMEOUT_MS: u64 = 500;
-    let market = Market::open(&stage.site).await?;
+    let mut market = Market::open(&stage.site).await?;
+    // The cuts also hide the directory, and without that only the root takes a settlement.
+    let desk = std::mem::replace(&mut market.desk, market.escrow.clone());
     market.enrol(&stage.site, C).await?;
     let backup = stage.back_up(A).await?;
     ensure!(market.pay(&stage.site, "paid", 1, 10).await? == "committed", "nothing was lost");
@@ -127,6 +129,8 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let status: Value = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
     let claim = "a restored escrow that reaches no ledger does not say \"refunded\"";
     stage.verdict.require(Money, claim, status["outcome"] != "refunded", || status.to_string());
+    let got = gist(&stage.site.call(&desk, "status", json!(["paid"])).await?);
+    stage.expect(Money, "its desk says nothing until it knows what was revoked", &*got, "Threw");
     drop(cuts);
     let got = market.outcome(&stage.site, &repeat).await?;
     stage.verdict.require(Money, claim, got != "refunded", String::new);
