@@ -28,6 +28,8 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(dir: PathBuf) -> Self {
+        // A failure is reported at each use.
+        _ = make_private(&dir);
         Self { dir }
     }
 

@@ -222,11 +222,11 @@ fn appending_to_a_family_stops_asking_the_storage_and_evicted_rows_are_still_fou
 #[test]
 fn a_scan_of_one_family_sorts_only_its_rows_and_later_writes_are_not_sorted() {
     let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::Families);
-    // These three owners have a bin each. The fourth shares the first's.
-    (0..48).for_each(|key| rig.table.create(key, key));
+    (0..64).for_each(|key| rig.table.create(key, key));
     rig.table.scan_within(Scope::Family, &5, |_, _| true);
-    (48..128).for_each(|key| rig.table.create(key, key));
-    assert_eq!(rig.table.index, Some([4, 5, 6, 7].into()));
+    (64..128).for_each(|key| rig.table.create(key, key));
+    // A shard has few bins, and one other family shares this one's.
+    assert_eq!(rig.table.index, Some([4, 5, 6, 7, 52, 53, 54, 55].into()));
 }
 
 #[test]

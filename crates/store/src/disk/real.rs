@@ -25,7 +25,7 @@ pub(super) const LOCK: &str = "lock";
 
 pub struct RealDisk {
     directory: PathBuf,
-    lock: Mutex<Arc<fs::File>>,
+    lock: Mutex<Arc<Lock>>,
 }
 
 impl RealDisk {
@@ -38,7 +38,16 @@ impl RealDisk {
     }
 }
 
-fn lock_and_seal(directory: &Path) -> io::Result<Arc<fs::File>> {
+struct Lock(fs::File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a child that another thread is starting shares the file until it has begun.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
+fn lock_and_seal(directory: &Path) -> io::Result<Arc<Lock>> {
     if !directory.try_exists()? {
         fs::DirBuilder::new().mode(0o700).create(directory)?;
         fs::File::open(directory.join(".."))?.sync_all()?;
@@ -47,7 +56,10 @@ fn lock_and_seal(directory: &Path) -> io::Result<Arc<fs::File>> {
     // Its time of change is part of the disk's identity, so that must survive power loss.
     lock.sync_all()?;
     match lock.try_lock() {
-        Ok(()) => identity::seal(directory).map(|()| Arc::new(lock)),
+        Ok(()) => {
+            let lock = Arc::new(Lock(lock));
+            identity::seal(directory).map(|()| lock)
+        }
         Err(TryLockError::Error(error)) => Err(error),
         Err(TryLockError::WouldBlock) => Err(io::Error::new(
             io::ErrorKind::WouldBlock,
@@ -104,7 +116,7 @@ impl Disk for RealDisk {
 
     fn claim(&self) -> io::Result<()> {
         let mut lock = self.lock.lock();
-        if !leads_to(&self.directory.join(LOCK), &lock)? {
+        if !leads_to(&self.directory.join(LOCK), &lock.0)? {
             *lock = lock_and_seal(&self.directory)?;
         }
         Ok(())
@@ -118,7 +130,7 @@ impl Disk for RealDisk {
 struct RealFile {
     file: fs::File,
     path: PathBuf,
-    _lock: Option<Arc<fs::File>>,
+    _lock: Option<Arc<Lock>>,
 }
 
 /// Fills an empty file as fast as the disk takes it, and leaves little of it in the operating system's cache. Written
@@ -329,4 +341,13 @@ mod tests {
         assert_eq!(file.read_new(8, 0).unwrap(), b"");
         assert_eq!(file.read_new(6, 3).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
+}
+
+#[test]
+fn a_closed_store_opens_though_a_child_still_shares_its_lock_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(dir.path()).unwrap();
+    let _inherited = disk.lock.lock().0.try_clone().unwrap();
+    drop(disk);
+    assert!(RealDisk::open(dir.path()).is_ok());
 }

@@ -186,7 +186,8 @@ fn call_during_a_refill(seed: u64) {
     late.call(&mut world, vat, 250);
     let tally = late.wait(&mut world);
 
-    assert!(tally.ran == 250 && tally.longest_wait_ms < 2000, "a call waited {} ms", tally.longest_wait_ms);
+    assert_eq!(tally.ran, 250);
+    assert!(tally.longest_wait_ms < 2000, "a call waited {} ms", tally.longest_wait_ms);
     assert!(!world.has_sound_copies(vat.kernel), "the copy was refilled too soon to be in the way");
 }
 

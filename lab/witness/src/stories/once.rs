@@ -129,12 +129,14 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let status: Value = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
     let claim = "a restored escrow that reaches no ledger does not say \"refunded\"";
     stage.verdict.require(Money, claim, status["outcome"] != "refunded", || status.to_string());
-    let got = gist(&stage.site.call(&desk, "status", json!(["paid"])).await?);
-    stage.expect(Money, "its desk says nothing until it knows what was revoked", &*got, "Threw");
+    let got = format!("{:?}", stage.site.call(&desk, "status", json!(["paid"])).await?);
+    let silence = "its desk says nothing until it knows what was revoked";
+    stage.verdict.require(Money, silence, got.contains("what was revoked"), || got.clone());
     drop(cuts);
     let got = market.outcome(&stage.site, &repeat).await?;
     stage.verdict.require(Money, claim, got != "refunded", String::new);
     market.until_recovered(&stage.site).await?;
+    market.desk = desk;
     let got = applied(&stage.site, &market.desk, "paid").await?;
     stage.expect(Money, "once it reaches them, it says that the ID was paid", &*got, "committed");
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
