@@ -59,6 +59,11 @@ Independent readings found these, and they have not been tightened.
 | The drill, the witness and `money/recovery` | An overdraft of up to the credits that were lost | |
 | The witness | A settlement that is half applied across three ledgers after a joint wipe; a replacement ledger that is changed while closed | |
 | The command's `upgrade.rs` and `stuck.rs` | Any number of waiting calls, where it counted 10,000; no call that finishes on old code | Use a vat that still suspends a call for each |
+| `verdicts.rs` and `network_file.rs` | A follower's own all-clear; the action that an `apply` with no change records | |
+| The flipped bit | Up to 400 seeds, where 100 had to give ten detections | |
+| `record/load` | What an escrow's first deal leaks; a stale look-up of a settlement that is refused as `no_account` or `over_limit` | Allow only the ledger's watch |
+| The drill's `recovery_s` | Where no touched operation can end, it is the time to a wiped kernel's first commit. It was a failure. | |
+| A scan of one family | It also sorts a family that shares its bin | More bins in a shard |
 | A swap's cost | 275,000 of fuel for a lone one | Read a try's row in place |
 
 No second reader has checked these: the tests of the escrow, the ledger and the SDK that the redesigns replaced, and the drill's allowance for
