@@ -60,6 +60,7 @@ Independent readings found these, and they have not been tightened.
 | The witness | A settlement that is half applied across three ledgers after a joint wipe; a replacement ledger that is changed while closed | |
 | The command's `upgrade.rs` and `stuck.rs` | Any number of waiting calls, where it counted 10,000; no call that finishes on old code | Use a vat that still suspends a call for each |
 | `verdicts.rs` and `network_file.rs` | A follower's own all-clear; the action that an `apply` with no change records | |
+| A read stores nothing | The first 100 reads of each method at a root with no `routine!`, which are recorded. It has had no second reader. | Record only calls that change something |
 | The flipped bit | Up to 400 seeds, where 100 had to give ten detections | |
 | `record/load` | What an escrow's first deal leaks; a stale look-up of a settlement that is refused as `no_account` or `over_limit` | Allow only the ledger's watch |
 | The drill's `recovery_s` | Where no touched operation can end, it is the time to a wiped kernel's first commit. It was a failure. | |

@@ -136,7 +136,7 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let got = market.outcome(&stage.site, &repeat).await?;
     stage.verdict.require(Money, claim, got != "refunded", String::new);
     market.until_recovered(&stage.site).await?;
-    market.desk = desk;
+    let market = Market { desk, ..market.clone() };
     let got = applied(&stage.site, &market.desk, "paid").await?;
     stage.expect(Money, "once it reaches them, it says that the ID was paid", &*got, "committed");
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
