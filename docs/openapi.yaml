@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Calls to the objects in one kernel. The token in a URL is the only credential: whoever has the URL may use it.
-    docs/clients.md explains idempotency keys, limits and the stream form.
+    docs/reference/clients.md explains idempotency keys, limits and the stream form.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: "{address}"
@@ -56,7 +56,7 @@ paths:
         - { name: id, in: query, required: true, schema: { type: string } }
       responses:
         "200":
-          description: A compact JSON Web Signature, as docs/audit.md describes.
+          description: A compact JSON Web Signature, as docs/reference/audit.md describes.
           content:
             application/json:
               schema: { type: object, required: [proof], properties: { proof: { type: string } } }

@@ -29,7 +29,7 @@ Much of the loss in swaps is the examples' record of each leg, which stops a res
 
 ## Many machines
 
-[Drills](../docs/testing.md#drills-on-many-machines) at the peak of 8,334 operations a second, half of them through a full-size hub that has
+[Drills](../docs/reference/testing.md#drills-on-many-machines) at the peak of 8,334 operations a second, half of them through a full-size hub that has
 machines of its own (`--alone 1`). The machines have 8 cores and are 3 ms apart. One run each, and no invariant broke.
 
 | | `cluster-failures.toml` | `cluster-thousand.toml` | `cluster-hub.toml` |

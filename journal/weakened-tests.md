@@ -6,7 +6,7 @@ Each was read again by someone who had written none of them. [An earlier pass](b
 
 | Judge | It let through | Now |
 |---|---|---|
-| Oracle | Silence about a one-way send once its peer was lost or retired, though [the contract](../docs/guarantees.md#1-delivery) now reports that | A sender whose own kernel has lost nothing must hear of a send that never ran. |
+| Oracle | Silence about a one-way send once its peer was lost or retired, though [the contract](../docs/reference/guarantees.md#1-delivery) now reports that | A sender whose own kernel has lost nothing must hear of a send that never ran. |
 | Oracle | Silence about a one-way call's rejected promise, anywhere, once any state was lost | Only if that call, or a promise that it follows, can have met the loss. |
 | Oracle | `QueueFull` for any pipelined call, once some disk had been full and some state lost | Only if the call can lead to what was lost. |
 | Oracle | A decline at 1 MiB in the outboxes, for ever after a full disk | Only while the store has under 8 MiB of room, or the disk was full in the last 2 s. |
@@ -26,7 +26,7 @@ From outside, a sleeping call looks like a queued one. So the last check says li
 | Judge | Excuse | Why the contract allows it |
 |---|---|---|
 | Oracle | A call runs after "did not run", following a rollback | It says so of a single copy. It is a known issue. The excuse covers a call that the lost history declined for want of room, whether its sender hears before or after the old disk runs it. |
-| Oracle | A decline on a full disk, by the rules of [storage](../docs/storage.md#a-full-disk) | `QueueFull` arises when a disk or a queue is full. The call did not run, and its sender is told. |
+| Oracle | A decline on a full disk, by the rules of [storage](../docs/reference/storage.md#a-full-disk) | `QueueFull` arises when a disk or a queue is full. The call did not run, and its sender is told. |
 | Oracle | Either side of a retirement sees `PeerRetired` | The table of rejections says so. |
 | Oracle | Doubt about a call that leads to a forged name | A kernel cannot tell such a name from one of a lost incarnation. Doubt claims nothing that is false. |
 | Oracle | A repeat runs again once its key can have expired | A key lasts for 24 hours. |

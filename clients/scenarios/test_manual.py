@@ -10,7 +10,7 @@ from drive import INSTALLED, Banks
 
 
 def example(language):
-    return re.search(f"```{language}\n(.*?)```", (ROOT / "docs/clients.md").read_text(), re.DOTALL)[1]
+    return re.search(f"```{language}\n(.*?)```", (ROOT / "docs/reference/clients.md").read_text(), re.DOTALL)[1]
 
 
 def test_each_example_settles(tmp_path):

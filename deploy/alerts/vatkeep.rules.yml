@@ -1,5 +1,5 @@
 # Example Prometheus alerts. Scrape /metrics on the client port of every copy, as the job `vatkeep`, and give the
-# copies of one kernel the same `kernel` label. docs/operations.md says what to do about each alert.
+# copies of one kernel the same `kernel` label. docs/reference/operations.md says what to do about each alert.
 groups:
   - name: vatkeep
     rules:

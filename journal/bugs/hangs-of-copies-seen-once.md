@@ -5,7 +5,7 @@ The seed still shows it at commit 7f70f95. The leader sent five checkpoints in a
 then dropped the entries after it. With the simulator's 32 KiB of kept log raised to the default of 1 GiB, the same seed needs one
 checkpoint, and the copy rejoins 18 ms after it. On today's code the seed passes, though it no longer runs the same way.
 
-So a refill is repeated if more is logged during it than the leader [keeps](../../docs/copies.md#rejoining): 1 GiB or the checkpoint's size,
+So a refill is repeated if more is logged during it than the leader [keeps](../../docs/reference/copies.md#rejoining): 1 GiB or the checkpoint's size,
 if the disk has room. That was not tried on real processes.
 
 ## A struck leader was not replaced in 20 s: not seen again

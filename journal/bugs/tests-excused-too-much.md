@@ -10,7 +10,7 @@
   | The drill excused any one-way message before a lost disk | Only one that may still have been on its way, or whose receiver kept nothing. |
   | The oracle allowed doubt anywhere once any state was lost | Only for a call that was made before the loss, or leads to something that was. |
   | The oracle let a slow vat shed any call | Only one that has waited 30 s. |
-  | The oracle forbade any decline of a call that removes something | It was wrong: docs/storage.md allows one that adds over 16 KiB, and so now does the oracle. |
+  | The oracle forbade any decline of a call that removes something | It was wrong: docs/reference/storage.md allows one that adds over 16 KiB, and so now does the oracle. |
   | The witness could wipe one kernel while it moved another's store | The moved store then rightly waits for a new incarnation, which the storm cannot judge (`losses`, seed 7). The two now strike in turn. |
   | The oracle takes `Abandoned` on trust | Kept. It fails if the resolver turns up again, and each run ends with every vat using all that it can reach. |
   | The simulator booted a leader later than a node did | A node too now boots only on a committed log, and the simulator's own rule is gone. |

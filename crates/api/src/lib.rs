@@ -1,4 +1,4 @@
-//! What a kernel's gateway and its clients agree on. `docs/clients.md` describes the same formats for other
+//! What a kernel's gateway and its clients agree on. `docs/reference/clients.md` describes the same formats for other
 //! languages.
 
 pub mod admin;

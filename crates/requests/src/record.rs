@@ -28,7 +28,7 @@ pub struct Head {
 }
 
 impl Head {
-    /// Moves on to the next action. `docs/audit.md` specifies the hash.
+    /// Moves on to the next action. `docs/reference/audit.md` specifies the hash.
     pub fn append(&mut self, at: Time, by: String, what: String) -> Action {
         self.id += 1;
         let mut hasher = blake3::Hasher::new();

@@ -233,5 +233,5 @@ impl World {
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/writing-vats.md")]
+#[doc = include_str!("../../../docs/reference/writing-vats.md")]
 struct WritingVats;

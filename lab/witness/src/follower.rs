@@ -1,4 +1,4 @@
-//! A back office's copy of a statement or of outcomes, kept as `docs/back-office.md` says.
+//! A back office's copy of a statement or of outcomes, kept as `docs/reference/back-office.md` says.
 
 use anyhow::{Result, bail};
 use serde::de::DeserializeOwned;

@@ -169,7 +169,7 @@ pub struct Error {
 }
 
 impl Answer {
-    /// Whether it is the call's final outcome, as `docs/clients.md` divides the codes.
+    /// Whether it is the call's final outcome, as `docs/reference/clients.md` divides the codes.
     pub fn is_outcome(&self) -> bool {
         const ABOUT_THE_REQUEST: [&str; 8] = [
             "BadRequest",

@@ -262,7 +262,7 @@ impl Site {
         }
     }
 
-    /// Gives an escrow a ledger's mandate, as `docs/operations.md` does. Returns the teller.
+    /// Gives an escrow a ledger's mandate, as `docs/reference/operations.md` does. Returns the teller.
     pub async fn connect(&self, escrow: &Url, ledger: &Url, terms: &Value) -> Result<Url> {
         let mandate = self.get_url(ledger, "mandate", json!([escrow.kernel.to_string(), terms])).await?;
         let mandate = self.introduce(&mandate, escrow.kernel).await?;

@@ -1,4 +1,4 @@
-//! A client of the stream form, written from `docs/clients.md` alone. It sends each line once, and hides nothing.
+//! A client of the stream form, written from `docs/reference/clients.md` alone. It sends each line once, and hides nothing.
 
 use std::{
     collections::HashMap,

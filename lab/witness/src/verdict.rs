@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 const EXAMPLES: usize = 3;
 
-/// The sections of `docs/guarantees.md`.
+/// The sections of `docs/reference/guarantees.md`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Promise {
     Delivery,
@@ -22,7 +22,7 @@ pub enum Promise {
     Money,
     /// What `check` and `/health/ready` say.
     Alarms,
-    /// Those of `docs/copies.md`.
+    /// Those of `docs/reference/copies.md`.
     Copies,
     /// The check could not be carried out.
     Complete,

@@ -95,23 +95,23 @@ async fn follow_until(page: &str, heading: Option<&str>) -> String {
 
 #[tokio::test]
 async fn the_operations_page_works_as_typed_and_recovers_the_lost_settlement() {
-    let printed = follow("docs/operations.md").await;
+    let printed = follow("docs/reference/operations.md").await;
     assert!(printed.trim_end().lines().last().unwrap().contains(r#""balance":1350"#), "{printed}");
 }
 
 #[tokio::test]
 async fn the_membership_page_works_as_typed_and_a_newcomer_is_paid_by_name() {
-    assert!(follow("docs/membership.md").await.contains(r#""balance":250"#));
+    assert!(follow("docs/reference/membership.md").await.contains(r#""balance":250"#));
 }
 
 #[tokio::test]
 async fn the_archive_page_works_as_typed() {
-    assert!(follow("docs/archive.md").await.contains("Restored."));
+    assert!(follow("docs/reference/archive.md").await.contains("Restored."));
 }
 
 #[tokio::test]
 async fn the_command_reference_works_as_typed() {
-    assert!(follow("docs/cli.md").await.contains(r#""balance":1000000"#));
+    assert!(follow("docs/reference/cli.md").await.contains(r#""balance":1000000"#));
 }
 
 #[tokio::test]
@@ -124,13 +124,13 @@ async fn the_readme_works_as_typed_and_prints_what_it_shows() {
 
 #[tokio::test]
 async fn the_clients_page_works_as_typed() {
-    assert!(follow("docs/clients.md").await.contains(r#""outcome":"committed""#));
+    assert!(follow("docs/reference/clients.md").await.contains(r#""outcome":"committed""#));
 }
 
 #[tokio::test]
 async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
-    let printed = follow("docs/back-office.md").await;
-    let page = include_str!("../../../../docs/back-office.md");
+    let printed = follow("docs/reference/back-office.md").await;
+    let page = include_str!("../../../../docs/reference/back-office.md");
     let blocks = page.split("```text\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let shown: Vec<_> = blocks.flat_map(str::lines).collect();
     assert!(!shown.is_empty() && shown.iter().all(|line| printed.contains(line)), "{printed}");
@@ -138,15 +138,16 @@ async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
 
 #[tokio::test]
 async fn the_payments_page_works_as_typed_and_its_tour_nets_what_it_shows() {
-    let printed = follow("docs/payments.md").await;
-    let shown =
-        include_str!("../../../../docs/payments.md").lines().filter(|line| line.starts_with("{\"ledger\""));
+    let printed = follow("docs/reference/payments.md").await;
+    let shown = include_str!("../../../../docs/reference/payments.md")
+        .lines()
+        .filter(|line| line.starts_with("{\"ledger\""));
     assert_eq!(shown.filter(|position| printed.contains(position)).count(), 3, "{printed}");
 }
 
 #[tokio::test]
 async fn the_typescript_page_works_as_typed() {
-    assert!(follow("docs/typescript.md").await.contains(r#"{"$ref":"http"#));
+    assert!(follow("docs/reference/typescript.md").await.contains(r#"{"$ref":"http"#));
 }
 
 /// Its second half compiles a vat, so that runs only where the WebAssembly target is installed.
@@ -163,7 +164,7 @@ async fn the_tutorial_works_as_typed() {
 
 #[test]
 fn the_command_reference_names_every_command() {
-    let page = include_str!("../../../../docs/cli.md");
+    let page = include_str!("../../../../docs/reference/cli.md");
     let subcommands = |words: &[&str]| -> Vec<String> {
         let help =
             String::from_utf8(Command::new(VATKEEP).args(words).arg("-h").output().unwrap().stdout).unwrap();
@@ -181,19 +182,19 @@ fn the_command_reference_names_every_command() {
             .lines()
             .filter(|line| line.starts_with("| `") && line.contains(&format!("`{noun}")))
             .collect();
-        assert!(!rows.is_empty(), "`{noun}` is not in docs/cli.md");
+        assert!(!rows.is_empty(), "`{noun}` is not in docs/reference/cli.md");
         for verb in subcommands(&[&noun]) {
-            assert!(rows.contains(&verb), "`{noun} {verb}` is not in docs/cli.md");
+            assert!(rows.contains(&verb), "`{noun} {verb}` is not in docs/reference/cli.md");
         }
     }
 }
 
 #[tokio::test]
 async fn the_operators_page_works_as_typed() {
-    assert!(follow("docs/operators.md").await.contains("Withdrew otto."));
+    assert!(follow("docs/reference/operators.md").await.contains("Withdrew otto."));
 }
 
 #[tokio::test]
 async fn the_audit_page_works_as_typed() {
-    assert!(follow("docs/audit.md").await.contains("invoice-17 was committed"));
+    assert!(follow("docs/reference/audit.md").await.contains("invoice-17 was committed"));
 }

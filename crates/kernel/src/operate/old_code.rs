@@ -22,10 +22,10 @@ const REPLACED: [u8; 32] = [0xff; 32];
 const STOPPED: [u8; 32] = [0xfe; 32];
 
 const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
-    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
+    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/reference/operations.md. To keep \
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
-    has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/operations.md. To let its code go on from the \
+    has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/reference/operations.md. To let its code go on from the \
     older state, give that command the module that it has. That is refused for an escrow, a ledger or an arbiter.";
 
 fn has(module: &[u8], text: &[u8]) -> bool {

@@ -1,4 +1,4 @@
-//! The fields of a workload file, as written. `docs/workloads.md` gives their meaning.
+//! The fields of a workload file, as written. `docs/reference/workloads.md` gives their meaning.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-"""Judges the record of `run` by docs/clients.md. A try is a dict; `sent` and `got` are its times, and `body` its answer, if any."""
+"""Judges the record of `run` by docs/reference/clients.md. A try is a dict; `sent` and `got` are its times, and `body` its answer, if any."""
 
 import bisect
 import itertools

@@ -1,4 +1,4 @@
-"""An operator who takes the steps of docs/recovery.md as they are written."""
+"""An operator who takes the steps of docs/reference/recovery.md as they are written."""
 import collections
 from trio import *
 

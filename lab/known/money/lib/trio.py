@@ -169,7 +169,7 @@ class Kernel:
         [copy.start() for copy in self.copies if not copy.runs]
 
     def restore(self, backup, at=0, is_new=True):
-        """As in docs/operations.md, "After a lost disk", for an older backup."""
+        """As in docs/reference/operations.md, "After a lost disk", for an older backup."""
         self.kill()
         [copy.wipe() for copy in self.copies]
         self.copies[at].cli("restore", backup)
@@ -186,9 +186,9 @@ def network(*names, copies=1, limits=""):
 
 
 def sample(name):
-    """Writes out a program of docs/back-office.md, and returns the command that runs it."""
+    """Writes out a program of docs/reference/back-office.md, and returns the command that runs it."""
     if not os.path.exists(name):
-        text = re.search(rf"<!-- file: {name} -->\n```python\n(.*?)```", (ROOT / "docs/back-office.md").read_text(), re.S)[1]
+        text = re.search(rf"<!-- file: {name} -->\n```python\n(.*?)```", (ROOT / "docs/reference/back-office.md").read_text(), re.S)[1]
         pathlib.Path(name).write_text(text)
     os.environ["PYTHONPATH"] = LIBRARY
     return [sys.executable, "-B", name]

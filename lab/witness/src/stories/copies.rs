@@ -20,7 +20,7 @@ use crate::{
     storm::until_whole,
 };
 
-/// The longest times in the table of `docs/copies.md`, whether they are for steady traffic, and whether the leader
+/// The longest times in the table of `docs/reference/copies.md`, whether they are for steady traffic, and whether the leader
 /// comes back as soon as it has been replaced. That is a false alarm, after which the followers are more patient.
 const ELECTED_MS: [(FaultKind, bool, bool, u128); 7] = [
     (Kill, false, false, 200),

@@ -1,4 +1,4 @@
-//! An escrow at A and ledgers at B and C, joined as `docs/operations.md` says.
+//! An escrow at A and ledgers at B and C, joined as `docs/reference/operations.md` says.
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
