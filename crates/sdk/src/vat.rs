@@ -183,6 +183,7 @@ pub struct Class {
     pub(crate) is_stated: bool,
     pub(crate) shape: Type,
     pub(crate) maps: &'static [MapField],
+    path: fn() -> &'static str,
     methods: &'static str,
     group_end: Option<&'static str>,
     dispatch: fn(&Call<'_>) -> Result<Flow>,
@@ -194,6 +195,7 @@ impl Class {
         Self {
             id: T::CLASS,
             name: T::NAME,
+            path: std::any::type_name::<T>,
             is_stated: T::IS_STATED,
             shape: T::shape,
             maps: T::MAPS,
@@ -281,7 +283,9 @@ fn call(first: &Call<'_>) -> End {
 #[cold]
 #[inline(never)]
 fn no_such_method(class: &Class, method: &str) -> End {
-    End::NoSuchMethod(format!("{} has no method `{method}`; it has {}", class.name, class.methods))
+    // Its stored name may be one that the type had long ago.
+    let name = (class.path)().rsplit("::").next().unwrap_or(class.name);
+    End::NoSuchMethod(format!("{name} has no method `{method}`; it has {}", class.methods))
 }
 
 #[inline]

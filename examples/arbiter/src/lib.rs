@@ -142,7 +142,7 @@ impl Arbiter {
             }
         }
         if this.read(|arbiter| arbiter.deals.get(&id).is_some_and(|it| it.is_refused())) {
-            ensure!(!matches!(ask_again(this, &id).await, Ok(Some(_))), "there is already a deal `{id}`");
+            check_is_dropped(this, &id).await?;
         }
         let (open, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
         tail!(Self::finish_opening(this, id, open, status))
@@ -277,6 +277,22 @@ impl Arbiter {
         self.deals.insert(id, &open);
         Ok(open.outcome)
     }
+}
+
+/// To open a deal again rejects its first verdict. That would refund a try which a restored escrow has yet to get back.
+async fn check_is_dropped(arbiter: Ref<Arbiter>, id: &str) -> Result<()> {
+    let (has_recovered, status) = arbiter.read(|arbiter| -> Result<_> {
+        Ok((arbiter.escrow.has_recovered(), arbiter.escrow.status(arbiter.find(id)?.deal.settlement)))
+    })?;
+    match has_recovered.await {
+        // An escrow of version 0.5 gets nothing back.
+        Err(error) if error.code() == Some(Code::NoSuchMethod) => {}
+        answer => {
+            ensure!(answer?, "the escrow has yet to recover, and may get `{id}` back; repeat this later")
+        }
+    }
+    ensure!(status.await?.is_none(), "there is already a deal `{id}`");
+    Ok(())
 }
 
 /// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way. Nor is a

@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use vatkeep_arbiter::*;
 use vatkeep_settlement::{
-    Accounts, Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, Terms, escrow, ledger,
+    Accounts, Directory, Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, Terms,
+    directory, escrow, ledger,
 };
 use vatkeep_testkit::{Kernel, Limits, Remote, World};
 
@@ -344,11 +345,7 @@ fn a_large_deal_can_be_ruled_after_a_restore_from_any_step_of_its_opening() {
         let [hub] = world.kernels();
         let escrow = world.deploy::<Escrow>(hub, "escrow", escrow::run, ());
         let arbiter = world.deploy::<Arbiter>(hub, "arbiter", run, (escrow.desk().wait().unwrap(),));
-        let legs = [(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
-            let terms = Terms { debit: Accounts::all(), credit: None, limit: 50 };
-            let mandate = banks[side].mandate("hub", terms).wait().unwrap();
-            Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
-        });
+        let legs = large_legs(escrow, banks);
         arbiter.open("bell", legs.to_vec());
         (0..steps).for_each(|_| _ = world.step());
         let backup = world.backup(hub);
@@ -356,6 +353,7 @@ fn a_large_deal_can_be_ruled_after_a_restore_from_any_step_of_its_opening() {
         world.restore(hub, &backup);
         world.advance(Duration::from_secs(20));
         if arbiter.deal("bell").wait().is_ok() {
+            assert!(arbiter.open("bell", legs.to_vec()).wait().is_err());
             escrow.open_without("directory").wait().unwrap();
             assert!(arbiter.open("bell", legs.to_vec()).wait().is_err());
             assert_eq!(arbiter.rule("bell", Ruling::Release, "-").wait(), Ok(()), "{steps}");
@@ -363,4 +361,44 @@ fn a_large_deal_can_be_ruled_after_a_restore_from_any_step_of_its_opening() {
         }
     }
     assert!(ruled > 6, "{ruled}");
+}
+
+#[test]
+fn a_funded_deal_whose_first_try_was_dropped_is_not_opened_again_while_its_escrow_recovers() {
+    let mut ruled = 0;
+    for steps in 0..12 {
+        let world = World::new();
+        let Sale { banks, kernels: [court, ..], .. } = Sale::open(&world);
+        let [hub] = world.kernels();
+        let escrow = world.deploy::<Escrow>(hub, "escrow", escrow::run, ());
+        world.deploy::<Directory>(court, "directory", directory::run, ());
+        escrow.enrol(court.address_of("directory"), None).wait().unwrap();
+        let arbiter = world.deploy::<Arbiter>(hub, "arbiter", run, (escrow.desk().wait().unwrap(),));
+        let legs = large_legs(escrow, banks);
+        arbiter.open("bell", &legs);
+        (0..steps).for_each(|_| _ = world.step());
+        let backup = world.backup(hub);
+        world.run();
+        world.restore(hub, &backup);
+        world.advance(Duration::from_secs(20));
+        if arbiter.deal("bell").wait().is_ok() {
+            world.cut(hub, court);
+            world.restore(hub, &world.backup(hub));
+            assert!(arbiter.open("bell", &legs).wait().is_err());
+            world.heal();
+            world.advance(Duration::from_secs(20));
+            assert_eq!(arbiter.rule("bell", Ruling::Release, "-").wait(), Ok(()), "{steps}");
+            ruled += 1;
+        }
+    }
+    assert!(ruled > 6, "{ruled}");
+}
+
+/// They take all of their mandates' limits, so the first try is put off.
+fn large_legs(escrow: Remote<'_, Escrow>, banks: [Remote<'_, Ledger>; 2]) -> Vec<Leg> {
+    Vec::from([(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {
+        let terms = Terms { debit: Accounts::all(), credit: None, limit: 50 };
+        let mandate = banks[side].mandate("hub", terms).wait().unwrap();
+        Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
+    }))
 }

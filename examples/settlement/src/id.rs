@@ -11,6 +11,8 @@ use vatkeep_sdk::{
     serde::{Deserialize, Deserializer, Serialize, Serializer, de},
 };
 
+use crate::Side;
+
 const MAX_BYTES: usize = 128;
 
 /// A deal's ID ends in this and then its secret.
@@ -154,7 +156,14 @@ impl Id {
         }
     }
 
-    /// The same, but for all the IDs of one [deal](deal_id).
+    /// The same, and with a `payer` apart from every other account's. No text has the byte that ends the ID.
+    pub(crate) fn key_of(&self, payer: Option<&Side>, salt: u64) -> IdKey {
+        let Some(Side { ledger, account }) = payer else { return self.key(salt) };
+        let (id, account) = (self.to_string(), u128::from(*account).to_be_bytes());
+        text_key(&[id.as_bytes(), &[0xff], &account, ledger.as_bytes()].concat(), salt)
+    }
+
+    /// As `key`, but for all the IDs of one [deal](deal_id).
     pub(crate) fn payers_key(&self, salt: u64) -> IdKey {
         if let Self::Text(text) = self
             && let Some((open, _)) = text.as_bytes().split_last_chunk::<SECRET_DIGITS>()

@@ -2,7 +2,7 @@ vatkeep_sdk::export!(vatkeep_settlement::escrow::run);
 vatkeep_sdk::routine! {
     payments: [settle, submit_file],
     reads: [
-        status, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
+        status, status_of, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
         resolutions, drift_of_*, notes, successor_of
     ],
 }

@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use vatkeep_client::{Client, Code, Error, Ref, settlement::Page};
 use vatkeep_node::files;
 
-use super::{Refusal, pause};
+use super::{Refusal, events::event, pause};
 use crate::call::Target;
 use crate::operator::Global;
 use crate::output::printable;
@@ -25,8 +25,6 @@ const LEAST_SECRET_BYTES: usize = 24;
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// While questions are open, `next` answers at once, so it is asked this often for new ones.
 const POLL: Duration = Duration::from_millis(10);
-/// What a restore may change in a row that comes back.
-const UNSTABLE_FIELDS: [&str; 5] = ["number", "at", "balance", "code", "reason"];
 
 #[derive(clap::Subcommand)]
 pub enum WorkerVerb {
@@ -189,9 +187,7 @@ impl Worker {
             let next = match self.read::<Page<Map<String, Value>>>("follow", &(&cursor,)).await {
                 Ok(Page { mut rows, next, .. }) => {
                     for row in &mut rows {
-                        let mut stable = row.clone();
-                        stable.retain(|field, _| !UNSTABLE_FIELDS.contains(&&field[..]));
-                        row.insert("key".into(), digest(&Value::from(stable).to_string()).into());
+                        row.insert("key".into(), digest(&event(&row.clone().into()).to_string()).into());
                     }
                     if !rows.is_empty() {
                         self.post_until_taken(&json!({ "type": "rows", "data": rows })).await;

@@ -14,7 +14,7 @@ use crate::{
     bank::{self, Counter, CounterCalls},
     check_address, check_text,
     companion::{self, Companion, Place, Reading, admit, be_informed, catch_up},
-    messages::{Checked, Demand, RequestState, Status, Transfer},
+    messages::{Checked, Demand, RequestState, Side, Status, Transfer},
     refusal,
 };
 
@@ -138,9 +138,9 @@ impl Hub {
         current(this).await?.read(|windows| windows.show(number, None))
     }
 
-    /// `None` unless this escrow has committed the ID.
-    pub async fn window_of(this: Ref<Self>, id: String) -> Result<Option<u64>> {
-        current(this).await?.read(|windows| windows.find(&id))
+    /// `None` unless this escrow has committed the ID. The `payer` is needed if several have paid under it.
+    pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
+        current(this).await?.read(|windows| windows.find(&id, payer.as_ref()))
     }
 
     /// Forgets which payments were in the windows up to this one. Repeat it until it returns true.
@@ -198,8 +198,8 @@ impl HubReader {
         current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.show(number, None))
     }
 
-    pub async fn window_of(this: Ref<Self>, id: String) -> Result<Option<u64>> {
-        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.find(&id))
+    pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
+        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.find(&id, payer.as_ref()))
     }
 }
 

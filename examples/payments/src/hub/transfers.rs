@@ -8,7 +8,7 @@ use vatkeep_sdk::prelude::*;
 use super::Hub;
 use crate::{
     PATIENCE, Refusal, answer, check_text, for_now,
-    messages::{Mode, Outcome, Status, Transfer, VOIDED},
+    messages::{Mode, Outcome, Side, Status, Transfer, VOIDED},
     refusal,
 };
 
@@ -23,6 +23,7 @@ struct Settlement {
     timeout_ms: u64,
     reference: Option<String>,
     may_wait: bool,
+    id_per_payer: bool,
 }
 
 #[record]
@@ -49,10 +50,10 @@ pub(super) async fn make(hub: Ref<Hub>, own: &str, transfer: &Transfer) -> Resul
     let tellers = [teller(hub, escrow, own).await?, teller(hub, escrow, &transfer.payee.ledger).await?];
     let left_ms = transfer.deadline.map_or(TIMEOUT_MS, |it| it.0.saturating_sub(now().0).min(TIMEOUT_MS));
     let is_void = transfer.mode == Mode::Void || left_ms == 0;
-    let mut answer = settle(escrow, tellers, transfer, (!is_void).then_some(left_ms)).await;
+    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms)).await;
     // An ID that has ended cannot pay again, so it is safe to ask whether it ended in the other form.
     if answer.as_ref().is_err_and(|error| error.data::<Refusal>().is_some_and(|it| it.code == "id_used")) {
-        answer = settle(escrow, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
+        answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
     }
     answer
 }
@@ -60,6 +61,7 @@ pub(super) async fn make(hub: Ref<Hub>, own: &str, transfer: &Transfer) -> Resul
 /// With no time to pay in, it voids the ID.
 async fn settle(
     escrow: Ref,
+    own: &str,
     [payer, payee]: [Ref; 2],
     transfer: &Transfer,
     pay_within_ms: Option<u64>,
@@ -74,12 +76,12 @@ async fn settle(
     ];
     let reference = if is_void { Some(VOIDED.to_owned()) } else { transfer.reference.clone() };
     let timeout_ms = pay_within_ms.unwrap_or(TIMEOUT_MS);
-    let settling = escrow
-        .call::<Status>("settle", (Settlement { id: id.clone(), legs, timeout_ms, reference, may_wait },));
+    let settlement = Settlement { id: id.clone(), legs, timeout_ms, reference, may_wait, id_per_payer: true };
+    let settling = escrow.call::<Status>("settle", (settlement,));
     // A refund's answer waits for a payee's ledger that is cut off, and its status does not.
     let status = match timeout(Duration::from_millis(timeout_ms + 2000), settling).await {
         Ok(_) => settling.cast::<Option<Status>>(),
-        Err(_) => escrow.call("status", (id,)),
+        Err(_) => escrow.call("status_of", (id, Side { ledger: own.to_owned(), account: transfer.account })),
     };
     let under_way = || for_now("under_way", format_args!("`{id}` has yet to end"));
     match answer("the escrow", PATIENCE, status).await {

@@ -14,7 +14,7 @@ use crate::{
     Bell, MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, check_text,
     companion::{self, Reading},
     digest, for_now,
-    messages::Outcome,
+    messages::{Outcome, Side},
 };
 
 /// A cut must fit in one note.
@@ -39,6 +39,19 @@ pub(crate) struct Decided {
     outcome: Outcome,
     /// It has none if another escrow had paid it.
     legs: Vec<Posting>,
+    #[serde(default)]
+    payer: Option<Side>,
+}
+
+/// A settlement's ID, and as text the account whose own that is.
+type Name = (String, String);
+
+fn name(id: &str, payer: Option<&Side>) -> Name {
+    (id.to_owned(), payer.map_or_else(String::new, |it| format!("{}/{}", it.account, it.ledger)))
+}
+
+fn digest_of((id, payer): &Name) -> [u8; DIGEST_BYTES] {
+    digest(&format!("{}/{id}{payer}", id.len())).to_be_bytes()
 }
 
 #[record]
@@ -59,6 +72,8 @@ enum Label {
 struct Unfinished {
     id: String,
     outcome: Outcome,
+    #[serde(default)]
+    payer: Option<Side>,
 }
 
 #[record]
@@ -93,20 +108,24 @@ pub struct Window {
 pub struct Netted {
     pub id: String,
     pub amount: i128,
+    /// The account whose own ID that is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payer: Option<Side>,
 }
 
 #[record]
 #[derive(Clone)]
 struct Cut {
     before: Time,
-    /// The digests of their IDs. They are in order once all are listed.
+    /// The digests of their names. They are in order once all are listed.
     pending: Bytes,
 }
 
 impl Cut {
     fn follows(&self, row: &Decided) -> bool {
         let pending = self.pending.as_chunks::<DIGEST_BYTES>().0;
-        row.submitted < Some(self.before) && pending.binary_search(&digest(&row.id).to_be_bytes()).is_err()
+        row.submitted < Some(self.before)
+            && pending.binary_search(&digest_of(&name(&row.id, row.payer.as_ref()))).is_err()
     }
 }
 
@@ -125,7 +144,7 @@ pub struct Windows {
     /// By window and ledger, until that window takes no more.
     sums: Map<(u64, String), i128>,
     netted: Map<(u64, String, u64), Netted>,
-    placed: Map<String, u64>,
+    placed: Map<Name, u64>,
     cuts: Map<u64, Cut>,
     closed: Map<u64, Window>,
     /// How many settlements have been counted in each window.
@@ -168,7 +187,7 @@ impl Windows {
             {
                 window += 1;
             }
-            self.placed.insert(&row.id, &window);
+            self.placed.insert(&name(&row.id, row.payer.as_ref()), &window);
             *counts.entry(window).or_default() += 1;
             let mut amounts = BTreeMap::<_, i128>::new();
             for Posting { ledger, amount } in &row.legs {
@@ -179,8 +198,10 @@ impl Windows {
                 *amounts.entry(ledger).or_default() += i128::from(*amount);
             }
             for (ledger, amount) in amounts {
-                self.netted
-                    .insert(&(window, ledger.clone(), row.number), &Netted { id: row.id.clone(), amount });
+                self.netted.insert(
+                    &(window, ledger.clone(), row.number),
+                    &Netted { id: row.id.clone(), amount, payer: row.payer.clone() },
+                );
                 *sums.entry((window, ledger)).or_default() += amount;
             }
         }
@@ -265,8 +286,15 @@ impl Windows {
         Ok(window)
     }
 
-    pub(super) fn find(&self, id: &str) -> Result<Option<u64>> {
-        check_text("an ID", id, MAX_ID_BYTES).map(|()| self.placed.get(id))
+    pub(super) fn find(&self, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
+        check_text("an ID", id, MAX_ID_BYTES)?;
+        if let Some(Side { ledger, .. }) = payer {
+            return check_text("a ledger's name", ledger, 64).map(|()| self.placed.get(&name(id, payer)));
+        }
+        let mut all = self.placed.iter_from(&name(id, None)).take_while(|((its, _), _)| its == id);
+        let first = all.next().map(|(_, window)| window);
+        ensure!(all.next().is_none(), "several have paid under that ID; give the `payer`");
+        Ok(first)
     }
 
     pub(super) fn payments(
@@ -289,9 +317,9 @@ impl Windows {
         ensure!(through <= self.recorded, "window {through} is not closed");
         self.pruned = self.pruned.max(through);
         let old = Vec::from_iter(self.netted.iter().take_while(|(key, _)| key.0 <= through).take(SLICE_ROWS));
-        for (key, Netted { id, .. }) in &old {
+        for (key, Netted { id, payer, .. }) in &old {
             self.netted.remove(key);
-            self.placed.remove(id);
+            self.placed.remove(&name(id, payer.as_ref()));
         }
         Ok(old.len() < SLICE_ROWS)
     }
@@ -327,9 +355,9 @@ impl Windows {
             (self.cuts.remove(&self.counting).expect("it is being listed"), self.listing.take());
         let Some(page) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else { return };
         // A try that was dropped may outlast the one that paid its ID.
-        let pending =
-            page.rows.iter().filter(|it| it.outcome == Outcome::Pending && !self.placed.contains(&it.id));
-        cut.pending.extend(pending.flat_map(|it| digest(&it.id).to_be_bytes()));
+        let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
+        let names = pending.map(|it| name(&it.id, it.payer.as_ref())).filter(|it| !self.placed.contains(it));
+        cut.pending.extend(names.flat_map(|it| digest_of(&it)));
         if cut.pending.len() > MOST_PENDING * DIGEST_BYTES {
             self.wanted = self.recorded;
             return self.news.ring();

@@ -64,7 +64,7 @@ fn an_id_pays_once_at_any_hub_after_any_loss() {
         let backups = scheme.back_up(lost);
         scheme.pay(0, "x", "bo@south", 5);
         scheme.restore(&backups);
-        assert_eq!(fate(scheme.banks[2].pay(order("x", "bo@south", 5)).wait()), "error: id_used");
+        assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: paid_before");
         scheme.move_to_a_spare_hub();
         assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: paid_before");
         scheme.pay(0, "x", "bo@south", 5);

@@ -15,7 +15,7 @@ impl Scheme<'_> {
             payments.into_iter().for_each(|it| *sums.entry(it.id).or_default() += it.amount);
         }
         for (id, sum) in &sums {
-            assert_eq!((*sum, self.centre.hub.window_of(id).wait().unwrap()), (0, Some(window.number)));
+            assert_eq!((*sum, self.centre.hub.window_of(id, None).wait().unwrap()), (0, Some(window.number)));
         }
         sums
     }
@@ -91,13 +91,13 @@ fn a_pending_payment_holds_up_no_window_and_stays_in_the_next_after_a_restore() 
     slow.wait().unwrap();
     scheme.restore(&backups);
     let reader = world.remote(hub.reader().wait().unwrap());
-    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id).wait().unwrap()), [Some(1), Some(2)]);
+    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id, None).wait().unwrap()), [Some(1), Some(2)]);
     assert_eq!(reader.window(Some(1)).wait().unwrap(), first);
     assert_eq!(hub.close_window(2).wait().unwrap().positions[0].net, -7);
     assert!(reader.call::<Window>("close_window", (3,)).wait().is_err());
 
     while !hub.prune(1).wait().unwrap() {}
-    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id).wait().unwrap()), [None, Some(2)]);
+    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id, None).wait().unwrap()), [None, Some(2)]);
 }
 
 #[test]
@@ -140,5 +140,38 @@ fn a_closed_window_keeps_a_payment_that_was_at_any_step_in_the_backup() {
         world.heal();
         world.advance(A_WHILE);
         assert_eq!(scheme.audit(&window).len(), 2, "{steps}");
+    }
+}
+
+#[test]
+fn no_other_account_or_client_can_take_an_accounts_id_or_its_place_in_a_window() {
+    for lost in LOSSES {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (Centre { kernel, escrow, hub, tellers }, backups) = (scheme.centre, scheme.back_up(lost));
+        let legs = vec![Leg::new(tellers[1], 3, -1), Leg::new(tellers[0], 3, 1)];
+        escrow.settle(Settlement::new("x", legs)).wait().unwrap();
+        let pay = |bank: usize, account, amount| {
+            let to = Payee::Account { ledger: "south".into(), account: 1 };
+            scheme.banks[bank].pay(Order { account, to, ..order("x", "", amount) })
+        };
+        assert_eq!(fate(pay(0, 2, 5000).wait()), "refunded insufficient_funds");
+        assert_eq!(fate(pay(0, 1, 5).wait()), "committed");
+        world.cut(kernel, scheme.kernels[1]);
+        let slow = pay(2, 1, 7);
+        world.run();
+        let first = hub.close_window(1).wait().unwrap();
+        world.heal();
+        assert_eq!(fate(slow.wait()), "committed");
+
+        scheme.restore(&backups);
+        assert_eq!([fate(pay(0, 1, 5).wait()), fate(pay(2, 1, 7).wait())], ["committed"; 2]);
+        assert_eq!(scheme.balances(), [995, 1012, 993]);
+        let windows = [first, hub.close_window(2).wait().unwrap()];
+        let nets = windows.map(|window| Vec::from_iter(window.positions.iter().map(|it| it.net)));
+        assert_eq!(nets, [[-4, 4], [7, -7]]);
+        let window_of = |ledger: &str| hub.window_of("x", Some(Side { ledger: ledger.into(), account: 1 }));
+        assert_eq!(NAMES.map(|it| window_of(it).wait().unwrap()), [Some(1), None, Some(2)]);
+        assert!(hub.window_of("x", None).wait().unwrap_err().message().contains("give the `payer`"));
     }
 }

@@ -14,9 +14,9 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Label, Outcome, Posting, Status, evidence::Delay};
 use crate::{
-    Cause, Refusal,
+    Cause, Refusal, Side,
     cause::Reason,
-    id::Id,
+    id::{Id, IdKey},
     packing::Fixed,
     wire::{End, Move, Objection, Owner},
 };
@@ -32,6 +32,7 @@ pub(super) struct Terms {
     /// Its client is answered at the decision.
     pub is_early: bool,
     pub when_from: Option<String>,
+    pub id_per_payer: bool,
 }
 
 /// The legs at one ledger.
@@ -100,10 +101,11 @@ pub(super) enum Bar {
 pub(super) struct Try {
     pub id: Id,
     pub terms: Fixed<Terms>,
-    /// These three repeat the terms, which few cranks unpack.
+    /// These four repeat the terms, which few cranks unpack.
     pub leg_count: u32,
     pub is_early: bool,
     pub has_when: bool,
+    pub id_per_payer: bool,
     /// One for each part.
     pub progress: Vec<Progress>,
     /// Until it has finished.
@@ -159,6 +161,7 @@ impl Try {
             leg_count: terms.parts.iter().map(|part| part.moves.len() as u32).sum(),
             is_early: terms.is_early,
             has_when: terms.has_when,
+            id_per_payer: terms.id_per_payer,
             begun,
             sealed: Bytes::new(),
             timeline: Vec::new(),
@@ -175,6 +178,17 @@ impl Try {
             has_reply,
             is_refused,
         }
+    }
+
+    /// The account whose own ID it has.
+    pub fn payer(&self) -> Option<Side> {
+        let part = self.id_per_payer.then(|| self.terms.parts.iter().find(|part| part.pays()))??;
+        let account = part.moves.iter().find(|it| it.amount < 0)?.account;
+        Some(Side { ledger: part.name().clone(), account })
+    }
+
+    pub fn key(&self, salt: u64) -> IdKey {
+        self.id.key_of(self.payer().as_ref(), salt)
     }
 
     pub fn owes(&self, part: usize) -> Option<Owed> {
@@ -429,7 +443,8 @@ impl Try {
         let (code, reason) = reason.map(|it| (it.code, it.text.clone())).unzip();
         let applied = outcome != Outcome::Pending && self.is_finished();
         let funded = self.end.is_none() && self.due.is_none() && self.all(Stage::Held);
-        Status { id: self.id.clone().into(), outcome, applied, funded, code, reason, in_doubt, pruned: false }
+        let (id, payer) = (self.id.clone().into(), self.payer());
+        Status { id, outcome, applied, funded, code, reason, in_doubt, pruned: false, payer }
     }
 
     pub fn postings(&self) -> Vec<Posting> {
@@ -472,6 +487,7 @@ mod tests {
             has_when,
             is_early,
             when_from,
+            id_per_payer: false,
         };
         let mut repeat = Try::new(Id::of("x"), terms, Moment(0));
         repeat.hear(0, Some(Objection::Paid(Owner::default())));

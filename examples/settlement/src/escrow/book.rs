@@ -5,7 +5,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
-use crate::{Cursor, Page, id::Id};
+use crate::{Cursor, Page, Side, id::Id};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
 const PAGE_LEGS: usize = 25_000;
@@ -65,21 +65,26 @@ impl Escrow {
     }
 
     pub(super) fn find(&self, id: &str) -> Option<Found> {
-        self.find_by(id, &Id::of(id))
+        self.find_by(id, &Id::of(id), None)
     }
 
-    pub(super) fn find_by(&self, text: &str, id: &Id) -> Option<Found> {
-        if let Some(record) = self.earlier(text) {
+    pub(super) fn find_by(&self, text: &str, id: &Id, payer: Option<&Side>) -> Option<Found> {
+        if payer.is_none()
+            && let Some(record) = self.earlier(text)
+        {
             return Some(Found::Kept(self.show_record(EARLIER, record)));
         }
-        let number = self.numbers.get(&id.key(self.counts.salt))?;
+        let number = self.numbers.get(&id.key_of(payer, self.counts.salt))?;
         if let Some(kept) = self.look_up(number) {
             return Some(Found::Kept(kept));
         }
         let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
             (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
         });
-        Some(Found::Pruned(Status::pruned(text.to_owned(), outcome, applied)))
+        Some(Found::Pruned(Status {
+            payer: payer.cloned(),
+            ..Status::pruned(text.to_owned(), outcome, applied)
+        }))
     }
 
     pub(super) fn list_settlements(

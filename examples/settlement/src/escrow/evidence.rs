@@ -8,6 +8,7 @@ use super::{
     attempt::{Stage, Try},
     book::{Found, Kept},
 };
+use crate::{Side, id::Id};
 
 /// An answer that comes sooner than this after its settlement is not noted.
 const SLOW_MS: u64 = 250;
@@ -64,14 +65,15 @@ impl Evidence {
 }
 
 impl Escrow {
-    pub(super) fn gather_evidence(&self, id: &str) -> Option<Evidence> {
-        let Kept { number, status, submitted, reference, settled_by, legs, .. } = match self.find(id)? {
-            Found::Kept(kept) => kept,
-            Found::Pruned(status) => {
-                let (submitted, reference, settled_by, legs, timeline) = Default::default();
-                return Some(Evidence { status, submitted, reference, settled_by, legs, timeline });
-            }
-        };
+    pub(super) fn gather_evidence(&self, id: &str, payer: Option<&Side>) -> Option<Evidence> {
+        let Kept { number, status, submitted, reference, settled_by, legs, .. } =
+            match self.find_by(id, &Id::of(id), payer)? {
+                Found::Kept(kept) => kept,
+                Found::Pruned(status) => {
+                    let (submitted, reference, settled_by, legs, timeline) = Default::default();
+                    return Some(Evidence { status, submitted, reference, settled_by, legs, timeline });
+                }
+            };
         let timeline = self.attempt(number).map_or(Vec::new(), |attempt| {
             let show = |&Delay { part, is_end, ms }: &Delay| SlowAnswer {
                 ledger: attempt.terms.parts[part].name().clone(),

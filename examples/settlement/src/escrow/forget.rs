@@ -53,14 +53,14 @@ impl Escrow {
         self.forget_file(horizon)
     }
 
-    fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, .. }, .. }: Kept) {
+    fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, payer, .. }, .. }: Kept) {
         match self.tries.remove(&number) {
             Some(row) => self.note_forgotten(number, &Try::from_row(row)),
             None => _ = self.records.remove(&number),
         }
         let id = Id::of(&id);
         if self.retention.forget(&id) {
-            self.numbers.remove(&id.key(self.counts.salt));
+            self.numbers.remove(&id.key_of(payer.as_ref(), self.counts.salt));
         } else if (outcome, applied) != Found::USUAL {
             self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
         }

@@ -52,7 +52,8 @@ impl Escrow {
             attempt.hear(part, None);
         }
         attempt.advance(Some(now));
-        let is_applied = attempt.end == Some(End::Committed) && attempt.is_finished();
+        let is_applied =
+            attempt.end == Some(End::Committed) && attempt.is_finished() && !attempt.id_per_payer;
         self.note_votes(&round);
         if is_applied {
             self.put_down(&mut round);

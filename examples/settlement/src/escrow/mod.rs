@@ -58,9 +58,9 @@ pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, W
 use vatkeep_sdk::{Eventual, prelude::*};
 
 use crate::{
-    Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, check_note,
+    Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, Side, check_note,
     feed::Feed,
-    id::IdKey,
+    id::{Id, IdKey},
     is_default,
     party::{self, Notes, Party, Recovery, Role, recorded},
     retention::Retention,
@@ -326,9 +326,14 @@ impl Escrow {
         self.find(&id).map(book::Found::status)
     }
 
+    /// As `status`, for an ID that is its payer's own.
+    pub fn status_of(&self, id: String, payer: Side) -> Option<Status> {
+        self.find_by(&id, &Id::of(&id), Some(&payer)).map(book::Found::status)
+    }
+
     /// Its status, its terms, and the ledgers' answers that were slow.
-    pub fn evidence(&self, id: String) -> Option<Evidence> {
-        self.gather_evidence(&id)
+    pub fn evidence(&self, id: String, payer: Option<Side>) -> Option<Evidence> {
+        self.gather_evidence(&id, payer.as_ref())
     }
 
     /// Takes a file of payments, or a part of one, and answers once it has stored that. It may be repeated.
@@ -653,6 +658,11 @@ impl Desk {
         self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
     }
 
+    pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
+        self.escrow
+            .read(|escrow| escrow.check_gift(this).map(|()| escrow.status_of(id.clone(), payer.clone())))
+    }
+
     /// As [`Escrow::payee`], if the escrow's operator allows it.
     pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
         let escrow = this.read(|desk| desk.escrow);
@@ -661,9 +671,11 @@ impl Desk {
     }
 
     /// As [`Escrow::evidence`], with no legs and no reference.
-    pub fn evidence(&self, this: Ref<Self>, id: String) -> Result<Option<Evidence>> {
+    pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
         self.escrow.read(|escrow| {
-            escrow.check_gift(this).map(|()| escrow.gather_evidence(&id).map(Evidence::without_terms))
+            escrow
+                .check_gift(this)
+                .map(|()| escrow.gather_evidence(&id, payer.as_ref()).map(Evidence::without_terms))
         })
     }
 
@@ -688,6 +700,11 @@ impl Desk {
         let escrow = this.read(|desk| desk.escrow);
         escrow.read(|escrow| escrow.check_gift(this))?;
         files::outcomes(escrow, &id, after, limit).await
+    }
+
+    /// Whether it can get no more settlements back from its ledgers, so that an ID which `status` does not know is unknown.
+    pub fn has_recovered(&self) -> bool {
+        self.escrow.read(|escrow| escrow.party().read(Party::is_whole))
     }
 
     /// Whether a version before 0.6 has run the escrow, or any ledger that it has connected.

@@ -7,6 +7,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Label, Leg, Outcome, Posting, Settlement, Teller, book::Kept, earlier::Inquiry};
+use crate::Side;
 
 /// The name of a ledger that is gone for good. None can be connected under it.
 pub(super) const GONE: &str = "";
@@ -56,17 +57,28 @@ impl Escrow {
         (terms(&kept) == terms(&given)).then(|| (self.ask_ledgers(id, &given, &ledgers), given))
     }
 
+    fn label(&self, this: Ref<Self>, leg: &Leg) -> Label {
+        Self::name_of(this, leg.ledger)
+            .or_else(|| self.name_of_mandate(leg.ledger.cast()))
+            .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
+    }
+
+    pub(super) fn only_payer(&self, this: Ref<Self>, legs: &[Leg]) -> Result<Side> {
+        let debits = legs.iter().filter(|leg| leg.amount < 0);
+        let mut payers = debits.map(|leg| (self.named(self.label(this, leg)), leg.account));
+        match payers.next().filter(|first| payers.all(|other| other == *first)) {
+            Some((Label::Connected(ledger), account)) => Ok(Side { ledger, account }),
+            Some(_) => bail!("the paying leg's `ledger` is not a teller of this escrow"),
+            None => bail!("`id_per_payer` needs just one paying account"),
+        }
+    }
+
     /// In any order.
     pub(super) fn are_same(&self, this: Ref<Self>, record: &Kept, given: &[Leg]) -> bool {
         let kept = record.legs.clone();
         if kept.len() != given.len() {
             return false;
         }
-        let label = |leg: &Leg| {
-            Self::name_of(this, leg.ledger)
-                .or_else(|| self.name_of_mandate(leg.ledger.cast()))
-                .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
-        };
         let sorted = |legs: Vec<(u64, i64, Label)>| {
             let name = |label: Label| match self.named(label.clone()) {
                 Label::Connected(name) if name == GONE => label,
@@ -77,7 +89,7 @@ impl Escrow {
             legs.sort_unstable();
             legs
         };
-        sorted(given.iter().map(|leg| (leg.account, leg.amount, label(leg))).collect())
+        sorted(given.iter().map(|leg| (leg.account, leg.amount, self.label(this, leg))).collect())
             == sorted(kept.into_iter().map(|leg| (leg.account, leg.amount, leg.ledger)).collect())
     }
 }

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept};
 use crate::{
-    Cause, Cursor, Page, SLICE_ROWS,
+    Cause, Cursor, Page, SLICE_ROWS, Side,
     feed::{self, Row, Stamp},
     party::Role,
 };
@@ -53,6 +53,9 @@ pub struct Decided {
     pub unplaced: Vec<Posting>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The account whose own ID that is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payer: Option<Side>,
 }
 
 /// A leg, as the escrow keeps it.
@@ -104,7 +107,7 @@ impl Escrow {
                     legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
                 if filter.ledger.is_none() || !legs.is_empty() || !unplaced.is_empty() {
-                    let Status { id, outcome, code, reason, .. } = status;
+                    let Status { id, outcome, code, reason, payer, .. } = status;
                     let settled_legs =
                         if settled_by.is_some() { std::mem::take(&mut legs) } else { Vec::new() };
                     rows.push(Decided {
@@ -121,6 +124,7 @@ impl Escrow {
                         leg_count,
                         unplaced,
                         reference,
+                        payer,
                     });
                 }
                 room > 0
@@ -175,8 +179,14 @@ impl EscrowReader {
         })
     }
 
-    pub fn evidence(&self, this: Ref<Self>, id: String) -> Result<Option<Evidence>> {
-        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.gather_evidence(&id)))
+    pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
+        self.escrow
+            .read(|escrow| escrow.check_gift(this).map(|()| escrow.gather_evidence(&id, payer.as_ref())))
+    }
+
+    pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
+        self.escrow
+            .read(|escrow| escrow.check_gift(this).map(|()| escrow.status_of(id.clone(), payer.clone())))
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {

@@ -40,7 +40,7 @@ impl Escrow {
 
     /// For a try that has no row yet. Its round writes that.
     pub(super) fn enter(&mut self, number: u64, attempt: Try) -> InHand {
-        self.numbers.insert(&attempt.id.key(self.counts.salt), &number);
+        self.numbers.insert(&attempt.key(self.counts.salt), &number);
         self.note_open(number);
         InHand { number, attempt, is_confirmed: false }
     }
@@ -92,7 +92,7 @@ impl Escrow {
             let has_outcome = attempt.outcome != Outcome::Pending;
             if let Some(answer) = (attempt.has_reply || !has_outcome).then(|| attempt.answer()).flatten() {
                 attempt.is_refused = answer.is_err();
-                let key = || attempt.id.key(self.counts.salt);
+                let key = || attempt.key(self.counts.salt);
                 if attempt.is_refused && self.numbers.get(&key()) == Some(*number) {
                     self.numbers.remove(&key());
                 }

@@ -101,8 +101,15 @@ impl Try {
     }
 
     pub fn to_row(&self) -> Bytes {
-        let flags =
-            [self.has_reply, self.is_refused, self.is_firm, self.is_early, self.has_when, self.may_wait];
+        let flags = [
+            self.has_reply,
+            self.is_refused,
+            self.is_firm,
+            self.is_early,
+            self.has_when,
+            self.may_wait,
+            self.id_per_payer,
+        ];
         let flags = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
         let (is_finished, bit) = (self.is_finished(), |flag: bool, bit: u8| if flag { bit } else { 0 });
         let state = self.end.map_or(0, |end| end as u8 + 1)
@@ -136,7 +143,7 @@ impl Try {
     pub fn from_row(row: Bytes) -> Self {
         let mut from = Reader { row: &row, at: 0 };
         let [flags, state] = from.array();
-        let [has_reply, is_refused, is_firm, is_early, has_when, may_wait] =
+        let [has_reply, is_refused, is_firm, is_early, has_when, may_wait, id_per_payer] =
             std::array::from_fn(|nth| flags >> nth & 1 == 1);
         let id = &row[from.range()];
         let id = match id.try_into() {
@@ -183,6 +190,7 @@ impl Try {
             is_refused,
             is_firm,
             may_wait,
+            id_per_payer,
             row,
         }
     }

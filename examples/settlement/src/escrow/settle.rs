@@ -85,7 +85,8 @@ impl Escrow {
     fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, desk: Option<Ref<Desk>>) -> Result<Next> {
         desk.map_or(Ok(()), |desk| self.check_gift(desk))?;
         let (id, is_operator) = (Id::of(&settlement.id), desk.is_none());
-        if let Some(found) = self.find_by(&settlement.id, &id) {
+        let payer = settlement.id_per_payer.then(|| self.only_payer(this, &settlement.legs)).transpose()?;
+        if let Some(found) = self.find_by(&settlement.id, &id, payer.as_ref()) {
             if let Some(next) = self.take_when(this, &found, settlement, is_operator)? {
                 return Ok(next);
             }
@@ -152,6 +153,7 @@ impl Escrow {
                 has_when,
                 is_early,
                 when_from: settlement.when_from.clone(),
+                id_per_payer: settlement.id_per_payer,
             },
             Moment::now(),
         );

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::Teller;
 use crate::{
-    Cause, Decision, check_name,
+    Cause, Decision, Side, check_name,
     id::check_id,
     wire::{MAX_LEGS, MAX_REFERENCE_BYTES},
 };
@@ -39,6 +39,9 @@ pub struct Settlement {
     /// The address of a vat that can [give the `when` again](super::CONDITIONS_GRANT), if a lost disk breaks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when_from: Option<String>,
+    /// The ID is its one paying account's own, so that no other account's settlement can have or take it.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub id_per_payer: bool,
 }
 
 /// When `settle` answers.
@@ -99,6 +102,7 @@ impl Settlement {
             reference: None,
             may_wait: false,
             when_from: None,
+            id_per_payer: false,
         }
     }
 
@@ -165,6 +169,9 @@ pub struct Status {
     /// Only its outcome is left.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub pruned: bool,
+    /// The account whose own ID that is.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "payer")]
+    pub payer: Option<Side>,
 }
 
 impl Status {
@@ -179,6 +186,7 @@ impl Status {
             reason: None,
             in_doubt: Vec::new(),
             pruned: false,
+            payer: None,
         }
     }
 

@@ -3,6 +3,8 @@
 //! Every check is made at the reserve, so an end cannot fail. An end is final, and its row is kept, since its escrow may
 //! have to be rebuilt from it.
 
+use std::cell::LazyCell;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
@@ -11,7 +13,7 @@ use super::{
     mandate::Sums, recovery::IS_CLOSED, room::Fit,
 };
 use crate::{
-    Cause, Decision, MAX_NAME_BYTES,
+    Accounts, Cause, Decision, MAX_NAME_BYTES,
     cause::Reason,
     id::{Id, check_id},
     packing::{append, pack, unpack},
@@ -408,7 +410,11 @@ impl Ledger {
     ) -> Result<(), Reason> {
         self.read_terms(session);
         if let Some((name, scope)) = session.scope()? {
-            terms.iter().try_for_each(|&(account, amount)| scope.check_leg(name, account, amount))?;
+            let others = LazyCell::new(|| self.scopes_of_escrow(&session.connection));
+            for &(account, amount) in &terms {
+                let check = |scope: &Terms| scope.check_leg(name, account, amount);
+                check(scope).or_else(|why| others.iter().find_map(|it| check(it).ok()).ok_or(why))?;
+            }
         }
         let mut paid = match &owner.attempt {
             Some((address, number)) => self.paid_by_try(address, *number, id, leg_count)?,
@@ -421,6 +427,16 @@ impl Ledger {
             false if self.is_whole() => Err(other_legs()),
             false => Err(Reason::new(Cause::UnderWay, "which a restored ledger may have yet to get back")),
         }
+    }
+
+    /// The terms under each name that a connection's escrow has for this ledger.
+    fn scopes_of_escrow(&self, own: &Connection) -> Vec<Terms> {
+        let all = self.connections_of(&self.connection_name(own.number).0).into_iter().map(|(_, it)| it);
+        let scope = |it: Connection| match it.mandate {
+            Some((name, generation)) => self.terms_in_force(&name, Some(generation)).ok(),
+            None => Some(Terms { debit: Accounts::all(), credit: None, limit: u64::MAX }),
+        };
+        all.filter(|it| it.number > 0 && it.identity == own.identity).filter_map(scope).collect()
     }
 
     fn paid_by_try(

@@ -13,7 +13,7 @@ const MOST_EXCUSED: usize = 1000;
 const WAITS: Alarm = Alarm::new(
     "waits_for",
     "It goes on by itself once they answer, and `recovery` lists them. Call `gone` for one that is gone for good, or \
-     `open_without`; docs/operations.md has the price of each.",
+     `open_without`; docs/reference/recovery.md has the price of each.",
 );
 const FETCHED: Alarm = Alarm::new("recovering", "It is fetching what it lost.");
 

@@ -291,3 +291,11 @@ fn an_escrow_recalls_only_legs_that_its_mandate_allows() {
     ledger.revoke_mandate("other").wait().unwrap();
     assert!(!is_confirmed());
 }
+
+#[test]
+fn a_mandate_calls_itself_one() {
+    let world = World::new();
+    let mandate = Market::native(&world).ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    let error = world.remote(mandate).call::<()>("settle", ()).wait().unwrap_err();
+    assert!(error.message().starts_with("Mandate has no method"), "{error}");
+}

@@ -119,10 +119,10 @@ fn evidence_names_the_ledger_that_was_slow_and_shows_a_desk_no_terms() {
     world.advance(std::time::Duration::from_secs(5));
     world.heal();
     let status = slow.wait().unwrap();
-    let [quick, slow] = ["quick", "slow"].map(|id| market.escrow.evidence(id).wait().unwrap().unwrap());
+    let [quick, slow] = ["quick", "slow"].map(|id| market.escrow.evidence(id, None).wait().unwrap().unwrap());
     assert_eq!((quick.timeline.len(), slow.status, slow.legs.len()), (0, status, 2));
     let late = slow.timeline.iter().filter(|it| it.step == "reserve" && it.ms >= 5000);
     assert_eq!(Vec::from_iter(late.map(|it| &it.ledger)), [NAMES[1]]);
     let desk = world.remote(market.escrow.desk().wait().unwrap());
-    assert_eq!(desk.evidence("slow").wait().unwrap().unwrap().legs, []);
+    assert_eq!(desk.evidence("slow", None).wait().unwrap().unwrap().legs, []);
 }

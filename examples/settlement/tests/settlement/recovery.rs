@@ -623,3 +623,22 @@ fn an_account_pays_under_two_names_of_its_ledger_once_and_gets_both_legs_back() 
         market.assert_nothing_frozen();
     }
 }
+
+#[test]
+fn a_repeat_is_confirmed_though_each_name_of_a_ledger_has_a_mandate_for_only_its_own_leg() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let pay = |market: &Market<'_>, second: u64| {
+        let leg = |name: &str, account: u64| {
+            let terms = Terms { debit: Accounts::range(account, account), ..any_terms() };
+            let mandate = market.ledgers[0].mandate(name, terms).wait().unwrap();
+            Leg::new(market.escrow.connect(name, mandate).wait().unwrap(), account, -5)
+        };
+        let legs = vec![leg("retail", 1), leg("firms", second), Leg::new(market.tellers[1], 2, 10)];
+        let answer = market.escrow.settle(Settlement::new("x", legs)).wait();
+        answer.map(|it| it.outcome).map_err(|error| error.data::<Refusal>().unwrap().code)
+    };
+    assert_eq!([pay(&market, 2), pay(&market.spare(), 2)], [Ok(Outcome::Committed); 2]);
+    assert_eq!(pay(&market.spare(), 3), Err(Cause::IdUsed));
+    assert_eq!(market.balances(), [995, 1010]);
+}

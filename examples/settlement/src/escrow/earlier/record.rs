@@ -109,7 +109,7 @@ impl Record {
         let applied = self.is_finished() && self.unconfirmed.is_empty() && !self.is_dropped;
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
         let Self { id, outcome, code, reason, in_doubt, .. } = self;
-        Status { id: id.into(), outcome, applied, funded, code, reason, in_doubt, pruned: false }
+        Status { id: id.into(), outcome, applied, funded, code, reason, in_doubt, pruned: false, payer: None }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -225,7 +225,7 @@ impl Escrow {
         let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
         let legs =
             [(&header.payer.0, header.payer.1, -amount), (&header.ledgers[*ledger], *account, *amount)];
-        if let Some(found) = self.find_by(text, &id) {
+        if let Some(found) = self.find_by(text, &id, None) {
             let given =
                 legs.map(|(ledger, account, amount)| (Label::Connected(ledger.clone()), account, amount));
             return Err(match found {
@@ -262,6 +262,7 @@ impl Escrow {
             has_when: false,
             is_early: false,
             when_from: None,
+            id_per_payer: false,
         };
         Ok(Try {
             due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))),

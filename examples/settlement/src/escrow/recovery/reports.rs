@@ -197,7 +197,7 @@ impl Escrow {
 
     /// An ID leads to its committed try, or else to its latest.
     fn claim_id(&mut self, InHand { number, attempt, .. }: &InHand) {
-        let key = attempt.id.key(self.counts.salt);
+        let key = attempt.key(self.counts.salt);
         let gives_way = |other: u64| {
             let is_undecided = |it: Try| it.outcome == Outcome::Pending && it.end != Some(End::Committed);
             attempt.end == Some(End::Committed)
@@ -213,7 +213,7 @@ impl Escrow {
     /// After a loss, one ID may have several open tries. Of those that paid nothing, only the first that is proven gives an
     /// outcome. `listed` has those that this crank has yet to store.
     pub(in crate::escrow) fn list_once(&mut self, number: u64, attempt: &mut Try, listed: &[u64]) {
-        let key = attempt.id.key(self.counts.salt);
+        let key = attempt.key(self.counts.salt);
         let is_listed = |other: u64| match self.attempt(other) {
             _ if listed.contains(&other) => true,
             Some(it) => it.outcome != Outcome::Pending || it.end == Some(End::Committed),
@@ -245,7 +245,7 @@ impl Escrow {
         declined.for_each(|progress| progress.stage = Stage::Unknown);
         if it.attempt.outcome == Outcome::Pending {
             self.claim_id(it);
-            if self.numbers.get(&it.attempt.id.key(self.counts.salt)) != Some(it.number) {
+            if self.numbers.get(&it.attempt.key(self.counts.salt)) != Some(it.number) {
                 it.attempt.bar_refund();
             }
         }

@@ -188,7 +188,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn connections_of(&self, address: &str) -> Vec<(Tie, Connection)> {
+    pub(super) fn connections_of(&self, address: &str) -> Vec<(Tie, Connection)> {
         let all = self.connections.iter_from(&(address.to_owned(), String::new()));
         all.take_while(|((its, _), _)| its == address).collect()
     }
