@@ -2,7 +2,7 @@
 
 The drill and the witness used to act as the operator: they connected again, resolved, adjusted and reopened, and their judges
 excused whatever those steps could not reach. With batches and [recovery](recovery.md) those verbs are gone. Keeping the excuses would have hidden a
-recovery that loses a settlement, so each judge was rewritten from the table of [what no recovery can do](../docs/reference/guarantees.md#what-no-recovery-can-do).
+recovery that loses a settlement, so each judge was rewritten from the table of [what no recovery can do](../docs/reference/recovery.md#what-no-recovery-can-do).
 
 ## Stricter
 

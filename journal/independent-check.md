@@ -6,7 +6,7 @@ code for ways that a promise could break, and `lab/witness`, which tests each pr
 
 ## The promises that were listed
 
-[Guarantees](../docs/reference/guarantees.md) is the list. It comes from the contract's eight promises, its table of open
+[Guarantees](../docs/promises.md) is the list. It comes from the contract's eight promises, its table of open
 promises and its rules for lost disks, and from what the manual adds: keys and line order (`clients.md`), the four
 promises of three copies (`copies.md`), rollback, replay and watches (`writing-vats.md`), backups and full disks
 (`storage.md`, `operations.md`), and the example escrow's README. `vatkeep-witness --all` prints each claim as it is

@@ -190,7 +190,7 @@ kept log (1 GiB by default), but that was not confirmed.
 Seed 339091 is a limit of one copy. A kernel ended a vat and said that a queued call did not run. Its disk was then
 rolled back unnoticed, to when the call was still queued, and it ran. That disk looks just as it would after a crash
 before the vat was ended, when the call must run. The oracle allows this only for a vat that was ended before the
-rollback. The seed has since changed, so a scenario holds the case, and `docs/reference/guarantees.md` states the limit.
+rollback. The seed has since changed, so a scenario holds the case, and `docs/promises.md` states the limit.
 
 ## The seeds of 0.4.0
 

@@ -6,7 +6,7 @@ Each was read again by someone who had written none of them. [An earlier pass](b
 
 | Judge | It let through | Now |
 |---|---|---|
-| Oracle | Silence about a one-way send once its peer was lost or retired, though [the contract](../docs/reference/guarantees.md#1-delivery) now reports that | A sender whose own kernel has lost nothing must hear of a send that never ran. |
+| Oracle | Silence about a one-way send once its peer was lost or retired, though [the contract](../docs/promises.md#1-delivery) now reports that | A sender whose own kernel has lost nothing must hear of a send that never ran. |
 | Oracle | Silence about a one-way call's rejected promise, anywhere, once any state was lost | Only if that call, or a promise that it follows, can have met the loss. |
 | Oracle | `QueueFull` for any pipelined call, once some disk had been full and some state lost | Only if the call can lead to what was lost. |
 | Oracle | A decline at 1 MiB in the outboxes, for ever after a full disk | Only while the store has under 8 MiB of room, or the disk was full in the last 2 s. |

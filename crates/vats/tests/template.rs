@@ -1,4 +1,4 @@
-//! The template's own code and test are compiled here. The tutorial's test builds and deploys a made project.
+//! The template's own code and test are compiled here. The manual's test builds and deploys a made project.
 
 extern crate self as vat_name;
 

@@ -1,4 +1,4 @@
-//! An independent check of `docs/reference/guarantees.md`, from outside real kernel processes.
+//! An independent check of `docs/promises.md`, from outside real kernel processes.
 //!
 //! A [`storm`] runs random load and faults, and only records; [`judge`] then reads the record. A story stages one
 //! promise that needs an operator or an exact moment. Neither uses the simulator, the drill or the client library's

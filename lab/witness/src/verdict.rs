@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 const EXAMPLES: usize = 3;
 
-/// The sections of `docs/reference/guarantees.md`.
+/// The sections of `docs/promises.md`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Promise {
     Delivery,

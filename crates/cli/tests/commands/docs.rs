@@ -1,10 +1,11 @@
-//! Runs the commands in the manual, as they are written.
+//! Runs the commands in the manual and the reference, as they are written.
 //!
 //! A page's `sh` blocks run in order, in one shell in an empty directory. The line before a block may be
 //! `<!-- not run: WHY -->`, or `<!-- file: PATH -->` to have a block of any language written there.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::harness::{VATKEEP, Workshop, eventually_within};
@@ -63,16 +64,17 @@ fn script(page: &str, first_port: u16) -> String {
     })
 }
 
-/// Returns what the page's commands printed.
-async fn follow(page: &str) -> String {
-    follow_until(page, None).await
+fn checkout() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap()
 }
 
-async fn follow_until(page: &str, heading: Option<&str>) -> String {
-    let checkout = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
+/// Returns what the page's commands printed.
+async fn follow(page: &str) -> String {
+    follow_text(page, &fs::read_to_string(checkout().join(page)).unwrap()).await
+}
+
+async fn follow_text(page: &str, text: &str) -> String {
     let mut shop = Workshop::new();
-    let text = fs::read_to_string(checkout.join(page)).unwrap();
-    let text = heading.map_or(&*text, |heading| text.split_once(heading).unwrap().0);
     let script = script(text, shop.ports(PORTS.len() as u16));
     let (home, log) = (shop.dir.path().join("home"), shop.dir.path().join("log"));
     fs::create_dir(&home).unwrap();
@@ -84,7 +86,7 @@ async fn follow_until(page: &str, heading: Option<&str>) -> String {
         .current_dir(home)
         .env_remove("VATKEEP_DIR")
         .env_remove("CARGO_TARGET_DIR");
-    bash.env("PATH", path).env("SCRATCH", shop.dir.path()).env("VATKEEP_CHECKOUT", checkout);
+    bash.env("PATH", path).env("SCRATCH", shop.dir.path()).env("VATKEEP_CHECKOUT", checkout());
 
     let shell = std::cell::RefCell::new(shop.spawn(&mut bash, &log));
     let ended = eventually_within(600, async || shell.borrow_mut().exit_status().is_some()).await;
@@ -93,15 +95,37 @@ async fn follow_until(page: &str, heading: Option<&str>) -> String {
     printed
 }
 
+/// Its chapters run as one page. The section that compiles a vat runs only where the WebAssembly target is installed.
 #[tokio::test]
-async fn the_operations_page_works_as_typed_and_recovers_the_lost_settlement() {
-    let printed = follow("docs/reference/operations.md").await;
-    assert!(printed.trim_end().lines().last().unwrap().contains(r#""balance":1350"#), "{printed}");
+async fn the_manual_works_as_typed_from_start_to_recovery_and_prints_what_it_shows() {
+    let files = fs::read_dir(checkout().join("docs/manual")).unwrap().map(|file| file.unwrap().path());
+    let mut text: String =
+        BTreeSet::from_iter(files).into_iter().map(|file| fs::read_to_string(file).unwrap()).collect();
+    let asked = Command::new("rustc")
+        .args(["--print", "target-libdir", "--target", "wasm32-unknown-unknown"])
+        .output();
+    if !asked.is_ok_and(|it| Path::new(String::from_utf8_lossy(&it.stdout).trim()).exists()) {
+        text.replace_range(text.find("## In Rust").unwrap()..text.find("## Going further").unwrap(), "");
+    }
+
+    let printed = follow_text("docs/manual", &text).await;
+    let mut rest = &*printed;
+    for line in shown(&text) {
+        rest = rest.split_once(line).unwrap_or_else(|| panic!("{line} is not in its place:\n{printed}")).1;
+    }
+}
+
+/// The lines that a page shows as its commands' output.
+fn shown(page: &str) -> Vec<&str> {
+    let blocks = page.split("```text\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let lines: Vec<_> = blocks.flat_map(str::lines).collect();
+    assert!(!lines.is_empty());
+    lines
 }
 
 #[tokio::test]
-async fn the_membership_page_works_as_typed_and_a_newcomer_is_paid_by_name() {
-    assert!(follow("docs/reference/membership.md").await.contains(r#""balance":250"#));
+async fn the_operations_page_works_as_typed_and_a_reference_outlasts_its_key_rotation() {
+    assert!(follow("docs/reference/operations.md").await.contains(r#""balance":1000"#));
 }
 
 #[tokio::test]
@@ -131,9 +155,7 @@ async fn the_clients_page_works_as_typed() {
 async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
     let printed = follow("docs/reference/back-office.md").await;
     let page = include_str!("../../../../docs/reference/back-office.md");
-    let blocks = page.split("```text\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    let shown: Vec<_> = blocks.flat_map(str::lines).collect();
-    assert!(!shown.is_empty() && shown.iter().all(|line| printed.contains(line)), "{printed}");
+    assert!(shown(page).iter().all(|line| printed.contains(line)), "{printed}");
 }
 
 #[tokio::test]
@@ -148,18 +170,6 @@ async fn the_payments_page_works_as_typed_and_its_tour_nets_what_it_shows() {
 #[tokio::test]
 async fn the_typescript_page_works_as_typed() {
     assert!(follow("docs/reference/typescript.md").await.contains(r#"{"$ref":"http"#));
-}
-
-/// Its second half compiles a vat, so that runs only where the WebAssembly target is installed.
-#[tokio::test]
-async fn the_tutorial_works_as_typed() {
-    let asked = Command::new("rustc")
-        .args(["--print", "target-libdir", "--target", "wasm32-unknown-unknown"])
-        .output();
-    let has_target = asked.is_ok_and(|it| Path::new(String::from_utf8_lossy(&it.stdout).trim()).exists());
-    let (end, balance) = if has_target { (None, 1290) } else { (Some("## Write it in Rust"), 1260) };
-    let printed = follow_until("docs/tutorial.md", end).await;
-    assert!(printed.contains(&format!(r#""balance":{balance}"#)), "{printed}");
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn the_short_stories_hold() {
 #[test]
 fn every_test_that_the_guarantees_name_is_in_the_file_that_they_link() {
     let docs = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/reference");
-    let page = std::fs::read_to_string(docs.join("guarantees.md")).unwrap();
+    let page = std::fs::read_to_string(docs.join("promise-tests.md")).unwrap();
     let links = page.split("[`").skip(1).filter_map(|link| link.split_once(')')?.0.split_once("`]("));
     let links: Vec<_> = links.filter(|(_, file)| file.ends_with(".rs")).collect();
     assert!(!links.is_empty());
@@ -57,7 +57,7 @@ fn every_test_that_the_guarantees_name_is_in_the_file_that_they_link() {
         let source = std::fs::read_to_string(docs.join(file)).unwrap_or_default();
         assert!(
             source.contains(&format!("fn {test}(")),
-            "docs/reference/guarantees.md links {test} in {file}"
+            "docs/reference/promise-tests.md links {test} in {file}"
         );
     }
 }
