@@ -1,6 +1,6 @@
 //! The kernel thread's running time.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use quanta::Clock;
 use rustix::time::{ClockId, clock_gettime};
@@ -8,6 +8,9 @@ use vatkeep_kernel::Meter;
 
 /// Reading the thread's own clock is a system call, so it is done only this often.
 const CHECK_NS: u64 = 500_000;
+
+/// Making one asks the processor what it is, which on a virtual machine is a trip to the host.
+static COUNTER: LazyLock<Clock> = LazyLock::new(Clock::new);
 
 /// Times laps by the processor's counter, but charges no one for a long spell in which the thread was paused or preempted.
 pub(crate) struct ThreadMeter {
@@ -28,12 +31,12 @@ pub(crate) fn process_time() -> Duration {
 
 /// The first use of the counter times it, which on a busy machine can take 200 ms. A new leader must not wait for that.
 pub(crate) fn calibrate() {
-    Clock::new();
+    LazyLock::force(&COUNTER);
 }
 
 impl ThreadMeter {
     pub fn new() -> Self {
-        let counter = Clock::new();
+        let counter = COUNTER.clone();
         Self { lap_began: counter.raw(), counter, checked: thread_time(), unchecked_ns: 0 }
     }
 }

@@ -5,11 +5,11 @@
 //! writes its native code or what is wrong with it.
 
 use std::io::{self, Read, Write};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Output, Stdio, exit};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use crate::compiler::native_code;
 
@@ -20,6 +20,8 @@ const PROGRAM: &str = "/proc/self/exe";
 const NAME: &str = "vatkeep-compiler";
 /// The child's status after it has said what is wrong with the module.
 const REFUSED: i32 = 65;
+/// The size of the pool on which wasmtime compiles.
+const THREADS: &str = "RAYON_NUM_THREADS";
 
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
@@ -41,7 +43,7 @@ pub(crate) fn is_in_use() -> bool {
 pub(crate) fn check() -> Result<(), String> {
     let failed = |error| format!("a kernel needs /proc, to start its compiler as {PROGRAM}: {error}");
     let program = std::fs::read_link(PROGRAM).map_err(failed)?;
-    if run(b"").is_ok_and(|output| output.status.code().is_some_and(|code| code != REFUSED)) {
+    if run(b"", 1).is_ok_and(|output| output.status.code().is_some_and(|code| code != REFUSED)) {
         return Err(format!(
             "a kernel runs itself as its compiler, but this process's program is {}; start it directly",
             program.display()
@@ -60,11 +62,12 @@ fn serve() -> Result<Vec<u8>, String> {
     }
     let mut module = Vec::new();
     io::stdin().read_to_end(&mut module).map_err(failed)?;
-    native_code(&module)
+    native_code(&module, std::env::var(THREADS).is_ok_and(|threads| threads != "1"))
 }
 
-fn run(module: &[u8]) -> io::Result<Output> {
+fn run(module: &[u8], threads: u64) -> io::Result<Output> {
     let mut command = Command::new(PROGRAM);
+    command.env(THREADS, threads.to_string());
     let mut child =
         command.arg0(NAME).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     // It writes nothing until it has read all. If it has ended, its status says why.
@@ -72,13 +75,15 @@ fn run(module: &[u8]) -> io::Result<Output> {
     child.wait_with_output()
 }
 
-pub(crate) fn compile(module: &[u8]) -> Result<Vec<u8>, String> {
-    let output = run(module).map_err(|error| format!("cannot run the compiler: {error}"))?;
+pub(crate) fn compile(module: &[u8], threads: u64) -> Result<Vec<u8>, String> {
+    let output = run(module, threads).map_err(|error| format!("cannot run the compiler: {error}"))?;
     let complaint =
         String::from_utf8_lossy(&output.stderr).trim().lines().next().map(|line| format!(" ({line})"));
     match output.status.code() {
         Some(0) => Ok(output.stdout),
         Some(REFUSED) => Err(String::from_utf8_lossy(&output.stdout).into_owned()),
+        // Threads share the limit on memory, and whether a module fits must not depend on the cores. The limit on time kills.
+        _ if threads > 1 && output.status.signal() != Some(Signal::KILL.as_raw()) => compile(module, 1),
         _ => Err(format!(
             "its compiler ended with {}{}; a module may take {MAX_MEMORY_MIB} MiB of memory and {MAX_CPU_S} s to compile",
             output.status,

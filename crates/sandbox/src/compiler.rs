@@ -42,6 +42,8 @@ fn config() -> Config {
         // A vat's data is a few pages, which are cheaper to copy than to map.
         .memory_init_cow(false)
         .table_lazy_init(false)
+        // Its threads would stay for good, so only a child has them.
+        .parallel_compilation(false)
         .wasm_backtrace_max_frames(None)
         .generate_address_map(false);
     if std::env::var_os("VATKEEP_PERF_MAP").is_some() {
@@ -51,9 +53,9 @@ fn config() -> Config {
 }
 
 /// An engine that has compiled keeps several MiB of buffers for as long as it lasts, so this has its own.
-pub(crate) fn native_code(module: &[u8]) -> Result<Vec<u8>, String> {
+pub(crate) fn native_code(module: &[u8], is_parallel: bool) -> Result<Vec<u8>, String> {
     let rewritten = rewrite::instrument(module, check::check(module)?.as_ref())?;
-    Engine::new(&config())
+    Engine::new(config().parallel_compilation(is_parallel))
         .and_then(|compiler| compiler.precompile_module(&rewritten))
         .map_err(|error| format!("the module does not compile: {error:#}"))
 }
@@ -111,8 +113,12 @@ impl Compiler {
         let Shared { linker, cache, places, .. } = &*self.0;
         let engine = linker.engine();
         let compile = || {
-            let _place = places.take();
-            if child::is_in_use() { child::compile(module) } else { native_code(module) }
+            let taken = places.take();
+            if child::is_in_use() {
+                child::compile(module, taken.threads)
+            } else {
+                native_code(module, false)
+            }
         };
         let native = match cache {
             Some(cache) => cache.get_or_compile(engine, code, compile),
