@@ -1,6 +1,6 @@
 //! Compiled code on disk, shared by the kernels of one machine.
 //!
-//! A file is named by a hash of the module, of the rewriter, and of everything in wasmtime that affects its code. It
+//! A file is named by a hash of the module, of the checks and the rewriter, and of everything in wasmtime that affects its code. It
 //! holds a checksum, keyed by that name, and then the code. One that is torn, damaged or misplaced is compiled
 //! again, so nothing here needs a sync. The files are native code, so no other user may be able to write them.
 
@@ -52,7 +52,7 @@ impl Cache {
             Ok(Found::Missing(file)) => Some(file),
             Err(_) => None,
         };
-        let code = compile()?;
+        let code = compile().inspect_err(|_| file.iter().for_each(|_| _ = fs::remove_file(&path)))?;
         if let Some(file) = file {
             let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
             let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));

@@ -109,10 +109,10 @@ impl Compiler {
     }
 
     fn compile(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
-        check::check(module)?;
         let Shared { linker, cache, places, .. } = &*self.0;
         let engine = linker.engine();
         let compile = || {
+            check::check(module)?;
             let taken = places.take();
             if child::is_in_use() {
                 child::compile(module, taken.threads)

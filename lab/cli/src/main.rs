@@ -30,6 +30,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    vatkeep_node::compile_in_children();
     let done = |()| ExitCode::SUCCESS;
     let command = Command::parse();
     if matches!(command, Command::Drill(_) | Command::Bench(_)) {

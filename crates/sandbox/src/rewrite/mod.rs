@@ -22,9 +22,10 @@ use self::{barrier::Barrier, meter::Meter};
 use crate::MAX_MEMORY_BYTES;
 use crate::check::{ENTRY, PAGE_BYTES};
 
-/// A hash of the source that decides what a module becomes, so no one can forget to change it.
+/// A hash of the source that decides whether a module is a vat and what it becomes, so no one can forget to change it.
 pub const VERSION: u64 = {
     let files: [&[u8]; _] = [
+        include_bytes!("../check.rs"),
         include_bytes!("mod.rs"),
         include_bytes!("barrier.rs"),
         include_bytes!("copy.rs"),

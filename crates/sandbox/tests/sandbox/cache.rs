@@ -74,3 +74,11 @@ fn code_that_no_kernel_has_loaded_for_a_long_time_makes_way() {
     assert_runs(&cache, "new");
     assert!(!unused.exists() && files(&cache).len() == 3);
 }
+
+#[test]
+fn a_module_that_is_refused_leaves_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = dir.path().join("cache");
+    let why = Compiler::new(Some(cache.clone())).unwrap().prepare(b"text").unwrap_err();
+    assert!(why.contains("not a WebAssembly module") && files(&cache).is_empty(), "{why}");
+}
