@@ -114,7 +114,8 @@ pub fn result<'a>(types: &mut Types<'_, 'a>, method: &'a MethodDefinition<'a>, s
     types.result(function.return_type.as_deref(), method.key.span(), &scope)
 }
 
-pub fn describe(mut types: Types<'_, '_>) -> Result<program::Program> {
+/// Also gives the root's routine methods, in the form that the kernel looks for.
+pub fn describe(mut types: Types<'_, '_>) -> Result<(program::Program, String)> {
     let sources = types.sources;
     let root = match sources.search(Space::Value).exported(&Origin::File(ENTRY), "default") {
         Some(Named::Class(_, class)) => types.own(class).filter(|_| !class.r#abstract),
@@ -125,7 +126,7 @@ pub fn describe(mut types: Types<'_, '_>) -> Result<program::Program> {
         format!("{entry} must have its root's class: `export default class Name extends Stored`")
     })?;
     let described = (0..types.classes.len()).map(|id| describe_class(&mut types, id));
-    let (classes, methods): (Vec<_>, _) = described.collect::<Result<_>>()?;
+    let (classes, methods): (Vec<_>, Vec<_>) = described.collect::<Result<_>>()?;
     check_apart(classes.iter().map(|class| (&*class.stored_as, &*class.name)))?;
 
     let reading = Reading::new(&mut types, root);
@@ -136,8 +137,12 @@ pub fn describe(mut types: Types<'_, '_>) -> Result<program::Program> {
     };
     let (dropped, despite_open_calls, unchecked) =
         (listed("dropped")?, listed("despiteOpenCalls")?, listed("unchecked")?);
+    let routine = reading.routine(&methods[root])?;
     let schema = Schema { types: types.finish(), classes, root };
-    Ok(program::Program { schema, methods, waivers: Waivers { dropped, despite_open_calls, unchecked } })
+    Ok((
+        program::Program { schema, methods, waivers: Waivers { dropped, despite_open_calls, unchecked } },
+        routine,
+    ))
 }
 
 /// Takes each name that something is stored as, and what to call it.
@@ -212,6 +217,36 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
         let misread =
             || self.file.error(field.span, format!("write this out, as in `static {name} = {example}`"));
         field.value.as_ref().and_then(read).ok_or_else(misread).map(Some)
+    }
+
+    /// As Rust's `routine!` writes it.
+    fn routine(&self, methods: &[Method]) -> Result<String> {
+        let names = |(kind, list): (String, &'a Expression<'a>)| {
+            let kind = ["payments", "reads"].iter().position(|it| *it == kind)?;
+            items(list)?.into_iter().map(|it| Some((kind, it.span(), text(it)?))).collect::<Option<Vec<_>>>()
+        };
+        let each = |it| properties(it)?.into_iter().map(names).collect::<Option<Vec<_>>>();
+        let Some(all) = self.setting("routine", "{ payments: [\"pay\"], reads: [\"balance\"] }", each)?
+        else {
+            return Ok(String::new());
+        };
+        let mut lists = [String::new(), String::new()];
+        for (kind, span, name) in all.into_iter().flatten() {
+            let is_meant = |it: &Method| {
+                name.strip_suffix('*').map_or(it.name == name, |stem| it.name.starts_with(stem))
+            };
+            let is_plain = !name.contains(|it: char| it.is_whitespace() || "|;".contains(it));
+            if !is_plain || !methods.iter().any(|it| it.is_public && is_meant(it)) {
+                bail!(
+                    self.file.error(
+                        span,
+                        format!("`{name}` is not the plain name of a public method of the root")
+                    )
+                );
+            }
+            lists[kind] += &format!("{name} ");
+        }
+        Ok(format!("vatkeep_routine:{};", lists.join("|")))
     }
 
     /// What such a setting says of one field.

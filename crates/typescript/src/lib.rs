@@ -56,7 +56,8 @@ fn program(entry: &Path) -> Result<Vec<u8>> {
     let classes = classes::find(&sources)?;
     let mut types = Types::new(&sources, &classes);
     let linked = link::modules(&mut types)?;
-    let program = classes::describe(types)?;
+    let (program, routine) = classes::describe(types)?;
     let modules: Modules<'_> = linked.iter().map(|(name, code)| (&**name, &**code)).collect();
-    Ok(postcard::to_stdvec(&(program, modules))?)
+    // The engine reads no further than the modules.
+    Ok(postcard::to_stdvec(&(program, modules, routine))?)
 }

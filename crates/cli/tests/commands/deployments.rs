@@ -112,3 +112,40 @@ async fn a_mistake_in_the_configuration_is_named_with_its_line() {
         at.ok("member list").await;
     }
 }
+
+#[tokio::test]
+async fn a_module_that_no_vat_uses_leaves_memory_and_the_store_has_one_engine_for_all() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let process = shop.run(&at).await;
+    let deploy = async |edition: u32| {
+        let class = format!(
+            "export default class Vat extends Stored {{ size() {{ return TEXT.length + {edition} }} }}"
+        );
+        at.put(
+            "vat.ts",
+            format!("import {{ Stored }} from '@vatkeep/vat'; const TEXT = 'x'.repeat(8 << 20); {class}"),
+        );
+        at.ok(format_args!("vat deploy vat{edition} vat.ts")).await;
+    };
+    let resident_mib = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+        status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+            >> 10
+    };
+    deploy(0).await;
+    let before_mib = resident_mib();
+    // Each takes 16 MiB while it is loaded.
+    for edition in 1..=20 {
+        at.ok(format_args!("vat terminate vat{} --yes", edition - 1)).await;
+        deploy(edition).await;
+    }
+    assert!(resident_mib() < before_mib + 160, "it grew from {before_mib} to {} MiB", resident_mib());
+    for line in ["backup saved", "stop", "restore saved --yes"] {
+        at.ok(line).await;
+    }
+    let backup_bytes = at.0.with_file_name("saved").metadata().unwrap().len();
+    assert!(backup_bytes < 8 << 20, "{backup_bytes}");
+    let _running = shop.run(&at).await;
+    assert_eq!(at.call("vat20 size").await, (8 << 20) + 20);
+}

@@ -63,6 +63,11 @@ impl Map {
         (!row.body.is_empty()).then(|| self.value(row)).into()
     }
 
+    pub fn prefetch(&self, key: Js) {
+        let (map, key) = (self.id(), self.key(key, false));
+        history::act(|host| host.map_prefetch(map, as_key(&key)));
+    }
+
     pub fn has(&self, key: Js) -> bool {
         let (map, key) = (self.id(), self.key(key, false));
         history::number_step(|host| Ok(host.map_get(map, as_key(&key))?.is_some().into())) == 1

@@ -116,7 +116,12 @@ natives! {
         let object = listener(object, "onGroupEnd");
         act(|host| host.wake_at_group_end(object));
     }
+    wakeOnRestore(object) {
+        let object = listener(object, "onGroupEnd");
+        act(|host| host.grant(vatkeep_abi::RESTORE_GRANT, Some(object)));
+    }
 
+    mapPrefetch(map, key) { maps::bound(map).prefetch(key) }
     mapGet(map, key) { maps::bound(map).get(key) }
     mapHas(map, key) { maps::bound(map).has(key) }
     mapSet(map, key, value) { maps::bound(map).set(key, value) }
@@ -175,6 +180,10 @@ natives! {
     }
     address() { saved_text(bytes_step(|host| Ok(host.address()?.into()))) }
     caller() { saved_text(bytes_step(|host| Ok(host.caller()?.unwrap_or_default().into()))) }
+    member(name_or_id) {
+        let name_or_id = text(name_or_id);
+        saved_text(bytes_step(|host| Ok(host.member(name_or_id)?.unwrap_or_default().into())))
+    }
 
     moment() { number_step(|host| Ok(host.moment().0)) as f64 }
     random() { Js::big_unsigned(number_step(|host| Ok(host.random()))) }

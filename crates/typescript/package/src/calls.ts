@@ -143,3 +143,9 @@ export function address(): string {
 export function caller(): string | undefined {
   return engine.caller();
 }
+
+/** The member that this kernel's roster now lists by this name or ID. Its `id` is the first part of its vats' addresses. */
+export function member(nameOrId: string): { id: string; name: string } | undefined {
+  const [id, ...name] = engine.member(nameOrId)?.split("/") ?? [];
+  return id === undefined ? undefined : { id, name: name.join("/") };
+}

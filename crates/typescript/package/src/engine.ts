@@ -38,7 +38,9 @@ interface Engine {
   fingerprint(reference: object): bigint;
   watch(target: object, watcher: object): void;
   wakeAtGroupEnd(object: object): void;
+  wakeOnRestore(object: object): void;
 
+  mapPrefetch(map: object, key: unknown): void;
   mapGet(map: object, key: unknown): unknown;
   mapHas(map: object, key: unknown): boolean;
   mapSet(map: object, key: unknown, value: unknown): void;
@@ -65,6 +67,7 @@ interface Engine {
   granted(type: TypeId, address: string, name: string): never;
   address(): string;
   caller(): string | undefined;
+  member(nameOrId: string): string | undefined;
 
   moment(): number;
   random(): bigint;

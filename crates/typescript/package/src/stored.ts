@@ -48,6 +48,11 @@ export function wakeAtGroupEnd(object: Stored): void {
   engine.wakeAtGroupEnd(object);
 }
 
+/** Has `object.onGroupEnd()` run whenever the kernel starts on a backup or a copied store. A vat has one such object. */
+export function wakeOnRestore(object: Stored): void {
+  engine.wakeOnRestore(object);
+}
+
 type KeyPart = number | bigint | string | boolean | Uint8Array | Ref;
 export type Key = KeyPart | readonly KeyPart[];
 
@@ -69,6 +74,11 @@ export class StoredMap<K extends Key, V> {
 
   has(key: K): boolean {
     return engine.mapHas(this, key);
+  }
+
+  /** Says that the crank will read these entries, so that those which are not in memory are fetched together. */
+  prefetch(keys: Iterable<K>): void {
+    for (const key of keys) engine.mapPrefetch(this, key);
   }
 
   /** Stores a copy, and freezes `value`, since a later change to it would not be stored. */

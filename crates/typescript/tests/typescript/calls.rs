@@ -158,6 +158,58 @@ fn a_grant_is_called_by_name_and_learns_its_caller() {
 }
 
 #[test]
+fn a_member_is_found_by_name_or_id_and_a_replay_agrees() {
+    let (world, [near, far]) = world();
+    let source = "seen = new StoredMap<string, number>();
+        async find(name: string) {
+          this.seen.prefetch([name]);
+          const [found, seen] = [member(name), this.seen.get(name) ?? 0];
+          this.seen.set(name, seen + 1);
+          await sleep(1);
+          return [found ?? null, seen];
+        }";
+    let (desk, id) = (deploy(&world, near, &module(&class(source))), far.id().to_string());
+    for (name, seen) in [("k1", 0), (&id, 0), ("k1", 1)] {
+        assert_eq!(desk.ask("find", (name,)), json!([{ "id": id, "name": "k1" }, seen]));
+        world.crash_and_restart(near);
+    }
+    assert_eq!(desk.ask("find", ("nobody",)), json!([null, 0]));
+}
+
+#[test]
+fn an_object_is_woken_by_a_restore_and_not_by_a_restart() {
+    let (world, [kernel, _]) = world();
+    let source = "times = 0; constructor() { super(); wakeOnRestore(this) } onGroupEnd() { this.times++ } woken() { return this.times }";
+    let desk = deploy(&world, kernel, &module(&class(source)));
+    world.crash_and_restart(kernel);
+    assert_eq!(desk.ask("woken", ()), 0);
+    world.restore(kernel, &world.backup(kernel));
+    world.run();
+    assert_eq!(desk.ask("woken", ()), 1);
+}
+
+#[test]
+fn every_call_on_a_root_is_recorded_unless_it_is_listed_as_routine() {
+    use vatkeep_testkit::admin::{Answer, Command};
+    let (world, [kernel, _]) = world();
+    let source = |routine| {
+        class(&format!("static routine = {routine}; pay() {{}} balanceOf() {{}} mint() {{}} _peek() {{}}"))
+    };
+    let desk = deploy(&world, kernel, &module(&source("{ payments: ['pay'], reads: ['balance*'] }")));
+    let recorded = || match world.admin(kernel, Command::Head) {
+        Ok(Answer::Head(head)) => head.id,
+        other => panic!("{other:?}"),
+    };
+    for (method, lines) in [("pay", 0), ("balanceOf", 0), ("mint", 110)] {
+        let before = recorded();
+        (0..110).for_each(|_| drop(desk.ask(method, ())));
+        assert_eq!(recorded() - before, lines, "{method}");
+    }
+    assert_says(&build(&source("{ reads: ['_peek'] }")).unwrap_err(), "vat.ts:1…public method");
+    assert_says(&build(&source("{ writes: ['pay'] }")).unwrap_err(), "write this out");
+}
+
+#[test]
 fn an_alarm_is_raised_unless_it_is_cleared_in_time() {
     let (world, kernels) = world();
     let [office, _] = offices(&world, kernels);
@@ -201,7 +253,7 @@ fn a_call_behind_a_cut_is_charged_for_its_cranks_before_and_after_its_wait() {
     };
     let [plain, dear, dear_later] = [(0, 0), (1000, 0), (0, 1000)].map(admitted);
     assert!(
-        plain > 80 && (10..25).contains(&dear) && (10..25).contains(&dear_later),
+        (50..75).contains(&plain) && (4..10).contains(&dear) && (10..25).contains(&dear_later),
         "{plain} {dear} {dear_later}"
     );
 }

@@ -51,7 +51,7 @@ fn build_files(files: &[(&str, &[u8])]) -> Result<Vec<u8>, String> {
 
 /// The imports take no line of their own.
 fn build(source: &str) -> Result<Vec<u8>, String> {
-    let names = "call, check, E, notify, openPromise, revoke, sleep, tail, timeout, OpenCall, Ref, Sent, Stored, StoredMap";
+    let names = "call, check, E, member, notify, openPromise, revoke, sleep, tail, timeout, wakeOnRestore, OpenCall, Ref, Sent, Stored, StoredMap";
     build_files(&[("vat.ts", format!("import {{ {names} }} from '@vatkeep/vat'; {source}").as_bytes())])
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vatkeep_abi::CodeId;
 
-use super::{Cause, Obstacle};
+use super::{Cause, Obstacle, interpreters};
 use crate::{
     ErrandKind,
     admin::AdminError,
@@ -44,8 +44,13 @@ impl VatStep<'_> {
             return Err(error);
         }
         if known.is_none() {
-            self.db.codes.create(code, id);
-            self.db.modules.create(code, module.to_vec().into());
+            let row = match interpreters::split(module) {
+                Some((interpreter, rest)) => {
+                    interpreters::program_row(self.keep_interpreter(interpreter), rest)
+                }
+                None => module.to_vec(),
+            };
+            self.store_code(code, id, row);
         }
         let former = std::mem::replace(&mut self.vat_mut(vat).row.code, code);
         if former != code && matches!(cause, Cause::Upgrade { .. }) {
@@ -53,6 +58,22 @@ impl VatStep<'_> {
             self.unload_unused_code();
         }
         Ok(())
+    }
+
+    fn store_code(&mut self, code: CodeNo, id: CodeId, row: Vec<u8>) {
+        self.db.codes.create(code, id);
+        self.db.modules.create(code, row.into());
+    }
+
+    fn keep_interpreter(&mut self, bytes: &[u8]) -> CodeNo {
+        let id = CodeId(blake3::hash(bytes).into());
+        let known = self.runner.codes.iter().position(|(known, _)| *known == id);
+        let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
+        if known.is_none() {
+            self.runner.codes.push((id, false));
+            self.store_code(code, id, bytes.to_vec());
+        }
+        code
     }
 
     /// A call that is open on older code has that loaded again as it resumes.
@@ -74,13 +95,24 @@ impl VatStep<'_> {
         if is_loaded { Ok(id) } else { self.load_code(code, id).map(|()| id) }
     }
 
+    fn module_row(&mut self, code: CodeNo) -> Result<Vec<u8>, Obstacle> {
+        if self.probe(|step| step.db.modules.get(&code).is_none()) {
+            return Err(Obstacle::Loading);
+        }
+        Ok(self.db.modules.get(&code).expect("it is at hand").to_vec())
+    }
+
     #[cold]
     fn load_code(&mut self, code: CodeNo, id: CodeId) -> Result<(), Obstacle> {
         let errand = self.log.backing().errand_id(id);
-        if self.waits.misses().join(errand) || self.probe(|step| step.db.modules.get(&code).is_none()) {
+        if self.waits.misses().join(errand) {
             return Err(Obstacle::Loading);
         }
-        let module = self.db.modules.get(&code).expect("it is at hand");
+        let row = self.module_row(code)?;
+        let module = &match interpreters::read_program_row(&row) {
+            Some((interpreter, rest)) => [&self.module_row(interpreter)?[..], rest].concat(),
+            None => row,
+        };
         if let Some(work) = self.runner.vm.as_mut().expect("no crank is running").prepare(id, module) {
             self.waits.misses().start(errand, ErrandKind::Compile, work);
             return Err(Obstacle::Loading);

@@ -12,6 +12,7 @@ mod draft;
 mod ground;
 mod handover;
 mod host;
+mod interpreters;
 mod low_space;
 mod map_writes;
 mod needs;
@@ -87,6 +88,7 @@ impl Runner {
     }
 
     pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.wakings.interpreted.extend(interpreters::split(module).map(|_| code));
         self.vm.as_mut().expect("no crank is running").load(code, module)
     }
 }
@@ -355,7 +357,9 @@ impl VatStep<'_> {
                     self.runner.wakings.note(vat, label, fuel);
                 }
                 let surcharge = match &ending {
-                    Ending::Wait { label, .. } => self.runner.wakings.entries(vat, label, fuel),
+                    Ending::Wait { label, .. } => {
+                        self.runner.wakings.entries(vat, self.runner.codes[code.0 as usize].0, label, fuel)
+                    }
                     _ => 0,
                 };
                 if let Some(end) = end {

@@ -1,6 +1,9 @@
 //! Estimating what a waiting call will cost to finish, in entries of an outbox. Fuel is the same in any language.
 
+use std::collections::BTreeSet;
+
 use smol_str::SmolStr;
+use vatkeep_abi::CodeId;
 
 use super::draft::Draft;
 use crate::{
@@ -22,20 +25,24 @@ const WAKINGS: u64 = 3;
 const DEAR_FUEL: u64 = 100_000;
 const MOST_DEAR_METHODS: usize = 64;
 
-/// The recent average fuel of a waking, for each method whose wakings are dear.
 #[derive(Default)]
-pub(super) struct Wakings(Lookup<VatId, Vec<(SmolStr, u64)>>);
+pub(super) struct Wakings {
+    /// The recent average fuel of a waking, for each method whose wakings are dear.
+    dear: Lookup<VatId, Vec<(SmolStr, u64)>>,
+    /// The modules that are programs for an interpreter.
+    pub interpreted: BTreeSet<CodeId>,
+}
 
 impl Wakings {
     #[inline]
     pub fn note(&mut self, vat: VatId, label: &str, fuel: u64) {
-        if fuel > DEAR_FUEL || self.0.contains_key(&vat) {
+        if fuel > DEAR_FUEL || self.dear.contains_key(&vat) {
             self.average(vat, vats_own_label(label), fuel);
         }
     }
 
     fn average(&mut self, vat: VatId, label: &str, fuel: u64) {
-        let methods = self.0.entry(vat).or_default();
+        let methods = self.dear.entry(vat).or_default();
         match methods.iter().position(|(known, _)| known == label) {
             Some(place) => methods[place].1 = methods[place].1 - methods[place].1 / 16 + fuel / 16,
             None if fuel > DEAR_FUEL && methods.len() < MOST_DEAR_METHODS => {
@@ -45,14 +52,16 @@ impl Wakings {
         }
         methods.retain(|(_, fuel)| *fuel > DEAR_FUEL);
         if methods.is_empty() {
-            self.0.remove(&vat);
+            self.dear.remove(&vat);
         }
     }
 
-    /// A waking replays the crank that waited, so that is the least that it costs.
-    pub fn entries(&self, vat: VatId, label: &str, fuel: u64) -> u64 {
-        let known = self.0.get(&vat).and_then(|methods| methods.iter().find(|(known, _)| known == label));
-        let waking_fuel = fuel.max(known.map_or(0, |(_, fuel)| *fuel));
+    /// A waking replays the crank that waited, so that is the least that it costs. An interpreter skips nothing of what it
+    /// replays, so its three wakings cost two, three and four times that.
+    pub fn entries(&self, vat: VatId, code: CodeId, label: &str, fuel: u64) -> u64 {
+        let known = self.dear.get(&vat).and_then(|methods| methods.iter().find(|(known, _)| known == label));
+        let least_fuel = if self.interpreted.contains(&code) { fuel.saturating_mul(WAKINGS) } else { fuel };
+        let waking_fuel = least_fuel.max(known.map_or(0, |(_, fuel)| *fuel));
         let sequels = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_SEQUEL).min(MOST_SEQUELS);
         let uncharged_fuel = waking_fuel.saturating_sub(PLAIN_FUEL + MOST_SEQUELS * FUEL_PER_SEQUEL);
         sequels + uncharged_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY
