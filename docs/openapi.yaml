@@ -54,6 +54,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Token"
         - { name: id, in: query, required: true, schema: { type: string } }
+        - { name: payer, in: query, description: "LEDGER:ACCOUNT, if the ID is that account's own", schema: { type: string } }
       responses:
         "200":
           description: A compact JSON Web Signature, as docs/reference/audit.md describes.

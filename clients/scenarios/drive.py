@@ -3,6 +3,7 @@
 A driver's arguments are a time limit in milliseconds, a file of authorities or nothing, and addresses.
 It reads lines of `[number, operation, ...arguments]`, does them side by side, and prints `[number, result,
 null]` or `[number, data, [class, code, effect, message]]`. Values are in the gateway's JSON.
+Its calls join the trace in $TRACEPARENT.
 
 `scripts/test-clients` installs each library under $VATKEEP_DRIVERS.
 """

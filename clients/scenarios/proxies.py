@@ -1,8 +1,10 @@
-"""What can stand between a client and a kernel."""
+"""What can stand between a client and a kernel, and what collects their traces."""
 
+import json
 import socket
 import threading
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 
@@ -44,6 +46,25 @@ class Proxy:
     def ask(self, near, far):
         while (data := near.recv(1 << 16)) and self.passes.wait():
             far.sendall(data)
+
+
+class Collector:
+    """Keeps the spans that are exported to it."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        spans: list[dict[str, object]] = []
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                spans.extend(body["resourceSpans"][0]["scopeSpans"][0]["spans"])
+                self.send_response(200)
+                self.end_headers()
+
+        server = stack.enter_context(HTTPServer(("127.0.0.1", 0), Handler))
+        _start(server.serve_forever)
+        stack.callback(server.shutdown)
+        self.spans, self.address = spans, f"http://127.0.0.1:{server.server_port}"
 
 
 def _start(work, *args):

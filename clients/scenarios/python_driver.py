@@ -1,5 +1,6 @@
 """The Python library's driver. drive.py says what a driver does."""
 
+import os
 import random
 import ssl
 import sys
@@ -14,7 +15,8 @@ from vatkeep.settlement import Escrow, Ledger, new_id
 
 timeout_ms, authority, *addresses = sys.argv[1:]
 tls = ssl.create_default_context(cafile=authority) if authority else None
-client = Client(addresses, timeout_s=int(timeout_ms) / 1000, tls=tls)
+parent = os.environ.get("TRACEPARENT")
+client = Client(addresses, timeout_s=int(timeout_ms) / 1000, tls=tls, traceparent=lambda: parent)
 printing = threading.Lock()
 
 

@@ -10,7 +10,8 @@ from drive import INSTALLED, Banks
 
 
 def example(language):
-    return re.search(f"```{language}\n(.*?)```", (ROOT / "docs/reference/clients.md").read_text(), re.DOTALL)[1]
+    page = (ROOT / "docs/reference/clients.md").read_text()
+    return re.search(f"```{language}\n(.*?)```", page, re.DOTALL)[1]
 
 
 def test_each_example_settles(tmp_path):

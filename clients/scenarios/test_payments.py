@@ -31,7 +31,7 @@ def test_each_library_in_turn_uses_one_scheme(tmp_path):
             pay(north, south, language, account, later)
             control(ledger, screen, south, language, account, later)
             pay_a_file(escrow, language)
-            net(hub, north, language, turn)
+            net(hub, escrow, north, language, turn)
             for party in [escrow, ledger]:
                 recover(party)
 
@@ -66,11 +66,14 @@ def pay(north, south, id, account, later):
     assert (north.balance_at(account, later), north.currency()) == (999_534, "EUR")
 
 
-def net(hub, north, id, number):
+def net(hub, escrow, north, id, number):
     assert hub.window(None)["closed"] is None
     assert [position["net"] for position in hub.close_window(number)["positions"]] == [-466, 466, 0]
     assert north.window(number)["positions"] == [{"ledger": "north", "currency": "EUR", "net": -466}]
-    assert {"id": id, "amount": -500} in north.window_payments(hub.window_of(id), None)["rows"]
+    payer = {"ledger": "north", "account": 2 + number}
+    assert escrow.status_of(id, payer)["payer"] == payer
+    netted = north.window_payments(hub.window_of(id, payer), None)["rows"]
+    assert {"id": id, "payer": payer, "amount": -500} in netted
     hub.expel("north")
     with pytest.raises(Failed, match="not admitted"):
         north.window(None)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cluster import PATIENCE_S, Cluster, eventually
 from drive import COMMANDS, Banks, Driver, Failed
-from proxies import Proxy
+from proxies import Collector, Proxy
 
 from vatkeep import Ref
 
@@ -229,3 +229,25 @@ def test_under_tls_only_a_trusted_kernel_is_called(kernel, language):
     for where, trusted in [(address, stranger), (address.replace("127.0.0.1", "localhost"), authority)]:
         with fails("Refused Unavailable did_not_run .*(cannot trust|certificate)"):
             Driver(kernel, language, [where], 10 * PATIENCE_S, trusted).call(probe, "add", 1)
+
+
+def test_a_payment_by_name_joins_its_clients_trace(kernel, language, monkeypatch):
+    collector, trace, parent = Collector(kernel), "ab" * 16, "cd" * 8
+    kernel.kill(0)
+    config = Path(kernel.slots[0]["dir"], "kernel.toml")
+    config.write_text(f'traces_url = "{collector.address}"\n{config.read_text()}')
+    kernel.restart(0)
+    kernel.leader()
+    escrow, ledger = (
+        Ref(kernel.operate(0, "vat", "deploy", vat, f"example:{vat}")) for vat in ["escrow", "ledger"]
+    )
+    monkeypatch.setenv("TRACEPARENT", f"00-{trace}-{parent}-01")
+    driver = Driver(kernel, language, kernel.addresses())
+    driver.do("open_accounts", ledger, 1, 2, 10)
+    driver.call(ledger, "mandate", "member:k0", {"debit": [[1, 1]], "limit": 10})
+    payee = driver.do("typed", escrow, "Escrow", "payee", "k0")
+    payer = driver.do("teller", escrow, "k0", 1)
+    legs = [{"ledger": payer, "account": 1, "amount": -3}, {"ledger": payee, "account": 2, "amount": 3}]
+    assert driver.call(escrow, "settle", {"id": "traced", "legs": legs})["outcome"] == "committed"
+    span = eventually(lambda: [span for span in collector.spans if span["name"] == "settle"])[0]
+    assert (span["traceId"], span["parentSpanId"]) == (trace, parent)

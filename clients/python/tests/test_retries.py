@@ -97,7 +97,7 @@ def test_a_try_is_given_the_time_that_it_needs(
 ) -> None:
     spent: list[float] = []
 
-    def exchange(_self: object, _verb: str, _path: str, _body: bytes, timeout_s: float) -> Answer:
+    def exchange(_self: object, _verb: str, _path: str, _body: bytes, timeout_s: float, __: object) -> Answer:
         spent.append(min(timeout_s, needed_s))
         return (
             Answer(200, {"result": 1})
@@ -112,7 +112,7 @@ def test_a_try_is_given_the_time_that_it_needs(
 
 
 def test_a_read_has_all_of_its_time_limit_in_one_try(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Transport, "exchange", lambda *given: Answer(200, {"result": given[-1]}))
+    monkeypatch.setattr(Transport, "exchange", lambda *given: Answer(200, {"result": given[4]}))
     assert Client("127.0.0.1:1", timeout_s=500).read(Ref("0" * 32), "report") >= 500
 
 

@@ -21,6 +21,8 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** Whom to trust at `https` addresses, such as `{ ca }`. The default is Node's authorities. */
   tls?: ConnectionOptions;
+  /** Gives the W3C `traceparent` of the code that calls, if any. A kernel before 0.6 refuses such a call. */
+  traceparent?: () => string | undefined;
 }
 
 /**
@@ -30,14 +32,19 @@ export interface ClientOptions {
 export class Client {
   readonly #route: Route;
   readonly #timeoutMs: number;
+  readonly #traceparent: ClientOptions["traceparent"];
   readonly #open = new Set<Tries>();
   #isClosed = false;
 
   /** `addresses` are the kernel's copies. */
-  constructor(addresses: string | readonly string[], { timeoutMs = 90_000, tls }: ClientOptions = {}) {
+  constructor(
+    addresses: string | readonly string[],
+    { timeoutMs = 90_000, tls, traceparent }: ClientOptions = {},
+  ) {
     const leader = new Leader([addresses].flat(), tls);
     this.#route = { leader, refused: new Room(5), evicted: new Room(50) };
     this.#timeoutMs = timeoutMs;
+    this.#traceparent = traceparent;
   }
 
   /** A client of the kernel that a capability URL names, and that URL's reference. */
@@ -111,7 +118,11 @@ export class Client {
   ): Promise<T> {
     if (!(target instanceof Ref))
       throw new TypeError("a request's target is a `Ref`, as from `new Ref(url)`");
-    const fields = encode({ op, ref: target.token, ...line }).slice(1, -1);
+    const traceparent = op === "call" ? this.#traceparent?.() : undefined;
+    const fields = encode({ op, ref: target.token, ...line, ...(traceparent && { traceparent }) }).slice(
+      1,
+      -1,
+    );
     const tries = new Tries({ fields, key: line.key, isKeyGiven, isLookUp: op === "outcome" }, this.#route);
     if (this.#isClosed) throw tries.judge(CLOSED);
     if (Buffer.byteLength(fields) > MAX_REQUEST_BYTES) {

@@ -171,7 +171,10 @@ export class Bank extends Typed {
     return this.read("window", number);
   }
 
-  windowPayments(number: number, after?: number): Promise<Page<{ id: string; amount: bigint }, number>> {
+  windowPayments(
+    number: number,
+    after?: number,
+  ): Promise<Page<{ id: string; payer?: Party; amount: bigint }, number>> {
     return this.read("window_payments", number, after);
   }
 }
@@ -196,8 +199,9 @@ export class Hub extends Typed {
     return this.read("window", number);
   }
 
-  windowOf(id: string): Promise<number | null> {
-    return this.read("window_of", id);
+  /** The `payer` is needed if several have paid under the ID. */
+  windowOf(id: string, payer?: { ledger: string; account: Integer }): Promise<number | null> {
+    return this.read("window_of", id, payer);
   }
 }
 

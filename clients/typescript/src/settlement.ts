@@ -30,10 +30,14 @@ export interface Settlement {
   wait_until?: "applied" | "decided";
   /** If funds are short, fail and leave the ID unused. */
   may_wait?: boolean;
+  /** The ID is the one paying account's own, so others may use it too. */
+  id_per_payer?: boolean;
 }
 
 export interface Status {
   id: string;
+  /** The account whose own ID that is. */
+  payer?: Party;
   outcome: "pending" | "committed" | "refunded";
   applied: boolean;
   funded?: boolean;
@@ -123,6 +127,8 @@ export interface Decided {
   number: number;
   at: number;
   id: string;
+  /** The account whose own ID that is. */
+  payer?: Party;
   outcome: "committed" | "refunded";
   /** It has none if it was `settled_by` another escrow. */
   legs: { leg: number; ledger: string | Integer; account: bigint; amount: bigint }[];
@@ -175,13 +181,16 @@ export abstract class Recovering extends Typed {
 export class Escrow extends Recovering {
   /** With a saved `key`, a repeat waits for the first call's answer. Without, it gets the present status. */
   settle(settlement: Settlement, key?: string): Promise<Status> {
-    return key === undefined
-      ? this.client.call(this.ref, "settle", settlement)
-      : this.client.callWithKey(key, this.ref, "settle", settlement);
+    return key === undefined ? this.call("settle", settlement) : this.callWithKey(key, "settle", settlement);
   }
 
   status(id: string): Promise<Status | null> {
     return this.client.read(this.ref, "status", id);
+  }
+
+  /** For a settlement with `id_per_payer`, such as a bank's payment. */
+  statusOf(id: string, payer: { ledger: string; account: Integer }): Promise<Status | null> {
+    return this.read("status_of", id, payer);
   }
 
   submitFile(file: PaymentFile): Promise<FileStatus> {
@@ -204,6 +213,11 @@ export class Escrow extends Recovering {
   /** Gives the ledger's teller. */
   connect(ledger: string, mandate: Ref): Promise<Ref> {
     return this.client.call(this.ref, "connect", ledger, mandate);
+  }
+
+  /** Gives a teller with which a leg can only pay into that member's ledger. */
+  payee(member: string): Promise<Ref> {
+    return this.client.call(this.ref, "payee", member);
   }
 
   teller(ledger: string, debit: Accounts): Promise<Ref> {

@@ -16,6 +16,10 @@ export abstract class Typed {
     return widen(await this.client.call<T>(this.ref, method, ...args));
   }
 
+  protected async callWithKey<T>(key: string, method: string, ...args: unknown[]): Promise<T> {
+    return widen(await this.client.callWithKey<T>(key, this.ref, method, ...args));
+  }
+
   protected async read<T>(method: string, ...args: unknown[]): Promise<T> {
     return widen(await this.client.read<T>(this.ref, method, ...args));
   }

@@ -8,7 +8,8 @@ import { decode, encode } from "./node_modules/vatkeep/dist/values.js";
 
 const [timeoutMs, authority, ...addresses] = process.argv.slice(2);
 const tls = authority ? { ca: readFileSync(authority) } : undefined;
-const client = new Client(addresses, { timeoutMs: Number(timeoutMs), tls });
+const { TRACEPARENT } = process.env;
+const client = new Client(addresses, { timeoutMs: Number(timeoutMs), tls, traceparent: () => TRACEPARENT });
 
 function settle(escrow, id, payer, payee, account, amount) {
   const legs = [

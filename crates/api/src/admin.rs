@@ -49,6 +49,7 @@ pub enum AdminRequest {
     Prove {
         vat: String,
         id: String,
+        payer: Option<String>,
     },
     /// [`AdminAnswer::Operators`], once these changes have been taken in.
     Operators(Vec<Pass>),

@@ -170,6 +170,21 @@ fn a_float_whose_type_serde_hides_is_not_rounded() {
     assert_eq!(hidden(json!([ODD])), Ok(Some(json!([ODD]))));
 }
 
+#[test]
+#[should_panic = "it was rounded"]
+fn known_issue_the_second_of_two_flattened_fields_that_take_one_number_may_round_it() {
+    #[derive(Deserialize)]
+    struct Twice {
+        #[serde(flatten)]
+        exact: BTreeMap<String, u64>,
+        #[serde(flatten)]
+        float: BTreeMap<String, f64>,
+    }
+    if let Ok(Twice { exact, float }) = Json::of(&json!({ "sum": ODD })).unwrap().decode() {
+        assert!(float["sum"] as u64 == exact["sum"], "it was rounded");
+    }
+}
+
 /// The least integer that an `f64` cannot hold.
 const ODD: u64 = (1 << 53) + 1;
 

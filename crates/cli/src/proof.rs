@@ -24,6 +24,9 @@ pub enum ProofVerb {
         /// The URL of an escrow, its desk or its reader; or, for the kernel in --dir, a vat's name. - is stdin
         target: String,
         id: String,
+        /// The paying account, if the ID is its own, as that of a bank's payment is
+        #[arg(long, value_name = "LEDGER:ACCOUNT")]
+        payer: Option<String>,
         /// The certificate authority of an https kernel, in PEM
         #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
         ca: Option<PathBuf>,
@@ -86,7 +89,11 @@ pub fn signed_by(Statement { key, claims }: &Statement) -> String {
 pub fn outcome(settlement: &Value) -> String {
     let status = &settlement["status"];
     let reason = status.get("reason").map(|reason| format!(" ({})", text(reason))).unwrap_or_default();
-    format!("{} was {}{reason}", text(&status["id"]), text(&status["outcome"]))
+    let payer = status
+        .get("payer")
+        .map(|it| format!(" of account {} at {}", it["account"], text(&it["ledger"])))
+        .unwrap_or_default();
+    format!("{}{payer} was {}{reason}", text(&status["id"]), text(&status["outcome"]))
 }
 
 pub fn leg(leg: &Value) -> String {
@@ -99,16 +106,19 @@ pub fn leg(leg: &Value) -> String {
     )
 }
 
-pub async fn by_name(console: &Console, vat: &str, id: &str) -> Result<String> {
-    match console.admin.exchange(AdminRequest::Prove { vat: vat.into(), id: id.into() }).await? {
+pub async fn by_name(console: &Console, vat: &str, id: &str, payer: Option<String>) -> Result<String> {
+    match console.admin.exchange(AdminRequest::Prove { vat: vat.into(), id: id.into(), payer }).await? {
         AdminAnswer::Signed(proof) => Ok(proof),
         _ => bail!("the node gave the wrong kind of answer"),
     }
 }
 
-async fn by_url(url: &str, id: &str, trust: Option<Trust>) -> Result<String> {
+async fn by_url(url: &str, id: &str, payer: Option<&str>, trust: Option<Trust>) -> Result<String> {
     let (address, target): (Address, Ref) = (url.parse()?, url.parse()?);
-    let url = reqwest::Url::parse_with_params(&format!("{}/proof", target.url(&address)), [("id", id)])?;
+    let url = reqwest::Url::parse_with_params(
+        &format!("{}/proof", target.url(&address)),
+        [("id", id)].into_iter().chain(payer.map(|it| ("payer", it))),
+    )?;
     let http = vatkeep_node::http_client(&url, trust.map(|trust| trust.0))?;
     let fetch = async { http.get(url).timeout(PATIENCE).send().await?.bytes().await };
     let body = fetch
@@ -130,12 +140,18 @@ async fn by_url(url: &str, id: &str, trust: Option<Trust>) -> Result<String> {
 impl ProofVerb {
     pub async fn run(self, global: &Global) -> Result<()> {
         match self {
-            Self::Get { target, id, ca } => {
+            Self::Get { target, id, payer, ca } => {
                 let proof = match files::secret(&target)? {
                     url if url.contains("://") => {
-                        by_url(&url, &id, ca.as_deref().map(Trust::from_pem_file).transpose()?).await?
+                        by_url(
+                            &url,
+                            &id,
+                            payer.as_deref(),
+                            ca.as_deref().map(Trust::from_pem_file).transpose()?,
+                        )
+                        .await?
                     }
-                    vat => by_name(&Console::open(global).await?, &vat, &id).await?,
+                    vat => by_name(&Console::open(global).await?, &vat, &id, payer).await?,
                 };
                 global.output().either(&json!({ "proof": proof }), &proof)
             }

@@ -27,6 +27,9 @@ pub struct Why {
     /// An idempotency key, or text that the call was given, such as a settlement's ID
     #[arg(value_name = "KEY_OR_ID")]
     text: String,
+    /// The paying account, if the ID is its own, as that of a bank's payment is
+    #[arg(long, value_name = "LEDGER:ACCOUNT")]
+    payer: Option<String>,
 }
 
 impl Why {
@@ -54,11 +57,11 @@ impl Why {
             lines.extend(waits.iter().map(|promise| describe(operator, promise)));
             calls.push(waits);
         }
-        let ended = ended(operator, &self.text).await?;
+        let ended = ended(operator, &self.text, self.payer.as_ref()).await?;
         lines.extend(ended.iter().flat_map(describe_ended));
         let is_found = !calls.is_empty() || !ended.is_empty();
         if !is_found {
-            let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome. \
+            let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome, and a bank's payment needs --payer. \
                 Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
             lines.push(format!(
                 "No open call has that key, and no suspended call was given that text. {advice}"
@@ -77,10 +80,11 @@ impl Why {
 }
 
 /// What each escrow has of a settlement with this ID and an outcome.
-async fn ended(console: &Console, id: &str) -> Result<Vec<Value>> {
+async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<Vec<Value>> {
     let mut found = Vec::new();
     for vat in console.admin.vats().await?.iter().filter(|vat| vat.has_evidence) {
-        match tokio::time::timeout(VAT_PATIENCE, proof::by_name(console, &vat.name, id)).await {
+        match tokio::time::timeout(VAT_PATIENCE, proof::by_name(console, &vat.name, id, payer.cloned())).await
+        {
             Ok(Ok(proof)) => found.push(Statement::read(&proof)?.claims["settlement"].take()),
             Ok(Err(error)) if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::UnknownKey) => {}
             Ok(Err(error)) => eprintln!(

@@ -91,12 +91,14 @@ impl Line {
             expel(&text(3)),
             close_window(self.arg(3)),
             window(self.arg(3)),
-            window_of(&text(3))
+            window_of(&text(3), self.arg::<Option<_>>(4).as_ref())
         );
         methods!("Screen", Screen(client(), target), agree(&text(3), &self.arg::<Vec<_>>(4), self.arg(5)));
         methods!(
             "Escrow",
             self.escrow(),
+            status_of(&text(3), &self.arg(4)),
+            payee(&text(3)),
             submit_file(&self.arg(3)),
             file(&text(3)),
             file_outcomes(&text(3), self.arg(4)),
@@ -189,6 +191,8 @@ fn main() {
     let trust = (!args[2].is_empty()).then(|| Trust::from_pem_file(args[2].as_ref()).unwrap());
     let addresses = Vec::from_iter(args[3..].iter().map(|address| address.parse().unwrap()));
     let client = Client::with_options(&addresses, Options { timeout, trust });
+    let traceparent = std::env::var("TRACEPARENT").ok();
+    let client = client.with_traceparent(move || traceparent.clone());
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     for line in std::io::stdin().lines() {
         runtime.spawn(Line(client.clone(), serde_json::from_str(&line.unwrap()).unwrap()).answer());

@@ -45,6 +45,7 @@ pub struct Client {
     leader: Arc<Leader>,
     refused: Arc<Refused>,
     timeout: Option<Duration>,
+    traceparent: Option<Arc<dyn Fn() -> Option<String> + Send + Sync>>,
 }
 
 impl Client {
@@ -59,6 +60,7 @@ impl Client {
             leader: Leader::new(addresses.to_vec(), options.trust),
             refused: Arc::default(),
             timeout: options.timeout,
+            traceparent: None,
         }
     }
 
@@ -70,6 +72,12 @@ impl Client {
     /// The same connection, with another time limit.
     pub fn with_timeout(&self, timeout: Option<Duration>) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// The same connection, whose calls join the caller's trace. `current` gives the W3C `traceparent` of the task that calls,
+    /// if it has one. A kernel before 0.6 refuses such a call.
+    pub fn with_traceparent(&self, current: impl Fn() -> Option<String> + Send + Sync + 'static) -> Self {
+        Self { traceparent: Some(Arc::new(current)), ..self.clone() }
     }
 
     /// Calls a method under a fresh key. `args` is a tuple, such as `&()`, `&(5,)` or `&("alice", 5)`.
@@ -203,12 +211,13 @@ impl Client {
 
     async fn retry(&self, request: &Request, key: Key, tries: &mut Tries) -> Result<Reply, Error> {
         let repeatable = matches!(key, Key::Needless) || !matches!(request, Request::Call { key: None, .. });
-        let mut backoff = Backoff::new();
+        let (mut backoff, traceparent) =
+            (Backoff::new(), self.traceparent.as_ref().and_then(|current| current()));
         loop {
             let error = match self.connection().await {
                 Ok(connection) => {
                     tries.waiting = true;
-                    let answer = connection.send(request).await;
+                    let answer = connection.send_traced(request, traceparent.as_deref()).await;
                     tries.waiting = false;
                     match answer {
                         Ok(reply) => return Ok(reply),

@@ -148,10 +148,14 @@ impl Connection {
 
     /// Queues the request now, whether or not the answer is awaited. Dropping the answer only stops the waiting.
     pub fn send(&self, request: &Request) -> Answer {
+        self.send_traced(request, None)
+    }
+
+    pub(crate) fn send_traced(&self, request: &Request, traceparent: Option<&str>) -> Answer {
         let (sender, receiver) = oneshot::channel();
         let shared = self.shared();
         let mut state = shared.state();
-        let id = match state.queue_request(request) {
+        let id = match state.queue_request(request, traceparent) {
             Ok(id) => id,
             Err(error) => {
                 drop(sender.send(Err(request.not_sent(error))));
@@ -170,7 +174,7 @@ impl Connection {
 }
 
 impl State {
-    fn queue_request(&mut self, request: &Request) -> Result<u64, Error> {
+    fn queue_request(&mut self, request: &Request, traceparent: Option<&str>) -> Result<u64, Error> {
         if self.closed {
             return Err(Error::refused(Code::Unavailable, "the connection has closed"));
         }
@@ -182,7 +186,7 @@ impl State {
         }
         self.last_id += 1;
         let start = self.unsent.len();
-        self.queue(&request.line(self.last_id));
+        self.queue(&request.line(self.last_id, traceparent));
         if self.unsent.len() - start > MAX_REQUEST_BYTES {
             self.unsent.truncate(start);
             return Err(Error::refused(

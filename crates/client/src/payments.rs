@@ -194,6 +194,8 @@ pub struct Window {
 #[non_exhaustive]
 pub struct Netted {
     pub id: String,
+    /// The account whose own ID that is.
+    pub payer: Option<Party>,
     pub amount: i128,
 }
 
@@ -319,8 +321,9 @@ impl Hub {
         self.0.read(self.1, "window", &(number,)).await
     }
 
-    pub async fn window_of(&self, id: &str) -> Result<Option<u64>, Error> {
-        self.0.read(self.1, "window_of", &(id,)).await
+    /// The `payer` is needed if several have paid under the ID.
+    pub async fn window_of(&self, id: &str, payer: Option<&Party>) -> Result<Option<u64>, Error> {
+        self.0.read(self.1, "window_of", &(id, payer)).await
     }
 }
 

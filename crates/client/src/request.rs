@@ -42,7 +42,7 @@ impl Request {
         if self.is_look_up() || may_be_repeat { error.in_doubt() } else { error }
     }
 
-    pub(crate) fn line(&self, id: u64) -> RequestLine<'_> {
+    pub(crate) fn line<'a>(&'a self, id: u64, traceparent: Option<&'a str>) -> RequestLine<'a> {
         fn text(text: &str) -> Option<Text<'_>> {
             Some(Text(Cow::Borrowed(text)))
         }
@@ -54,6 +54,7 @@ impl Request {
             Self::Call { target, method, args, key } => RequestLine {
                 method: text(method),
                 key: key.as_deref().and_then(text),
+                traceparent: traceparent.and_then(text),
                 ..to(Op::Call, target)
             }
             .with_args(args),

@@ -54,6 +54,9 @@ pub struct Settlement {
     /// If funds are short, fail and leave the ID unused.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_wait: bool,
+    /// The ID is the one paying account's own, so others may use it too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub id_per_payer: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -68,6 +71,8 @@ pub enum Outcome {
 #[non_exhaustive]
 pub struct Status {
     pub id: String,
+    /// The account whose own ID that is.
+    pub payer: Option<Party>,
     pub outcome: Outcome,
     pub applied: bool,
     /// Why it was refunded.
@@ -204,6 +209,8 @@ pub struct Decided {
     pub number: u64,
     pub at: u64,
     pub id: String,
+    /// The account whose own ID that is.
+    pub payer: Option<Party>,
     pub outcome: Outcome,
     /// It has none if it was `settled_by` another escrow.
     pub legs: Vec<Posting>,
@@ -314,6 +321,11 @@ impl Escrow {
         self.0.read(self.1, "status", &(id,)).await
     }
 
+    /// For a settlement with `id_per_payer`, such as a bank's payment.
+    pub async fn status_of(&self, id: &str, payer: &Party) -> Result<Option<Status>, Error> {
+        self.0.read(self.1, "status_of", &(id, payer)).await
+    }
+
     pub async fn submit_file(&self, file: &PaymentFile) -> Result<FileStatus, Error> {
         self.0.call(self.1, "submit_file", &(file,)).await
     }
@@ -338,6 +350,11 @@ impl Escrow {
     /// Returns the ledger's teller.
     pub async fn connect(&self, ledger: &str, mandate: Ref) -> Result<Ref, Error> {
         self.0.call(self.1, "connect", &(ledger, mandate)).await
+    }
+
+    /// A teller with which a leg can only pay into that member's ledger.
+    pub async fn payee(&self, member: &str) -> Result<Ref, Error> {
+        self.0.call(self.1, "payee", &(member,)).await
     }
 
     pub async fn teller(&self, ledger: &str, debit: &[(u64, u64)]) -> Result<Ref, Error> {

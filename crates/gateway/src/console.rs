@@ -87,8 +87,8 @@ impl Console {
             AdminRequest::Kernel(command) => self.command(by, command).await.map(AdminAnswer::Kernel),
             AdminRequest::Line(line) => self.line(by, &line).await.map(AdminAnswer::Line),
             AdminRequest::SignRecord => proofs::of_record(&self.0).await.map(AdminAnswer::Signed),
-            AdminRequest::Prove { vat, id } => {
-                proofs::at_root(&self.0, vat, &id).await.map(AdminAnswer::Signed)
+            AdminRequest::Prove { vat, id, payer } => {
+                proofs::at_root(&self.0, vat, &id, payer.as_deref()).await.map(AdminAnswer::Signed)
             }
             AdminRequest::Ready => match health::ready(&self.0).await {
                 Ok(()) => Ok(AdminAnswer::DONE),

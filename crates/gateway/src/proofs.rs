@@ -20,15 +20,26 @@ pub(crate) async fn of_record(context: &Context) -> Result<String, Error> {
     Ok(context.backend.sign(json!({ "actions": head })).await)
 }
 
-pub(crate) async fn at_root(context: &Context, vat: String, id: &str) -> Result<String, Error> {
+pub(crate) async fn at_root(
+    context: &Context,
+    vat: String,
+    id: &str,
+    payer: Option<&str>,
+) -> Result<String, Error> {
     let root = context.command(Command::Root { vat, for_key: false, stand_in: false }).await?;
     let Answer::Url(root) = root else { unreachable!("asked for a URL") };
-    of_settlement(context, root, id).await
+    of_settlement(context, root, id, payer).await
 }
 
-/// What the object at `target` says of a settlement.
-pub(crate) async fn evidence(context: &Context, target: Token, id: &str) -> Result<Value, Error> {
-    let call = requests::call(target, EVIDENCE, &json!([id]).to_string(), None)?;
+/// What the object at `target` says of a settlement. It has a `payer` if its ID is that account's own.
+pub(crate) async fn evidence(
+    context: &Context,
+    target: Token,
+    id: &str,
+    payer: Option<Value>,
+) -> Result<Value, Error> {
+    let args = Value::from_iter([json!(id)].into_iter().chain(payer));
+    let call = requests::call(target, EVIDENCE, &args.to_string(), None)?;
     match context.ask(call).await?.reply.map_err(|error| *error)? {
         Reply::Outcome(outcome) => {
             let value = outcome?;
@@ -39,8 +50,20 @@ pub(crate) async fn evidence(context: &Context, target: Token, id: &str) -> Resu
     }
 }
 
-async fn of_settlement(context: &Context, target: Token, id: &str) -> Result<String, Error> {
-    let settlement = evidence(context, target, id).await?;
+fn account(text: &str) -> Result<Value, Error> {
+    let parts =
+        text.rsplit_once(':').and_then(|(ledger, account)| Some((ledger, account.parse::<u64>().ok()?)));
+    let (ledger, account) = parts.ok_or_else(|| bad("write a payer as LEDGER:ACCOUNT, such as north:1"))?;
+    Ok(json!({ "ledger": ledger, "account": account }))
+}
+
+async fn of_settlement(
+    context: &Context,
+    target: Token,
+    id: &str,
+    payer: Option<&str>,
+) -> Result<String, Error> {
+    let settlement = evidence(context, target, id, payer.map(account).transpose()?).await?;
     match settlement["status"]["outcome"].as_str() {
         Some("committed" | "refunded") => {}
         Some(_) => {
@@ -49,7 +72,11 @@ async fn of_settlement(context: &Context, target: Token, id: &str) -> Result<Str
                 ..Error::refused(Code::UnknownKey, "that settlement has no outcome yet")
             });
         }
-        None => return Err(Error::refused(Code::UnknownKey, "no settlement there has that ID")),
+        None => {
+            let more =
+                if payer.is_some() { " and payer" } else { "; for a bank's payment, give its payer too" };
+            return Err(Error::refused(Code::UnknownKey, format!("no settlement there has that ID{more}")));
+        }
     }
     let (object, vats) =
         tokio::try_join!(context.command(Command::Identify { url: target }), context.command(Command::Vats))?;
@@ -63,10 +90,12 @@ async fn of_settlement(context: &Context, target: Token, id: &str) -> Result<Str
 /// The body of the answer to `GET URL/proof?id=ID`.
 pub(crate) async fn for_client(context: &Context, target: Token, query: &str) -> Result<String, Error> {
     percent_encoding::percent_decode_str(query).decode_utf8().map_err(|_| bad("the ID is not UTF-8"))?;
-    match &Vec::from_iter(form_urlencoded::parse(query.as_bytes()))[..] {
-        [(name, id)] if name == "id" => {
-            Ok(format!("{}\n", json!({ "proof": of_settlement(context, target, id).await? })))
-        }
-        _ => Err(bad("the only query parameter is `id`, a settlement's")),
-    }
+    let mut parameters = Vec::from_iter(form_urlencoded::parse(query.as_bytes()));
+    parameters.sort();
+    let (id, payer) = match &parameters[..] {
+        [(name, id)] if name == "id" => (id, None),
+        [(name, id), (other, payer)] if name == "id" && other == "payer" => (id, Some(&**payer)),
+        _ => return Err(bad("the only query parameters are a settlement's `id`, and perhaps its `payer`")),
+    };
+    Ok(format!("{}\n", json!({ "proof": of_settlement(context, target, id, payer).await? })))
 }

@@ -52,7 +52,8 @@ pub(crate) struct Trace {
     target: Token,
     since: Instant,
     span: Span,
-    settlement: Option<String>,
+    /// Its ID, and its payer if the ID is that one's own.
+    settlement: Option<(String, Option<Value>)>,
 }
 
 impl Trace {
@@ -97,7 +98,7 @@ impl Trace {
             self.span
                 .attributes
                 .extend(fields.into_iter().filter_map(|(key, name)| Some((key, field(name)?))));
-            self.settlement = field("id");
+            self.settlement = field("id").map(|id| (id, status.get("payer").cloned()));
         }
     }
 }
@@ -106,14 +107,20 @@ impl Drop for Trace {
     fn drop(&mut self) {
         self.span.length = self.since.elapsed();
         self.context.backend.export_span(self.span.clone());
-        if let Some(id) = self.settlement.take().filter(|_| self.span.length >= SLOW) {
-            tokio::spawn(export_waits(self.context.clone(), self.target, id, self.span.clone()));
+        if let Some((id, payer)) = self.settlement.take().filter(|_| self.span.length >= SLOW) {
+            tokio::spawn(export_waits(self.context.clone(), self.target, id, payer, self.span.clone()));
         }
     }
 }
 
-async fn export_waits(context: Context, target: Token, id: String, call: Span) -> Option<()> {
-    let evidence = proofs::evidence(&context, target, &id).await.ok()?;
+async fn export_waits(
+    context: Context,
+    target: Token,
+    id: String,
+    payer: Option<Value>,
+    call: Span,
+) -> Option<()> {
+    let evidence = proofs::evidence(&context, target, &id, payer).await.ok()?;
     let submitted_ms = evidence["submitted"].as_u64()?;
     for Step { ledger, step, ms, began_ms } in Step::all_of(&evidence) {
         context.backend.export_span(Span {

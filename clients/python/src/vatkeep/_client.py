@@ -9,7 +9,7 @@ import random
 import secrets
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import Enum
 from typing import Any, Final
 from urllib.parse import quote, urlencode
@@ -61,7 +61,8 @@ class Client:
 
     `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries; `None` waits
     for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities,
-    and those in the file that `VATKEEP_CA` names.
+    and those in the file that `VATKEEP_CA` names. `traceparent` gives the W3C header of the code that
+    calls, if any, so that each call joins its trace.
     """
 
     def __init__(
@@ -70,9 +71,11 @@ class Client:
         *,
         timeout_s: float | None = 90.0,
         tls: ssl.SSLContext | None = None,
+        traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
         self.timeout_s = timeout_s
+        self._traceparent = traceparent
 
     @classmethod
     def for_url(cls, url: str, *, tls: ssl.SSLContext | None = None) -> tuple["Client", Ref]:
@@ -143,6 +146,9 @@ class Client:
         if verb == "POST" and key is None:
             overrun_s = _LONGEST_READ_S
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
+        parent = self._traceparent() if self._traceparent and verb == "POST" else None
+        # The kernel ignores one that is malformed, and HTTP could not carry it.
+        parent = parent if parent and parent.isascii() and parent.isprintable() else None
         doubted = verb == "GET"
         may_be_forgotten = False
         backoff_s = _FIRST_BACKOFF_S
@@ -154,7 +160,7 @@ class Client:
             path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
             path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
             allowed_s = min(wait_s + overrun_s, left_s + _OVERRUN_S)
-            status, answer = self._transport.exchange(verb, path, body, allowed_s)
+            status, answer = self._transport.exchange(verb, path, body, allowed_s, parent)
             if time.monotonic() - began >= allowed_s:
                 overrun_s *= 2
             if status == 200:

@@ -140,7 +140,9 @@ class _Link(HTTPConnection):
                     break
         raise failure
 
-    def exchange(self, verb: str, path: str, body: bytes | None, timeout_s: float) -> Answer:
+    def exchange(
+        self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
+    ) -> Answer:
         where = f"{self.host}:{self.port}"
         try:
             if self.sock is None:
@@ -157,7 +159,8 @@ class _Link(HTTPConnection):
                 limit_s = LARGE_BODY_S if len(body or b"") > SMALL_BODY_BYTES else _UNACKNOWLEDGED_S
                 self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
             relay = {"Vatkeep-Relay": "1"} if self.is_relayed else {}
-            self.request(verb, path, body, {"Content-Type": "application/json", **relay})
+            trace = {"traceparent": traceparent} if traceparent else {}
+            self.request(verb, path, body, {"Content-Type": "application/json", **relay, **trace})
             response = self.getresponse()
             return _read_answer(verb, path, response.status, response.read())
         except (OSError, HTTPException, ValueError) as error:
@@ -209,11 +212,13 @@ class Transport:
             self._close_idle()
             _dismiss(self._standbys)
 
-    def exchange(self, verb: str, path: str, body: bytes | None, timeout_s: float) -> Answer:
+    def exchange(
+        self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
+    ) -> Answer:
         """A failure to send or to hear back is returned as an answer, like the gateway's own."""
         link, finds = self._take()
         try:
-            answer = link.exchange(verb, path, body, timeout_s)
+            answer = link.exchange(verb, path, body, timeout_s, traceparent)
         finally:
             with self._changed:
                 self._busy.remove(link)

@@ -150,9 +150,13 @@ class Window(TypedDict):
     positions: list[Position]
 
 
-class Netted(TypedDict):
+class _Netted(TypedDict):
     id: str
     amount: int
+
+
+class Netted(_Netted, total=False):
+    payer: Party
 
 
 class WindowPayments(TypedDict):
@@ -261,8 +265,9 @@ class Hub:
         """With no number, the open one."""
         return cast(Window, self.client.read(self.ref, "window", number))
 
-    def window_of(self, id: str) -> int | None:
-        return cast(int | None, self.client.read(self.ref, "window_of", id))
+    def window_of(self, id: str, payer: Party | None = None) -> int | None:
+        """The `payer` is needed if several have paid under the ID."""
+        return cast(int | None, self.client.read(self.ref, "window_of", id, payer))
 
 
 @dataclass(frozen=True)

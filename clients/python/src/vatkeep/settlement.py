@@ -46,6 +46,12 @@ class Settlement(_Settlement, total=False):
     note: bytes
     wait_until: Literal["applied", "decided"]
     may_wait: bool
+    id_per_payer: bool
+
+
+class Party(TypedDict):
+    ledger: str
+    account: int
 
 
 class _Status(TypedDict):
@@ -55,8 +61,9 @@ class _Status(TypedDict):
 
 
 class Status(_Status, total=False):
-    """Only a refund has a `code` and a `reason`."""
+    """Only a refund has a `code` and a `reason`. It has a `payer` if the ID is that account's own."""
 
+    payer: Party
     code: str
     reason: str
 
@@ -66,11 +73,6 @@ class Balance(TypedDict):
     balance: int
     held: int
     incoming: int
-
-
-class Party(TypedDict):
-    ledger: str
-    account: int
 
 
 class _Entry(TypedDict):
@@ -163,6 +165,7 @@ class _Decided(TypedDict):
 class Decided(_Decided, total=False):
     """It has no legs if it was `settled_by` another escrow."""
 
+    payer: Party
     settled_by: str
     code: str
     reason: str
@@ -266,6 +269,10 @@ class Escrow(Recovering):
     def status(self, id: str) -> Status | None:
         return cast(Status | None, self.client.read(self.ref, "status", id))
 
+    def status_of(self, id: str, payer: Party) -> Status | None:
+        """For a settlement with `id_per_payer`, such as a bank's payment."""
+        return cast(Status | None, self.client.read(self.ref, "status_of", id, payer))
+
     def submit_file(self, file: PaymentFile) -> FileStatus:
         return cast(FileStatus, self.client.call(self.ref, "submit_file", file))
 
@@ -282,6 +289,10 @@ class Escrow(Recovering):
     def connect(self, ledger: str, mandate: Ref) -> Ref:
         """Returns the ledger's teller."""
         return cast(Ref, self.client.call(self.ref, "connect", ledger, mandate))
+
+    def payee(self, member: str) -> Ref:
+        """Returns a teller with which a leg can only pay into that member's ledger."""
+        return cast(Ref, self.client.call(self.ref, "payee", member))
 
     def teller(self, ledger: str, debit: Accounts) -> Ref:
         return cast(Ref, self.client.call(self.ref, "teller", ledger, debit))

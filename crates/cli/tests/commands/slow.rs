@@ -73,6 +73,18 @@ async fn a_slow_settlement_is_explained_traced_and_proved_after_it_has_ended() {
     let proof = hub.ok(format_args!("proof get {} slow", hub.call("escrow reader").await["$ref"])).await;
     hub.refuses(format_args!("proof get {desk} unknown"), "no settlement there").await;
     hub.put("hub.card", hub.ok("member card").await);
+    let mut terms = world.terms("own", 7);
+    terms["id_per_payer"] = true.into();
+    let bank = hub.call(format_args!("escrow settle '{terms}'")).await["payer"]["ledger"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    hub.refuses("proof get escrow own", "give its payer").await;
+    hub.refuses("proof get escrow own --payer 1", "LEDGER:ACCOUNT").await;
+    hub.put("proof", hub.ok(format_args!("proof get {desk} own --payer {bank}:1")).await);
+    for line in ["proof verify proof --card hub.card", &format!("why own --payer {bank}:1")] {
+        assert!(hub.ok(line).await.starts_with(&format!("own of account 1 at {bank} was committed")));
+    }
     world.network.kill(0);
     let mut claims = Statement::read(&proof).unwrap().claims;
     claims["settlement"]["status"]["outcome"] = json!("refunded");

@@ -143,7 +143,7 @@ public record Bank(Client client, Ref ref) {
       List<Ledger.Entry> rows, String next, @JsonProperty("whole_since") Long wholeSince) {}
 
   /** What one settlement adds to this bank's position. */
-  public record Netted(String id, BigInteger amount) {}
+  public record Netted(String id, Ledger.Party payer, BigInteger amount) {}
 
   /** Part of a listing. Pass next back for the rest. */
   public record WindowPayments(List<Netted> rows, Long next) {}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -19,11 +20,16 @@ import javax.net.ssl.SSLSocketFactory;
  */
 public final class Client implements AutoCloseable {
   private final Tries.Route route;
+  private final Supplier<String> traceparent;
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Line(
       String op, String ref, String key, @JsonProperty("wait") Boolean waits,
-      String method, Object[] args) {}
+      String method, Object[] args, String traceparent) {
+    Line(String op, Ref target, String key, Boolean waits) {
+      this(op, target.token(), key, waits, null, null, null);
+    }
+  }
 
   /** Takes the addresses of a kernel's copies, or a capability URL. A request may take 90 s. */
   public Client(String... addresses) {
@@ -41,23 +47,37 @@ public final class Client implements AutoCloseable {
     Leader leader = new Leader(addresses.stream().map(Address::parse).toList(), () ->
         tls == null ? (SSLSocketFactory) SSLSocketFactory.getDefault() : tls.getSocketFactory());
     route = new Tries.Route(leader, TimeUnit.MILLISECONDS.convert(timeout));
+    traceparent = () -> null;
+  }
+
+  private Client(Tries.Route route, Supplier<String> traceparent) {
+    this.route = route;
+    this.traceparent = Objects.requireNonNull(traceparent, "traceparent");
+  }
+
+  /**
+   * Gives a client on the same stream, whose calls join the caller's trace. The supplier gives the
+   * calling thread's W3C {@code traceparent}, or null. A kernel before 0.6 refuses such a call.
+   */
+  public Client withTraceparent(Supplier<String> current) {
+    return new Client(route, current);
   }
 
   /** Calls a method under a fresh idempotency key. */
   public <T> Reply<T> call(Class<T> type, Ref target, String method, Object... args) {
-    return request(new Line("call", target.token(), Ids.next(), null, method, args), false, type);
+    return request(callLine(target, Ids.next(), method, args), false, type);
   }
 
   /** Repeating this with the same target and key, even after a restart, gives the same outcome. */
   public <T> Reply<T> callWithKey(
       String key, Class<T> type, Ref target, String method, Object... args) {
     Objects.requireNonNull(key, "key");
-    return request(new Line("call", target.token(), key, null, method, args), true, type);
+    return request(callLine(target, key, method, args), true, type);
   }
 
   /** Calls a method that changes nothing, so the kernel stores nothing. It may run twice. */
   public <T> Reply<T> read(Class<T> type, Ref target, String method, Object... args) {
-    return request(new Line("call", target.token(), null, null, method, args), false, type);
+    return request(callLine(target, null, method, args), false, type);
   }
 
   /** Waits for the call that had this key. It is refused if backpressure turned that call back. */
@@ -77,12 +97,12 @@ public final class Client implements AutoCloseable {
 
   /** Keeps a URL past its lease, until it is revoked. */
   public Reply<Void> pin(Ref url) {
-    return send(new Line("pin", url.token(), null, null, null, null), false, answer -> null);
+    return send(new Line("pin", url, null, null), false, answer -> null);
   }
 
   /** Ends one URL, and lets go of its reference. Revoking it again is no error. */
   public Reply<Void> revoke(Ref url) {
-    return send(new Line("revoke", url.token(), null, null, null, null), false, answer -> null);
+    return send(new Line("revoke", url, null, null), false, answer -> null);
   }
 
   /** Fails the requests that are open. Their calls may carry on. */
@@ -91,8 +111,12 @@ public final class Client implements AutoCloseable {
     Threads.LOOP.execute(route::close);
   }
 
+  private Line callLine(Ref target, String key, String method, Object[] args) {
+    return new Line("call", target.token(), key, null, method, args, traceparent.get());
+  }
+
   private static Line lookUp(Ref target, String key, boolean waits) {
-    return new Line("outcome", target.token(), key, waits, null, null);
+    return new Line("outcome", target, key, waits);
   }
 
   private <T> Reply<T> request(Line line, boolean isKeyGiven, Class<T> type) {

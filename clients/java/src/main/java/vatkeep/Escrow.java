@@ -22,14 +22,15 @@ public record Escrow(Client client, Ref ref) implements Recovering {
   public record Settlement(
       String id, List<Leg> legs, String reference, @JsonProperty("timeout_ms") Long timeoutMs,
       Ref when, byte[] note, @JsonProperty("wait_until") String waitUntil,
-      @JsonProperty("may_wait") Boolean mayWait) {
+      @JsonProperty("may_wait") Boolean mayWait,
+      @JsonProperty("id_per_payer") Boolean idPerPayer) {
     public Settlement(String id, Leg... legs) {
-      this(id, List.of(legs), null, null, null, null, null, null);
+      this(id, List.of(legs), null, null, null, null, null, null, null);
     }
 
     /** Adds text for both parties' statements. */
     public Settlement withReference(String text) {
-      return new Settlement(id, legs, text, timeoutMs, when, note, waitUntil, mayWait);
+      return new Settlement(id, legs, text, timeoutMs, when, note, waitUntil, mayWait, idPerPayer);
     }
   }
 
@@ -43,8 +44,10 @@ public record Escrow(Client client, Ref ref) implements Recovering {
     REFUNDED
   }
 
-  /** Only a refund has a code and a reason. */
-  public record Status(String id, Outcome outcome, boolean applied, String code, String reason) {}
+  /** Only a refund has a code and a reason. It has a payer if the ID is that account's own. */
+  public record Status(
+      String id, Ledger.Party payer, Outcome outcome, boolean applied, String code,
+      String reason) {}
 
   /** The ledger is a teller. */
   public record Payer(Ref ledger, long account) {}
@@ -78,7 +81,7 @@ public record Escrow(Client client, Ref ref) implements Recovering {
 
   /** It has no legs if it was settled by another escrow. */
   public record Decided(
-      long number, long at, String id, Outcome outcome, List<Posting> legs,
+      long number, long at, String id, Ledger.Party payer, Outcome outcome, List<Posting> legs,
       @JsonProperty("settled_by") String settledBy, String code, String reason, String reference) {}
 
   /** Its next never ends. */
@@ -102,6 +105,11 @@ public record Escrow(Client client, Ref ref) implements Recovering {
     return client.read(Status.class, ref, "status", id);
   }
 
+  /** For a settlement whose ID is its payer's own, such as a bank's payment. */
+  public Reply<Status> statusOf(String id, Ledger.Party payer) {
+    return client.read(Status.class, ref, "status_of", id, payer);
+  }
+
   /** It may be sent again, and pays nothing twice. */
   public Reply<FileStatus> submitFile(PaymentFile file) {
     return client.call(FileStatus.class, ref, "submit_file", file);
@@ -123,6 +131,11 @@ public record Escrow(Client client, Ref ref) implements Recovering {
   /** Gives the ledger's teller. */
   public Reply<Ref> connect(String ledger, Ref mandate) {
     return client.call(Ref.class, ref, "connect", ledger, mandate);
+  }
+
+  /** Gives a teller with which a leg can only pay into that member's ledger. */
+  public Reply<Ref> payee(String member) {
+    return client.call(Ref.class, ref, "payee", member);
   }
 
   public Reply<Ref> teller(String ledger, List<Ledger.Range> debit) {

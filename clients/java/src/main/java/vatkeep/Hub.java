@@ -29,8 +29,8 @@ public record Hub(Client client, Ref ref) {
     return client.read(Window.class, ref, "window", number);
   }
 
-  /** Gives null unless the hub's escrow has committed the ID. */
-  public Reply<Long> windowOf(String id) {
-    return client.read(Long.class, ref, "window_of", id);
+  /** Gives null unless the hub's escrow has committed the ID. Its only payer may be null. */
+  public Reply<Long> windowOf(String id, Ledger.Party payer) {
+    return client.read(Long.class, ref, "window_of", id, payer);
   }
 }

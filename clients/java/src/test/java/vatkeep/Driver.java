@@ -28,7 +28,9 @@ final class Driver {
   public static void main(String[] args) throws Exception {
     Duration timeout = Duration.ofMillis(Long.parseLong(args[0]));
     SSLContext tls = args[1].isEmpty() ? null : trust(args[1]);
-    client = new Client(List.of(args).subList(2, args.length), timeout, tls);
+    String traceparent = System.getenv("TRACEPARENT");
+    client = new Client(List.of(args).subList(2, args.length), timeout, tls)
+        .withTraceparent(() -> traceparent);
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String text = input.readLine(); text != null; text = input.readLine()) {
       Driver request = new Driver(Values.decode(Values.JSON.readTree(text), List.class));
