@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
 use crate::{
-    Author, Change, Digest, Governors, Seat, Signed,
+    Author, Change, Digest, Governors, PublicKey, Seat, Signed,
     seats::{MOST_OWN_STATEMENTS, Seats, reseat, without_clashes},
 };
 
@@ -266,6 +266,12 @@ impl Charter {
     /// Every member that has ever been admitted.
     pub fn seats(&self) -> &BTreeMap<KernelId, Arc<Seat>> {
         &self.seats
+    }
+
+    /// Whether the key was a member's, but has not been since its latest admission.
+    pub fn has_replaced(&self, key: PublicKey) -> bool {
+        let latest = self.authors.iter().filter(|it| it.key == key).max_by_key(|it| it.generation);
+        latest.is_some_and(|by| self.seats.get(&by.id).is_some_and(|seat| seat.generation > by.generation))
     }
 
     pub(crate) fn spoken(&self, by: Author) -> usize {

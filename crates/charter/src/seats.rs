@@ -120,10 +120,13 @@ impl File<'_> {
         if own.len() > MOST_OWN_STATEMENTS {
             card.keys.clear();
         }
-        let (descents, withdrawn) = (descend(&mut card.keys, &own), self.withdrawn(|_| true));
-        let agreed = self.withdrawn(|held| held.counts);
-        let is_disputed = card.keys.iter().any(|key| withdrawn.contains(key) && !agreed.contains(key));
+        let mut elsewhere = card.keys.clone();
+        descend(&mut elsewhere, &own, &[]);
+        let lapsed = Vec::from_iter(self.cards.iter().map(|it| it.0).filter(|held| !held.counts));
+        let (descents, withdrawn) = (descend(&mut card.keys, &own, &lapsed), self.withdrawn(|_| true));
         card.keys.retain(|key| !withdrawn.contains(key));
+        let agreed = self.withdrawn(|held| held.counts);
+        let is_disputed = elsewhere.iter().any(|key| !agreed.contains(key) && !card.keys.contains(key));
 
         let revisions = own.iter().filter_map(|held| match held.signed.change() {
             Change::Revise { by, version, addresses, .. } => Some((*version, held.digest, addresses, by.key)),
@@ -204,8 +207,9 @@ impl File<'_> {
     }
 }
 
-/// Adds to `keys` all that rightly descend from them, and returns each step.
-fn descend(keys: &mut Vec<PublicKey>, own: &[&Held]) -> BTreeSet<(PublicKey, PublicKey)> {
+/// Adds to `keys` all that rightly descend from them, and returns each step. A `lapsed` admission still cuts off whatever
+/// the keys that it withdrew have added without its knowing.
+fn descend(keys: &mut Vec<PublicKey>, own: &[&Held], lapsed: &[&Held]) -> BTreeSet<(PublicKey, PublicKey)> {
     let mut added = BTreeMap::<PublicKey, BTreeSet<PublicKey>>::new();
     for held in own {
         if let Change::AddKey { by, key } = held.signed.change() {
@@ -217,6 +221,15 @@ fn descend(keys: &mut Vec<PublicKey>, own: &[&Held]) -> BTreeSet<(PublicKey, Pub
             for key in withdrawn {
                 added.get_mut(key).into_iter().for_each(|added| added.retain(|it| heirs.contains(it)));
             }
+        }
+    }
+    for held in lapsed {
+        if let Change::Admit { member, withdrawn, .. } = held.signed.change() {
+            let is_known = |key: &PublicKey| member.keys.contains(key) || withdrawn.contains(key);
+            added
+                .iter_mut()
+                .filter(|(key, _)| withdrawn.contains(key))
+                .for_each(|(_, it)| it.retain(is_known));
         }
     }
     let (mut known, mut descents, mut next) = (BTreeSet::from_iter(keys.clone()), BTreeSet::new(), 0);

@@ -344,3 +344,51 @@ fn kernels_agree_in_the_end_and_none_ever_brings_back_a_withdrawn_key() {
         }
     }
 }
+
+#[test]
+fn a_key_that_a_lapsed_admission_withdrew_can_add_no_other() {
+    let (mut one, mut other, thief) = (founded(), founded(), founded());
+    let addition = one.add_key(id(1), &key(1), &key(11)).unwrap();
+    [&mut one, &mut other].into_iter().for_each(|it| drop(enact(it, addition.clone())));
+    decide(&mut one, Motion::Appoint(two_of([102, 103, 104])));
+    decide(&mut other, Motion::Admit(card(1, 11)));
+    enact(&mut one, thief.add_key(id(1), &key(1), &key(66)).unwrap());
+    let cover = one.revise(id(1), &key(66), None, [key(1).public()].into()).unwrap();
+    enact(&mut one, cover);
+    agree(&mut one, &mut other);
+    assert_keys(&other, 1, &[11]);
+    assert!(other.seats()[&id(1)].is_disputed);
+}
+
+/// One side of a cut withdraws a key, after `before`, while the other appoints governors.
+fn withdraw_across_an_appointment(before: impl FnOnce(&mut Charter)) {
+    let (mut one, mut other) = (founded(), founded());
+    decide(&mut one, Motion::Appoint(two_of([102, 103, 104])));
+    before(&mut other);
+    decide(&mut other, Motion::Admit(card(1, 11)));
+    tell(&other, &mut one);
+    assert!(!one.seats()[&id(1)].card.keys.contains(&key(1).public()), "it takes the withdrawn key");
+}
+
+#[test]
+#[should_panic = "it takes the withdrawn key"]
+fn known_issue_a_withdrawal_that_crosses_an_appointment_holds_only_where_it_came_first() {
+    withdraw_across_an_appointment(|_| {});
+}
+
+#[test]
+#[should_panic = "it takes the withdrawn key"]
+fn known_issue_the_followers_of_rival_appointments_miss_each_others_withdrawals() {
+    withdraw_across_an_appointment(|it| drop(decide(it, Motion::Appoint(two_of([106, 107, 108])))));
+}
+
+#[test]
+#[should_panic = "the member is shut out"]
+fn known_issue_a_withdrawn_key_can_withdraw_its_successor() {
+    let (mut owner, mut behind) = (founded(), founded());
+    rotate(&mut owner, 1, 1, 11);
+    let spite = behind.revise(id(1), &key(1), None, [key(11).public()].into()).unwrap();
+    enact(&mut behind, spite);
+    agree(&mut owner, &mut behind);
+    assert!(!owner.seats()[&id(1)].card.keys.is_empty(), "the member is shut out");
+}

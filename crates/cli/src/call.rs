@@ -65,15 +65,16 @@ impl Target {
             (text.parse()?, text.parse()?)
         } else {
             let console = Console::open(global).await?;
+            let patient = console.admin.clone().awaiting_a_leader(Duration::from_secs(self.timeout));
             let target = match text.parse() {
                 Ok(token) => token,
                 Err(error) if text.contains("://") => {
                     return Err(anyhow::Error::new::<vatkeep_client::Error>(error));
                 }
-                Err(_) => console.admin.stand_in(&text, false).await?,
+                Err(_) => patient.stand_in(&text, false).await?,
             };
             if key.is_some() && text.parse::<Ref>().is_err() {
-                earlier = Some(console.admin.stand_in(&text, true).await?).filter(|url| *url != target);
+                earlier = Some(patient.stand_in(&text, true).await?).filter(|url| *url != target);
             }
             (console.address().await?, target)
         };

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
@@ -12,6 +13,9 @@ use vatkeep_wire::KernelId;
 
 use crate::operator::Global;
 use crate::output::Output;
+
+/// Several times what a failover takes.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Console {
     pub admin: Admin,
@@ -24,7 +28,8 @@ pub struct Console {
 
 impl Console {
     pub fn here(dir: &Dir, output: Output) -> Self {
-        let admin = Admin::new(dir.admin_socket()).following_the_lead(true);
+        let admin =
+            Admin::new(dir.admin_socket()).following_the_lead(true).awaiting_a_leader(ELECTION_PATIENCE);
         Self { admin, output, dir: Some(dir.clone()), names: OnceCell::new(), listed: OnceCell::new() }
     }
 
@@ -38,7 +43,7 @@ impl Console {
         let roster: Roster = toml::from_str(&text)?;
         let names = BTreeMap::from_iter(roster.members.iter().map(|member| (member.id, member.name.clone())));
         Ok(Self {
-            admin,
+            admin: admin.awaiting_a_leader(ELECTION_PATIENCE),
             output: global.output(),
             dir: None,
             names: names.into(),

@@ -96,7 +96,9 @@ pub async fn ensure_none_is_stranded(operator: &Operator, next: PublicKey) -> Re
     let lacks_it =
         |copy: &CopyInfo| copy.saved_keys.as_ref().is_some_and(|keys| !keys.contains(&next.to_string()));
     let (began, mut copies) = (Instant::now(), info(operator).await?.copies);
-    while copies.iter().any(|copy| copy.reachable && lacks_it(copy)) && began.elapsed() < ANSWER_PATIENCE {
+    // On a busy machine, a copy may be silent or seem stuck for a moment.
+    let is_unready = |copy: &CopyInfo| !copy.reachable || copy.trouble.is_some() || lacks_it(copy);
+    while copies.iter().any(is_unready) && began.elapsed() < ANSWER_PATIENCE {
         tokio::time::sleep(Duration::from_millis(10)).await;
         copies = info(operator).await?.copies;
     }

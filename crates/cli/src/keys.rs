@@ -93,9 +93,12 @@ impl KeyVerb {
                 next
             }
         };
-        eprintln!(
-            "Keep the new key.pem. The old one opens new backups too; if it was stolen, move backup.keys elsewhere."
-        );
+        let cure = if is_governed()? {
+            "have the governors admit `vatkeep member card`"
+        } else {
+            "move backup.keys elsewhere"
+        };
+        eprintln!("Keep the new key.pem. The old one opens new backups too; if it was stolen, {cure}.");
         operator.output.either(&json!({ "key": next, "old": key }), next)
     }
 }

@@ -32,6 +32,7 @@ pub struct Admin {
     socket: PathBuf,
     remote: Option<Arc<exchange::Remote>>,
     follows_the_lead: bool,
+    awaits_leader_until: Option<std::time::Instant>,
 }
 
 impl PartialEq for Admin {
@@ -66,7 +67,7 @@ macro_rules! expect {
 
 impl Admin {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into(), remote: None, follows_the_lead: false }
+        Self { socket: socket.into(), remote: None, follows_the_lead: false, awaits_leader_until: None }
     }
 
     pub fn remote(name: &str, dialler: impl Dial + 'static) -> Self {
@@ -78,6 +79,12 @@ impl Admin {
     #[must_use]
     pub fn following_the_lead(self, follows_the_lead: bool) -> Self {
         Self { follows_the_lead, ..self }
+    }
+
+    /// For this long from now, a request that follows the lead, and that no copy could take, is made again.
+    #[must_use]
+    pub fn awaiting_a_leader(self, span: std::time::Duration) -> Self {
+        Self { awaits_leader_until: std::time::Instant::now().checked_add(span), ..self }
     }
 
     pub fn socket(&self) -> &Path {

@@ -20,11 +20,12 @@ use vatkeep_api::{
     Code, Error,
     admin::{AdminAnswer, AdminRequest, Socket},
 };
+use vatkeep_charter::Charter;
 use vatkeep_kernel::admin::Command;
 use vatkeep_store::{Disk, Options, PacedFile, RealDisk, Store};
 
 use crate::{
-    Dir, Key,
+    Dir, History, Key,
     admin::send_part,
     boot, files,
     shared::{Shared, lock},
@@ -34,18 +35,22 @@ const PART_BYTES: usize = 256 << 10;
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A key that is about to replace the present one opens it too. So do earlier ones, since one of them may be all that was kept
-/// off the machine.
-fn own_recipients(dir: &Dir, key: &Key) -> Result<Vec<Recipient>> {
-    let earlier = dir.earlier_identities()?.into_iter().map(|identity| identity.to_public());
+/// off the machine; but not once governors have replaced them, as they do after a theft.
+fn own_recipients(dir: &Dir, key: &Key, charter: Option<&Charter>) -> Result<Vec<Recipient>> {
+    let mut earlier = dir.earlier_identities()?;
+    earlier.retain(|(key, _)| charter.is_none_or(|charter| !charter.has_replaced(*key)));
+    let earlier = earlier.into_iter().map(|(_, identity)| identity.to_public());
     Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(earlier).collect())
 }
 
 /// Backs up a kernel that is not running. This is also how the last of three copies is brought back: restore its
 /// backup, and start it with two empty copies.
 pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
-    let (_config, _stopped) = (dir.config()?, dir.lock()?);
+    let (config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    let keys = own_recipients(dir, &dir.key()?)?;
+    // A roster with a mistake in it must not prevent a backup.
+    let charter = History::read_to_replace(dir, &config).and_then(|history| history.charter);
+    let keys = own_recipients(dir, &dir.key()?, charter.as_deref())?;
     write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
 }
 
@@ -70,7 +75,7 @@ impl Shared {
     pub fn back_up(self: &Arc<Self>, to: impl Write) -> Result<()> {
         let store = lock(&self.figures).store.clone().context("this copy is not running the kernel")?;
         let members = self.members();
-        let mut recipients = own_recipients(&self.dir, &members.key)?;
+        let mut recipients = own_recipients(&self.dir, &members.key, self.roster.charter().as_deref())?;
         // Copies share a key until it is rotated.
         if members.roster().member(self.config.id).is_some_and(|own| own.keys.len() > 1) {
             for copy in self.other_copies() {

@@ -129,7 +129,7 @@ pub(crate) struct Unnoted {
 
 /// Call it under [`unless_unreadable`]. An error here is one that only an operator can put right.
 pub(crate) fn boot(
-    shared: &Shared,
+    shared: &std::sync::Arc<Shared>,
     store: &Store,
     is_copied: bool,
     copies: Option<vatkeep_copies::Status>,
@@ -159,6 +159,9 @@ pub(crate) fn boot(
     };
     if is_asked || is_copied {
         crate::files::write_file(&dir.roster_restored_path(), b"", 0o644)?;
+    }
+    if is_copied || is_asked && !is_first_run {
+        shared.doubt_charter();
     }
     let key = shared.members().lasting_secret;
     let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);

@@ -32,23 +32,7 @@ pub struct Join {
 
 impl Join {
     pub async fn run(self, operator: &Operator) -> Result<()> {
-        let (statements, history) = (papers::read(&self.files)?, operator.history()?);
-        let mut offered = Charter::found(statements[0].clone()).context("this cannot be joined")?;
-        let mut refused = offered.take(statements.clone()).refused;
-        let charter = match history.charter.as_deref().cloned() {
-            Some(mut charter) => {
-                let network = charter.network();
-                ensure!(
-                    network == offered.network(),
-                    "this kernel is in the network {network}; see `vatkeep charter leave`"
-                );
-                charter.take(statements);
-                refused.retain(|it| *it == Refusal::FalseSignature);
-                charter
-            }
-            None => offered,
-        };
-        refused.pop().map_or(Ok(()), Err).context("the invitation has a change that is not valid")?;
+        let charter = invited(operator, &self.files)?;
         if self.accept.is_some() {
             operator
                 .admin
@@ -56,10 +40,7 @@ impl Join {
                 .await
                 .context("--accept needs the running kernel, so nothing was changed")?;
         }
-        if history.charter.is_none() {
-            self.ask(operator, &history, &charter)?;
-        }
-        super::save(operator, &charter).await?;
+        enter(operator, &charter, self.consent).await?;
         let mut done =
             format!("{} is in the network {}.", operator.name(operator.config.id), charter.network());
         if let Some(limit) = self.accept {
@@ -68,26 +49,6 @@ impl Join {
             done += " Its ledger and escrow pay and are paid by name.";
         }
         crate::members::finish(operator, &printable(&done)).await
-    }
-
-    fn ask(&self, operator: &Operator, history: &History, charter: &Charter) -> Result<()> {
-        let (id, key) = (operator.config.id, operator.dir.key()?.public());
-        let seat =
-            charter.seats().get(&id).filter(|seat| seat.is_on_the_roster() && seat.card.keys.contains(&key));
-        let card = &seat.context("this charter does not admit this kernel and its key; send the governors `vatkeep member card`")?.card;
-        let mut joined = history.clone();
-        joined.charter = Some(charter.clone().into());
-        let (before, mut after) = (history.in_force(), joined.in_force());
-        let (known, all) = (before.by_id(), after.members.len());
-        after.members.retain(|member| known.contains_key(&member.id));
-        let mut lines = vec![
-            format!("This joins the network {}. Check that ID with a governor.", charter.network()),
-            format!("This kernel is {card}."),
-            format!("From now on, who may connect to it is decided by {}.", charter.governors()),
-            format!("The roster gains {}.", count((all - after.members.len()) as u64, "member")),
-        ];
-        lines.extend(after.changes_since(&before));
-        self.consent.ask(Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n"))
     }
 
     async fn open_bank(&self, operator: &Operator, charter: &Charter, limit: u64) -> Result<()> {
@@ -119,4 +80,59 @@ impl Join {
         client.call::<Ref>(escrow, "payee", &(&name,)).await?;
         Ok(client.call(escrow, "pay_by_name", &(true,)).await?)
     }
+}
+
+/// This kernel's charter, once it has taken the statements of these files.
+pub fn invited(operator: &Operator, files: &[PathBuf]) -> Result<Charter> {
+    let (statements, history) = (papers::read(files)?, operator.history()?);
+    let mut offered = Charter::found(statements[0].clone()).context("this cannot be joined")?;
+    let mut refused = offered.take(statements.clone()).refused;
+    let charter = match history.charter.as_deref().cloned() {
+        Some(mut charter) => {
+            let network = charter.network();
+            ensure!(
+                network == offered.network(),
+                "this kernel is in the network {network}; see `vatkeep charter leave`"
+            );
+            charter.take(statements);
+            refused.retain(|it| *it == Refusal::FalseSignature);
+            charter
+        }
+        None => offered,
+    };
+    refused.pop().map_or(Ok(()), Err).context("the invitation has a change that is not valid")?;
+    Ok(charter)
+}
+
+/// It asks first, unless the kernel is in that network already.
+pub async fn enter(operator: &Operator, charter: &Charter, consent: Consent) -> Result<()> {
+    let history = operator.history()?;
+    if history.charter.is_none() {
+        ask(operator, &history, charter, consent)?;
+    }
+    super::save(operator, charter).await
+}
+
+fn ask(operator: &Operator, history: &History, charter: &Charter, consent: Consent) -> Result<()> {
+    let (id, key) = (operator.config.id, operator.dir.key()?.public());
+    let seat =
+        charter.seats().get(&id).filter(|seat| seat.is_on_the_roster() && seat.card.keys.contains(&key));
+    let card = &seat
+        .context(
+            "this charter does not admit this kernel and its key; send the governors `vatkeep member card`",
+        )?
+        .card;
+    let mut joined = history.clone();
+    joined.charter = Some(charter.clone().into());
+    let (before, mut after) = (history.in_force(), joined.in_force());
+    let (known, all) = (before.by_id(), after.members.len());
+    after.members.retain(|member| known.contains_key(&member.id));
+    let mut lines = vec![
+        format!("This joins the network {}. Check that ID with a governor.", charter.network()),
+        format!("This kernel is {card}."),
+        format!("From now on, who may connect to it is decided by {}.", charter.governors()),
+        format!("The roster gains {}.", count((all - after.members.len()) as u64, "member")),
+    ];
+    lines.extend(after.changes_since(&before));
+    consent.ask(Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n"))
 }

@@ -15,7 +15,10 @@ use vatkeep_client::node::{NodeAnswer, NodeCommand};
 use vatkeep_node::History;
 use vatkeep_wire::KernelId;
 
-pub use self::{governor::GovernorVerb, join::Join};
+pub use self::{
+    governor::GovernorVerb,
+    join::{Join, enter, invited},
+};
 use crate::Exit;
 use crate::operator::Operator;
 use crate::output::{Consent, cells, count, fields, or_dash, printable};

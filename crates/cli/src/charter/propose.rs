@@ -26,6 +26,9 @@ pub enum Proposal {
     Admit {
         /// - is stdin
         card: PathBuf,
+        /// The file is a network file, and this is the kernel of it
+        #[arg(long, value_name = "NAME")]
+        kernel: Option<String>,
     },
     /// Shut a member out. What is owed to it is kept
     Suspend { member: String },
@@ -126,9 +129,11 @@ impl Proposal {
                     one.context("that is not one of the digests in `vatkeep charter log --lapsed`")?;
                 return Ok(Signed { signatures: BTreeMap::new(), ..signed.clone() });
             }
-            Self::Admit { card } => {
-                let [card] =
-                    read_cards(&card)?.members.try_into().ok().context("admit one card at a time")?;
+            Self::Admit { card, kernel } => {
+                let [card] = match kernel {
+                    Some(name) => [crate::network::card(&card, &name)?],
+                    None => read_cards(&card)?.members.try_into().ok().context("admit one card at a time")?,
+                };
                 vatkeep_node::check_member(&card, None)?;
                 Motion::Admit(card)
             }

@@ -1,9 +1,10 @@
-//! Enrols an escrow or a ledger at the directory that the file gives it.
+//! Enrols an escrow or a ledger at the directory that the file gives it, or else its network's governors.
 
 use anyhow::Result;
 use serde::Deserialize;
 use vatkeep_client::{Code, Error, Ref};
 
+use super::file::{NetworkFile, Vat};
 use super::part::Part;
 
 /// The part of a vat's `recovery` that matters here.
@@ -14,6 +15,21 @@ struct Recovery {
 }
 
 impl Part<'_> {
+    /// The governors' directory does not displace one at which the vat is enrolled.
+    pub async fn directory_of(&self, file: &NetworkFile, vat: &Vat, root: Ref) -> Result<Option<String>> {
+        let listed = file.directory_of(vat);
+        if listed.is_some() || !vat.is_party() {
+            return Ok(listed);
+        }
+        let Some(provided) = self.operator.history()?.charter.and_then(|it| it.governors().directory.clone())
+        else {
+            return Ok(None);
+        };
+        // A failure shows when it is enrolled.
+        let own = self.client.read::<Recovery>(root, "recovery", &()).await.ok().and_then(|it| it.directory);
+        Ok(own.or(Some(provided)))
+    }
+
     pub async fn enrol(&mut self, vat: &str, root: Ref, directory: &str) -> Result<()> {
         let unfinished = format!("the vat {vat} is not yet enrolled at {directory}");
         if self.report.waiting.iter().any(|what| what.starts_with(&unfinished)) {

@@ -352,7 +352,7 @@ impl Kernel {
 }
 
 impl Vat {
-    fn is_party(&self) -> bool {
+    pub fn is_party(&self) -> bool {
         matches!(&*self.module, "example:escrow" | "example:ledger")
     }
 }

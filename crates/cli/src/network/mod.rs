@@ -28,7 +28,7 @@ use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
 use crate::output::{Consent, printable};
 use crate::peer::{self, State};
-use crate::{Exit, vat};
+use crate::{Exit, charter, vat};
 
 #[derive(clap::Args)]
 pub struct Apply {
@@ -36,6 +36,9 @@ pub struct Apply {
     /// Which of the kernel's three copies this directory is, the first time
     #[arg(long, value_name = "NUMBER")]
     copy: Option<u64>,
+    /// First join the network of this invitation, as `vatkeep join` does
+    #[arg(long, value_name = "FILE")]
+    invitation: Option<PathBuf>,
     /// Where first references are written and read. Default: references/ in the kernel's directory
     #[arg(long, value_name = "DIRECTORY")]
     references: Option<PathBuf>,
@@ -99,6 +102,7 @@ impl Apply {
             vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
         let mut report = Report::default();
         let applied = async {
+            self.join(operator, &mut report).await?;
             if self.write_files(operator, &file, kernel, &mut report).await? {
                 Part::new(operator, &self, &mut report).await?.follow(&file, &kernel.name, &modules).await?;
                 for peer in peer::peers(operator).await?.iter().filter(|it| it.state == State::OffRoster) {
@@ -120,6 +124,19 @@ impl Apply {
             .output
             .either(&report, if lines.is_empty() { "Nothing to change.".into() } else { lines.join("\n") })?;
         Ok(if report.waiting.is_empty() { Exit::Success } else { Exit::Unfinished })
+    }
+
+    async fn join(&self, operator: &Operator, report: &mut Report) -> Result<()> {
+        if self.invitation.is_some() {
+            let (before, invited) =
+                (operator.history()?.charter, charter::invited(operator, self.invitation.as_slice())?);
+            if before.as_deref() != Some(&invited) {
+                charter::enter(operator, &invited, self.consent).await?;
+                let verb = if before.is_some() { "Caught up with" } else { "Joined" };
+                report.changed.push(format!("{verb} the network {}.", invited.network()));
+            }
+        }
+        Ok(())
     }
 
     /// Writes the roster and the config. Returns whether the kernel is running here, ready for its vats.
@@ -236,6 +253,12 @@ fn under_charter(history: Option<&History>, listed: Roster, us: KernelId) -> Ros
     }
     members.extend(listed.members.into_iter().filter(|member| !is_seated(member)));
     Roster::new(members)
+}
+
+/// The card that a file gives one of its kernels.
+pub fn card(path: &Path, name: &str) -> Result<Member> {
+    let found = NetworkFile::load(path)?.roster().members.into_iter().find(|member| member.name == name);
+    found.with_context(|| format!("{} has no kernel named {name}", path.display()))
 }
 
 /// The modules that a file gives a kernel from its operator's machine, each with its name in the file.

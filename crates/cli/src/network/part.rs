@@ -124,7 +124,7 @@ impl<'a> Part<'a> {
                 if existing.is_none() {
                     self.report.changed.push(deployed(name));
                 }
-                if let Some(directory) = file.directory_of(vat) {
+                if let Some(directory) = self.directory_of(file, vat, root).await? {
                     self.enrol(name, root, &directory).await.with_context(|| format!("vat {name}"))?;
                 }
                 self.open_by_name(vat, root).await.with_context(|| format!("vat {name}"))?;

@@ -114,3 +114,17 @@ async fn urls_are_listed_and_revoked_by_id_and_are_in_no_backup_even_after_a_rot
     let _running = shop.run(&bank).await;
     assert_eq!(bank.call(format_args!("{} balance 1", urls[1])).await["balance"], 500);
 }
+
+#[tokio::test]
+#[should_panic = "the store has the token"]
+async fn known_issue_whoever_can_read_the_live_store_has_its_urls() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let _running = shop.run(&bank).await;
+    let root: vatkeep_client::Ref = bank.ok("vat deploy questions example:questions").await.parse().unwrap();
+    bank.ok("stop").await;
+    let files = fs::read_dir(bank.0.join("store")).unwrap().flat_map(|file| fs::read(file.unwrap().path()));
+    for bytes in files {
+        assert!(!bytes.windows(16).any(|window| window == root.0.0), "the store has the token");
+    }
+}

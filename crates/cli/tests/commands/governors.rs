@@ -191,6 +191,117 @@ async fn an_old_charter_lets_in_no_suspended_member_though_that_one_agrees_with_
     assert_eq!(call.await.unwrap().unwrap(), Value::Null);
 }
 
+/// Kernel 0 suspends kernel 1, and then gets its old files and an old store. Only kernel 1 runs, and has not heard either.
+async fn forget_a_suspension(is_restored: bool) {
+    let (network, all) = governed(3, 1).await;
+    let root = network.deploy(0, "probe", vatkeep_vats::PROBE, json!([])).await.unwrap();
+    network.stop_all().await.unwrap();
+    all[0].ok("backup old.backup").await;
+    let files = ["roster.charter", "roster.history"].map(|name| all[0].0.join(name));
+    let old = files.map(|file| (std::fs::read(&file).unwrap(), file));
+    enact(&all[0], "suspend k1").await;
+    all[2].ok("charter submit change.toml").await;
+    old.into_iter().for_each(|(text, file)| std::fs::write(file, text).unwrap());
+    if is_restored {
+        all[0].ok("restore old.backup --new-incarnation --yes").await;
+    }
+    restart(&network, 0).await;
+    network.stop(0).await.unwrap();
+    tokio::join!(restart(&network, 0), restart(&network, 1));
+
+    let call = async {
+        let there = vatkeep_client::Ref(network.introduce(0, root, 1).await.unwrap());
+        network.client(1).call::<Value>(there, "caller", &()).await.unwrap()
+    };
+    let mut call = std::pin::pin!(call);
+    let learn = async {
+        all[0].until("check", "lets no peer in").await;
+        all[0].run("charter spread").await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        restart(&network, 2).await;
+        comes_to_list(&all[0], "k1", "keys", json!([])).await;
+    };
+    tokio::select! {
+        _ = &mut call => panic!("the suspended member was let in"),
+        () = learn => {}
+    }
+    enact(&all[2], "reinstate k1").await;
+    assert_eq!(call.await, Value::Null);
+}
+
+#[tokio::test]
+async fn a_restored_kernel_with_old_files_lets_no_peer_in_until_two_members_have_given_it_the_charter() {
+    forget_a_suspension(true).await;
+}
+
+#[tokio::test]
+#[should_panic = "the suspended member was let in"]
+async fn known_issue_a_disk_that_is_rolled_back_whole_lets_in_a_suspended_member_until_it_reaches_another() {
+    forget_a_suspension(false).await;
+}
+
+/// Tries a backup from after a rotation with the key from before it.
+async fn try_a_stolen_key(is_admitted_again: bool) {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _running = shop.run(&at).await;
+    found(std::slice::from_ref(&at)).await;
+    let stolen = std::fs::read(at.0.join("key.pem")).unwrap();
+    at.ok("backup earlier").await;
+    at.ok("key rotate").await;
+    if is_admitted_again {
+        at.put("card", at.ok("member card").await);
+        enact(&at, "admit card").await;
+    }
+    for line in ["backup running", "stop", "backup stopped", "restore earlier --yes", "restore running --yes"]
+    {
+        at.ok(line).await;
+    }
+    std::fs::remove_file(at.0.join("backup.keys")).unwrap();
+    std::fs::write(at.0.join("key.pem"), stolen).unwrap();
+    for backup in ["running", "stopped"] {
+        let ran = at.run(format_args!("restore {backup} --yes")).await;
+        assert!(ran.code != Some(0), "the old key opened it");
+        assert!(ran.err.contains("an earlier key"), "{ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_key_from_before_the_latest_admission_opens_no_new_backup() {
+    try_a_stolen_key(true).await;
+}
+
+#[tokio::test]
+#[should_panic = "the old key opened it"]
+async fn known_issue_a_key_that_was_only_rotated_opens_new_backups() {
+    try_a_stolen_key(false).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_is_admitted_joins_and_is_enrolled_by_a_network_file_that_lists_only_itself() {
+    let mut shop = Workshop::new();
+    let (scheme, bank) = (shop.init("scheme").await, shop.init("bank").await);
+    let _scheme = shop.run(&scheme).await;
+    scheme.ok("vat deploy directory example:directory").await;
+    found(std::slice::from_ref(&scheme)).await;
+    enact(&scheme, "governors --directory scheme/directory").await;
+    let kernel =
+        crate::network_file::entry(&bank, &format!("machines = ['box']\nport = {}", shop.ports(3))).await;
+    let vat = "[[vat]]\nkernel = 'bank'\nname = 'ledger'\nmodule = 'example:ledger'\naccept = 100";
+    for at in [&scheme, &bank] {
+        at.put("bank.toml", format!("version = 1\n[machines]\nbox = '127.0.0.1'\n{kernel}{vat}"));
+    }
+    scheme.refuses("charter propose admit bank.toml --kernel other", "has no kernel").await;
+    enact(&scheme, "admit bank.toml --kernel bank").await;
+    bank.put("invitation", scheme.ok("charter invite").await);
+    let apply = "apply bank.toml --invitation invitation";
+    bank.refuses(apply, "Check that ID with a governor").await;
+    assert!(bank.run(format_args!("{apply} --yes")).await.out.contains("Joined the network"));
+    let _bank = shop.run(&bank).await;
+    bank.until(apply, "Nothing to change").await;
+    assert_eq!(bank.call("ledger recovery").await["directory"], scheme.call("directory address").await);
+}
+
 #[tokio::test]
 async fn a_key_that_was_withdrawn_after_the_founding_was_drafted_leaves_the_charter_as_its_member_joins() {
     let mut shop = Workshop::new();

@@ -139,5 +139,30 @@ async fn a_key_is_not_switched_while_a_copy_is_away() {
     at.refuses("key switch --yes", "is away").await;
     network.start(away).unwrap();
     at.ok("copies status --wait").await;
-    at.ok("key switch --yes").await;
+    // A busy machine may leave a copy silent for a moment, which is waited out.
+    network.pause(away);
+    at.until("copies status", "out of reach").await;
+    tokio::join!(at.ok("key switch --yes"), async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        network.resume(away);
+    });
+}
+
+#[tokio::test]
+async fn a_command_at_a_follower_waits_for_the_next_leader() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::create(options).unwrap();
+    crate::harness::share_code(&network.dir(0));
+    network.start_all().await.unwrap();
+    network.deploy(0, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+    At(network.dir(0)).ok("copies status --wait").await;
+    let leader = network.ready(0).await.unwrap();
+    let others = Vec::from_iter(network.slots().into_iter().filter(|slot| *slot != leader));
+    network.pause(others[1]);
+    network.kill(leader);
+    let at = At(network.dir(others[0]));
+    tokio::join!(at.ok("call probe caller"), async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        network.resume(others[1]);
+    });
 }

@@ -10,7 +10,7 @@ use std::{
 
 use tokio::{io::AsyncReadExt, net::UnixStream, time::timeout};
 use vatkeep_api::{
-    Code, Error,
+    Code, Effect, Error,
     admin::{AdminAnswer, AdminRequest, Socket, SocketName, read_frame, write_frame},
     node::{CopiesInfo, NodeAnswer, NodeCommand, NodeInfo},
 };
@@ -19,6 +19,7 @@ use super::{Admin, NOT_RUNNING};
 
 /// Well within the time that a kernel leaves one open.
 const IDLE_LIFE: Duration = Duration::from_secs(10);
+const ELECTION_PAUSE: Duration = Duration::from_millis(50);
 
 pub type Dialling<'a> = Pin<Box<dyn Future<Output = Result<Box<dyn Socket>, Error>> + Send + 'a>>;
 
@@ -94,6 +95,25 @@ impl Admin {
 
     /// Returns the request's first answer, and the connection that any more will come on.
     pub async fn begin(&self, request: &AdminRequest) -> Result<(AdminAnswer, Exchange), Error> {
+        loop {
+            match self.try_once(request).await {
+                Err(error) if self.awaits_leader(&error).await => tokio::time::sleep(ELECTION_PAUSE).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn awaits_leader(&self, error: &Error) -> bool {
+        self.follows_the_lead
+            && self.awaits_leader_until.is_some_and(|end| Instant::now() < end)
+            && matches!((error.code, error.effect), (Code::NotLeader | Code::Unavailable, Effect::DidNotRun))
+            && matches!(
+                self.try_once(&AdminRequest::Node(NodeCommand::Info)).await,
+                Ok((AdminAnswer::Node(NodeAnswer::Info(NodeInfo { copies: Some(_), .. })), _))
+            )
+    }
+
+    async fn try_once(&self, request: &AdminRequest) -> Result<(AdminAnswer, Exchange), Error> {
         use NodeCommand::{HandOver, Info, Links, Logs};
         let mut exchange = self.connect().await?;
         // A follower would answer these itself, with nothing to say.

@@ -8,12 +8,12 @@ use age::{
     pq::{Identity, Recipient},
     secrecy::ExposeSecret,
 };
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bech32::{Bech32, Hrp};
 
-use crate::{Dir, Key, files};
+use crate::{Dir, Key, PublicKey, files};
 
-/// Has what opens the backups from before each rotation.
+/// Has a line for each earlier key: its public half, and what opens its backups.
 const EARLIER_KEYS: &str = "backup.keys";
 const MAGIC: &[u8] = b"age-encryption.org/";
 
@@ -44,16 +44,19 @@ impl Dir {
         if files::exists(&path)? { files::read_secret(&path) } else { Ok(String::new()) }
     }
 
-    pub(super) fn earlier_identities(&self) -> Result<Vec<Identity>> {
-        let parse = |line: &str| line.parse().map_err(|_| anyhow!("{EARLIER_KEYS} is damaged"));
-        self.earlier_backup_keys()?.split_whitespace().map(parse).collect()
+    pub(super) fn earlier_identities(&self) -> Result<Vec<(PublicKey, Identity)>> {
+        let text = self.earlier_backup_keys()?;
+        let parse = |line: &[&str]| Some((line[0].parse().ok()?, line.get(1)?.parse().ok()?));
+        let all: Option<_> = Vec::from_iter(text.split_whitespace()).chunks(2).map(parse).collect();
+        all.with_context(|| format!("{EARLIER_KEYS} is damaged"))
     }
 
     /// Call it before the present key is replaced, or with the directory of a new copy.
     pub fn pass_on_backup_keys(&self, to: &Self) -> Result<()> {
         let text = format!(
-            "{}\n{}\n",
+            "{}\n{} {}\n",
             self.earlier_backup_keys()?.trim_end(),
+            self.key()?.public(),
             identity(&self.key()?).to_string().expose_secret()
         );
         files::write_file(&to.path().join(EARLIER_KEYS), text.trim_start().as_bytes(), 0o600)
@@ -70,7 +73,7 @@ impl Dir {
         }
         let mut identities =
             Vec::from_iter([Some(self.key()?), self.next_key()?, other_key].iter().flatten().map(identity));
-        identities.extend(self.earlier_identities()?);
+        identities.extend(self.earlier_identities()?.into_iter().map(|(_, identity)| identity));
         match Decryptor::new_buffered(file).and_then(|it| it.decrypt(identities.iter().map(|it| it as _))) {
             Err(age::DecryptError::NoMatchingKeys) => bail!(
                 "it is another kernel's, or was made with an earlier key; put {EARLIER_KEYS} back, or give the key.pem of that time with --key"

@@ -45,6 +45,9 @@ pub(crate) struct Amendments {
     actions: BTreeSet<(u64, String)>,
     #[serde(default, skip_serializing_if = "Mark::is_blank")]
     pub charter: Mark,
+    /// Each restore under governors, by a random name, and whether members have vouched for the charter since.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub restores: BTreeMap<String, bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
@@ -145,6 +148,9 @@ impl Amendments {
         self.lifted.extend(&other.lifted);
         self.retired.extend(&other.retired);
         self.charter = self.charter.max(other.charter);
+        for (restore, is_vouched) in &other.restores {
+            *self.restores.entry(restore.clone()).or_default() |= is_vouched;
+        }
         for (&key, &id) in &other.last_keys {
             self.last_keys.entry(key).and_modify(|known| *known = id.max(*known)).or_insert(id);
         }

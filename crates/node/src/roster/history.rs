@@ -273,6 +273,7 @@ impl History {
         history.amendments.record(&before, &after, Withdrawn::Stay);
         let seats = history.charter.iter().flat_map(|charter| charter.seats().values());
         seats.flat_map(|seat| &seat.withdrawn).for_each(|key| history.amendments.withdraw(*key));
+        history.amendments.restores.values_mut().for_each(|is_vouched| *is_vouched = true);
         history.amendments.charter = Mark { left: mark.left + 1, ..Mark::default() };
         history.save(dir)?;
         history.charter.map_or(Ok(()), |_| governed::file::remove(dir))

@@ -111,6 +111,12 @@ impl Live {
         state.history.amendments.charter.statements > 0 && state.lead_over_mark().is_lt()
     }
 
+    /// The files and the store may both be older than a change, and then neither shows that.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.summary().is_some()
+            && lock(&self.state).history.amendments.restores.values().any(|is_vouched| !is_vouched)
+    }
+
     pub(super) fn is_retired(&self, id: KernelId) -> bool {
         lock(&self.state).history.is_retired(id)
     }
@@ -187,6 +193,21 @@ impl Shared {
         if std::mem::replace(&mut amendments.charter, mark) < mark {
             self.amend(amendments, false);
         }
+    }
+
+    /// The store has been restored. No copy lets a peer in until members have vouched for the charter.
+    pub fn doubt_charter(self: &Arc<Self>) {
+        if self.roster.summary().is_some() {
+            let mut amendments = self.roster.amendments();
+            amendments.restores.insert(format!("{:016x}", u64::from_le_bytes(crate::random())), false);
+            self.amend(amendments, false);
+        }
+    }
+
+    pub(super) fn end_doubt(self: &Arc<Self>) {
+        let mut amendments = self.roster.amendments();
+        amendments.restores.values_mut().for_each(|is_vouched| *is_vouched = true);
+        self.amend(amendments, false);
     }
 
     /// Raises or clears the roster's alarm, and tells the other copies what this one knows.
@@ -351,7 +372,7 @@ impl Row {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.roster_amendments().map(read).unwrap_or_default();
             shared.amend(shared.vet_if_restored(&amendments), false);
-            if shared.roster.is_behind() {
+            if shared.roster.is_behind() || shared.lacks_vouchers() {
                 shared.roster.spreading.hold_peers_back();
                 shared.roster.spreading.catch_up();
             }

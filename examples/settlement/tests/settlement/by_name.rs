@@ -132,3 +132,16 @@ fn payments_by_name_and_refusals_outlast_either_members_restore_and_need_no_dire
         assert_refused(stranger.payee("k1"), "gives no mandate");
     }
 }
+
+#[test]
+#[should_panic = "directory has not recorded"]
+fn known_issue_a_first_payment_by_name_needs_the_directory() {
+    let world = World::new();
+    let [payer, payee, third, home] = world.kernels();
+    let [(_, escrow, own), (ledger, ..), _] = members_at(&world, [payer, payee, third]);
+    world.deploy::<Directory>(home, "directory", directory::run, ());
+    ledger.call::<()>("enrol", (home.address_of("directory"),)).wait().unwrap();
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    world.crash(home);
+    assert_eq!(pay(escrow, "first", [own, escrow.payee("k1").wait().unwrap()], 1), Ok(None));
+}

@@ -85,10 +85,17 @@ impl Shared {
         Connection { member, key, mut stream, .. }: Connection,
     ) -> Result<()> {
         send(&mut stream, &self.roster.summary().context("this kernel has no charter")?).await?;
+        let note_heard = || _ = lock(&self.roster.spreading.heard).insert(member);
         let has = match receive(&mut stream).await? {
-            Reply::Same => return Ok(()),
+            Reply::Same => {
+                note_heard();
+                return Ok(());
+            }
             Reply::Has(digests) => digests,
-            Reply::NotOfThisNetwork => bail!("it has not joined this network"),
+            Reply::NotOfThisNetwork => {
+                note_heard();
+                bail!("it has not joined this network");
+            }
             Reply::Last(statements) => {
                 self.hear_statements(statements).await;
                 bail!("it no longer counts this kernel as a member");
@@ -101,8 +108,12 @@ impl Shared {
             None => Vec::new(),
         };
         send(&mut stream, &(told, digests(charter.as_deref()))).await?;
-        let (statements, theirs): (_, Option<Summary>) = receive(&mut stream).await?;
+        let (statements, theirs): (Vec<Signed>, Option<Summary>) = receive(&mut stream).await?;
+        let is_all = statements.is_empty();
         let rival = self.hear_statements(statements).await;
+        if is_all || rival.is_some() || self.roster.summary() == theirs {
+            note_heard();
+        }
         if [self.roster.summary(), charter.map(|it| it.summary())].contains(&theirs) {
             return Ok(());
         }

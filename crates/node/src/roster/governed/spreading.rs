@@ -5,7 +5,7 @@
 //! Otherwise it exchanges with one member every few seconds, which mends whatever a cut or a crash has left.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -39,6 +39,8 @@ const START_PATIENCE: Duration = Duration::from_millis(600);
 /// A kernel of release 0.5 logs each refusal.
 const EARLIER_RELEASE_GAP: Duration = Duration::from_secs(600);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
+/// The members that a restored kernel hears before it lets a peer in. One alone may be the thief of a withdrawn key.
+const VOUCHERS: usize = 2;
 const SURVEYED_AT_ONCE: usize = 64;
 
 pub(crate) struct Spreading {
@@ -51,6 +53,8 @@ pub(crate) struct Spreading {
     taking: Mutex<()>,
     saved: Mutex<Option<file::Saved>>,
     earlier_releases: Mutex<BTreeMap<KernelId, Instant>>,
+    /// The members that this process has dialled, and that gave it all of the charter that they had, if any.
+    pub(super) heard: Mutex<BTreeSet<KernelId>>,
     /// Each exchange that a member has begun holds a clone.
     pub(super) answering: Mutex<BTreeMap<KernelId, Arc<()>>>,
 }
@@ -64,6 +68,7 @@ impl Spreading {
             taking: Mutex::default(),
             saved: Mutex::default(),
             earlier_releases: Mutex::default(),
+            heard: Mutex::default(),
             answering: Mutex::default(),
         }
     }
@@ -113,14 +118,38 @@ impl Shared {
         }
     }
 
-    fn review_wait(&self) {
-        self.roster.spreading.is_abreast.send_modify(|it| *it |= !self.roster.is_behind());
-        let text = "this copy has less of the charter than the kernel has had, and lets no peer in until it has the rest; \
-                    if no member can give that, run `vatkeep charter leave`, and `vatkeep join` with a new invitation";
-        self.alarm(
-            Condition::CharterBehind,
-            (!*self.roster.spreading.is_abreast.borrow()).then(|| text.into()),
-        );
+    fn review_wait(self: &Arc<Self>) {
+        let (is_abreast, lacks_vouchers) = (&self.roster.spreading.is_abreast, self.lacks_vouchers());
+        is_abreast.send_modify(|it| *it |= !self.roster.is_behind() && !self.roster.is_in_doubt());
+        let wait = match lacks_vouchers && !self.roster.is_behind() {
+            true => {
+                "this kernel was restored, and lets no peer in until two members have told it the charter"
+            }
+            false => {
+                "this copy has less of the charter than the kernel has had, and lets no peer in until it has the rest"
+            }
+        };
+        let text = || {
+            format!(
+                "{wait}; if that cannot be, run `vatkeep charter leave`, and `vatkeep join` with a new invitation"
+            )
+        };
+        let is_waiting = !*is_abreast.borrow();
+        self.alarm(Condition::CharterBehind, is_waiting.then(text));
+    }
+
+    /// Whether a restore still leaves the charter in doubt. It ends that, if enough members have been heard.
+    pub(in crate::roster) fn lacks_vouchers(self: &Arc<Self>) -> bool {
+        if !self.roster.is_in_doubt() {
+            return false;
+        }
+        let members = self.fellow_members(|it| !it.addresses.is_empty() && !it.keys.is_empty());
+        let heard = members.iter().filter(|id| lock(&self.roster.spreading.heard).contains(id)).count();
+        let are_enough = heard >= VOUCHERS.min(members.len());
+        if are_enough {
+            self.end_doubt();
+        }
+        !are_enough
     }
 
     async fn round(self: Arc<Self>, has_news: bool) {
@@ -133,9 +162,7 @@ impl Shared {
             let places = concerned.iter().filter_map(|id| members.binary_search(id).ok());
             firsts.extend(places.take(RANDOM_MEMBERS).chain(after_us..after_us + NEXT_MEMBERS));
         }
-        let firsts = std::collections::BTreeSet::from_iter(
-            firsts.iter().filter_map(|it| it.checked_rem(members.len())),
-        );
+        let firsts = BTreeSet::from_iter(firsts.iter().filter_map(|it| it.checked_rem(members.len())));
         let mut walks = JoinSet::new();
         for &first in &firsts {
             let places = (first..first + TRIES.min(members.len())).map(|place| place % members.len());
@@ -162,6 +189,7 @@ impl Shared {
         let ended = self.exchange_with_member(member).await;
         if ended.as_ref().is_err_and(|why| why.to_string().contains(NO_SUCH_PROTOCOL)) {
             lock(earlier).insert(member, Instant::now());
+            lock(&self.roster.spreading.heard).insert(member);
         }
         ended.inspect_err(|why| tracing::debug!("no exchange of charters with {member}: {why:#}")).is_ok()
     }
