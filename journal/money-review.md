@@ -33,7 +33,7 @@ In those upgrades, 641 IDs that were first sent before every vat was of 0.6, and
 A third storm, after the fixes, broke no check of money. Its judge still counted receipts, which the escrow no longer sends. It also showed that a new
 arbiter refuses its first `open` while any ledger of its escrow is silent.
 
-After the fixes, a fourth upgrade held, with 2,209 IDs. So did two runs of the [recovery load](../lab/known/money/recovery) with backups of escrows and ledgers, and three with emptied kernels.
+After the fixes, a fourth upgrade held, with 2,209 IDs. So did two runs of the [recovery load](one-rig.md) with backups of escrows and ledgers, and three with emptied kernels.
 Its `upgrade` mode ends with `unlisted_deals` raised, since it does not call `exclude`.
 
 Not tried on real processes: three copies, and full disks.

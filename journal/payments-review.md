@@ -13,7 +13,7 @@ restored. The record was then checked against the ledgers' statements, or agains
 | A true repeat is `committed` | [It got `id_used`](bugs/true-repeat-was-called-another.md) | One of 7,479 random IDs | Fixed |
 | A closed window keeps its payments | After the hub's restore, some moved to a later window | Random load with a slow screening hook | Fixed |
 | A funded deal can be ruled | A restore dropped its first try, and brought back its second. The arbiter took the first's error for the last word. | Random deals near a limit | Fixed |
-| Programs of 0.5 keep working | [One payer under two names was always refused](bugs/one-payer-under-two-names.md) | One of 12,921 settlements of [record/load](../lab/known/record/load) | Fixed |
+| Programs of 0.5 keep working | [One payer under two names was always refused](bugs/one-payer-under-two-names.md) | One of 12,921 settlements of [record/load](one-rig.md) | Fixed |
 | A webhook's row comes again with its old key | After restores, an escrow listed a refund by another try of its ID, so the row had a new key | Random load | Open, with no test yet |
 
 Each fix but the payroll's was tried again on processes. Small limits on mandates were the most fruitful setting, since they make deferred tries common: the returns and the deal needed one.

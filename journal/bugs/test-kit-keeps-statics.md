@@ -6,5 +6,5 @@
 - **Fix:** None is possible for native code. Its statics lie among those of the test, the kernel and tests on other threads, so they cannot be reset
   alone. A fork for each crank would reset them, but may inherit a lock that another thread holds. The width of `usize` is the compiler's target's.
   Only a built module, through `World::with_vm`, runs as on a kernel.
-- **Test:** The case, which is expected to fail.
+- **Test:** crates/testkit/tests/sdk/native.rs, which is expected to fail.
 - **Cost:** None.

@@ -64,6 +64,19 @@ fn claim(leader: &mut Leader, number: u64) -> Mark {
     leader.kernel.outgoing(PEER, 1 << 16).expect("it claims the object").mark
 }
 
+/// Such a program kept no note of how old a module is.
+#[test]
+fn a_later_module_that_the_program_of_0_4_installed_runs_on_after_a_restore() {
+    const INSTALLS: u8 = 57;
+    let mut leader = Leader::new(Idle, |checkpoint| checkpoint);
+    let root = leader.deploy("vat");
+    leader.erase_table(INSTALLS);
+
+    leader.start_again(Idle, vatkeep_kernel::Start::NewIncarnation { after: Incarnation(1) });
+
+    leader.call(root, "any");
+}
+
 #[test]
 fn they_give_out_different_urls() {
     assert_ne!(snapshot().deploy("vat"), snapshot().deploy("vat"));

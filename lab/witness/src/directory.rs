@@ -12,6 +12,7 @@ use crate::{
 };
 
 pub struct Directory {
+    pub root: Url,
     address: String,
     /// Recovery keys, by kernel and vat.
     keys: Mutex<BTreeMap<(usize, String), String>>,
@@ -20,7 +21,7 @@ pub struct Directory {
 impl Directory {
     pub async fn deploy(site: &Site, kernel: usize) -> Result<Self> {
         let root = site.deploy(kernel, "directory", vatkeep_vats::DIRECTORY).await?;
-        Ok(Self { address: site.get(&root, "address", json!([])).await?, keys: Mutex::default() })
+        Ok(Self { address: site.get(&root, "address", json!([])).await?, root, keys: Mutex::default() })
     }
 
     /// A vat that has the name of an earlier one takes its place. Returns once it has that one's log.

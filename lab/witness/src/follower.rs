@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::{
-    record::Answer,
+    record::{Answer, Error},
     site::{Site, Url},
 };
 
@@ -29,7 +29,25 @@ impl<Row: DeserializeOwned> Follower<Row> {
 
     /// Keeps one page. Returns whether the cursor moved.
     pub async fn read(&mut self, site: &Site, method: &str) -> Result<bool> {
-        let mut page = match site.ask(self.reader.kernel, &self.line(method)).await? {
+        let answer = site.ask(self.reader.kernel, &self.line(method)).await?;
+        self.keep(method, answer)
+    }
+
+    /// As `read`, but it gives up the rows that a restore has taken back.
+    pub async fn read_or_resume(&mut self, site: &Site, method: &str) -> Result<bool> {
+        let answer = site.ask(self.reader.kernel, &self.line(method)).await?;
+        if let Answer::Error(Error { data: Some(parted), .. }) = &answer
+            && let Some(last_shared) = parted["last_shared"].as_u64()
+        {
+            self.rows.truncate(last_shared as usize);
+            self.cursor = parted["resume"].clone();
+            return Ok(true);
+        }
+        self.keep(method, answer)
+    }
+
+    fn keep(&mut self, method: &str, answer: Answer) -> Result<bool> {
+        let mut page = match answer {
             Answer::Result(page) => page,
             other => bail!("`{method}` after {} at kernel {} got {other:?}", self.cursor, self.reader.kernel),
         };

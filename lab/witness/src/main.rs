@@ -14,15 +14,16 @@ use vatkeep_witness::{
     judge::judge,
     stories,
     storm::{self, Upgrade, Weather},
+    trade::{self, Plot},
 };
 
-/// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story, one storm of each kind and `aged`.
+/// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story, one storm and one trade of each kind, and `aged`.
 #[derive(Parser)]
 #[command(name = "vatkeep-witness", version)]
 struct Args {
     #[command(subcommand)]
     command: Option<Command>,
-    /// Fixes the storms' requests and faults.
+    /// Fixes the requests and faults of storms and trades.
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
     /// Faults in each storm.
@@ -31,10 +32,13 @@ struct Args {
     /// Requests a second in each storm.
     #[arg(long, global = true, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..=1000))]
     rate: u64,
-    /// Run only the storms and aged stores that have this many copies.
-    #[arg(long, global = true, value_parser = clap::builder::PossibleValuesParser::new(["1", "3"]).try_map(|it| it.parse::<usize>()))]
+    /// Restores in each trade, or times through all its chores.
+    #[arg(long, global = true, default_value_t = 3)]
+    rounds: usize,
+    /// Run only the storms, trades and aged stores that have this many copies.
+    #[arg(long, global = true, value_parser = clap::builder::PossibleValuesParser::new(["1", "3", "4"]).try_map(|it| it.parse::<usize>()))]
     copies: Option<usize>,
-    /// A directory for the storms' records.
+    /// A directory for the records of storms and trades.
     #[arg(long, global = true)]
     save: Option<PathBuf>,
     /// List the claims that held too.
@@ -46,6 +50,8 @@ struct Args {
 enum Command {
     /// Run one storm of random load and faults.
     Storm { weather: Weather },
+    /// Settle through restores or an operator's chores, and check the books.
+    Trade { plot: Plot },
     /// Run the stories whose names contain this text.
     Stories {
         name: Option<String>,
@@ -67,6 +73,12 @@ fn main() -> Result<ExitCode> {
     let mut args = Args::parse();
     let mut upgrade = None;
     let ages = matches!(args.command, None | Some(Command::Aged | Command::Upgrade(_)));
+    let plots = match args.command {
+        None => Plot::value_variants().to_vec(),
+        Some(Command::Trade { plot }) => vec![plot],
+        Some(Command::Upgrade(_)) => vec![Plot::Restores],
+        Some(_) => Vec::new(),
+    };
     let (weathers, stories) = match args.command.take() {
         Some(Command::Kernel(kernel)) => {
             tracing_subscriber::fmt().with_writer(std::io::stderr).init();
@@ -77,7 +89,7 @@ fn main() -> Result<ExitCode> {
             let verdict = judge(&serde_json::from_reader(BufReader::new(file))?);
             return Ok(ExitCode::from(u8::from(!args.report("the record", Ok(verdict)))));
         }
-        Some(Command::Aged) => (Vec::new(), None),
+        Some(Command::Aged | Command::Trade { .. }) => (Vec::new(), None),
         Some(Command::Storm { weather }) => (vec![weather], None),
         Some(Command::Upgrade(programs)) => {
             upgrade = Some(programs);
@@ -99,6 +111,13 @@ fn main() -> Result<ExitCode> {
     }
     let during = if upgrade.is_some() { " during an upgrade," } else { "" };
     let is_chosen = |copies| args.copies.is_none_or(|chosen| chosen == copies);
+    for plot in plots {
+        for &copies in plot.copies().iter().filter(|copies| is_chosen(**copies)) {
+            let verdict = runtime.block_on(args.trade(&program, plot, copies, upgrade.as_ref()));
+            let whose = if copies == 1 { "one copy" } else { "three copies" };
+            held &= args.report(&format!("{plot:?} of {whose}{during} with seed {}", args.seed), verdict);
+        }
+    }
     for weather in weathers.into_iter().filter(|weather| is_chosen(weather.copies())) {
         let verdict = runtime.block_on(args.storm(&program, weather, upgrade.as_ref()));
         held &= args.report(&format!("{weather:?}{during} with seed {}", args.seed), verdict);
@@ -117,14 +136,31 @@ impl Args {
         let Self { seed, strikes: faults, rate: requests_per_s, .. } = *self;
         let record =
             storm::run(program, storm::Options { weather, seed, faults, requests_per_s }, upgrade).await?;
-        if let Some(dir) = &self.save {
-            std::fs::create_dir_all(dir)?;
-            let file = File::create(dir.join(format!("{weather:?}-{seed}.json").to_lowercase()))?;
-            serde_json::to_writer(BufWriter::new(file), &record)?;
-        }
+        self.keep(&format!("{weather:?}"), &record)?;
         let lines: usize = record.lives.iter().map(|life| life.diary.len()).sum();
         eprintln!("{} faults, {} requests, {lines} diary lines", record.faults.len(), record.requests.len());
         Ok(judge(&record))
+    }
+
+    async fn trade(
+        &self,
+        program: &Path,
+        plot: Plot,
+        copies: usize,
+        upgrade: Option<&Upgrade>,
+    ) -> Result<Verdict> {
+        let Self { seed, rounds, .. } = *self;
+        let books = trade::run(program, trade::Options { plot, copies, seed, rounds }, upgrade).await?;
+        self.keep(&format!("{plot:?}-of-{copies}"), &books)?;
+        eprintln!("{} losses, {} payments", books.losses.len(), books.payments.len());
+        Ok(trade::judge(&books))
+    }
+
+    fn keep(&self, name: &str, record: &impl serde::Serialize) -> Result<()> {
+        let Some(dir) = &self.save else { return Ok(()) };
+        std::fs::create_dir_all(dir)?;
+        let file = File::create(dir.join(format!("{name}-{}.json", self.seed).to_lowercase()))?;
+        Ok(serde_json::to_writer(BufWriter::new(file), record)?)
     }
 
     /// Returns whether everything held.

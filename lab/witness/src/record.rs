@@ -8,7 +8,7 @@ use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// Kernel `n` has the accounts from `n` times this.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
@@ -37,6 +37,8 @@ pub struct Record {
     pub tables: Vec<Tables>,
     /// What any audit found.
     pub differences: Vec<String>,
+    /// The lines of any log that tell of a panic, a fence, a violation or a repair.
+    pub complaints: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,33 @@ pub enum FaultKind {
     TwoRestarts,
     /// Each copy is restarted with a later program.
     NewProgram,
+    Compound(Compound),
+}
+
+/// A fault that takes several steps, or several copies.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Compound {
+    HandOver,
+    Two(Harm),
+    /// Half of the copies, rounded down, are cut from the rest, and the leader is among them.
+    Split,
+    /// Two copies alone have the last records. One comes to harm while the other is paused.
+    InMajority(Harm),
+    /// While an emptied copy is refilled, it or the leader or every copy is killed.
+    KillInRefill,
+    SlowDisks,
+    FullDisks,
+    /// With four copies. The other three must serve before the dead one returns.
+    BesideTheDead(Harm),
+}
+
+/// What befalls a copy before it starts again.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Harm {
+    Crash,
+    EmptyDisk,
+    OldDisk,
+    FlippedBits,
 }
 
 /// What a client wanted, under one idempotency key, and each line that it sent about that.
@@ -100,6 +129,8 @@ pub struct Request {
     pub tries: Vec<Try>,
     /// What a settlement got at the end, under a new key.
     pub repeat: Option<Answer>,
+    /// What an onlooker asked about it, meanwhile and just afterwards.
+    pub glances: Vec<Try>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +141,7 @@ pub enum Ask {
         legs: Vec<Leg>,
         /// It asks to be answered at the decision.
         early: bool,
+        timeout_ms: u64,
     },
     /// Reads the diary's last line, with no key.
     Peek,
@@ -143,6 +175,12 @@ pub enum Form {
     LookUp,
     /// The same key with other arguments.
     Reuse,
+    /// Of the settlement.
+    Status,
+    /// Of its first leg's account.
+    Balance,
+    /// Of its first leg's ledger.
+    Summary,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -194,6 +232,11 @@ impl Answer {
             Self::Error(error) => !self.is_outcome() && error.effect == Effect::DidNotRun,
             other => *other == Self::Unsent,
         }
+    }
+
+    /// Whether a kernel has refused it.
+    pub fn is_denial(&self) -> bool {
+        self.is_refusal() && *self != Self::Unsent
     }
 
     /// Whether no kernel has said anything about the request, so that it is worth repeating.
@@ -274,6 +317,7 @@ pub struct Entry {
     pub leg: Option<usize>,
     pub account: u64,
     pub amount: i64,
+    pub balance: i64,
 }
 
 /// A row of an escrow's `outcomes`.
@@ -299,6 +343,7 @@ pub struct Balance {
     pub account: u64,
     pub balance: i64,
     pub held: i64,
+    pub incoming: i64,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

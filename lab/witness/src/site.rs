@@ -3,6 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
+    process::Output,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -178,17 +179,54 @@ impl Site {
     }
 
     /// Kills a kernel, and puts copies of its store's files in their place.
-    pub fn copy_store(&self, kernel: usize) -> Result<()> {
-        self.network.kill(kernel);
-        let (store, copy) = (self.network.store_dir(kernel), self.network.dir(kernel).join("copy"));
-        self.network.save_disk(kernel, &copy)?;
+    pub fn copy_store(&self, slot: impl Into<Slot> + Copy) -> Result<()> {
+        self.network.kill(slot);
+        let (store, copy) = (self.network.store_dir(slot), self.network.dir(slot).join("copy"));
+        self.network.save_disk(slot, &copy)?;
         std::fs::remove_dir_all(&store)?;
         Ok(std::fs::rename(copy, store)?)
     }
 
-    pub fn restore(&self, kernel: usize, backup: &Path) -> Result<()> {
-        self.network.wipe(kernel)?;
-        vatkeep_node::restore(&Dir::new(self.network.dir(kernel)), backup)
+    pub fn restore(&self, slot: impl Into<Slot> + Copy, backup: &Path) -> Result<()> {
+        self.network.wipe(slot)?;
+        vatkeep_node::restore(&Dir::new(self.network.dir(slot)), backup)
+    }
+
+    /// Runs the `vatkeep` that lies beside `program`, in a copy's directory.
+    pub async fn vatkeep(&self, program: &Path, slot: impl Into<Slot>, line: &str) -> Result<Output> {
+        let mut command = tokio::process::Command::new(program.with_file_name("vatkeep"));
+        command.arg("-d").arg(self.network.dir(slot)).args(line.split(' '));
+        command.output().await.context("this needs the program `vatkeep`, so build that too")
+    }
+
+    /// From its next start the copy has a roster of its own, as it would on its own machine.
+    pub fn part_roster(&self, slot: Slot) -> Result<()> {
+        std::fs::copy(self.network.root().join("roster.toml"), self.network.dir(slot).join("roster.toml"))?;
+        self.network.configure(slot, |config| config.roster = "roster.toml".into())
+    }
+
+    /// Replaces one of three copies by an empty one. That has its ports, so it is told apart only by its number.
+    pub async fn replace_copy(&self, old: Slot) -> Result<()> {
+        let (network, mut gone, mut new) = (&self.network, 0, 0);
+        network.wipe(old)?;
+        for slot in [old].into_iter().chain(self.slots(old.kernel).filter(|slot| *slot != old)) {
+            network.configure(slot, |config| {
+                let copies = config.copies.as_mut().expect("there are three");
+                if slot == old {
+                    (gone, new) = (copies.this, copies.members[2].number + 1);
+                    copies.this = new;
+                }
+                copies.members.iter_mut().filter(|it| it.number == gone).for_each(|it| it.number = new);
+                copies.members.sort_by_key(|member| member.number);
+            })?;
+            network.reload(slot);
+        }
+        network.start(old)?;
+        let replaced = || async {
+            let copies = network.admin(old).info().await.ok()?.copies?.copies;
+            (copies.len() == 3 && copies.iter().any(|copy| copy.number == new)).then_some(())
+        };
+        until("the old copy to be removed", replaced).await
     }
 
     /// Repeats an operator's command until it works, which an election can make necessary.
@@ -234,10 +272,19 @@ impl Site {
 
     /// Repeats a request that may be repeated, until a kernel answers it.
     pub async fn ask(&self, kernel: usize, request: &Value) -> Result<Answer> {
+        self.ask_until(kernel, request, |it| !it.is_passing()).await
+    }
+
+    pub async fn ask_until(
+        &self,
+        kernel: usize,
+        request: &Value,
+        is_final: impl Fn(&Answer) -> bool,
+    ) -> Result<Answer> {
         let tries = AtomicUsize::new(0);
         let ask = || async {
             let skip = tries.fetch_add(1, Relaxed);
-            Some(self.door(kernel).send(skip, Form::Call, request).await.answer).filter(|it| !it.is_passing())
+            Some(self.door(kernel).send(skip, Form::Call, request).await.answer).filter(&is_final)
         };
         until(&format!("kernel {kernel} to answer {request}"), ask).await
     }
@@ -329,6 +376,31 @@ impl Site {
             }
             after = page["next"].take();
         }
+    }
+
+    /// The lines of any log that tell of a panic, a violation, a repair or, unless `may_fence`, a fence.
+    pub fn complaints(&self, may_fence: bool) -> Result<Vec<String>> {
+        let mut complaints = Vec::new();
+        for slot in self.network.slots() {
+            let log = std::fs::read(self.network.log(slot))?;
+            for line in String::from_utf8_lossy(&log).lines() {
+                // A vat's panic names no thread.
+                if line.contains("thread '") && line.contains("panicked")
+                    || line.contains("broke the protocol")
+                    || line.contains("tables differed")
+                    || line.contains("is fenced") && !may_fence
+                {
+                    complaints.push(format!("{slot}: {line}"));
+                }
+            }
+        }
+        Ok(complaints)
+    }
+
+    /// What an audit of the kernel's tables and its peers' finds.
+    pub async fn audit(&self, kernel: usize) -> Result<Vec<String>> {
+        let audit = || async { Ok(self.network.operator(kernel).await?.audit(None, true).await?) };
+        Ok(self.operate(audit).await?.differences)
     }
 
     /// The end of the log of each process that has ended by itself.

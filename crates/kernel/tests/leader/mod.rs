@@ -72,13 +72,25 @@ impl Leader {
 
     #[allow(dead_code, reason = "each test file has a copy of this module")]
     pub fn crash_and_restart(&mut self, vm: impl Vm + 'static) {
-        let boot = Boot {
-            id: KernelId([1; 8]),
-            now: self.now,
-            entropy: [2; 32],
-            key: [0; 32],
-            start: Start::Resume,
-        };
+        self.start_again(vm, Start::Resume);
+    }
+
+    /// Its next start finds none of the rows that it has logged in this table.
+    #[allow(dead_code, reason = "each test file has a copy of this module")]
+    pub fn erase_table(&mut self, table: u8) {
+        let mut writer = record::Writer::with_capacity(0);
+        for change in self.log.iter().flat_map(|record| record::changes(record)) {
+            if let Change::Put { key, .. } | Change::Create { key, .. } = change.unwrap()
+                && key[0] == table
+            {
+                writer.push(Change::Delete { key });
+            }
+        }
+        self.log.push_back(writer.finish(false));
+    }
+
+    pub fn start_again(&mut self, vm: impl Vm + 'static, start: Start) {
+        let boot = Boot { id: KernelId([1; 8]), now: self.now, entropy: [2; 32], key: [0; 32], start };
         let limits = Limits { checkpoint_bytes: EPOCH_BYTES, ..Limits::default() };
         let mut recovery = Recovery::new(Box::new(self.checkpoint.clone()), Box::new(vm), limits, boot);
         self.log.iter().for_each(|record| recovery.replay(record).unwrap());

@@ -13,6 +13,7 @@ mod cycles;
 mod deadlocks;
 mod disks;
 mod dormant;
+mod drawn;
 mod expiry;
 mod false_traces;
 mod floods;

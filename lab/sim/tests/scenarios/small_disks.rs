@@ -1,5 +1,7 @@
 //! One long value goes to so many callers that the copies would fill the disk twice.
 
+mod endings;
+
 use vatkeep_sim::Crank;
 
 use crate::*;

@@ -1,5 +1,7 @@
 //! A backup that is started beside its original, which has met two of its four members.
 
+mod far;
+
 use vatkeep_kernel::admin::Mode;
 
 use crate::*;

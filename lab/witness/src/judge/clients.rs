@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use vatkeep_abi::Effect::InDoubt;
+
 use crate::{
     Promise::{Keys, NothingEarly, Settling},
     Verdict,
@@ -12,6 +14,10 @@ use crate::{
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     for request in record.requests.iter().filter(|request| !matches!(request.ask, Ask::Peek)) {
         keyed(record, request, verdict);
+        if !record.lives[request.life].lost {
+            errors(request, verdict);
+            glances(record, request, verdict);
+        }
     }
     (0..record.lives.len()).for_each(|life| peeks(record, life, verdict));
 }
@@ -23,7 +29,16 @@ fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
         let looked_up = request.tries.iter().find(|it| it.form == Form::LookUp).map(|it| &it.answer);
         if request.was_refused() {
             let unknown = looked_up.and_then(Answer::code) == Some("UnknownKey");
-            verdict.require(Keys, "a refusal is not recorded", unknown, example);
+            let mut look_ups = request.glances.iter().filter(|it| it.form == Form::LookUp);
+            let is_kept = look_ups.any(|it| {
+                it.answer == Answer::Pending(true) || it.answer.is_passing() && !it.answer.is_refusal()
+            }) && looked_up.is_some_and(Answer::is_denial);
+            verdict.require(
+                Keys,
+                "a refusal is recorded only if the call was pending",
+                unknown || is_kept,
+                example,
+            );
         } else {
             let in_time =
                 outcome.is_some_and(|it| it.answered_ms <= record.calm_ms + LIMIT.as_millis() as u64);
@@ -44,6 +59,46 @@ fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
             verdict.require(Keys, "a key cannot be used for another call", refused, example);
         } else if later.answer.is_outcome() || !lost {
             verdict.require(Keys, "a key has one outcome", later.answer == outcome.answer, example);
+        }
+    }
+}
+
+fn errors(request: &Request, verdict: &mut Verdict) {
+    for tried in request.calls().filter(|it| !it.answer.is_outcome()) {
+        let Answer::Error(error) = &tried.answer else { continue };
+        let example = || format!("{tried:?}");
+        let is_unread = matches!(&*error.code, "NotLeader" | "Unavailable" | "Interrupted");
+        let is_known = is_unread || matches!(&*error.code, "Busy" | "OutboxFull" | "QueueFull");
+        verdict.require(
+            Keys,
+            "a sound request is only ever asked to come again",
+            is_known && error.retry,
+            example,
+        );
+        if is_unread {
+            verdict.require(Keys, "a key that was not read is in doubt", error.effect == InDoubt, example);
+        }
+    }
+}
+
+fn glances(record: &Record, request: &Request, verdict: &mut Verdict) {
+    let (outcome, kernel) = (request.outcome(), record.lives[request.life].kernel);
+    let pending = request.glances.iter().find(|it| it.answer == Answer::Pending(true));
+    for glance in request.glances.iter().filter(|it| matches!(it.form, Form::Call | Form::LookUp)) {
+        let example = || format!("{glance:?}, beside {pending:?} and {:?}", request.tries);
+        let is_outcome = outcome.is_some_and(|it| it.answer == glance.answer);
+        if glance.answer.is_outcome() {
+            verdict.require(Keys, "a key has one outcome", is_outcome, example);
+        }
+        if outcome.is_some_and(|it| it.answered_ms < glance.sent_ms) {
+            let is_fresh = is_outcome || glance.answer.is_passing() && !glance.answer.is_denial();
+            verdict.require(Keys, "no look-up or repeat is older than an outcome", is_fresh, example);
+        }
+        if let Some(pending) = pending.filter(|it| it.answered_ms < glance.sent_ms) {
+            // A store that is moved forgets that it turned a call back.
+            let mut moves = record.unrepaired(pending.sent_ms, glance.answered_ms);
+            let is_known = glance.answer.code() != Some("UnknownKey") || moves.any(|it| it.kernel == kernel);
+            verdict.require(Keys, "a key that was pending is known", is_known, example);
         }
     }
 }

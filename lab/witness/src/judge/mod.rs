@@ -7,6 +7,7 @@ mod calls;
 mod clients;
 mod money;
 mod outcomes;
+mod reads;
 mod references;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use vatkeep_abi::{Code, Effect};
 
 use crate::{
     Promise, Verdict,
-    record::{Ask, Deed, Errand, FaultKind, Line, Outcome, Plan, Record, Request, VERSION},
+    record::{Ask, Compound, Deed, Errand, FaultKind, Line, Outcome, Plan, Record, Request, VERSION},
 };
 
 pub fn judge(record: &Record) -> Verdict {
@@ -34,8 +35,15 @@ pub fn judge(record: &Record) -> Verdict {
         outcomes::judge(&facts, &mut verdict);
         references::judge(&facts, &mut verdict);
         money::judge(record, &mut verdict);
+        reads::judge(record, &mut verdict);
+        logs(&record.complaints, &mut verdict);
     }
     verdict
+}
+
+pub(crate) fn logs(complaints: &[String], verdict: &mut Verdict) {
+    let claim = "no log tells of a panic, a violation, a repair or a needless fence";
+    verdict.require(Promise::Alarms, claim, complaints.is_empty(), || complaints[0].clone());
 }
 
 impl Record {
@@ -45,7 +53,9 @@ impl Record {
 
     /// Whether one of these kernels had a full disk at some time in the span, and so could decline new work.
     fn was_full(&self, kernels: impl Fn(usize) -> bool, from_ms: u64, until_ms: u64) -> bool {
-        let mut fills = self.faults.iter().filter(|fault| fault.kind == FaultKind::FullDisk);
+        let mut fills = self.faults.iter().filter(|fault| {
+            matches!(fault.kind, FaultKind::FullDisk | FaultKind::Compound(Compound::FullDisks))
+        });
         fills.any(|fill| kernels(fill.kernel) && fill.from_ms <= until_ms && from_ms <= fill.until_ms)
     }
 

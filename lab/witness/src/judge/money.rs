@@ -47,7 +47,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     // By account, the credits that may have been undone. By ledger and escrow, what was entered.
     let (mut undone, mut nets, mut may_leak) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new(), false);
     for request in &record.requests {
-        let Ask::Settle { id, legs, early } = &request.ask else { continue };
+        let Ask::Settle { id, legs, early, .. } = &request.ask else { continue };
         let (home, kept) = (record.lives[request.life].kernel, statuses.remove(&**id));
         let settlement = Settlement { record, request, id, legs, is_early: *early, home, kept };
         settlement.judge_answer(verdict);

@@ -16,7 +16,7 @@ use crate::{
 const RESTARTED: Code = Code::PeerRestarted { state_lost: false };
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
 /// The default deadline runs on a steady clock, and a diary's times come from the wall clock.
-const CLOCKS_DIFFER_MS: u64 = 50;
+pub const CLOCKS_DIFFER_MS: u64 = 50;
 /// A slow vat may shed a call that has waited this long.
 const SHED_MS: u64 = 30_000;
 

@@ -16,7 +16,7 @@ use crate::{Promise::Alarms, site::until};
 
 impl Stage {
     /// Waits until `check` is critical and names the trouble, or until it no longer names it.
-    async fn expect_check(
+    pub(super) async fn expect_check(
         &mut self,
         slot: Slot,
         trouble: &str,

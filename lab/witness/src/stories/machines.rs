@@ -3,19 +3,23 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use serde_json::{Value, json};
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
 use vatkeep_abi::Effect::DidNotRun;
 
 use super::{
     A, B, C, Stage,
-    market::{Condition, Market, PAYEE, PAYER, gist},
+    market::{ACCOUNTS, Condition, Market, PAYEE, PAYER, gist},
     plan, rejection, sending,
 };
 use crate::{
     Promise::{Alarms, Authority, Backpressure, Disks, Keys, Money},
-    record::{Answer, End, Form},
+    record::{Answer, End, Form, random_id},
     site::{LIMIT, until},
 };
 
@@ -211,6 +215,37 @@ pub async fn a_full_ledger(stage: &mut Stage) -> Result<()> {
     stage.expect(Money, "it finishes what it has begun", begun, vec!["committed".into(); OPEN as usize]);
     stage.expect(Money, "its books are right", got, [[-OPEN, OPEN], [-committed, committed]]);
     stage.expect(Money, "it takes new work once it has room", &*later, "committed");
+    Ok(())
+}
+
+pub async fn open_settlements_at_a_full_escrow(stage: &mut Stage) -> Result<()> {
+    open_settlements_on_a_full_disk(stage, A).await
+}
+
+pub async fn open_settlements_at_a_full_ledger(stage: &mut Stage) -> Result<()> {
+    open_settlements_on_a_full_disk(stage, B).await
+}
+
+/// Thousands with long IDs and notes wait for the payee's ledger, and a disk fills before that is reached.
+async fn open_settlements_on_a_full_disk(stage: &mut Stage, full: usize) -> Result<()> {
+    const OPEN: u64 = 4000;
+    let site = &stage.site;
+    let (market, cut) = (Market::open(site).await?, stage.part(A, C).await?);
+    let open = Vec::from_iter((0..OPEN).map(|number| {
+        let id = random_id(&mut fastrand::Rng::new()).repeat(4);
+        let mut payment = market.payment(&id, 1 + number % ACCOUNTS, 1);
+        (payment["timeout_ms"], payment["note"]) = (json!(600_000), json!({"$bytes": "AAAA".repeat(334)}));
+        payment
+    }));
+    stream::iter(&open).map(Ok).try_for_each_concurrent(200, |it| market.submit(site, it)).await?;
+    market.wait_for_holds(site, PAYER, open.len()).await?;
+    stage.fill_disk(full).await?;
+    drop(cut);
+    let outcomes = try_join_all(open.iter().map(|payment| market.outcome(site, payment))).await?;
+    site.disk(full.into()).set_room(None).await?;
+    let got = (outcomes.iter().filter(|it| *it == "committed").count(), market.gains(site, 1).await?);
+    let each = (OPEN / ACCOUNTS) as i64;
+    stage.expect(Money, "open settlements end while a disk is full", got, (open.len(), [-each, each]));
     Ok(())
 }
 

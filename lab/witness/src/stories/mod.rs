@@ -5,6 +5,7 @@ mod authority;
 mod clocks;
 mod copies;
 mod disks;
+mod edges;
 mod floods;
 mod fuel;
 mod ids;
@@ -18,6 +19,7 @@ mod money;
 mod once;
 mod operators;
 mod promises;
+mod refusals;
 mod slow;
 mod spared;
 mod trust;
@@ -27,7 +29,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
 use serde_json::{Value, json};
 use vatkeep_abi::Effect;
@@ -66,6 +68,10 @@ const LONG: &[Story] = stories![
     money::a_cut_that_outlasts_the_timeout,
     clocks::jumps_of_the_clock,
     machines::idle_strangers,
+    machines::open_settlements_at_a_full_escrow,
+    machines::open_settlements_at_a_full_ledger,
+    refusals::a_restored_escrow_with_a_full_link,
+    refusals::an_escrow_restored_from_before_its_ledgers,
     slow::a_disk_that_is_slow_for_good,
     slow::a_vat_that_is_slow_for_good,
     slow::a_few_loops_before_quick_calls,
@@ -84,6 +90,9 @@ const WITH_COPIES: &[Story] = stories![
     operators::a_replaced_copy,
     operators::a_new_incarnation_of_three_copies,
     operators::redirects,
+    edges::urls_through_failovers,
+    edges::leases_through_failovers,
+    refusals::a_commit_for_a_retired_ledger,
     trust::a_withdrawn_key,
     alarms::a_leg_in_doubt,
     alarms::a_follower_with_a_full_disk,
@@ -118,6 +127,8 @@ const SHORT: &[Story] = stories![
     once::a_ledger_restored_under_load,
     once::currencies_and_conditions,
     ids::ids_of_every_shape,
+    edges::limits_of_the_port,
+    edges::limits_of_the_examples,
     trust::what_a_client_holds,
     trust::a_mandates_bounds,
     machines::a_ledger_with_too_few_addresses,
@@ -284,10 +295,7 @@ impl Stage {
 
     /// Runs the `vatkeep` that lies beside this program, in a copy's directory. Returns its exit code and its output.
     async fn vatkeep(&self, slot: impl Into<Slot>, line: &str) -> Result<(Option<i32>, String)> {
-        let mut command = std::process::Command::new(self.program.with_file_name("vatkeep"));
-        command.arg("-d").arg(self.site.network.dir(slot)).args(line.split(' '));
-        let output = tokio::task::spawn_blocking(move || command.output()).await?;
-        let output = output.context("this story needs the program `vatkeep`, so build that too")?;
+        let output = self.site.vatkeep(&self.program, slot, line).await?;
         Ok((output.status.code(), String::from_utf8([output.stdout, output.stderr].concat())?))
     }
 

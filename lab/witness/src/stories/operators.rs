@@ -101,33 +101,11 @@ pub async fn a_backup_at_a_busy_leader(stage: &mut Stage) -> Result<()> {
 /// The leader is replaced by a copy with a new number. Then one of the two old disks is lost.
 pub async fn a_replaced_copy(stage: &mut Stage) -> Result<()> {
     let (old, confirmed) = (stage.leader_of_all().await?, RefCell::new(Confirmed::new()));
-    let (network, stay) = (&stage.site.network, [next(old), next(next(old))]);
-    // The new copy has the old one's ports, so it is told apart only by its number.
-    let renumber = |slot| {
-        network.configure(slot, |config| {
-            let copies = config.copies.as_mut().expect("there are three");
-            copies.members[old.copy].number = 4;
-            copies.members.sort_by_key(|member| member.number);
-            copies.this = if slot == old { 4 } else { copies.this };
-        })
-    };
-    let copies = async |slot| network.admin(slot).info().await.ok()?.copies;
     let replace = async {
         sleep(Duration::from_millis(500)).await;
-        network.wipe(old)?;
-        for slot in stay {
-            renumber(slot)?;
-            network.reload(slot);
-        }
-        renumber(old)?;
-        network.start(old)?;
-        let replaced = || async {
-            let copies = copies(old).await?.copies;
-            (copies.len() == 3 && copies.iter().any(|copy| copy.number == 4)).then_some(())
-        };
-        until("the old copy to be removed", replaced).await?;
+        stage.site.replace_copy(old).await?;
         let leader = stage.leader_of_all().await?;
-        network.wipe(if leader == old { stay[0] } else { leader })?;
+        stage.site.network.wipe(if leader == old { next(old) } else { leader })?;
         let before = confirmed.borrow().len();
         until("more calls", || async { (confirmed.borrow().len() > before + 100).then_some(()) }).await
     };

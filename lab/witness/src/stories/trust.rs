@@ -167,8 +167,7 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
 pub async fn a_withdrawn_key(stage: &mut Stage) -> Result<()> {
     let (site, network) = (&stage.site, &stage.site.network);
     for slot in site.slots(A) {
-        std::fs::copy(network.root().join("roster.toml"), network.dir(slot).join("roster.toml"))?;
-        network.configure(slot, |config| config.roster = "roster.toml".into())?;
+        site.part_roster(slot)?;
         site.restart(slot).await?;
         stage.leader_of_all().await?;
     }

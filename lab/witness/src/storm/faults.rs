@@ -14,7 +14,7 @@ use vatkeep_kernel::admin::Mode;
 use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
 
-use super::{KERNELS, Storm, Weather};
+use super::{KERNELS, Storm, Weather, compound};
 use crate::{
     record::{
         Fault,
@@ -44,6 +44,8 @@ pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
         Weather::Crashes | Weather::Crowds => &[Move, Restore],
         Weather::Losses => &[Wipe, Wipe, Wipe, Move],
         Weather::Copies => &[EmptyCopy, OldCopy, Blackout, BlackoutAndOldCopy, Churn, Damage, TwoRestarts],
+        Weather::Compounds => &compound::OF_THREE.map(Compound),
+        Weather::Four => &compound::OF_FOUR.map(Compound),
     };
     let mut dice = Rng::with_seed(!storm.options.seed);
     strike(storm, &mut dice, &[&ANYWHERE, own].concat(), storm.options.faults).await
@@ -117,7 +119,7 @@ pub async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
 
 /// Returns when the kernel became ready for good. A write that met the full disk may be reported after the disk has room
 /// again, so it must stay ready for a while, and that while excuses nothing.
-async fn until_it_has_room(site: &Site, slot: Slot) -> Result<u64> {
+pub async fn until_it_has_room(site: &Site, slot: Slot) -> Result<u64> {
     const STEADY_MS: u64 = 500;
     let since_ms = parking_lot::Mutex::new(None);
     let is_steady = || async {
@@ -142,7 +144,7 @@ async fn churn(site: &Site, first: Slot, gap: Duration) -> Result<()> {
 }
 
 /// Flips a bit in every 16 KiB or so of one of the store's files.
-fn damage(site: &Site, slot: Slot, seed: u64) -> Result<()> {
+pub fn damage(site: &Site, slot: Slot, seed: u64) -> Result<()> {
     site.network.kill(slot);
     let (mut dice, store) = (Rng::with_seed(seed), site.network.store_dir(slot));
     let files = std::fs::read_dir(&store)?.map(|file| file.map(|file| file.path()));
@@ -229,6 +231,7 @@ impl Strike {
             Churn => churn(site, slot, self.lasts / 4).await?,
             Damage => damage(site, slot, self.lasts.as_millis() as u64)?,
             TwoRestarts => restart_beside_the_dead(storm, slot).await?,
+            Compound(kind) => compound::strike(storm, kind, leader, slot, self.lasts).await?,
             NewProgram => unreachable!("it is never drawn"),
         }
         let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
@@ -249,7 +252,8 @@ impl Strike {
             Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy | Damage
             | TwoRestarts => network.start(slot)?,
             Blackout | BlackoutAndOldCopy => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
-            Cut | OneWayCut | Deaf | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
+            Cut | OneWayCut | Deaf | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram
+            | Compound(_) => {}
         }
         until_whole(site, kernel).await?;
         let until_ms = over_ms.unwrap_or_else(now_ms);

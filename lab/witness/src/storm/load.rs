@@ -19,7 +19,7 @@ use tokio::{
 use super::{Home, KERNELS, Storm, plans::Planner};
 use crate::{
     ids::shaped,
-    record::{ACCOUNTS, Ask, Form, Leg, Request, Try, now_ms, random_id},
+    record::{ACCOUNTS, Answer, Ask, Form, Leg, Request, Try, now_ms, random_id},
     site::{LIMIT, Url},
 };
 
@@ -27,12 +27,12 @@ const MOST_OPEN: usize = 2000;
 /// Now and then this many requests come at once, so that they share batches.
 const BURST: usize = 150;
 
-pub struct Asked {
+pub(super) struct Asked {
     pub request: Request,
-    home: Arc<Home>,
-    target: Url,
-    key: String,
-    call: Value,
+    pub home: Arc<Home>,
+    pub target: Url,
+    pub key: String,
+    pub call: Value,
 }
 
 /// What one client is about to do.
@@ -43,7 +43,7 @@ struct Client {
     has_twin: bool,
 }
 
-pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
+pub(super) async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
     let mut planner = Planner { dice: Rng::with_seed(storm.options.seed), last_id: 0 };
     let mut ticks = interval(Duration::from_micros(1_000_000 / storm.options.requests_per_s));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -81,14 +81,15 @@ fn client(planner: &mut Planner, home: Arc<Home>) -> Client {
                 terms["wait_until"] = json!("decided");
             }
             let call = home.desk.call("settle", json!([terms]), Some(&key));
-            (Ask::Settle { id, legs, early }, home.desk.clone(), call)
+            let timeout_ms = terms["timeout_ms"].as_u64().expect("it was just set");
+            (Ask::Settle { id, legs, early, timeout_ms }, home.desk.clone(), call)
         }
         _ => (Ask::Peek, home.actor.clone(), home.actor.call("last_line", json!([]), None)),
     };
     let keyed = !matches!(ask, Ask::Peek);
     Client {
         asked: Asked {
-            request: Request { life: home.life, ask, tries: Vec::new(), repeat: None },
+            request: Request { life: home.life, ask, tries: Vec::new(), repeat: None, glances: Vec::new() },
             home,
             target,
             key,
@@ -116,8 +117,9 @@ fn settlement(dice: &mut Rng, home: &Home, id: &str) -> (Vec<Leg>, Value) {
 impl Client {
     async fn run(mut self, storm: &Storm, calm: &AtomicBool) -> Asked {
         let twin = async { if self.has_twin { self.persist(storm, calm).await } else { Vec::new() } };
-        let (first, second) = join(self.persist(storm, calm), twin).await;
+        let ((first, second), glances) = self.asked.watch(storm, join(self.persist(storm, calm), twin)).await;
         self.asked.request.tries = [first, second].concat();
+        self.asked.request.glances = [glances, self.asked.look_back(storm).await].concat();
         self.asked
     }
 
@@ -142,7 +144,7 @@ impl Client {
 
 /// Looks every key up again, and uses each key that has an outcome for another call. Repeats each settlement
 /// under a new key.
-pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
+pub(super) async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
     let again = async |Asked { request, target, key, call, .. }: &mut Asked| {
         let has_status = request.outcome().is_some_and(|it| it.answer.result().is_some());
         // The repeat of a try that its operator has dropped would be a new settlement.
@@ -155,7 +157,9 @@ pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
         let reuse = request.outcome().map(|_| (Form::Reuse, target.call("other", json!([]), Some(key))));
         for (form, line) in [(Form::LookUp, target.look_up(key))].into_iter().chain(reuse) {
             let sent_ms = now_ms();
-            let answer = storm.site.ask(target.kernel, &line).await.ok();
+            // A call that was pending, and was turned back, keeps its refusal.
+            let is_final = |it: &Answer| !it.is_passing() || form == Form::LookUp && it.is_denial();
+            let answer = storm.site.ask_until(target.kernel, &line, is_final).await.ok();
             let tried = answer.map(|answer| Try { form, sent_ms, answered_ms: now_ms(), line: None, answer });
             request.tries.extend(tried);
         }

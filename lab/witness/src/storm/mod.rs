@@ -2,9 +2,11 @@
 //!
 //! Every kernel has an actor, an escrow and a ledger, and is every other's peer. One more has the directory.
 
+mod compound;
 mod faults;
 mod load;
 mod office;
+mod onlooker;
 mod plans;
 mod upgrade;
 
@@ -47,11 +49,19 @@ pub enum Weather {
     Copies,
     /// As `crashes`, with room for only a few requests to wait their turn.
     Crowds,
+    /// Three copies, under faults that take several steps or strike several copies.
+    Compounds,
+    /// Four copies, under those too, and second faults beside a dead machine.
+    Four,
 }
 
 impl Weather {
     pub fn copies(self) -> usize {
-        if self == Self::Copies { 3 } else { 1 }
+        match self {
+            Self::Crashes | Self::Losses | Self::Crowds => 1,
+            Self::Copies | Self::Compounds => 3,
+            Self::Four => 4,
+        }
     }
 }
 
@@ -163,6 +173,7 @@ impl Storm {
             lives: lives.into_iter().map(|(_, life)| life).collect(),
             tables,
             differences: std::mem::take(&mut self.differences.lock()),
+            complaints: self.site.complaints(false)?,
         })
     }
 
@@ -281,9 +292,8 @@ impl Storm {
     }
 
     async fn audit(&self, kernel: usize) -> Result<()> {
-        let audit = || async { Ok(self.site.network.operator(kernel).await?.audit(None, true).await?) };
-        let report = self.site.operate(audit).await?;
-        self.differences.lock().extend(report.differences);
+        let differences = self.site.audit(kernel).await?;
+        self.differences.lock().extend(differences);
         Ok(())
     }
 

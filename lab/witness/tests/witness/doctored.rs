@@ -1,17 +1,18 @@
 //! Each doctoring makes one change to the record of a sound run, and names the claim that must then break.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use vatkeep_abi::{Code, Effect};
 use vatkeep_witness::{
-    judge::judge,
+    Verdict,
     record::{
-        Answer, Ask, Deed, End, Errand, FaultKind, Form, Hold, Line, Outcome, Plan, Record, Request, Try,
+        ACCOUNTS, Answer, Ask, Deed, End, Errand, Error, FaultKind, Form, Hold, Leg, Line, OPENING_BALANCE,
+        Outcome, Plan, Record, Request, Try,
     },
 };
 
-type Doctoring = (&'static str, fn(&mut Record));
+pub type Doctoring<T = Record> = (&'static str, fn(&mut T));
 
-pub fn catch_all(sound: &Record, doctorings: &[Doctoring]) {
+pub fn catch_all<T: Clone>(sound: &T, judge: fn(&T) -> Verdict, doctorings: &[Doctoring<T>]) {
     for (claim, doctor) in doctorings {
         let mut record = sound.clone();
         doctor(&mut record);
@@ -108,6 +109,11 @@ pub const ANY_RECORD: &[Doctoring] = &[
         let late_ms = it.calm_ms + 60_001;
         committed(it).tries.iter_mut().for_each(|tried| tried.answered_ms = late_ms);
     }),
+    ("a refusal is recorded only if the call was pending", |it| {
+        let request = committed(it);
+        request.glances.clear();
+        tell_all(request, &error("Busy", true))
+    }),
     ("a refused settlement leaves nothing", |it| tell_all(committed(it), &Answer::Unsent)),
     ("what a client has read is never undone", |it| {
         it.lives[0].diary.iter_mut().for_each(|line| line.at_ms += 1)
@@ -151,6 +157,40 @@ pub const ANY_RECORD: &[Doctoring] = &[
     ("a client is told what the escrow keeps", |it| it.lives[0].settlements[0].outcome = "pending".into()),
     ("no other leg is entered", refund_a_committed_settlement),
     ("a refund has a cause", refund_a_committed_settlement),
+    ("no log tells of a panic, a violation, a repair or a needless fence", |it| {
+        it.complaints.push("panicked".into())
+    }),
+    ("a sound request is only ever asked to come again", |it| {
+        committed(it).tries[0].answer = error("UnknownUrl", false)
+    }),
+    ("a key that was not read is in doubt", |it| committed(it).tries[0].answer = error("Unavailable", true)),
+    ("a key has one outcome", |it| show(it, Form::LookUp, |_| Answer::Result(json!(0)))),
+    ("no look-up or repeat is older than an outcome", |it| show(it, Form::LookUp, |_| Answer::Pending(true))),
+    ("no look-up or repeat is older than an outcome", |it| show(it, Form::Call, |_| error("Busy", true))),
+    ("a key that was pending is known", |it| show(it, Form::LookUp, |_| error("UnknownKey", false))),
+    ("a status is never older than an earlier one", |it| {
+        show(it, Form::Status, |_| Answer::Result(Value::Null))
+    }),
+    ("an outcome that was shown never changes", |it| show(it, Form::Status, with("outcome", "refunded"))),
+    ("a balance that is read is one of that time", |it| {
+        show(it, Form::Balance, with("balance", OPENING_BALANCE))
+    }),
+    ("only open settlements hold money", |it| show(it, Form::Balance, with("held", 1))),
+    ("a summary that is read is one of that time", |it| {
+        let opening = json!({"entries": ACCOUNTS, "total": ACCOUNTS as i64 * OPENING_BALANCE});
+        show(it, Form::Summary, |_| Answer::Result(opening.clone()))
+    }),
+    ("each line has its balance, and none is overdrawn", |it| it.lives[0].statement[0].balance += 1),
+    ("lines are in the order of real time", |it| it.lives[0].statement[ACCOUNTS as usize..].reverse()),
+    ("no settlement times out early", |it| refund_all(it, |_| "timed out".into())),
+    ("funds that are called insufficient can have been", |it| {
+        refund_all(it, |legs| {
+            let payer = legs.iter().position(|leg| leg.amount < 0);
+            payer.map_or(String::new(), |it| {
+                format!("leg {it}: insufficient funds in account {}", legs[it].account)
+            })
+        })
+    }),
 ];
 
 pub const AFTER_LOSSES: &[Doctoring] = &[
@@ -272,6 +312,36 @@ fn doubt_a_call_that_no_copy_held(record: &mut Record) {
     for tried in &mut record.requests.iter_mut().find(is_clear).expect("some call throws").tries {
         if let Answer::Error(error) = &mut tried.answer {
             error.effect = Effect::InDoubt;
+        }
+    }
+}
+
+pub fn error(code: &str, retry: bool) -> Answer {
+    let (code, effect) = (code.into(), Effect::DidNotRun);
+    Answer::Error(Error { code, effect, message: String::new(), retry, state_lost: None, data: None })
+}
+
+/// Replaces each result that an onlooker got in this form.
+fn show(record: &mut Record, form: Form, answer: impl Fn(Value) -> Answer) {
+    for glance in record.requests.iter_mut().flat_map(|it| &mut it.glances).filter(|it| it.form == form) {
+        if let Answer::Result(shown) = &mut glance.answer {
+            glance.answer = answer(shown.take());
+        }
+    }
+}
+
+fn with(field: &str, value: impl Into<Value> + Copy) -> impl Fn(Value) -> Answer {
+    move |mut shown| {
+        shown[field] = value.into();
+        Answer::Result(shown)
+    }
+}
+
+fn refund_all(record: &mut Record, reason: fn(&[Leg]) -> String) {
+    for request in &mut record.requests {
+        if let Ask::Settle { legs, .. } = &request.ask {
+            let refund = json!({"id": "", "outcome": "refunded", "applied": true, "reason": reason(legs)});
+            tell_all(request, &Answer::Result(refund));
         }
     }
 }

@@ -1,10 +1,12 @@
 //! A small run of the whole check, and proof that its judge can fail.
 
+mod cooked;
 mod doctored;
 
 use std::{path::Path, process::Command};
 
-use vatkeep_witness::record::Record;
+use serde::de::DeserializeOwned;
+use vatkeep_witness::{judge::judge, record::Record, trade};
 
 /// Runs the program, which must find nothing broken.
 fn witness(args: &[&str]) {
@@ -12,21 +14,25 @@ fn witness(args: &[&str]) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }
 
+fn recorded<T: DeserializeOwned>(args: &[&str], name: &str) -> T {
+    let dir = tempfile::tempdir().unwrap();
+    witness(&[args, &["--save", dir.path().to_str().unwrap()]].concat());
+    serde_json::from_slice(&std::fs::read(dir.path().join(format!("{name}-1.json"))).unwrap()).unwrap()
+}
+
 /// Twenty-two strikes include every kind of fault.
 fn storm(weather: &str) -> Record {
-    let dir = tempfile::tempdir().unwrap();
-    witness(&["storm", weather, "--strikes=22", "--rate=150", "--save", dir.path().to_str().unwrap()]);
-    serde_json::from_slice(&std::fs::read(dir.path().join(format!("{weather}-1.json"))).unwrap()).unwrap()
+    recorded(&["storm", weather, "--strikes=22", "--rate=150"], weather)
 }
 
 #[test]
 fn one_copy_keeps_every_promise_through_crashes_and_a_doctored_record_of_that_is_caught() {
-    doctored::catch_all(&storm("crashes"), doctored::ANY_RECORD);
+    doctored::catch_all(&storm("crashes"), judge, doctored::ANY_RECORD);
 }
 
 #[test]
 fn lost_disks_excuse_only_what_they_touched() {
-    doctored::catch_all(&storm("losses"), doctored::AFTER_LOSSES);
+    doctored::catch_all(&storm("losses"), judge, doctored::AFTER_LOSSES);
 }
 
 #[test]
@@ -39,6 +45,12 @@ fn what_a_crowded_kernel_refuses_never_runs() {
     let record = storm("crowds");
     let mut tries = record.requests.iter().flat_map(|request| &request.tries);
     assert!(tries.any(|tried| tried.answer.code() == Some("Busy")));
+}
+
+#[test]
+fn a_calm_trade_has_exact_books_and_cooked_ones_are_caught() {
+    let books = recorded(&["trade", "restores", "--copies=1", "--rounds=0"], "restores-of-1");
+    doctored::catch_all(&books, trade::judge, cooked::ANY_BOOKS);
 }
 
 #[test]
