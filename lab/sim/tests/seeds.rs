@@ -83,6 +83,15 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }
 
+#[test]
+fn the_first_seeds_with_four_copies_lose_nothing() {
+    let report = run_seeds(0..20, 4, 2, 1);
+
+    assert_eq!(report.failures, []);
+    assert!(report.counters.get("old disks") > 0 && report.counters.get("wiped disks") > 0);
+    assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
+}
+
 /// Its last answer is acknowledged while a member is past its share, and nothing more comes to wake that member's stream.
 #[test]
 fn a_member_is_heard_again_once_its_acknowledged_answers_are_trimmed() {

@@ -78,9 +78,10 @@ impl Canvass {
             || self.untold.range((peer, PairId(0))..).next().is_some_and(|(key, _)| key.0 == peer)
     }
 
-    /// The asker would only dial again if the link were closed as idle.
-    pub fn is_asking_for(&self, pair: PairId) -> bool {
+    /// If the link were closed as idle, the asker would dial and ask again, and its wait would begin anew.
+    pub fn owes_an_answer(&self, pair: PairId) -> bool {
         self.passed_on.contains_key(&pair)
+            || self.asked.range((pair, None)..).next().is_some_and(|(key, _)| key.0 == pair)
     }
 
     /// Whether a question is open on this pair. A member that restarts forgets it, so the link must be watched.

@@ -25,6 +25,8 @@ pub(super) struct Sequel {
     pub settled: Vec<(u64, PromiseId)>,
     /// The entry resolves a passed promise, so the promises in it are passed although no program has sent them.
     pub is_nested: bool,
+    /// The entry resolves a promise of any kind.
+    pub is_outcome: bool,
     gone: Vec<(Export, Code)>,
 }
 
@@ -95,7 +97,7 @@ impl PairStep<'_> {
         if let Err(error) = outcome {
             self.note_rejection(pair, question, error);
         }
-        sequel.is_nested = matches!(question, Question::Passed(_));
+        (sequel.is_outcome, sequel.is_nested) = (true, matches!(question, Question::Passed(_)));
         let loan = owner.and_then(|owner| self.policy().loan_of(owner, outcome));
         let before_bytes = self.peers[pair].row.outbox_bytes + loan.map_or(0, |loan| loan.bytes);
         match (outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone), loan) {

@@ -10,7 +10,7 @@
 //! That leaves one relay for each chain of kernels. A program pays for each mention that it sends, but a promise in the
 //! value of another passed promise travels by itself, along exponentially many chains. No two of those may be merged, since
 //! a kernel that is on only one may lie. So past [`EAGER_HOPS`] such a nested mention is *dormant*: its outcome is not
-//! relayed until someone waits for it, calls it, looks at it or sends it on.
+//! relayed until someone waits for it, calls it, looks at it or sends it on in a call.
 
 use std::sync::Arc;
 
@@ -36,7 +36,7 @@ impl PairStep<'_> {
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
         });
-        let is_far = sequel.is_nested && hops > EAGER_HOPS;
+        let is_far = hops > EAGER_HOPS && (sequel.is_nested || self.stays_dormant(pair, id, sequel));
         let id =
             if is_far && self.graph.is_dormant(id) { self.pass_on_dormant(pair, id, origin) } else { id };
         let alias = match self.peers[pair].version.filter(|_| is_far) {
@@ -50,6 +50,11 @@ impl PairStep<'_> {
             None => v2::own_alias(own_name.tag),
         };
         Reference::Promise(Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias })
+    }
+
+    /// An outcome may be the answer to an `Open`. If that roused what it holds, each `Open` could cause the next, without end.
+    fn stays_dormant(&mut self, pair: PairId, id: PromiseId, sequel: &Sequel) -> bool {
+        sequel.is_outcome && self.peers[pair].version == Some(Protocol::V3) && self.graph.is_dormant(id)
     }
 
     /// Returns the promise to pass in its place. To relay it at once rouses it, and its value may hold another copy of it,

@@ -27,7 +27,7 @@ impl Peers {
             let unanswered = unanswered || self.canvass.has_asked(peer, id);
             if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
                 Want::Owed
-            } else if row.imports.rows > 0 || row.exports.rows > 0 || self.canvass.is_asking_for(id) {
+            } else if row.imports.rows > 0 || row.exports.rows > 0 || self.canvass.owes_an_answer(id) {
                 Want::Table
             } else {
                 Want::Nothing

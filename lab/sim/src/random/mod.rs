@@ -91,7 +91,7 @@ pub fn run(world: &mut World) {
 
     world.run_until_content(60_000, |world| {
         let unsound = world.all_kernels().find(|&kernel| !world.has_sound_copies(kernel));
-        unsound.map(|kernel| format!("copies: k{kernel} has not got back to three"))
+        unsound.map(|kernel| format!("copies: k{kernel} has not got all its copies back"))
     });
     world.say(format_args!("everything has settled; a census follows"));
     world.tell_every_root(Task::Census);

@@ -1,4 +1,4 @@
-//! One of a kernel's three copies. Messages between copies may be lost, late or out of order.
+//! One of a kernel's three or four copies. Messages between copies may be lost, late or out of order.
 
 use std::sync::Arc;
 
@@ -50,8 +50,9 @@ impl World {
     pub(super) fn start_copy(&mut self, machine: usize, options: Options) {
         let (this, kernel) = (self.copy_number(machine), self.machines[machine].kernel);
         let may_found = this == 1 && !self.operator.has_run(kernel);
+        let numbers = self.copies_of(kernel).map(|copy| self.copy_number(copy)).collect();
         let config =
-            Config { may_found, tick_us: TICK_US, message_bytes: 2048, ..Config::new(this, vec![1, 2, 3]) };
+            Config { may_found, tick_us: TICK_US, message_bytes: 2048, ..Config::new(this, numbers) };
         let disk = Arc::new(self.machines[machine].disk.clone());
         let core = Core::new(disk, options, config, self.rng.u64(..), self.now_us);
         self.machines[machine].process = Some(Process::Copy(Box::new(core)));

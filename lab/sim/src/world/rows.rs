@@ -46,6 +46,14 @@ pub fn add_position(record: &mut Vec<u8>, position: u64) {
     record.extend(&writer.finish(false)[1..]);
 }
 
+/// Four copies add a row to each record, with eight bytes for its value.
+fn unstamped(record: &[u8]) -> &[u8] {
+    let mut stamp = vec![];
+    let value = record.last_chunk().expect("every record is numbered");
+    vatkeep_store::stamp(&mut stamp, u64::from_le_bytes(*value));
+    record.strip_suffix(&stamp[..]).unwrap_or(record)
+}
+
 /// A store as its kernel wrote it.
 pub struct History {
     pub checkpoint: Reader,
@@ -63,7 +71,8 @@ impl History {
         add_position(&mut suffix, 0);
         for record in records {
             let record = record?;
-            assert!(decode(&record) == position + 1, "durability: the record after {position} is missing");
+            let record = unstamped(&record);
+            assert!(decode(record) == position + 1, "durability: the record after {position} is missing");
             position += 1;
             tail.push(record[..record.len() - suffix.len()].to_vec());
         }

@@ -510,6 +510,33 @@ fn what_a_dead_member_held_is_let_go_once_the_last_kernel_retires_it_and_that_on
     assert!(world.run_until(10_000, |world| world.rows(home.kernel).in_flight == 0));
 }
 
+/// The question would be forgotten with the link, and one that takes longer than `idle_ms` would never be answered.
+#[test]
+fn a_member_that_owes_a_canvass_its_answer_keeps_the_link() {
+    let mut setup = Setup::default();
+    setup.engine.links.idle_ms = 300;
+    let (mut world, [home, giver, taker, asker]) = World::with_setup(1, setup);
+    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+    world.share_object(asker, giver);
+    retire_rogue(&mut world);
+    world.cut(taker.kernel, home.kernel);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+    world.wipe(giver.kernel);
+    world.start(giver.kernel);
+    retire_rogue(&mut world);
+    world.run_for_ms(120_000);
+    let sent = |world: &mut World| world.peer(asker.kernel, taker.kernel).unwrap().sent;
+    let before = sent(&mut world);
+
+    world.run_for_ms(20_000);
+
+    assert!(world.rows(asker.kernel).in_flight > 0, "the taker's claim did not hold up its answer");
+    assert_eq!(sent(&mut world), before, "it had to ask again");
+    world.heal();
+    assert!(world.run_until(60_000, |world| world.rows(asker.kernel).in_flight == 0));
+}
+
 #[test]
 fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
     let (mut world, [home, first, second, taker]) = World::of(1);
