@@ -150,3 +150,14 @@ async fn a_handshake_has_as_long_as_the_links_round_trip_needs() {
     };
     far.in_time(slow).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_handshake_takes_one_round_trip_with_the_cheapest_key_exchange() {
+    let pair = pair([true; 2], |_| Names::system());
+    let connection = pair.dialler.dial(IDS[1], &[pair.address.to_string()]).await.unwrap();
+    let session = connection.stream.get_ref().1;
+    assert_eq!(
+        (session.handshake_kind(), session.negotiated_key_exchange_group().map(|group| group.name())),
+        (Some(rustls::HandshakeKind::Full), Some(rustls::NamedGroup::X25519))
+    );
+}
