@@ -9,12 +9,16 @@ use super::part::Part;
 
 /// The part of a vat's `recovery` that matters here.
 #[derive(Deserialize)]
-struct Recovery {
-    open: bool,
+pub struct Recovery {
+    pub open: bool,
     directory: Option<String>,
 }
 
 impl Part<'_> {
+    pub async fn recovery(&self, root: Ref) -> Result<Recovery, Error> {
+        self.client.read(root, "recovery", &()).await
+    }
+
     /// The governors' directory does not displace one at which the vat is enrolled.
     pub async fn directory_of(&self, file: &NetworkFile, vat: &Vat, root: Ref) -> Result<Option<String>> {
         let listed = file.directory_of(vat);
@@ -26,7 +30,7 @@ impl Part<'_> {
             return Ok(None);
         };
         // A failure shows when it is enrolled.
-        let own = self.client.read::<Recovery>(root, "recovery", &()).await.ok().and_then(|it| it.directory);
+        let own = self.recovery(root).await.ok().and_then(|it| it.directory);
         Ok(own.or(Some(provided)))
     }
 
@@ -36,7 +40,7 @@ impl Part<'_> {
             return Ok(());
         }
         let enrolled = async {
-            let before: Recovery = self.client.read(root, "recovery", &()).await?;
+            let before = self.recovery(root).await?;
             self.client.call::<()>(root, "enrol", &(directory,)).await?;
             Ok::<_, Error>(before)
         };

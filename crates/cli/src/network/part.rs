@@ -126,6 +126,11 @@ impl<'a> Part<'a> {
                 }
                 if let Some(directory) = self.directory_of(file, vat, root).await? {
                     self.enrol(name, root, &directory).await.with_context(|| format!("vat {name}"))?;
+                } else if vat.is_party() && self.recovery(root).await.is_ok_and(|it| !it.open) {
+                    // With no directory, its operator opens it only after the connections that this makes.
+                    eprintln!(
+                        "The vat {name} is closed, and pays nothing until it is opened; see `vatkeep status`."
+                    );
                 }
                 self.open_by_name(vat, root).await.with_context(|| format!("vat {name}"))?;
             }

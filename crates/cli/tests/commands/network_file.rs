@@ -36,6 +36,25 @@ args = ["alpha", { debit = [[1, 1]], limit = 500 }]
 "#;
 
 #[tokio::test]
+async fn apply_says_that_a_restored_ledger_with_no_directory_is_closed() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let kernel = entry(&at, &format!("machines = ['box']\nport = {}", shop.ports(3))).await;
+    let vat = "[[vat]]\nkernel = 'bank'\nname = 'ledger'\nmodule = 'example:ledger'";
+    at.put("network.toml", format!("version = 1\n[machines]\nbox = '127.0.0.1'\n{kernel}{vat}"));
+    at.until("apply network.toml", "start the kernel").await;
+    let _running = shop.run(&at).await;
+    for line in ["apply network.toml", "backup saved", "stop", "restore saved --new-incarnation --yes"] {
+        at.ok(line).await;
+    }
+    let _running = shop.run(&at).await;
+    let ran = at.run("apply network.toml").await;
+    assert!(ran.code == Some(0) && ran.err.contains("ledger is closed"), "{ran:?}");
+    at.open("ledger").await;
+    assert_eq!(at.run("apply network.toml").await.err, "");
+}
+
+#[tokio::test]
 async fn each_member_applies_its_own_part_and_applying_again_changes_nothing() {
     let mut shop = Workshop::new();
     let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
