@@ -22,7 +22,10 @@ async fn every_way_to_create_money_is_recorded_and_no_edit_of_an_export_passes()
         bank.ok(format_args!("call {target} balance {number}")).await;
     }
     bank.refuses(format_args!("call ledger shift_position '\"{root}\"' 5"), "Threw").await;
+    bank.refuses("call ledger open_accounts 90071992547409931234 -90071992547409931234", "BadArguments")
+        .await;
 
+    assert!(who(&bank, "[90071992547409931234,-90071992547409931234]").await.starts_with("local user"));
     assert!(who(&bank, "[0,1,990]").await.starts_with("local user"));
     assert!(who(&bank, "[1,1,991]").await.starts_with("a holder of url:"));
     assert!(who(&bank, "[2,1,992]").await.starts_with("peer "));

@@ -31,6 +31,9 @@ fn show(value: &Value) -> String {
         Value::Text(text) => format!("{text:?}"),
         Value::Bytes(bytes) => format!("h'{}'", hex::encode(bytes)),
         Value::Bool(truth) => truth.to_string(),
+        // Integers of over 64 bits.
+        Value::Tag(2, _) if let Ok(number) = value.deserialized::<u128>() => number.to_string(),
+        Value::Tag(3, _) if let Ok(number) = value.deserialized::<i128>() => number.to_string(),
         Value::Tag(tag, inner) => format!("{tag}({})", show(inner)),
         Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(show)).join(",")),
         Value::Map(pairs) => format!("{{{}}}", Vec::from_iter(pairs.iter().map(pair)).join(",")),
