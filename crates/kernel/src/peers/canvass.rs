@@ -33,7 +33,7 @@ pub(super) struct Canvass {
     kept: Vec<PairId>,
     /// Members that have yet to answer, and the key of our last question to each.
     unheard: BTreeMap<(KernelId, For), Option<(PairId, u64)>>,
-    /// Who has answered in this round, and in the one before, each with the retired members that answered it.
+    /// Who has answered in this round, and in the one before, each with the retired members that its answer named.
     heard: Heard,
     heard_before: Option<Heard>,
     /// Peers' questions that wait for the members that those peers have retired.
@@ -61,6 +61,8 @@ struct Asked {
     untaken: Option<Vec<(PairId, u64)>>,
     /// Once those have been: the last entry for each home that has claims to answer.
     unanswered: Option<Vec<(PairId, u64)>>,
+    /// After that, if a claim will have no answer: the last entry for each pair, unless it has been acknowledged.
+    unsent: Option<Vec<(PairId, u64)>>,
 }
 
 impl Canvass {
@@ -321,7 +323,7 @@ impl PairStep<'_> {
 
     fn answer_after_claims(&mut self, key: (PairId, Option<KernelId>), question: u64, heard: Vec<Party>) {
         let roll_call = self.peers.roll_call.ask_for_one();
-        let asked = Asked { question, heard, roll_call, untaken: None, unanswered: None };
+        let asked = Asked { question, heard, roll_call, untaken: None, unanswered: None, unsent: None };
         self.peers.canvass.asked.insert(key, asked);
     }
 
@@ -352,11 +354,25 @@ impl PairStep<'_> {
         if !untaken.is_empty() {
             return false;
         }
-        let claiming = || self.live_pairs().map(|id| (id, peers[id].row.sent)).collect();
-        let unanswered = asked.unanswered.get_or_insert_with(claiming);
-        // A home answers claims in order.
-        unanswered.retain(|&(id, last)| peers[id].row.claims > 0 && peers[id].last_claim_answered < last);
-        let is_due = unanswered.is_empty();
+        let last_sent = || self.live_pairs().map(|id| (id, peers[id].row.sent)).collect();
+        let unanswered = asked.unanswered.get_or_insert_with(last_sent);
+        // A home answers claims in order, unless it has ended.
+        unanswered.retain(|&(id, last)| {
+            !peers[id].has_ended() && peers[id].row.claims > 0 && peers[id].last_claim_answered < last
+        });
+        if !unanswered.is_empty() {
+            return false;
+        }
+        // One that we have parted with never will, and we may have handed its objects on. The next round covers their
+        // takers. Naming it makes sure that there is one, unless the last answer did so too.
+        let unsent = asked.unsent.get_or_insert_with(|| {
+            let mut homes = peers.pairs.iter().filter(|pair| pair.row.keeps_claims()).peekable();
+            let unsent = if homes.peek().is_some() { last_sent() } else { Vec::new() };
+            asked.heard.extend(homes.map(super::Pair::party));
+            unsent
+        });
+        unsent.retain(|&(id, last)| !peers[id].has_ended() && !peers[id].has_acknowledged(last));
+        let is_due = unsent.is_empty();
         if is_due {
             let heard = std::mem::take(&mut asked.heard);
             self.send(asker, &Entry::Canvassed { question: asked.question, heard });

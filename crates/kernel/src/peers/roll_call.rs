@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_wire::{Entry, KernelId};
 
-use super::{PairStep, Peers};
+use super::{Pair, PairStep, Peers};
 use crate::state::PairId;
 
 /// The least time between the starts of two, since any member can ask for one.
@@ -68,10 +68,7 @@ impl PairStep<'_> {
 
     pub(super) fn advance_roll_call(&mut self) {
         let (pairs, now_us) = (&self.peers.pairs, self.clock.now.steady_us);
-        let is_unanswered = |(id, ping): (PairId, u64)| {
-            let pair = &pairs[id.0 as usize];
-            pair.heard.map_or(pair.row.acknowledged, |ack| ack.received) < ping
-        };
+        let is_unanswered = |(id, ping): (PairId, u64)| !pairs[id.0 as usize].has_acknowledged(ping);
         self.peers.roll_call.absent.retain(|_, ping| ping.is_none_or(is_unanswered));
         if self.peers.next_roll_call_us().is_none_or(|at_us| at_us > now_us) {
             return;
@@ -83,6 +80,12 @@ impl PairStep<'_> {
         for pair in Vec::from_iter(live.filter(|pair| self.peers[*pair].link.is_some())) {
             self.call_on(pair);
         }
+    }
+}
+
+impl Pair {
+    pub(super) fn has_acknowledged(&self, entry: u64) -> bool {
+        self.heard.map_or(self.row.acknowledged, |ack| ack.received) >= entry
     }
 }
 

@@ -213,7 +213,8 @@ impl Oracle {
             Some((sender.kernel, self.home(call.target.id)))
         };
         let is_overtaken = || {
-            let mut later = self.calls_from(Id(id.0 + 1)).take_while(|(_, later)| later.made_us < due_us);
+            // Cranks that ran side by side send in the order of their adoption, and not of their IDs.
+            let mut later = self.calls().filter(|(_, later)| later.turn > call.turn);
             later.any(|(_, later)| {
                 later.delivery.is_some_and(|delivery| delivery.at_us + 1000 < due_us)
                     && way(later) == way(call)
@@ -258,6 +259,19 @@ mod tests {
     fn an_expiry_excuses_an_unobserved_call_only_if_it_can_have_been_withdrawn() {
         assert_eq!(debt_if_the_next_call_arrives_at(20_000), None);
         assert!(debt_if_the_next_call_arrives_at(5000).is_some_and(|debt| debt.starts_with("delivery: #1")));
+    }
+
+    #[test]
+    fn calls_of_one_round_overtake_each_other_in_the_order_in_which_they_were_sent() {
+        let is_owed = [0, 1].map(|lost| {
+            let (mut oracle, object, calls) = two_calls();
+            oracle.call_mut(calls[0]).turn = oracle.next_turn();
+            oracle.set_expiry(calls[lost], Some(Due::TrueUs(10_000)));
+            oracle.deliver(calls[1 - lost], object, true);
+            oracle.now_us = 30_000;
+            oracle.first_debt().is_some()
+        });
+        assert_eq!(is_owed, [false, true]);
     }
 
     #[test]

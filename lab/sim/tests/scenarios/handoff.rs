@@ -510,22 +510,112 @@ fn what_a_dead_member_held_is_let_go_once_the_last_kernel_retires_it_and_that_on
     assert!(world.run_until(10_000, |world| world.rows(home.kernel).in_flight == 0));
 }
 
+/// The asker canvasses for what the giver held, and the taker's answer waits for a claim that cannot reach its home.
+fn hold_up_an_answer(world: &mut World, [home, giver, taker, asker]: [Vat; 4]) {
+    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+    world.share_object(asker, giver);
+    retire_rogue(world);
+    world.cut(taker.kernel, home.kernel);
+    give(world, giver, root, object);
+    world.run_for_ms(1000);
+    world.wipe(giver.kernel);
+    world.start(giver.kernel);
+    retire_rogue(world);
+    world.run_for_ms(120_000);
+}
+
+#[test]
+fn an_answer_to_a_canvass_does_not_wait_for_a_claim_whose_home_has_ended() {
+    let (mut world, [home, giver, taker, asker, far]) = World::of(1);
+    world.cut(taker.kernel, far.kernel);
+    hold_up_an_answer(&mut world, [home, giver, taker, asker]);
+
+    world.order_retirement(taker.kernel, home.kernel);
+
+    assert!(world.run_until(60_000, |world| world.rows(asker.kernel).in_flight == 0));
+}
+
+/// Only the first giver's pin for the lost one holds the object.
+#[test]
+fn a_reference_outlives_a_givers_disk_and_the_next_givers_retiring_its_home() {
+    for is_retired_first in [false, true] {
+        let (mut world, [home, first, lost, middle, taker]) = World::of(1);
+        let object = world.share_object(home, first);
+        let chain = [(first, lost), (lost, middle), (middle, taker)];
+        let chain = chain.map(|(giver, next)| (giver, world.introduce(next, giver)));
+        retire_rogue(&mut world);
+        world.run_until_quiet();
+        for (a, b) in [(lost, home), (middle, home), (middle, taker)] {
+            world.cut(a.kernel, b.kernel);
+        }
+        for (vat, root) in chain {
+            give(&mut world, vat, root, object);
+            world.run_for_ms(1000);
+            world.forget(vat, object);
+        }
+
+        for is_retirement in [is_retired_first, !is_retired_first] {
+            if is_retirement {
+                world.order_retirement(middle.kernel, home.kernel);
+            } else {
+                world.wipe(lost.kernel);
+                world.start(lost.kernel);
+                retire_rogue(&mut world);
+            }
+            world.run_for_ms(120_000);
+        }
+        world.heal();
+        world.run_for_ms(60_000);
+
+        assert_eq!(ping(&mut world, taker, object), FULFILLED, "retired first: {is_retired_first}");
+        assert_eq!(world.rows(first.kernel).in_flight, 0);
+    }
+}
+
+/// The second hands the object on only once it has answered a round, and the taker has answered the next.
+#[test]
+fn a_reference_outlives_a_givers_disk_and_two_more_givers_retiring_its_home() {
+    let (mut world, [home, first, lost, one, two, taker]) = World::of(1);
+    let object = world.share_object(home, first);
+    let chain = [(first, lost), (lost, one), (one, two), (two, taker)];
+    let [chain @ .., (_, taker_root)] = chain.map(|(giver, next)| (giver, world.introduce(next, giver)));
+    retire_rogue(&mut world);
+    world.run_until_quiet();
+    for (a, b) in [(lost, home), (one, home), (two, home), (taker, home), (one, two), (two, taker)] {
+        world.cut(a.kernel, b.kernel);
+    }
+    for (vat, root) in chain {
+        give(&mut world, vat, root, object);
+        world.run_for_ms(1000);
+        world.forget(vat, object);
+    }
+    world.order_retirement(one.kernel, home.kernel);
+    world.wipe(lost.kernel);
+    world.start(lost.kernel);
+    retire_rogue(&mut world);
+    world.run_for_ms(120_000);
+
+    world.cut(first.kernel, two.kernel);
+    world.join(one.kernel, two.kernel);
+    world.run_for_ms(30_000);
+    give(&mut world, two, taker_root, object);
+    world.order_retirement(two.kernel, home.kernel);
+    [first, taker].iter().for_each(|vat| world.join(vat.kernel, two.kernel));
+    world.run_for_ms(60_000);
+    world.heal();
+    world.run_for_ms(60_000);
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+    assert_eq!(world.rows(first.kernel).in_flight, 0);
+}
+
 /// The question would be forgotten with the link, and one that takes longer than `idle_ms` would never be answered.
 #[test]
 fn a_member_that_owes_a_canvass_its_answer_keeps_the_link() {
     let mut setup = Setup::default();
     setup.engine.links.idle_ms = 300;
     let (mut world, [home, giver, taker, asker]) = World::with_setup(1, setup);
-    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
-    world.share_object(asker, giver);
-    retire_rogue(&mut world);
-    world.cut(taker.kernel, home.kernel);
-    give(&mut world, giver, root, object);
-    world.run_for_ms(1000);
-    world.wipe(giver.kernel);
-    world.start(giver.kernel);
-    retire_rogue(&mut world);
-    world.run_for_ms(120_000);
+    hold_up_an_answer(&mut world, [home, giver, taker, asker]);
     let sent = |world: &mut World| world.peer(asker.kernel, taker.kernel).unwrap().sent;
     let before = sent(&mut world);
 
