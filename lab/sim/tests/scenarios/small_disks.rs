@@ -40,8 +40,12 @@ fn long_answer(world: &mut World) -> Task {
 }
 
 fn long_row(world: &mut World) -> Task {
-    world.script(|vat| {
-        vat.padding = VALUE_BYTES;
+    row_of(world, VALUE_BYTES)
+}
+
+fn row_of(world: &mut World, bytes: u32) -> Task {
+    world.script(move |vat| {
+        vat.padding = bytes;
         let object = vat.create(&[]);
         vat.padding = 0;
         vat.keep(object);
@@ -953,13 +957,7 @@ fn a_vat_that_waits_with_a_notice_holds_up_no_other_vats_withheld_calls() {
 fn many_rows_of_a_few_kilobytes_wait_until_there_is_space() {
     let (mut world, [a, b]) = small_disks(1);
     let (root, gate) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)));
-    let store = world.script(|vat| {
-        vat.padding = 15_000;
-        let object = vat.create(&[]);
-        vat.padding = 0;
-        vat.keep(object);
-        Finish::DONE
-    });
+    let store = row_of(&mut world, 15_000);
     let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], store));
     let batches = [(); 10].map(|()| make_calls(&mut world, b, root, wait));
     world.run_until_quiet();

@@ -49,13 +49,7 @@ fn keys_that_share_long_values_each_give_their_own_through_restarts_and_then_exp
 #[test]
 fn a_vat_that_is_terminated_while_it_waits_for_room_leaves_another_to_store_each_row_once() {
     let (mut world, [a, b]) = small_disks(1);
-    let store = world.script(|vat| {
-        vat.padding = 15_000;
-        let object = vat.create(&[]);
-        vat.padding = 0;
-        vat.keep(object);
-        Finish::DONE
-    });
+    let store = row_of(&mut world, 15_000);
     let [doomed, bystander] = [(); 2].map(|()| world.deploy(a.kernel));
     let bystander = world.introduce(bystander, b);
     let waiting = [a, doomed].map(|vat| {
