@@ -91,7 +91,21 @@ Each check above is still made, but not under every condition that a load could 
 - "No refusal without a fault" is checked on one burst, and not between the faults of a long run. A refund's reason is recomputed for timeouts and funds, and not for a mandate's limit.
 - A repeat's "did not run" is caught after an outcome, and not after a mere "pending". A library's failover has no limit of 2.5 s; `failovers` times the kernel's.
 - A watcher's "exactly once" is drawn at random for revocations. Ended vats and incarnations have single tests.
+- "No settlement times out early" has the 50 ms of slack that the storm gives other spans, where the load had none. The least margin in 7,498 timeouts was 4 ms, too near for CI.
 - A replaced machine in `trade chores` keeps the old one's address.
+
+## Each can fail
+
+CI doctors a storm's record and a trade's books once or more for each new claim. The new tests met these planted bugs.
+
+| Planted | Failed |
+|---|---|
+| No notice for an object that is already broken; no embargo; a race is traced as a join; claims end with a retirement; keys never expire; withheld calls are forgotten at a start; no fence; a stored module is not read; a walk skips its first key | The seven new scenarios, the test of 0.4's module and that of maps, each for its own |
+| The longest key is refused; 5,001 accounts are opened; outcomes expire at once; a deal's alarm is never cleared | `limits_of_the_port`; `limits_of_the_examples`; both stories of failovers; `a_commit_for_a_retired_ledger` |
+| Vats are not told of a restore | `trade restores` and `a_restored_escrow_with_a_full_link`, but not `an_escrow_restored_from_before_its_ledgers` |
+| A full disk stops begun work's sends | `open_settlements_at_a_full_escrow`, but not that at a ledger |
+
+No bug was planted for `trade chores` or the test of `feed.py`.
 
 ## What had rotted
 
@@ -99,7 +113,7 @@ Each check above is still made, but not under every condition that a load could 
 |---|---|---|
 | contract, M24: `overdue_hold` outlasts `resolve` | The check | It looked once, at once. The ledger clears a deal's alarm at its next search for the escrow. The story waits for that. |
 | contract, M22 and M40 | Not found | They held in the one run at 510e1094, and hold in the story. |
-| money/recovery's false alarm | Not found | Three seeds of the load held. The trade keeps its excuses. |
+| money/recovery's false alarm | Not found | Ten seeds of the load held, in every mode, and about 30 of the trade, which keeps its excuses. |
 
 Two of my own first judges were wrong. A status was compared with what the client was told, which may rightly be "pending"; it is now compared with what the escrow keeps.
 And the onlooker broke "a refusal is not recorded": a call that was called pending keeps its refusal, as the manual says. The claim now allows that, only for a key that was looked up.

@@ -26,8 +26,14 @@ impl Policy<'_> {
     pub fn admit_at_door(&self, way: Way, is_late: bool) -> Result<(), Busy> {
         self.refuse_if_stopped(way)?;
         self.admit_new_rows()?;
-        let text = "calls are coming faster than the kernel can run them";
-        if is_late || self.would_pile_up(way) { Err(Busy::new(Shortage::Overload, text)) } else { Ok(()) }
+        let text = if is_late {
+            "calls are coming faster than the kernel can run them"
+        } else if self.would_pile_up(way) {
+            "the vat has a long queue, and checkpoints are too far behind to store more"
+        } else {
+            return Ok(());
+        };
+        Err(Busy::new(Shortage::Overload, text))
     }
 
     fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {

@@ -53,6 +53,8 @@ pub(crate) struct Vat {
     pub average_ns: u64,
     /// How much more than that of a slow vat they have cost, since it last had no queue. Quick ones pay it off.
     excess_ns: u64,
+    /// Since it last had no queue. No caller waits for such a crank, so calls pile up even if it is not a slow one.
+    pub(super) has_run_aside: bool,
     shedding: Option<Shedding>,
     pub overtaking: Option<Overtaking>,
     /// The `steady_us` at which it has served the delay that it owes.
@@ -74,6 +76,7 @@ impl Vat {
             last_grant: None,
             average_ns: 0,
             excess_ns: 0,
+            has_run_aside: false,
             shedding: None,
             overtaking: None,
             throttled_until_us: 0,
@@ -125,9 +128,12 @@ impl Vat {
 
     /// A task has left the queue.
     fn note_task(&mut self, now_us: u64) {
-        let (entries, is_slow) = (self.queue().entries, self.is_slow() || self.excess_ns > 0);
+        let (entries, is_slow) =
+            (self.queue().entries, self.is_slow() || self.excess_ns > 0 || self.has_run_aside);
         match &mut self.shedding {
-            _ if entries == 0 || !is_slow => (self.shedding, self.excess_ns) = (None, 0),
+            _ if entries == 0 || !is_slow => {
+                (self.shedding, self.excess_ns, self.has_run_aside) = (None, 0, false)
+            }
             Some(shedding) => shedding.note_task(now_us, entries),
             None => self.shedding = Some(Shedding::new(now_us, entries)),
         }

@@ -12,7 +12,7 @@ const GRAIN_US: u64 = 100_000;
 /// The time before one task counts for at most this, so that a pause sheds little. It is longer than any throttle for fuel.
 const LONGEST_TASK_US: u64 = 5_000_000;
 
-/// Kept only while the vat is slow and has a queue.
+/// Kept only while the vat is slow or runs aside, and has a queue.
 pub(crate) struct Shedding {
     last_task_us: u64,
     /// How many tasks have left the queue, and the time that they count for.

@@ -19,8 +19,12 @@ struct Clients(Rc<RefCell<Tally>>);
 
 impl Clients {
     fn call(&self, world: &mut World, vat: Vat, count: u64) {
+        self.call_for(world, vat, count, Task::Nothing);
+    }
+
+    fn call_for(&self, world: &mut World, vat: Vat, count: u64, task: Task) {
         for _ in 0..count {
-            let (id, request) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
+            let (id, request) = world.prepare_call(world.root(vat), &[], task, true);
             let (tally, since_ms) = (self.0.clone(), world.now_ms());
             world.submit(vat.kernel, request, move |world, reply, _| {
                 let tally = &mut *tally.borrow_mut();
@@ -244,6 +248,21 @@ fn a_slow_vat_whose_cranks_wait_for_another_thread_sheds_the_calls_that_would_be
     let (vat, clients) = (world.deploy_slow(0), Clients::default());
 
     clients.call(&mut world, vat, 4000);
+    let tally = clients.wait(&mut world);
+
+    assert!(tally.ran > 500 && tally.refused > 0, "{} ran", tally.ran);
+}
+
+#[test]
+fn a_vat_whose_cranks_are_only_just_long_enough_to_run_aside_sheds_late_calls_too() {
+    let setup = Setup { cold_percent: 1, read_us: 3000, ..large(Limits::default()) };
+    let ((mut world, [vat]), clients) = (World::with_setup(1, setup), Clients::default());
+    let task = world.script(|vat| {
+        vat.fuel = 2_100_000;
+        Finish::DONE
+    });
+
+    clients.call_for(&mut world, vat, 5000, task);
     let tally = clients.wait(&mut world);
 
     assert!(tally.ran > 500 && tally.refused > 0, "{} ran", tally.ran);

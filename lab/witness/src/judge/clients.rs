@@ -31,7 +31,9 @@ fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
             let unknown = looked_up.and_then(Answer::code) == Some("UnknownKey");
             let mut look_ups = request.glances.iter().filter(|it| it.form == Form::LookUp);
             let is_kept = look_ups.any(|it| {
-                it.answer == Answer::Pending(true) || it.answer.is_passing() && !it.answer.is_refusal()
+                it.answer == Answer::Pending(true)
+                    || it.answer == Answer::Silence
+                    || it.answer.code() == Some("Interrupted")
             }) && looked_up.is_some_and(Answer::is_denial);
             verdict.require(
                 Keys,

@@ -108,7 +108,10 @@ fn judge_status(
     let is_fresh = stage(shown) >= least || least == Stage::Pending && kept.is_none();
     verdict.require(Money, "a status is never older than an earlier one", is_fresh, example);
     if stage(shown) >= Stage::Decided {
-        let stands = kept.is_some_and(|kept| shown["outcome"] == kept.outcome);
+        let stands = kept.is_some_and(|kept| {
+            shown["outcome"] == kept.outcome
+                && (shown["reason"].as_str() == kept.reason.as_deref() || shown["pruned"] == true)
+        });
         verdict.require(Money, "an outcome that was shown never changes", stands, example);
     }
 }

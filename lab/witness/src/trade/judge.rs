@@ -146,6 +146,11 @@ impl Books {
     fn judge_calls(&self, payment: &Payment, verdict: &mut Verdict, example: impl Fn() -> String) {
         for (place, (span, answer)) in payment.tries.iter().enumerate() {
             let is_in_outage = self.outages.iter().any(|it| overlap(it, &(payment.began_ms..=*span.end())));
+            if let Answer::Error(error) = answer {
+                let is_disowned = error.message.contains("other ledgers")
+                    || error.data.as_ref().is_some_and(|data| data["code"] == "id_used");
+                verdict.require(Money, "a true repeat is not called another payment", !is_disowned, &example);
+            }
             let has_cause = match answer.code() {
                 Some("Threw") => is_in_outage || self.is_tight || place > 0,
                 Some("UnknownUrl") => is_in_outage && payment.asked_at.is_some(),

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use vatkeep_witness::{
-    record::{Answer, Hold},
+    record::{Answer, Error, Hold},
     trade::{Books, Payment},
 };
 
@@ -33,6 +33,10 @@ pub const ANY_BOOKS: &[Doctoring<Books>] = &[
     }),
     ("a key has one outcome", |it| {
         paid(it).look_ups.push((0..=0, Answer::Done(true), Answer::Pending(true)))
+    }),
+    ("a true repeat is not called another payment", |it| {
+        let Answer::Error(error) = error("Threw", false) else { unreachable!() };
+        paid(it).tries.push((0..=0, Answer::Error(Error { data: Some(json!({"code": "id_used"})), ..error })))
     }),
     ("only a restore loses an open deal", |it| paid(it).denial = Some(0..=0)),
     ("an escrow ends each settlement as its ledgers do", |it| it.escrows[0].settlements[0].in_doubt.push(0)),

@@ -171,6 +171,7 @@ impl VatStep<'_> {
         let (now_us, waiter) = (self.clock.now.steady_us, Source::Vat(vat).into());
         let mut run = self.runner.asides.runs.remove(&vat).unwrap_or_else(|| {
             self.counters.cranks_run_aside += 1;
+            self.vats[vat].has_run_aside = true;
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
