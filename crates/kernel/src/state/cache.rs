@@ -12,9 +12,11 @@ use hashbrown::HashTable;
 
 use super::{Family, Footprints, Key, Print};
 
-/// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
+/// Places are allocated in blocks, and a large index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
 const SHARDS: usize = 16;
+/// Until it has this many entries it is one table, whose address is at hand and whose control bytes share few cache lines.
+const MOST_UNSPLIT: usize = if cfg!(test) { 28 } else { 7168 };
 /// A table of families has this many indexes. A small family that is read at random then has one that stays in the
 /// processor's cache, however many rows its neighbours add.
 const FAMILY_INDEXES: usize = 16;
@@ -37,7 +39,7 @@ type Block<K, R> = Box<[Option<(K, R)>; BLOCK]>;
 pub(super) struct Cache<K, R> {
     blocks: Vec<Block<K, R>>,
     free: Vec<Place>,
-    index: Box<[HashTable<Entry>]>,
+    index: Index,
     /// Not used for a key with a serial number, whose entry leaves the ring without its key being read.
     family: Option<fn(&K) -> Family>,
     /// Recent rows, at their serial number modulo the length, which is a power of two.
@@ -48,6 +50,25 @@ pub(super) struct Cache<K, R> {
     /// The place found last. A step usually uses one row several times running.
     last: Place,
     last_entry: Print,
+}
+
+#[derive(Default)]
+struct Index {
+    /// It is empty once there are shards.
+    whole: HashTable<Entry>,
+    shards: Box<[HashTable<Entry>]>,
+}
+
+impl Index {
+    #[inline]
+    fn table(&self, shard: usize) -> &HashTable<Entry> {
+        self.shards.get(shard).unwrap_or(&self.whole)
+    }
+
+    #[inline]
+    fn table_mut(&mut self, shard: usize) -> &mut HashTable<Entry> {
+        self.shards.get_mut(shard).unwrap_or(&mut self.whole)
+    }
 }
 
 /// The index wants well-mixed bits at both ends of a 64-bit hash.
@@ -63,13 +84,7 @@ fn shard_of(hash: NonZeroU32) -> usize {
 
 impl<K: Key, R> Cache<K, R> {
     pub fn new(hasher: FixedState, serial_shift: u32) -> Self {
-        Self {
-            index: vec![HashTable::new(); SHARDS].into(),
-            ring: vec![None],
-            serial_shift,
-            hasher,
-            ..Self::hollow()
-        }
+        Self { ring: vec![None], serial_shift, hasher, ..Self::hollow() }
     }
 
     /// Stands in for one that has been lent. It allocates nothing, and cannot be used.
@@ -80,8 +95,17 @@ impl<K: Key, R> Cache<K, R> {
 
     /// It must be empty.
     pub fn in_families(self, family: Option<fn(&K) -> Family>) -> Self {
-        let indexes = if family.is_some() { FAMILY_INDEXES } else { 1 };
-        Self { index: vec![HashTable::new(); indexes * SHARDS].into(), family, ..self }
+        Self { family, ..self }
+    }
+
+    #[cold]
+    fn split_index(&mut self) {
+        let indexes = if self.family.is_some() { FAMILY_INDEXES } else { 1 };
+        self.index.shards = vec![HashTable::new(); indexes * SHARDS].into();
+        let whole = std::mem::take(&mut self.index.whole).into_iter();
+        // Each key is a miss in the processor's cache. In a loop of their own they overlap.
+        let entries = Vec::from_iter(whole.map(|entry| (self.shard(self.key(entry.1), entry.0), entry)));
+        entries.into_iter().for_each(|(shard, entry)| _ = self.add_to_index(shard, entry));
     }
 
     #[inline]
@@ -160,7 +184,7 @@ impl<K: Key, R> Cache<K, R> {
         recent.filter(|entry| self.holds(entry.1, key)).or_else(|| {
             let hash = self.hash(key);
             // An older row is likely to be cold, and its other lines need not wait for the one with its key.
-            self.index[self.shard(key, hash)].find(widen(hash), |entry| {
+            self.index.table(self.shard(key, hash)).find(widen(hash), |entry| {
                 entry.0 == hash && {
                     self.prefetch(entry.1);
                     self.holds(entry.1, key)
@@ -190,7 +214,7 @@ impl<K: Key, R> Cache<K, R> {
     }
 
     fn add_to_index(&mut self, shard: usize, entry: Entry) -> &Entry {
-        self.index[shard].insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
+        self.index.table_mut(shard).insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
     }
 
     /// The row that was last found or inserted, if it has this key.
@@ -213,6 +237,9 @@ impl<K: Key, R> Cache<K, R> {
     pub fn insert(&mut self, key: K, row: R) -> Place {
         if self.free.is_empty() {
             self.grow();
+        }
+        if self.index.whole.len() >= MOST_UNSPLIT {
+            self.split_index();
         }
         let (place, hash) = (self.free.pop().expect("there is room"), self.hash(&key));
         let entry = (hash, place);
@@ -286,7 +313,7 @@ impl<K: Key, R> Cache<K, R> {
 
     #[inline]
     fn unindex(&mut self, (shard, (hash, place)): (usize, Entry)) {
-        let entry = self.index[shard].find_entry(widen(hash), |entry| entry.1 == place);
+        let entry = self.index.table_mut(shard).find_entry(widen(hash), |entry| entry.1 == place);
         entry.ok().expect("every row is in the ring or the index").remove();
     }
 
