@@ -97,6 +97,14 @@ impl<K: Key> Absences<K> {
         }
     }
 
+    /// Its row now answers for the key. Most absent keys end so, and forgetting them keeps the rest in a few cache lines.
+    #[inline]
+    pub fn created(&mut self, key: &K) {
+        if !self.keys.is_empty() {
+            self.keys.remove(key);
+        }
+    }
+
     /// Rows that were written in this epoch or before are about to be evicted.
     pub fn before_eviction(&mut self, checkpointed: u32) {
         if self.keys_since <= checkpointed {

@@ -68,6 +68,7 @@ impl<K: Key, V: Row, B: Keeper> Table<K, V, B> {
 
     #[inline]
     pub(super) fn create_absent(&mut self, key: K, value: V) {
+        self.absences.created(&key);
         let tombstone = self.tombstones.take(&key);
         self.add(key, value, tombstone);
     }
