@@ -15,6 +15,8 @@ use crate::ClientValue;
 const MAX_DEPTH: usize = 128;
 /// How `{"$ref": place}` begins.
 const REFERENCE: &[u8] = b"\xa1\x64$ref";
+/// The first bytes of texts of 0 to 23 bytes.
+const SHORT_TEXTS: Range<u8> = 0x60..0x78;
 /// Past this, a float stands for more than one integer.
 const MAX_WHOLE_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
@@ -39,11 +41,22 @@ impl Copier<'_> {
         Decoder::from(&mut self.rest).pull().ok()
     }
 
+    /// Copies a text whose length is in its first byte. Most items are such, and have only that spelling.
+    #[inline]
+    fn short_text(&mut self, depth: usize) -> Option<()> {
+        let head = self.rest.first().filter(|head| SHORT_TEXTS.contains(head) && depth < MAX_DEPTH)?;
+        self.out.extend(self.rest.split_off(..=usize::from(head - SHORT_TEXTS.start))?);
+        Some(())
+    }
+
     fn push(&mut self, header: Header) -> Option<()> {
         Encoder::from(&mut self.out).push(header).ok()
     }
 
     fn value(&mut self, depth: usize) -> Option<()> {
+        if self.short_text(depth).is_some() {
+            return Some(());
+        }
         if let Some(rest) = self.rest.strip_prefix(REFERENCE) {
             self.rest = rest;
             return self.reference();
@@ -78,6 +91,9 @@ impl Copier<'_> {
     }
 
     fn key(&mut self, depth: usize) -> Option<()> {
+        if self.short_text(depth).is_some() {
+            return Some(());
+        }
         let before = self.rest;
         let number = match self.pull()? {
             Header::Positive(number) => i128::from(number),
@@ -100,6 +116,9 @@ impl Copier<'_> {
             let key = key_start..self.out.len();
             self.value(depth)?;
             entries.push((key, self.out.len()));
+        }
+        if entries.is_sorted_by_key(|(key, _)| &self.out[key.clone()]) {
+            return Some(());
         }
         entries.sort_by_key(|(key, _)| &self.out[key.clone()]);
         let unsorted = start..self.out.len();

@@ -21,7 +21,7 @@ enum Lane {
 
 struct Open {
     lane: Lane,
-    url: Token,
+    url: UrlNumber,
     is_call: bool,
     /// The promise that it waits for, once it has got that far.
     awaited: Option<PromiseId>,
@@ -34,7 +34,15 @@ pub(super) struct Waiters {
     /// Those that wait for a promise, oldest first.
     lanes: [BTreeSet<RequestId>; 2],
     /// The same, by the URL that each came by.
-    by_url: BTreeSet<(Token, RequestId)>,
+    by_url: BTreeSet<(UrlNumber, RequestId)>,
+}
+
+/// A token, in a form that is compared with no call to `memcmp`.
+type UrlNumber = (u64, u64);
+
+fn number_of(url: Token) -> UrlNumber {
+    let number = u128::from_ne_bytes(url.0);
+    (number as u64, (number >> 64) as u64)
 }
 
 /// A request that leaves stays in `ids` until half have, so that any number may wait for one promise.
@@ -53,7 +61,7 @@ impl Waiters {
         let is_keyless = matches!(request, Request::Call { key: None, .. });
         let lane = if is_keyless { Lane::Keyless } else { Lane::Repeatable };
         let is_call = matches!(request, Request::Call { .. });
-        self.open.insert(id, Open { lane, url: request.target(), is_call, awaited: None });
+        self.open.insert(id, Open { lane, url: number_of(request.target()), is_call, awaited: None });
     }
 
     pub fn is_open(&self, id: RequestId) -> bool {
@@ -98,6 +106,7 @@ impl Waiters {
 
     /// Those that came by this URL and wait for a promise, and whether each is a call.
     pub fn waiting_at(&self, url: Token) -> Vec<(RequestId, bool)> {
+        let url = number_of(url);
         let ids = self.by_url.range((url, RequestId(0))..=(url, RequestId(u64::MAX)));
         ids.map(|(_, id)| (*id, self.open[id].is_call)).collect()
     }
