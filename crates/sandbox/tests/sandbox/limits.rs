@@ -23,6 +23,23 @@ fn every_kind_of_endless_loop_runs_out_of_fuel() {
 }
 
 #[test]
+fn a_loop_that_pays_on_its_way_and_owes_nothing_at_its_end_runs_out_of_fuel() {
+    // A block that a table may go to is left with no debt.
+    let pay = "(block (if (i32.const 0) (then (br_table 1 1 (i32.const 0)))))";
+    let first_debt = "(drop (i32.const 0))".repeat(20);
+    for work in [
+        pay.to_owned(),
+        format!("(if (i32.const 1) (then {pay}))"),
+        format!("(if (i32.const 0) (then (return)) (else {pay}))"),
+        format!("{pay} (block (br_if 0 (i32.const 1)) (return))"),
+        format!("{pay} (if (i32.const 0) (then (return)))"),
+    ] {
+        let body = format!("{first_debt} (loop {work} (br_if 0 (i32.const 1)))");
+        assert_eq!(Vat::new("", &body).run(0), (End::OutOfFuel, FUEL), "{work}");
+    }
+}
+
+#[test]
 fn calls_with_no_loop_run_out_of_fuel_too() {
     let doubling: String =
         (0..60).map(|n| format!("(func $f{n} (call $f{0}) (call $f{0}))", n + 1)).collect();
