@@ -132,8 +132,9 @@ pub(crate) const SCARCE_QUEUE_ENTRIES: u64 = 16;
 pub(crate) const DOOR_BYTES: usize = 64 << 20;
 /// The most bytes of results that may wait for the gate.
 pub(crate) const LEAVING_BYTES: usize = 64 << 20;
-/// A queue this short never becomes overloaded.
+/// A queue this short never becomes overloaded, unless it is an outbox of long entries. Nor does one with only a few of those.
 pub(crate) const SHORT_ENTRIES: u64 = 256;
+pub(crate) const FEW_ENTRIES: u64 = 32;
 /// Bytes allowed for each entry of a short outbox.
 pub(crate) const SHORT_ENTRY_BYTES: u64 = 512;
 /// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.

@@ -285,7 +285,8 @@ impl ClientStep<'_> {
             }
             Ok(Verdict::Run { result: promise, way, call, key, is_announced }) => {
                 self.note_call(operator, url, way, &call, promise);
-                self.clients.crowd.call_began(self.clock.uptime_s(), self.counters.resolutions_sent);
+                let answered = self.counters.resolutions_sent + self.vats.extra_calls_answered;
+                self.clients.crowd.call_began(self.clock.uptime_s(), answered);
                 self.wait_for(ids, promise);
                 self.clients.waiters.set_unannounced(promise, !is_announced);
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };

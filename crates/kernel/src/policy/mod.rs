@@ -170,7 +170,7 @@ impl Policy<'_> {
     /// Whether its tasks wait for the next round, to run beside other vats'.
     #[inline]
     pub fn gathers(&self, id: VatId) -> bool {
-        self.vats.round.least_ns.is_some_and(|least_ns| self.vats[id].average_ns >= least_ns)
+        self.vats.round.least_ns.is_some_and(|least_ns| self.vats[id].usual.ns >= least_ns)
             && self.is_brisk(id)
             && self.may_run_ahead()
     }

@@ -6,7 +6,11 @@
 //! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
 //! counts for no longer than the longest before it.
 
-use crate::{limits::SHORT_ENTRIES, peers::Pair};
+use crate::{
+    limits::{FEW_ENTRIES, SHORT_ENTRIES, SHORT_ENTRY_BYTES},
+    peers::Pair,
+    state::Load,
+};
 
 const TARGET_US: u64 = 500_000;
 const CHECK_US: u64 = 250_000;
@@ -43,7 +47,11 @@ pub(crate) struct Pressure {
 impl Pressure {
     /// Whether to refuse one entry of a queue that is `length` long, and has served `served` in all.
     pub fn refuses(&mut self, now_us: u64, length: u64, served: u64) -> bool {
-        if length <= SHORT_ENTRIES {
+        self.refuses_past(SHORT_ENTRIES, now_us, length, served)
+    }
+
+    fn refuses_past(&mut self, short_entries: u64, now_us: u64, length: u64, served: u64) -> bool {
+        if length <= short_entries {
             let Self { kept_entries, overloaded_until_us, .. } = *self;
             *self = Self { kept_entries, overloaded_until_us, ..Self::default() };
             return false;
@@ -145,11 +153,19 @@ impl Stopwatch {
     }
 }
 
+/// How many entries like those of this outbox make a short one. A long entry may carry hundreds of calls.
+fn short_entries(Load { entries, bytes }: Load) -> u64 {
+    let fitting = (entries * SHORT_ENTRIES * SHORT_ENTRY_BYTES).checked_div(bytes);
+    fitting.map_or(SHORT_ENTRIES, |fitting| fitting.clamp(FEW_ENTRIES, SHORT_ENTRIES))
+}
+
 impl OutboxPressure {
     /// Whether to refuse a call, given how long the pair's oldest entry has waited.
     pub fn refuses(&mut self, now_us: u64, pair: &Pair, waited_us: u64) -> bool {
-        let is_long = self.queue.refuses(now_us, pair.outbox_growth(), pair.row.acknowledged);
-        let is_short = pair.link.is_some() && pair.outbox().entries <= SHORT_ENTRIES;
+        let short_entries = short_entries(pair.outbox());
+        let is_long =
+            self.queue.refuses_past(short_entries, now_us, pair.outbox_growth(), pair.row.acknowledged);
+        let is_short = pair.link.is_some() && pair.outbox().entries <= short_entries;
         let mut allowed_us = 3 * self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
         if self.queue.is_shedding(now_us) {
             allowed_us =

@@ -182,7 +182,7 @@ impl Kernel {
         let until_ns = until_ns.min(began_ns + TURN_NS);
         self.log.footprints().begin_turn(demand.entries);
         let (mut last, mut steps) = (Step::Done, 0);
-        let charged_ns = self.vats.round.charged_ns;
+        let (charged_ns, extra_calls) = (self.vats.round.charged_ns, self.vats.extra_calls_charged);
         // A source that is paced must see what its cranks send.
         self.vats.gather(matches!(source, Source::Peer(_) | Source::Vat(_) | Source::Clients));
 
@@ -202,7 +202,8 @@ impl Kernel {
         let spent_ns = self.stopwatch.clock_ns - began_ns;
         let tickets_ns = self.vats.round.charged_ns - charged_ns;
         self.vats.gather(false);
-        ScheduleStep::of(self).end_turn(source, spent_ns, tickets_ns, steps, last);
+        let extra_calls = self.vats.extra_calls_charged - extra_calls;
+        ScheduleStep::of(self).end_turn(source, spent_ns, tickets_ns, steps, extra_calls, last);
     }
 
     fn step(&mut self, source: Source) -> Step {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Pace, Source};
+use super::{Pace, Source, Usual};
 use crate::Lookup;
 
 /// How long a source runs before the next is chosen. A step is never interrupted.
@@ -84,6 +84,8 @@ impl Demand {
 pub(super) struct Turn {
     pub spent_ns: u64,
     pub steps: u64,
+    /// See [`super::bulk`].
+    pub extra_calls: u64,
     /// What it has waiting now.
     pub demand: Demand,
     pub has_more: bool,
@@ -96,7 +98,7 @@ struct Account {
     demand: Demand,
     /// Its place in its lane: the time that it has had there.
     served_ns: u64,
-    entry_ns: u64,
+    entry: Usual,
 }
 
 impl Account {
@@ -104,14 +106,16 @@ impl Account {
         is_ready: false,
         demand: Demand { lane: Lane::Live, entries: 0 },
         served_ns: 0,
-        entry_ns: FIRST_ENTRY_NS,
+        entry: Usual::plain(FIRST_ENTRY_NS),
     };
 
     fn lane_for(&self, Demand { lane, entries }: Demand) -> Lane {
         match lane {
-            Lane::Live if entries > 0 && self.entry_ns >= COSTLY_NS => Lane::Background,
-            Lane::Live if entries.saturating_mul(self.entry_ns) >= FLOOD_NS => Lane::Flood,
-            Lane::Live if entries >= SHORT_ENTRIES => Lane::Behind,
+            Lane::Live if entries > 0 && self.entry.unexplained_ns() >= COSTLY_NS => Lane::Background,
+            Lane::Live if entries.saturating_mul(self.entry.ns) >= FLOOD_NS => Lane::Flood,
+            Lane::Live if entries.saturating_add(self.entry.extra_calls(entries)) >= SHORT_ENTRIES => {
+                Lane::Behind
+            }
             lane => lane,
         }
     }
@@ -210,8 +214,8 @@ impl Lanes {
         let lane = account.demand.lane;
         self.queues[lane as usize].charged_ns += turn.spent_ns * lane.price(self.is_late);
         account.served_ns += turn.spent_ns;
-        if let Some(entry_ns) = turn.spent_ns.checked_div(turn.steps) {
-            account.entry_ns = (3 * account.entry_ns + entry_ns) / 4;
+        if turn.steps > 0 {
+            account.entry.note(turn.steps, turn.spent_ns, turn.extra_calls);
             self.has_served_short |= account.lane_for(turn.demand) == Lane::Live;
         }
         if turn.has_more {
@@ -221,7 +225,7 @@ impl Lanes {
 
     /// How long the thread would take over this many of the source's entries.
     pub fn time_for(&self, source: Source, entries: u64) -> u64 {
-        entries.saturating_mul(self.accounts.get(&source).map_or(FIRST_ENTRY_NS, |account| account.entry_ns))
+        entries.saturating_mul(self.accounts.get(&source).map_or(FIRST_ENTRY_NS, |account| account.entry.ns))
     }
 
     pub fn is_idle(&self) -> bool {

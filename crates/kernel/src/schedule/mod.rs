@@ -4,6 +4,7 @@
 //! is next, [`lateness`] gives backlogs more of the thread when their promises need it, and [`pacing`] holds back a
 //! source that would flood a peer. None of them refuses anything.
 
+mod bulk;
 mod lanes;
 mod lateness;
 mod meter;
@@ -12,6 +13,7 @@ mod pacing;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use bulk::{Usual, extra_calls};
 use lanes::{Backlog, Lane, Lanes, Turn};
 pub(crate) use lanes::{Demand, TURN_NS};
 pub(crate) use outlook::Outlook;
@@ -148,12 +150,21 @@ impl<'a> ScheduleStep<'a> {
     }
 
     /// The source has taken so many steps, and would have taken more if `last` is done. It also pays for the tickets that it has given.
-    pub fn end_turn(&mut self, source: Source, spent_ns: u64, tickets_ns: u64, steps: u64, last: Step) {
+    pub fn end_turn(
+        &mut self,
+        source: Source,
+        spent_ns: u64,
+        tickets_ns: u64,
+        steps: u64,
+        extra_calls: u64,
+        last: Step,
+    ) {
         self.scheduler.pacers.running = None;
         self.scheduler.charge(source, spent_ns);
         let turn = Turn {
             spent_ns: spent_ns + tickets_ns,
             steps,
+            extra_calls,
             demand: self.demand(source),
             has_more: last == Step::Done,
         };

@@ -14,6 +14,8 @@ struct Rig {
     lanes: Lanes,
     /// What each has waiting, and what one of its steps costs.
     sources: Lookup<Source, (Demand, u64)>,
+    /// Of each of the live peer's steps.
+    extra_calls: u64,
 }
 
 impl Rig {
@@ -44,7 +46,9 @@ impl Rig {
         let (source, _) = self.lanes.next().unwrap();
         let (demand, step_ns) = self.sources[&source];
         let steps = TURN_NS.div_ceil(step_ns);
-        self.lanes.end_turn(source, Turn { spent_ns: steps * step_ns, steps, demand, has_more: true });
+        let extra_calls = if source == LIVE_PEER { steps * self.extra_calls } else { 0 };
+        self.lanes
+            .end_turn(source, Turn { spent_ns: steps * step_ns, steps, extra_calls, demand, has_more: true });
         (source, steps * step_ns)
     }
 
@@ -114,6 +118,17 @@ fn a_source_with_costly_steps_gets_no_more_time_than_any_other() {
         let mut rig = Rig::default().with_peers(3, 10).with_cost(costly, live(entries), step_ns);
         assert!((8..=25).contains(&rig.percent_for(costly)), "{entries} of {step_ns} ns");
     }
+}
+
+#[test]
+fn a_queue_of_batches_is_behind_as_one_of_their_calls_would_be_and_a_queue_of_long_steps_is_not() {
+    let judged = |step_ns, map_writes| {
+        let rig = Rig { extra_calls: extra_calls(map_writes), ..Rig::default() };
+        let mut rig = rig.with(Source::Clients, 0).with_cost(LIVE_PEER, live(20), step_ns);
+        (rig.percent_for(LIVE_PEER), rig.lanes.is_behind())
+    };
+    assert_eq!(judged(1_000_000, 300), (67, true));
+    assert_eq!([judged(1_000_000, 4), judged(20_000_000, 100_000)], [(20, false); 2]);
 }
 
 #[test]

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     graph::{By, Way, undeliverable},
     policy::Class,
-    schedule::Source,
+    schedule::{Source, Usual},
     state::{Call, CallId, CodeNo, Kind, Load, Local, Meta, ObjectId, PairId, Task, VatId, VatRow, Work},
     waits::{Reason, Step},
 };
@@ -50,7 +50,7 @@ pub(crate) struct Vat {
     /// What it was last upgraded from. Calls may be open on it.
     pub(super) former_code: Option<CodeNo>,
     /// What its cranks cost lately, with any delay that they earned.
-    pub average_ns: u64,
+    pub usual: Usual,
     /// How much more than that of a slow vat they have cost, since it last had no queue. Quick ones pay it off.
     excess_ns: u64,
     /// Since it last had no queue. No caller waits for such a crank, so calls pile up even if it is not a slow one.
@@ -74,7 +74,7 @@ impl Vat {
             share: Share::default(),
             former_code: None,
             last_grant: None,
-            average_ns: 0,
+            usual: Usual::default(),
             excess_ns: 0,
             has_run_aside: false,
             shedding: None,
@@ -93,16 +93,16 @@ impl Vat {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.average_ns > SLOW_NS
+        self.usual.unexplained_ns() > SLOW_NS
     }
 
     pub fn is_stopped(&self) -> bool {
         self.is_stopped
     }
 
-    pub fn note_crank(&mut self, cost_ns: u64) {
+    pub fn note_crank(&mut self, cost_ns: u64, extra_calls: u64) {
         self.cranks += 1;
-        self.average_ns = (3 * self.average_ns + cost_ns) / 4;
+        self.usual.note(1, cost_ns, extra_calls);
         if self.queue().entries > 0 {
             self.excess_ns = (self.excess_ns + cost_ns).saturating_sub(SLOW_NS);
         }
@@ -165,6 +165,9 @@ pub(crate) struct Vats {
     /// The vat at which each peer's latest calls may be [overtaken](crate::vats::overtaking).
     pub loose_at: BTreeMap<PairId, VatId>,
     pub trapped_calls: u64,
+    /// The [extra calls](crate::schedule::extra_calls) of all cranks and tickets since the boot, and of the cranks that began a call.
+    pub extra_calls_charged: u64,
+    pub extra_calls_answered: u64,
     pub round: Round,
     pub(super) withheld: Withheld,
     pub(super) group_end: GroupEnd,

@@ -340,6 +340,44 @@ fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
     assert!(*fulfilled.borrow() > 40_000, "{fulfilled:?}");
 }
 
+#[test]
+fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_are_few() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 8000, ..large(Limits::default()) });
+    let (ledger, waits_ms) = (world.share_object(b, a), Rc::new(RefCell::new(Vec::new())));
+    let batch = world.script(|vat| {
+        (0..400).for_each(|number| vat.set_numbered(vat.this, number, Some(&[])));
+        vat.burn(24_000_000);
+        Finish::DONE
+    });
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        vat.padding = 8000;
+        let reserve = vat.call_expiring(ledger, "reserve", &[], batch, 60_000);
+        vat.padding = 0;
+        if vat.outcome(reserve).is_some() { Finish::Fail(Code::Threw) } else { Finish::with(reserve) }
+    });
+
+    for _ in 0..5000 {
+        let (_, request) = world.prepare_call(world.root(a), &[], pay, false);
+        let (waits_ms, since_ms) = (waits_ms.clone(), world.now_ms());
+        world.submit(a.kernel, request, move |world, reply, _| {
+            waits_ms
+                .borrow_mut()
+                .extend(matches!(reply, Reply::Outcome(Ok(_))).then(|| world.now_ms() - since_ms));
+        });
+        world.run_for_ms(1);
+    }
+    world.run_until_settled();
+
+    let waits_ms = waits_ms.take();
+    assert!(
+        waits_ms.len() > 500 && waits_ms.last() < Some(&400),
+        "{}, {:?}",
+        waits_ms.len(),
+        waits_ms.last()
+    );
+}
+
 /// A peer makes so many calls to one vat, each with the task for its number. Returns what has become of one more after 60 s.
 fn ping_behind(
     calls: usize,

@@ -42,6 +42,7 @@ use crate::{
     Lookup, Output, clipped,
     graph::broken,
     policy::OutboxPressure,
+    schedule::extra_calls,
     state::{CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
     waits::Probing,
 };
@@ -341,7 +342,11 @@ impl VatStep<'_> {
         }
         self.counters.cranks += 1;
         let ran_away = is_out_of_fuel || is_out_of_memory || draft.bytes > self.limits.crank_bytes;
-        self.charge_crank(vat, cost_ns, ran_away);
+        let extra_calls = if concluded.is_ok() { extra_calls(draft.map_writes()) } else { 0 };
+        self.charge_crank(vat, cost_ns, extra_calls, ran_away);
+        if let Cause::Call { .. } = cause {
+            self.vats.extra_calls_answered += extra_calls;
+        }
 
         let result = match concluded {
             Ok(_)

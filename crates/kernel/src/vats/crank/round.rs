@@ -199,7 +199,8 @@ impl VatStep<'_> {
         if vat.share.tickets >= vat.queue().entries {
             return false;
         }
-        let cost_ns = vat.average_ns + vat.share.adopting_ns;
+        let cost_ns = vat.usual.ns + vat.share.adopting_ns;
+        self.vats.extra_calls_charged += vat.usual.extra_calls(1);
         let tickets = self.add_tickets(id, 1);
         let round = &mut self.vats.round;
         round.charged_ns += cost_ns;
@@ -277,7 +278,7 @@ impl VatStep<'_> {
     fn run_stints(&mut self, counts: &[(VatId, u64)], fill: impl Fn(&mut Self, VatId, &mut Stint)) {
         let runnable = counts.iter().filter(|(vat, tasks)| *tasks > 0 && self.may_run_ahead(*vat));
         let runnable =
-            Vec::from_iter(runnable.map(|&(vat, tasks)| (vat, tasks, tasks * self.vats[vat].average_ns)));
+            Vec::from_iter(runnable.map(|&(vat, tasks)| (vat, tasks, tasks * self.vats[vat].usual.ns)));
         let (all_ns, longest_ns) =
             runnable.iter().fold((0, 1), |(all, longest), it| (all + it.2, it.2.max(longest)));
         let threads =

@@ -37,7 +37,7 @@ impl VatStep<'_> {
                 Queue::Vat(vat)
                     if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
                 {
-                    (2 * self.vats[vat].average_ns / 1000).min(DELAY_PER_ENTRY_US)
+                    (2 * self.vats[vat].usual.ns / 1000).min(DELAY_PER_ENTRY_US)
                 }
                 Queue::Vat(_) | Queue::Promise => 0,
             };
@@ -77,7 +77,7 @@ impl VatStep<'_> {
 
     /// A crank that `ran_away` has passed a limit on fuel, memory or bytes.
     #[inline]
-    pub(super) fn charge_crank(&mut self, vat: VatId, cost_ns: u64, ran_away: bool) {
+    pub(super) fn charge_crank(&mut self, vat: VatId, cost_ns: u64, extra_calls: u64, ran_away: bool) {
         let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
         if ran_away {
             self.throttle(
@@ -86,6 +86,7 @@ impl VatStep<'_> {
             );
         }
         self.note_demand(vat, cost_ns);
-        self.vats[vat].note_crank(cost_ns + delay_ns);
+        self.vats[vat].note_crank(cost_ns + delay_ns, extra_calls);
+        self.vats.extra_calls_charged += extra_calls;
     }
 }
