@@ -307,6 +307,7 @@ impl Oracle {
             made_us: self.now_us,
             expiry: None,
             failed_at_once: false,
+            is_for_client: sender.is_some() && self.made.is_for_client,
             declined: None,
             last_crank_us: None,
             outlived_key: false,

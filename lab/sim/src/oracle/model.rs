@@ -120,6 +120,8 @@ pub struct Call {
     pub expiry: Option<Due>,
     /// It has an expiry, and was rejected in the crank that made it.
     pub failed_at_once: bool,
+    /// The first crank of a client's call made it.
+    pub is_for_client: bool,
     /// When a kernel with a full disk threw it away after running it.
     pub declined: Option<Declined>,
     /// When one of its cranks last ran.

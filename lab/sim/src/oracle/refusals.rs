@@ -12,6 +12,9 @@ use super::{
 
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
+/// An outbox that sheds clients' calls has over 256 entries. At least this many are taken to be calls, and one this old.
+const SWAMPED_CALLS: usize = 64;
+const SWAMPED_US: u64 = 500_000;
 /// A kernel may take this long to see that its disk has room again.
 const LOOK_US: u64 = 2_000_000;
 /// What a call that finishes something may add to a full disk.
@@ -39,6 +42,8 @@ pub struct Made {
     may_follow: bool,
     /// It asks for a wake-up, which may be stored as a send is.
     pub asks_to_wake: bool,
+    /// It is the first of a client's call.
+    pub is_for_client: bool,
 }
 
 fn size_bytes(value: &ValueBuf) -> usize {
@@ -170,7 +175,24 @@ impl Oracle {
 
     /// Whether backpressure may have refused any call at all.
     pub(super) fn may_refuse(&self) -> bool {
-        self.tight_limits || self.has_refused_as_late || self.has_lacked_space
+        self.tight_limits
+            || self.has_refused_as_late
+            || self.has_lacked_space
+            || self.calls().any(|(_, call)| self.met_a_swamped_outbox(call))
+    }
+
+    fn met_a_swamped_outbox(&self, call: &Call) -> bool {
+        let Some(sender) = call.sender.filter(|_| call.is_for_client) else { return false };
+        let was_waiting = |(_, it): &(Id, &Call)| {
+            matches!(it.sent, Sent::At(stamp) if stamp.kernel == sender.kernel)
+                && it.turn < call.turn
+                && it.target.kind == Kind::Object
+                && self.home(it.target.id) != sender.kernel
+                && (call.target.kind != Kind::Object || self.home(it.target.id) == self.home(call.target.id))
+                && it.delivery.is_none_or(|delivery| delivery.at_us > call.made_us)
+        };
+        let made_us = Vec::from_iter(self.calls().filter(was_waiting).map(|(_, it)| it.made_us));
+        made_us.len() >= SWAMPED_CALLS && made_us[0] + SWAMPED_US <= call.made_us
     }
 
     /// Whether `observer` may know that this call was refused or withdrawn, with `code`.
@@ -181,7 +203,7 @@ impl Oracle {
             Declined::InLostHistory => true,
         };
         match code {
-            Code::OutboxFull => self.tight_limits || call.failed_at_once,
+            Code::OutboxFull => self.tight_limits || call.failed_at_once || self.met_a_swamped_outbox(call),
             Code::QueueFull => {
                 let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
                 let had_to_wait = call.target.kind == Kind::Promise && self.may_meet_a_full_disk(id);
@@ -272,6 +294,21 @@ mod tests {
             oracle.first_debt().is_some()
         });
         assert_eq!(is_owed, [false, true]);
+    }
+
+    #[test]
+    fn only_a_clients_call_may_be_shed_and_only_behind_a_long_and_old_outbox() {
+        let cases = [(true, 64, 500_000), (false, 64, 500_000), (true, 60, 500_000), (true, 64, 400_000)];
+        let may_be_shed = cases.map(|(is_for_client, waiting, age_us)| {
+            let (mut oracle, object, _) = two_calls();
+            let send =
+                |oracle: &mut Oracle| oracle.send(Some(NEAR), Label::new(object, Kind::Object), "go", false);
+            (0..waiting).for_each(|_| _ = send(&mut oracle));
+            (oracle.now_us, oracle.made.is_for_client) = (age_us, is_for_client);
+            let last = send(&mut oracle);
+            oracle.may_turn_away(last, Some(0), Code::OutboxFull)
+        });
+        assert_eq!(may_be_shed, [true, false, false, false]);
     }
 
     #[test]

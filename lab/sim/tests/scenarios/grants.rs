@@ -4,7 +4,7 @@ use vatkeep_sim::Restore;
 
 use crate::*;
 
-fn grant_new(world: &mut World, vat: Vat) -> Id {
+pub fn grant_new(world: &mut World, vat: Vat) -> Id {
     world.crank(vat, |vat| {
         let object = vat.create(&[]);
         vat.grant("desk", Some(object));
@@ -13,7 +13,7 @@ fn grant_new(world: &mut World, vat: Vat) -> Id {
 }
 
 /// The call hands over a new object, and checks who it is from.
-fn call_desk(world: &mut World, from: Vat, to: Vat, object: Id, method: &'static str) -> Id {
+pub fn call_desk(world: &mut World, from: Vat, to: Vat, object: Id, method: &'static str) -> Id {
     let check = world.script(move |vat| {
         assert_eq!(vat.caller(), Some(from.address()));
         Finish::DONE

@@ -361,3 +361,22 @@ fn senseless_greetings_and_entries_across_restarts_stop_no_kernel() {
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+#[should_panic = "was seen as Rejected(NoSuchObject, DidNotRun)"]
+fn known_issue_a_forged_incarnation_fails_the_calls_by_name_that_wait_for_a_first_link() {
+    let (mut world, [caller, callee]) = World::of(1);
+    let ((_, real), (root, name)) = (name_of_root(&mut world, callee), name_of_root(&mut world, caller));
+    let desk = grants::grant_new(&mut world, callee);
+    world.cut(caller.kernel, callee.kernel);
+    let call = grants::call_desk(&mut world, caller, callee, desk, "first");
+
+    let forged = Name { incarnation: Incarnation(real.incarnation.0 + 1), ..real };
+    let (entry, _) = world.rogue_call(root, name, "take", &[forged], Task::Nothing);
+    world.speak_as_rogue(caller.kernel, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(100);
+    world.heal();
+    world.run_for_ms(5000);
+
+    assert_eq!(world.outcome(call), FULFILLED);
+}
