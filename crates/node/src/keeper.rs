@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::mpsc};
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
 use vatkeep_copies::{Copies, InHand, Packets, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
@@ -26,6 +26,22 @@ pub(crate) enum Keeper {
 struct Post {
     shared: Arc<Shared>,
     readers: Handle,
+    /// Each replaces what its sender said before, and is not sent again.
+    notices: mpsc::UnboundedSender<Bytes>,
+}
+
+/// Whatever is sent is heard on that runtime, in order.
+fn in_turn<T: Send + 'static>(
+    runtime: &Handle,
+    hear: impl Fn(T) + Send + 'static,
+) -> mpsc::UnboundedSender<T> {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    runtime.spawn(async move {
+        while let Some(next) = receiver.recv().await {
+            hear(next);
+        }
+    });
+    sender
 }
 
 impl vatkeep_copies::Post for Post {
@@ -50,8 +66,7 @@ impl vatkeep_copies::Post for Post {
     }
 
     fn notice(&self, bytes: Bytes) {
-        let shared = self.shared.clone();
-        self.shared.side.spawn(async move { shared.hear_roster_notice(&bytes) });
+        let _stopping = self.notices.send(bytes);
     }
 
     fn errand(&self, bytes: Bytes) {
@@ -112,7 +127,9 @@ impl Keeper {
         let listener = listen(config.listen)
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
         let threads = Carrier::threads()?;
-        let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone() });
+        let hearer = shared.clone();
+        let notices = in_turn(&shared.side, move |bytes: Bytes| hearer.hear_roster_notice(&bytes));
+        let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone(), notices });
         let copies = Arc::new(Copies::start(disk, options, settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         shared.announce_roster();
@@ -172,5 +189,18 @@ pub(crate) fn describe(shared: &Shared, status: vatkeep_copies::Status) -> Copie
         waiting_for: status.waiting_for,
         copies: status.copies.into_iter().map(copy).collect(),
         roster_unsaved: !shared.roster.is_logged(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn notices_are_heard_in_the_order_that_they_came() {
+        let (told, heard) = std::sync::mpsc::channel();
+        let notices =
+            super::in_turn(&tokio::runtime::Handle::current(), move |number| told.send(number).unwrap());
+        (0..10_000).for_each(|number| notices.send(number).unwrap());
+        drop(notices);
+        assert!(heard.iter().eq(0..10_000));
     }
 }
