@@ -21,6 +21,7 @@ mod scatter;
 mod source;
 mod space;
 mod survey;
+mod trails;
 mod zones;
 
 use std::sync::{Arc, Weak};

@@ -6,6 +6,7 @@ use std::{
     collections::VecDeque,
     io,
     ops::ControlFlow,
+    ptr,
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -19,6 +20,7 @@ use super::{
     merged::Merged,
     runs::{Run, candidates},
     source::{Mode, Pages, Source},
+    trails::Trails,
     zones::Zones,
 };
 use crate::{
@@ -151,6 +153,7 @@ impl Reader {
         if moved {
             view.version = latest;
             view.fingers.clear();
+            view.trails.clear();
             view.starts.clear();
         }
         moved
@@ -165,6 +168,7 @@ pub(crate) struct View {
     starts: VecDeque<(Vec<u8>, Arc<Merged>)>,
     /// For each table, by its keys' first byte, the leaves that were last read.
     fingers: Vec<Fingers>,
+    trails: Vec<Trails>,
 }
 
 /// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
@@ -202,7 +206,7 @@ impl Finger {
 
 impl View {
     fn new(version: Arc<Version>, source: Source) -> Self {
-        Self { version, source, starts: VecDeque::new(), fingers: Vec::new() }
+        Self { version, source, starts: VecDeque::new(), fingers: Vec::new(), trails: Vec::new() }
     }
 
     /// For one pass over many rows, which leaves the store's cache alone.
@@ -228,7 +232,7 @@ impl View {
     }
 
     pub fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
-        let Self { version, source, fingers, .. } = self;
+        let Self { version, source, fingers, trails, .. } = self;
         let mut show =
             |row: Row<'_>| source.value(row).map(|value| value.into_iter().for_each(|value| found(&value)));
         let runs = version.layout.runs(table(key));
@@ -236,34 +240,45 @@ impl View {
         if runs.is_empty() && bring_forward(fingers, key) {
             return fingers[0].row(key).map_or(Ok(()), show);
         }
+        let trails = of_table(trails, key);
+        if let Some(row) = trails.follow(key) {
+            return show(row);
+        }
         let (hash, zones) = (KeyHash::of(key), &source.pages.zones);
         if zones.rule_out(key, hash, version.number) {
             return Ok(());
         }
         if !runs.is_empty()
-            && let Some((leaf, nth)) = find_in_runs(source, runs, key, hash)?
+            && let Some((leaf, nth, depth)) = find_in_runs(source, runs, key, hash)?
         {
+            trails.note(source, &runs[..depth], key, leaf.clone(), nth);
             return show(leaf.row(nth));
         }
-        let row = match version.header.root {
+        let finger = match version.header.root {
             None => return Ok(()),
-            Some(_) if !runs.is_empty() && bring_forward(fingers, key) => fingers[0].row(key),
+            Some(_) if !runs.is_empty() && bring_forward(fingers, key) => Some(&mut *fingers[0]),
             Some(root) => {
                 let path = Path::find(source, root, key, Keep::Always)?;
                 match hash.may_be_among(path.fingerprints()) {
-                    true => add_finger(fingers, source, &path, Keep::IfRepeated)?.row(key),
+                    true => Some(add_finger(fingers, source, &path, Keep::IfRepeated)?),
                     false => None,
                 }
             }
         };
-        if row.is_none() && source.mode != Mode::Fetch {
-            zones.note_search(key);
+        let Some((Ok(nth), leaf)) = finger.map(|finger| (finger.find(key), &finger.leaf)) else {
+            if source.mode != Mode::Fetch {
+                zones.note_search(key);
+            }
+            return Ok(());
+        };
+        if !runs.is_empty() {
+            trails.note(source, runs, key, leaf.clone(), nth);
         }
-        row.map_or(Ok(()), show)
+        show(leaf.row(nth))
     }
 
     fn vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>> {
-        let Self { version, source, fingers, starts } = self;
+        let Self { version, source, fingers, starts, .. } = self;
         let newer = start(starts, source, version.layout.runs(table(from)), from)?;
         let mut end = newer.row().map_or_else(|| vec![from[0].saturating_add(1)], |(key, _)| key.to_vec());
         _ = scan_tree(fingers, source, version.header.root, from, |key, _| {
@@ -291,7 +306,7 @@ impl View {
 
     /// Returns the next table that may have rows, if the scan went to the end of this one.
     fn scan_table(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<Option<u8>> {
-        let Self { version, source, fingers, starts } = self;
+        let Self { version, source, fingers, starts, .. } = self;
         let (root, runs, source) = (version.header.root, version.layout.runs(table(from)), &*source);
         let mut show = |key: &[u8], row: Row<'_>| {
             if row.is_tombstone() && source.mode != Mode::Bulk {
@@ -331,19 +346,21 @@ impl View {
     }
 }
 
-/// The newest row for `key` in any run, which may be a tombstone.
+/// The newest row for `key` in any run, which may be a tombstone, and how many runs are newer.
 fn find_in_runs(
     source: &Source,
     runs: &[Run],
     key: &[u8],
     hash: KeyHash,
-) -> Result<Option<(Arc<Block>, usize)>> {
+) -> Result<Option<(Arc<Block>, usize, usize)>> {
     for piece in candidates(source, runs, key, hash)? {
         let path = Path::find(source, piece.root, key, Keep::Always)?;
         if hash.may_be_among(path.fingerprints()) {
-            let leaf = source.block(path.leaf, Keep::IfRepeated)?;
+            let leaf = source.block(path.leaf, Keep::IfRepeated).inspect(|leaf| leaf.fetch())?;
             if let Ok(nth) = leaf.search(key, None) {
-                return Ok(Some((leaf, nth)));
+                let depth =
+                    runs.iter().position(|run| run.pieces.as_ptr_range().contains(&ptr::from_ref(piece)));
+                return Ok(Some((leaf, nth, depth.expect("a candidate is in a run"))));
             }
         }
     }
@@ -410,9 +427,9 @@ fn scan_tree(
 }
 
 #[inline]
-fn of_table<'a>(tables: &'a mut Vec<Fingers>, key: &[u8]) -> &'a mut Fingers {
+fn of_table<'a, T: Default>(tables: &'a mut Vec<T>, key: &[u8]) -> &'a mut T {
     if table(key) >= tables.len() {
-        tables.resize_with(table(key) + 1, Fingers::new);
+        tables.resize_with(table(key) + 1, T::default);
     }
     &mut tables[table(key)]
 }

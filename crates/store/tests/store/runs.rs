@@ -90,6 +90,28 @@ fn gets_and_scans_agree_with_a_map_at_every_step_of_every_merge() {
 }
 
 #[test]
+fn gets_in_key_order_see_each_rows_latest_change() {
+    for seed in 0..3 {
+        let (disk, mut rng, mut rows) = (SimDisk::new(seed), Rng::with_seed(seed), Rows::new());
+        let (store, mut keys) = (roomy(&disk), std::collections::BTreeSet::new());
+        let (reader, _) = store.recover();
+        for round in 0..300 {
+            let record = mixed_record(&mut rng, round);
+            apply(&mut rows, &record);
+            keys.extend(rows.keys().cloned());
+            let index = store.append_record(record);
+            store.commit(store.sync().unwrap());
+            while (store.snapshot().position().index < index || rng.bool()) && store.maintain().unwrap() {}
+            reader.advance();
+            let from = random_key(round / 8);
+            for key in keys.range(from.clone()..).take(100).chain(keys.range(from..).take(200)) {
+                assert_eq!(get(&reader, key).as_ref(), rows.get(key), "seed {seed}, round {round}");
+            }
+        }
+    }
+}
+
+#[test]
 fn power_loss_or_a_full_disk_in_any_merge_loses_nothing() {
     let mut opened_with_runs = 0;
     for seed in 0..20 {
