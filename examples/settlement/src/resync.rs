@@ -13,6 +13,8 @@ use crate::{
 
 /// What a page has at most, unless it is one try. Payments wait behind it, so it takes either side about a millisecond.
 pub const PAGE_LEGS: usize = 100;
+/// A book's pages are shorter, since its escrow seals each try again, and waits for no answer before the next.
+pub const BOOK_PAGE_LEGS: usize = 25;
 pub const PAGE_BYTES: usize = 128 << 10;
 
 #[record]

@@ -19,7 +19,7 @@ const COLUMNS: [&str; 7] = ["to", "bank", "account", "amount", "currency", "name
 
 pub struct Sheet<'a> {
     pub id: &'a str,
-    /// The paying bank's kernel. All payers share an escrow's IDs.
+    /// The paying bank's kernel, so that a payee's lines from two banks have different IDs.
     pub kernel: &'a str,
     pub payer: u64,
     pub money: &'a Money,

@@ -39,7 +39,11 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
         return Ok(teller);
     }
     let teller = escrow.call::<Ref>("teller", (ledger, vec![(0_u64, u64::MAX)]));
-    let teller = answer("the escrow", PATIENCE, teller).await?;
+    let teller = answer("the escrow", PATIENCE, teller).await;
+    let teller = teller.map_err(|error| match error.data::<Refusal>() {
+        Some(_) => error,
+        None => refusal("no_bank", error.message()),
+    })?;
     hub.update(|hub| hub.tellers.insert(ledger, &teller));
     Ok(teller)
 }

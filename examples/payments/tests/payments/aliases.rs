@@ -65,6 +65,8 @@ fn an_id_pays_once_at_any_hub_after_any_loss() {
         scheme.pay(0, "x", "bo@south", 5);
         scheme.restore(&backups);
         assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: paid_before");
+        let to = Payee::Account { ledger: "nowhere".into(), account: 1 };
+        assert_eq!(fate(scheme.banks[0].pay(Order { to, ..order("y", "", 5) }).wait()), "error: no_bank");
         scheme.move_to_a_spare_hub();
         assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 6)).wait()), "error: paid_before");
         scheme.pay(0, "x", "bo@south", 5);

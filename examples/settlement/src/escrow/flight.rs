@@ -27,6 +27,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// Each wake writes the whole flight again, so one that wakes for each answer is split at this many.
 const MOST_WAKES: usize = 16;
 /// Each wake also writes its tries, so a single try with more messages than that lets its answers gather for this long.
+/// So does a flight of many tries that is late already, as each is behind a cut.
 const GATHERING: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +62,9 @@ pub(super) struct Flight {
     until: Option<Moment>,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     is_wide: bool,
+    /// No one is in a hurry for any one of its tries, so it too lets answers gather.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_bulk: bool,
     /// Of its tries, only so that `vatkeep why` finds the call. One of many gets them once it has waited in vain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ids: Vec<String>,
@@ -87,12 +91,13 @@ impl Flight {
             is_joint,
             until,
             is_wide: false,
+            is_bulk: false,
             ids: Vec::new(),
         }
     }
 
     pub async fn wait(&self) {
-        if self.is_wide {
+        if self.is_wide || self.is_bulk && !self.is_late() && self.has_time() {
             _ = timeout(GATHERING, join_all(&self.answers)).await;
         }
         match (self.until, self.is_joint) {
@@ -103,6 +108,18 @@ impl Flight {
             (None, true) => _ = try_join_all(&self.answers).await,
             (None, false) => _ = first(&self.answers).await,
         }
+        if self.is_late() && self.has_time() {
+            _ = timeout(GATHERING, join_all(&self.answers)).await;
+        }
+    }
+
+    /// Whether answers can gather without any try's timing out for that.
+    fn has_time(&self) -> bool {
+        self.until.is_none_or(|until| until > Moment::now() + PATIENCE / 2)
+    }
+
+    fn is_late(&self) -> bool {
+        self.ids.len() > 1
     }
 }
 
@@ -134,7 +151,7 @@ impl Aloft {
             ([one], [other]) => one.0 == other.0,
             (one, other) => one.len() == other.len() && tries(&pair[0]) == tries(&pair[1]),
         };
-        self.earlier.is_empty() && self.sent.windows(2).all(have_same_tries)
+        self.earlier.is_empty() && self.ids.len() <= 1 && self.sent.windows(2).all(have_same_tries)
     }
 
     fn wakes_often(&self) -> bool {
@@ -257,16 +274,17 @@ impl Escrow {
     pub(super) fn land(&mut self, this: Ref<Self>, flight: &Flight) -> Option<Flight> {
         let (mut round, mut aloft) = self.read_answers(this, flight, Vec::new());
         self.note_votes(&round);
-        if aloft.earlier.len() == flight.answers.len() {
-            aloft.ids = if flight.ids.is_empty() { self.ids_of(&aloft.earlier) } else { flight.ids.clone() };
-        }
-        if flight.is_joint {
+        if flight.is_joint || aloft.earlier.is_empty() && self.needs_no_company(&round) {
             aloft.sent = self.post(this, &mut round, None).0;
         } else {
             self.gather(this, &round);
         }
+        // The ends of a late flight are likely to be late too, so it does not wake to find that out.
+        if aloft.earlier.len() == flight.answers.len() || flight.is_late() && !aloft.sent.is_empty() {
+            aloft.ids = if flight.ids.is_empty() { self.ids_of(&aloft.earlier) } else { flight.ids.clone() };
+        }
         self.put_down(&mut round);
-        aloft.into_flight(this, &round)
+        aloft.into_flight(this, &round).map(|next| Flight { is_bulk: flight.is_bulk, ..next })
     }
 
     fn ids_of(&self, sent: &[Sent]) -> Vec<String> {

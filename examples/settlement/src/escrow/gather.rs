@@ -18,6 +18,8 @@ const TRUST: Duration = Duration::from_millis(10);
 /// What one crank sends at most, unless it is one try. It takes a ledger about a millisecond.
 const MOST_LEGS: usize = 200;
 const MOST_BYTES: usize = 128 << 10;
+/// With so many, a shared message would save less than it costs to store and read them again.
+const TRIES_PER_LEDGER: usize = 6;
 
 #[record(packed)]
 #[derive(Default)]
@@ -36,7 +38,7 @@ pub(super) struct Gathering {
 fn ledger_bits(attempt: &Try) -> u64 {
     let hash =
         |name: &str| name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
-    attempt.terms.parts.iter().fold(0, |bits, part| bits | 1 << (hash(&part.ledger) % 61))
+    (0..attempt.progress.len()).fold(0, |bits, part| bits | 1 << (hash(attempt.ledger(part)) % 61))
 }
 
 /// Fills a round up to what one crank may send.
@@ -73,6 +75,16 @@ impl Escrow {
         let has_company = bits & !gathering.warm == 0 || bits & gathering.queued != 0;
         gathering.warm |= if has_company { 0 } else { bits };
         has_company
+    }
+
+    /// Whether these tries fill messages by themselves, and would overtake no reserve in the queue.
+    pub(super) fn needs_no_company(&self, round: &Round) -> bool {
+        let ledgers = || round.iter().fold(0, |bits, it| bits | ledger_bits(&it.attempt));
+        let overtakes =
+            |it: &InHand| it.attempt.end.is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
+        round.len() >= TRIES_PER_LEDGER
+            && round.len() >= TRIES_PER_LEDGER * ledgers().count_ones() as usize
+            && !round.iter().any(overtakes)
     }
 
     /// A client that waits for each answer has no company.

@@ -337,8 +337,14 @@ impl Escrow {
     }
 
     /// Takes a file of payments, or a part of one, and answers once it has stored that. It may be repeated.
-    pub fn submit_file(&mut self, this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
-        self.take_file(this, &file, true)
+    pub async fn submit_file(this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
+        let status = this.update(|escrow| escrow.take_file(this, &file, true))?;
+        files::answer(this, status, file.items.len()).await
+    }
+
+    async fn answer_after(_this: Ref<Self>, ms: u64, status: FileStatus) -> Result<FileStatus> {
+        sleep(Duration::from_millis(ms)).await;
+        Ok(status)
     }
 
     pub fn file(&self, id: String) -> Option<FileStatus> {
@@ -680,10 +686,11 @@ impl Desk {
     }
 
     /// As [`Escrow::submit_file`], with only tellers.
-    pub fn submit_file(&self, this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
-        self.escrow.update(|escrow| {
-            escrow.check_gift(this).and_then(|()| escrow.take_file(self.escrow, &file, false))
-        })
+    pub async fn submit_file(this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
+        let root = this.read(|desk| desk.escrow);
+        let status = root
+            .update(|escrow| escrow.check_gift(this).and_then(|()| escrow.take_file(root, &file, false)))?;
+        files::answer(root, status, file.items.len()).await
     }
 
     pub fn file(&self, this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {

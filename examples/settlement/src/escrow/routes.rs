@@ -21,8 +21,12 @@ const MOST_RANGES: usize = 64;
 /// From each of these accounts on, the ledger that keeps it.
 pub(super) type Split = Vec<(u64, String)>;
 
+/// Links that earlier tries of the same crank have read, and found ready.
+pub(super) type KnownLinks = Vec<(String, Link)>;
+
 #[derive(Default)]
 pub(super) struct Routes {
+    known: KnownLinks,
     parts: Vec<Part>,
     links: Vec<Link>,
     places: BTreeMap<String, usize>,
@@ -31,6 +35,17 @@ pub(super) struct Routes {
 }
 
 impl Routes {
+    pub fn knowing(known: KnownLinks) -> Self {
+        Self { known, ..Self::default() }
+    }
+
+    pub fn into_parts_noting(mut self, known: &mut KnownLinks) -> Result<Vec<Part>> {
+        *known = std::mem::take(&mut self.known);
+        let (parts, links) = self.into_parts()?;
+        known.extend(parts.iter().map(|part| part.ledger.clone()).zip(links));
+        Ok(parts)
+    }
+
     fn find(&self, ledger: &str) -> Option<usize> {
         self.parts
             .iter()
@@ -103,7 +118,10 @@ impl Escrow {
                 part
             }
             None => {
-                let link = self.connected_link(this, &ledger)?;
+                let link = match routes.known.iter().position(|(name, _)| *name == ledger) {
+                    Some(place) => routes.known.swap_remove(place).1,
+                    None => self.connected_link(this, &ledger)?,
+                };
                 if !self.is_ready(&link) || self.epoch.open_in != link.met_in {
                     return Err(unavailable(&ledger));
                 }

@@ -36,6 +36,9 @@ pub(super) struct Connection {
     /// From the first greeting after a restore until the book is whole: the last try before those that it may lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap: Option<u64>,
+    /// How many pages of the latest book it has taken whole.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pages: u64,
 }
 
 /// An escrow's name in statements, its identity, and the mandate that it has shown.

@@ -139,3 +139,16 @@ fn a_deal_wakes_its_escrow_no_more_often_for_more_legs() {
     });
     assert_eq!(few, many);
 }
+
+#[test]
+fn a_swap_that_waited_behind_a_cut_takes_no_more_fuel_to_end_than_it_did() {
+    let (world, counts) = counted();
+    let market = Market::built(&world);
+    market.cut_off_the_hub();
+    let all = Vec::from_iter((0..50).map(|number| market.settle(&format!("{number:08x}{}", &UUID[8..]), 1)));
+    world.advance(std::time::Duration::from_secs(5));
+    counts.take();
+    world.heal();
+    assert!(all.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
+    assert!(counts.get().1 / 50 < 78_000, "{}", counts.get().1 / 50);
+}

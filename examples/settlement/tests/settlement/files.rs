@@ -170,5 +170,5 @@ fn revoking_the_payers_teller_stops_a_file() {
     market.escrow.submit_file(market.file([1; 900])).wait().unwrap();
     market.escrow.revoke_teller(market.tellers[0]).wait().unwrap();
     assert_eq!(market.follow_file()[899].code, Some(Cause::NotAllowed));
-    assert_eq!(market.tally(), ([50, 0, 850], true));
+    assert_eq!(market.tally(), ([43, 0, 857], true));
 }

@@ -642,3 +642,47 @@ fn a_repeat_is_confirmed_though_each_name_of_a_ledger_has_a_mandate_for_only_its
     assert_eq!(pay(&market.spare(), 3), Err(Cause::IdUsed));
     assert_eq!(market.balances(), [995, 1010]);
 }
+
+#[test]
+fn a_book_does_not_wait_for_the_answer_to_each_page() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (kernel, backup) = back_up(&world, &[market.banks[0]]).remove(0);
+    let pending = Vec::from_iter((0..900).map(|it| market.settle(&it.to_string(), 1)));
+    assert!(pending.into_iter().all(|it| it.wait().unwrap().applied));
+    world.restore(kernel, &backup);
+    while recovery(market.ledgers[0]).fetched == 0 {
+        world.advance(Duration::from_millis(1));
+    }
+    world.cut(market.hub, kernel);
+    world.advance(Duration::from_secs(1));
+    assert!(world.status(market.hub).outbox_entries > 20);
+    world.heal();
+    world.advance(A_WHILE);
+    assert_eq!((recovery(market.ledgers[0]).fetched, market.balances()), (900, [100, 1900]));
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn the_pages_after_one_that_a_ledger_cannot_take_wait_for_it() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    ledger.open_accounts(9, 1, 0, Some(true)).wait().unwrap();
+    let loan = [(9, -5), (1, 5)].map(|(account, amount)| Leg::new(market.tellers[0], account, amount));
+    market.escrow.settle(Settlement::new("loan", loan.to_vec())).wait().unwrap();
+    (0..201).for_each(|it| market.pay(&it.to_string(), 5));
+    world.restore(backups[0].0, &backups[0].1);
+    for _ in 0..100 {
+        world.cut(market.hub, market.banks[0]);
+        world.advance(Duration::from_millis(20));
+        world.heal();
+        (0..4).for_each(|_| _ = world.step());
+    }
+    world.advance(A_WHILE);
+    assert_eq!(ledger.balance(1).wait().unwrap().balance, OPENING);
+    ledger.open_without("directory").wait().unwrap();
+    ledger.open_accounts(9, 1, 0, Some(true)).wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!((market.balances(), recovery(ledger).open), ([0, 2005], true));
+}

@@ -19,7 +19,7 @@ use crate::{
 const MAX_ID_BYTES: usize = 120;
 const MAX_ITEMS: u32 = 10_000_000;
 /// Items are kept and begun so many at a time. Another client may wait for such a crank, so it takes under a millisecond.
-const CHUNK_ITEMS: usize = 50;
+const CHUNK_ITEMS: usize = 43;
 
 #[record]
 #[derive(Clone, Debug)]
@@ -165,6 +165,16 @@ pub(super) async fn outcomes(
         let next = Some(first + rows.len() as u32).filter(|next| *next < file.status.count);
         Page { rows, next, more: None }
     }))
+}
+
+/// To store a part is one long crank. So the sender of the next is kept back, and other clients catch up in between.
+#[tails]
+pub(super) async fn answer(escrow: Ref<Escrow>, status: FileStatus, items: usize) -> Result<FileStatus> {
+    const ITEMS_PER_MS: usize = 40;
+    match (items / ITEMS_PER_MS) as u64 {
+        ms @ 1.. if status.received < status.count => tail!(Escrow::answer_after(escrow, ms, status)),
+        _ => Ok(status),
+    }
 }
 
 impl Escrow {

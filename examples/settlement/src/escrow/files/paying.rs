@@ -18,17 +18,19 @@ use crate::{
         courier::{Courier, Task},
         links::Flow,
         round::{InHand, Round},
-        routes::Routes,
+        routes::{KnownLinks, Routes},
     },
     id::Id,
     packing::{pack, unpack},
     wire::Move,
 };
 
-/// Enough for the full pace while a settlement takes 0.1 s.
-const LANES: u32 = 50;
+/// Enough for the full pace while a settlement takes 0.25 s, as between distant sites.
+const LANES: u32 = 125;
 /// Between the beginnings of two chunks.
 const GAP: Duration = Duration::from_millis(2);
+/// How much lost time the pace makes up for.
+const MOST_LAG_MS: u64 = 2;
 /// How long a lane waits for its chunk, and an item that was refused for now before its next try.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -133,7 +135,7 @@ impl Escrow {
         let payments: Vec<Payment> = unpack(&row);
         let may_pay = self.ledger_of(this, &Leg::new(teller, header.payer.1, -1), true).is_ok();
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
-        let mut lasts = BTreeMap::new();
+        let (mut lasts, mut known) = (BTreeMap::new(), KnownLinks::new());
         for (item, _) in unpack::<Items>(&step.items) {
             match self.draft_item(
                 this,
@@ -141,6 +143,7 @@ impl Escrow {
                 &header,
                 &payments[(item - first) as usize],
                 may_pay,
+                &mut known,
             ) {
                 Ok(attempt) => {
                     self.counts.admitted += 1;
@@ -161,8 +164,13 @@ impl Escrow {
             (item, self.promise_answer(*number, attempt))
         };
         let answers = lasts.into_values().map(promise).collect();
-        self.gather(this, &round);
-        self.put_down(&mut round);
+        if !self.needs_no_company(&round) {
+            self.gather(this, &round);
+            self.put_down(&mut round);
+        } else if let Some(mut flight) = self.launch(this, round, None) {
+            flight.is_bulk = true;
+            Courier::spawn(this, Task::Carry(flight));
+        }
         step.file.update(|file| {
             file.note_ends(this, step.chunk, ends.clone());
             if step.has_lane {
@@ -221,6 +229,7 @@ impl Escrow {
         header: &Header,
         payment: &Payment,
         may_pay: bool,
+        known: &mut KnownLinks,
     ) -> Result<Try, Result<Status>> {
         let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
         let legs =
@@ -244,7 +253,7 @@ impl Escrow {
             return Err(Err(Cause::NotAllowed.refusal("the payer's teller has been revoked")));
         }
         self.retention.check(&id).map_err(|reason| Err(reason.into()))?;
-        let mut routes = Routes::default();
+        let mut routes = Routes::knowing(std::mem::take(known));
         for (leg, (ledger, account, amount)) in (0..).zip(legs) {
             self.route(this, &mut routes, ledger.clone(), Move { leg, account, amount }, None)
                 .map_err(Err)?;
@@ -253,7 +262,7 @@ impl Escrow {
             return Err(Err(Cause::Busy.refusal(format!("the link to `{ledger}` has no room"))));
         }
         let (parts, reference, timeout_ms) =
-            (routes.into_parts().map_err(Err)?.0, reference.clone(), header.timeout_ms);
+            (routes.into_parts_noting(known).map_err(Err)?, reference.clone(), header.timeout_ms);
         let terms = Terms {
             submitted: now(),
             parts,
@@ -288,7 +297,7 @@ impl File {
             && let Some((last, _)) = self.items.iter_from(&self.pace.begun).next()
         {
             let (first, at) =
-                (self.pace.begun, self.pace.next_at.max(Moment(Moment::now().0.saturating_sub(1))));
+                (self.pace.begun, self.pace.next_at.max(Moment(Moment::now().0.saturating_sub(MOST_LAG_MS))));
             self.pace =
                 Pace { begun: last + 1, lanes: self.pace.lanes + 1, next_at: at + GAP, is_waiting: true };
             let timeout = Duration::from_millis(self.header.get(&0).map_or(0, |header| header.timeout_ms));

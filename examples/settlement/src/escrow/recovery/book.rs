@@ -12,7 +12,7 @@ use crate::{
     },
     id::Id,
     packing::pack,
-    resync::{Booked, PAGE_BYTES, PAGE_LEGS},
+    resync::{BOOK_PAGE_LEGS, Booked, PAGE_BYTES, PAGE_LEGS},
     wire::{End, Move, Share},
 };
 
@@ -174,7 +174,7 @@ impl Escrow {
                 (number, scanned) = (span * SPAN_TRIES + (SPAN_TRIES - 1), scanned + SCANNED_LEGS / 20);
                 tries = self.tries.iter_after(Some(&number));
             }
-            if scanned >= SCANNED_LEGS || legs >= PAGE_LEGS || bytes >= PAGE_BYTES {
+            if scanned >= SCANNED_LEGS || legs >= BOOK_PAGE_LEGS || bytes >= PAGE_BYTES {
                 next = Some(Place { after: number, ..place });
                 break;
             }

@@ -45,9 +45,29 @@ enum Step {
     Judge(u64),
     /// The book, with the ledgers whose reports it lacks. It begins with the ends of what the ledger holds.
     Holds(u64, Vec<String>),
-    Book(Place, Vec<String>),
+    Book(Sending, Vec<String>),
     /// For a ledger that is gone for good.
     Abandon(u64),
+}
+
+/// A book's pages leave this far apart, which leaves most of the escrow's time to payments. With so many unanswered, that
+/// pace holds on a link between continents.
+const PAGE_GAP: Duration = Duration::from_millis(1);
+const MOST_UNANSWERED: usize = 128;
+
+/// A book that is on its way.
+#[record]
+#[derive(Clone)]
+struct Sending {
+    place: Place,
+    sent: u64,
+    answers: Vec<Promise<Option<String>>>,
+    /// When the next page is due.
+    at: Moment,
+}
+
+fn taken(answer: Result<Option<String>>) -> Result<()> {
+    answer?.map_or(Ok(()), |lack| Err(lack.into()))
 }
 
 impl Escrow {
@@ -193,20 +213,23 @@ impl Session {
                 let Some(&last) = holds.last() else {
                     let start = this
                         .read(|escrow| escrow.start_of_book(name, self.gap.unwrap_or(0), self.lacks_earlier));
-                    return Ok(Some(Step::Book(start, absentees)));
+                    return Ok(Some(Step::Book(
+                        Sending { place: start, sent: 0, answers: Vec::new(), at: Moment::now() },
+                        absentees,
+                    )));
                 };
                 let page = self.act(this, |escrow| escrow.ends_of(name, &holds, absentees.is_empty()))?;
-                self.give(ledger, page).await?;
+                if let Some(page) = page {
+                    taken(ledger.put_back(name, epoch, page, 0).await)?;
+                }
                 Step::Holds(last, absentees)
             }
-            Step::Book(place, absentees) => {
-                let (page, next) = self.act(this, |escrow| escrow.page_of_book(name, place))?;
-                self.give(ledger, page).await?;
-                let Some(next) = next else {
-                    self.act(this, |_| Ok(()))?;
-                    return ledger.close_book(name, epoch, absentees).await.map(|()| None);
-                };
-                Step::Book(next, absentees)
+            Step::Book(sending, absentees) => {
+                if let Some(sending) = self.send_page(this, ledger, sending).await? {
+                    return Ok(Some(Step::Book(sending, absentees)));
+                }
+                self.act(this, |_| Ok(()))?;
+                return ledger.close_book(name, epoch, absentees).await.map(|()| None);
             }
             Step::Abandon(after) => {
                 sleep(Duration::ZERO).await;
@@ -215,11 +238,34 @@ impl Session {
         }))
     }
 
-    async fn give(&self, ledger: Ref<LedgerAgent>, page: Option<Bytes>) -> Result<()> {
-        let Some(page) = page else {
-            sleep(Duration::ZERO).await;
-            return Ok(());
-        };
-        ledger.put_back(&self.ledger, self.epoch, page).await?.map_or(Ok(()), |lack| Err(lack.into()))
+    /// Returns `None` once the ledger has taken the whole book.
+    async fn send_page(
+        &self,
+        this: Ref<Escrow>,
+        ledger: Ref<LedgerAgent>,
+        sending: Sending,
+    ) -> Result<Option<Sending>> {
+        if sending.answers.len() >= MOST_UNANSWERED {
+            taken(sending.answers[0].await)?;
+        }
+        sleep_until(sending.at).await;
+        let (sending, is_whole) = self.act(this, |escrow| {
+            let Sending { place, mut sent, mut answers, at } = sending.clone();
+            let answered =
+                answers.iter().map_while(|it| it.settled()).map(taken).collect::<Result<Vec<()>>>()?;
+            answers.drain(..answered.len());
+            let (page, next) = escrow.page_of_book(&self.ledger, place)?;
+            // A stretch of other ledgers' tries is passed over with no pause.
+            let mut at = at.max(Moment(Moment::now().0.saturating_sub(1)));
+            if let Some(page) = page {
+                answers.push(ledger.put_back(&self.ledger, self.epoch, page, sent));
+                (sent, at) = (sent + 1, at + PAGE_GAP);
+            }
+            Ok((Sending { place: next.unwrap_or(place), sent, answers, at }, next.is_none()))
+        })?;
+        if !is_whole {
+            return Ok(Some(sending));
+        }
+        join_all(&sending.answers).await.into_iter().try_for_each(taken).map(|()| None)
     }
 }

@@ -46,9 +46,15 @@ impl LedgerAgent {
         })
     }
 
-    /// Takes a page of the book. Returns why it could not take it all.
-    pub fn put_back(&self, name: String, epoch: u64, page: Bytes) -> Result<Option<String>> {
-        self.serve(name, Some(epoch), |ledger, tie, connection| ledger.take_page(tie, connection, &page))
+    /// Takes a page of the book. Returns why it could not take it all. Those after one that failed are refused, since an
+    /// account could otherwise look overdrawn.
+    pub fn put_back(&self, name: String, epoch: u64, page: Bytes, nth: u64) -> Result<Option<String>> {
+        self.serve(name, Some(epoch), |ledger, tie, connection| {
+            ensure!(nth == 0 || nth == connection.pages, "it lacks an earlier page");
+            let lack = ledger.take_page(tie, connection, &page)?;
+            ledger.connections.update(tie, |it| it.pages = if lack.is_some() { 0 } else { nth + 1 });
+            Ok(lack)
+        })
     }
 
     pub fn close_book(&self, name: String, epoch: u64, absentees: Vec<String>) -> Result<()> {
