@@ -115,5 +115,11 @@ No bug was planted for `trade chores` or the test of `feed.py`.
 | contract, M22 and M40 | Not found | They held in the one run at 510e1094, and hold in the story. |
 | money/recovery's false alarm | Not found | Ten seeds of the load held, in every mode, and about 30 of the trade, which keeps its excuses. |
 
+## What the moved checks found
+
+- [An older notice replaced a newer](bugs/older-notice-replaced-a-newer.md), in `trade chores`. The whole witness also found [a vat that shed nothing](bugs/vat-that-ran-aside-shed-nothing.md).
+- "Only open settlements hold money" failed in 4 of 11 storms of one seed. A try that a move or a restore drops gets its error while its ledger has yet to hear, and its hold was seen up to half a second later.
+  The load never met that, since it moved no store. The claim now passes over those tries; "no money stays held" still covers them.
+
 Two of my own first judges were wrong. A status was compared with what the client was told, which may rightly be "pending"; it is now compared with what the escrow keeps.
 And the onlooker broke "a refusal is not recorded": a call that was called pending keeps its refusal, as the manual says. The claim now allows that, only for a key that was looked up.

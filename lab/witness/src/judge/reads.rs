@@ -4,12 +4,13 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde_json::Value;
+use vatkeep_abi::Effect::DidNotRun;
 
 use super::outcomes::CLOCKS_DIFFER_MS;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{Ask, Balance, Entry, Form, Leg, Record, Request, Status, Try},
+    record::{Answer, Ask, Balance, Entry, Form, Leg, Record, Request, Status, Try},
 };
 
 /// How far a status says that a settlement has come.
@@ -65,7 +66,12 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         Vec::from_iter(record.lives.iter().map(|life| Ledger::new(&life.statement, &settlements)));
     for request in settlements.values().filter(|request| !request.was_refused()) {
         let Ask::Settle { legs, early, .. } = &request.ask else { continue };
-        let dropped = request.outcome().filter(|it| it.answer.code().is_some() && !early);
+        // An error does not wait for the holds' end if it is early, or if a restore has parted escrow and ledger.
+        let has_waited =
+            |it: &Try| !early && record.unrepaired(request.began_ms(), it.answered_ms).count() == 0;
+        let dropped = request.outcome().filter(
+            |it| matches!(&it.answer, Answer::Error(error) if error.effect == DidNotRun || has_waited(it)),
+        );
         let span = request.began_ms()..=dropped.map_or(applied_ms(request), |it| it.answered_ms);
         for leg in legs {
             ledgers[leg.kernel()].holds.entry(leg.account).or_default().push((leg.amount, span.clone()));
