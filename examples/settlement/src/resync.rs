@@ -29,12 +29,6 @@ pub struct Greeting {
     pub excused: Vec<String>,
 }
 
-#[record]
-pub enum Question {
-    About(Vec<u64>),
-    After(u64),
-}
-
 /// What a ledger has of a try.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Said {

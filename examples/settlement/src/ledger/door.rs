@@ -39,6 +39,9 @@ pub(super) struct Connection {
     /// How many pages of the latest book it has taken whole.
     #[serde(default, skip_serializing_if = "is_default")]
     pub pages: u64,
+    /// The last try that its latest report has come to.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reported: u64,
 }
 
 /// An escrow's name in statements, its identity, and the mandate that it has shown.

@@ -8,10 +8,11 @@ use crate::{
     escrow::{
         Courier, Escrow, Task,
         links::{Flow, Link},
+        when::Unread,
     },
     ledger::{LedgerAgent, LedgerAgentCalls},
     party::{DIRECTORY, GRANT, Party, Role, pause},
-    resync::{Greeting, Question},
+    resync::Greeting,
 };
 
 const IN_DOUBT: Alarm = Alarm::new(
@@ -41,7 +42,7 @@ enum Step {
     Greet,
     /// The report on tries that are in doubt, and then on the gap.
     Ask(u64),
-    Fetch(u64),
+    Fetch(u64, Vec<Promise<(u64, Bytes)>>),
     Judge(u64),
     /// The book, with the ledgers whose reports it lacks. It begins with the ends of what the ledger holds.
     Holds(u64, Vec<String>),
@@ -54,6 +55,8 @@ enum Step {
 /// pace holds on a link between continents.
 const PAGE_GAP: Duration = Duration::from_millis(1);
 const MOST_UNANSWERED: usize = 128;
+/// Each page of a report has two more asked for, up to so many. A restored escrow takes some 2 ms over each.
+const MOST_ASKED: usize = 32;
 
 /// A book that is on its way.
 #[record]
@@ -191,18 +194,25 @@ impl Session {
             Step::Ask(after) => {
                 let (numbers, last) = this.read(|escrow| escrow.undecided_at(name, after));
                 let Some(last) = last else {
-                    return Ok(Some(Step::Fetch(
-                        this.read(|escrow| escrow.link(name).standing.gap.unwrap_or(0)),
-                    )));
+                    let gap = this.read(|escrow| escrow.link(name).standing.gap.unwrap_or(0));
+                    return Ok(Some(Step::Fetch(gap, vec![ledger.report_after(name, epoch, Some(gap))])));
                 };
-                let page = ledger.report(name, epoch, Question::About(numbers)).await?;
+                let page = ledger.report(name, epoch, numbers).await?;
                 self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
                 Step::Ask(last)
             }
-            Step::Fetch(after) => {
-                let page = ledger.report(name, epoch, Question::After(after)).await?;
+            Step::Fetch(after, mut asked) => {
+                let next = asked.remove(0);
+                if next.cast::<Unread>().settled().is_some() {
+                    sleep(Duration::ZERO).await;
+                }
+                let (follows, page) = next.await?;
+                ensure!(follows == after, "its report has left out a page");
                 let last = self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
-                last.filter(|last| *last > after).map_or(Step::Judge(0), Step::Fetch)
+                let Some(last) = last.filter(|last| *last > after) else { return Ok(Some(Step::Judge(0))) };
+                let more = (asked.len()..MOST_ASKED).take(2);
+                asked.extend(more.map(|_| ledger.report_after(name, epoch, None)));
+                Step::Fetch(last, asked)
             }
             Step::Judge(after) => {
                 sleep(Duration::ZERO).await;

@@ -7,7 +7,7 @@ use crate::{
     escrow::{EscrowAgent, EscrowAgentCalls},
     ledger::{Connection, Ledger},
     party::{self, GRANT, Party, Role, Roll, Tie, Turn, pause},
-    resync::{Greeting, Question},
+    resync::Greeting,
 };
 
 #[object(name = "LedgerAgent", compact)]
@@ -34,8 +34,21 @@ impl LedgerAgent {
     }
 
     /// This and the rest are refused unless the ledger is still in the `epoch` of its greeting.
-    pub fn report(&self, name: String, epoch: u64, question: Question) -> Result<Bytes> {
-        self.serve(name, Some(epoch), |ledger, _, connection| ledger.report(connection.number, &question))
+    pub fn report(&self, name: String, epoch: u64, numbers: Vec<u64>) -> Result<Bytes> {
+        self.serve(name, Some(epoch), |ledger, _, connection| {
+            ledger.report_about(connection.number, &numbers)
+        })
+    }
+
+    /// A page of the tries after this one, or else after the last page, so that several can be asked for at once. Also returns
+    /// which try that was.
+    pub fn report_after(&self, name: String, epoch: u64, after: Option<u64>) -> Result<(u64, Bytes)> {
+        self.serve(name, Some(epoch), |ledger, tie, connection| {
+            let after = after.unwrap_or(connection.reported);
+            let (reported, page) = ledger.report_after(connection.number, after)?;
+            ledger.connections.insert(tie, &Connection { reported, ..connection });
+            Ok((after, page))
+        })
     }
 
     /// A page of the tries that it holds.

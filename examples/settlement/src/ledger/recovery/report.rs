@@ -8,7 +8,7 @@ use crate::{
         tries::{Ended, Held},
     },
     packing::{pack, unpack},
-    resync::{PAGE_BYTES, PAGE_LEGS, Question, Reported, Said},
+    resync::{PAGE_BYTES, PAGE_LEGS, Reported, Said},
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
@@ -55,42 +55,37 @@ impl Ledger {
         last
     }
 
-    /// Returns a packed page. One that ends for its size has at least one try.
-    pub(super) fn report(&self, connection: ConnectionNo, question: &Question) -> Result<Bytes> {
+    pub(super) fn report_about(&self, connection: ConnectionNo, numbers: &[u64]) -> Result<Bytes> {
+        ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
         let forgotten = self.forgotten.get(&connection).unwrap_or(0);
-        let mut page: Vec<_> = match question {
-            Question::About(numbers) => {
-                ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
-                let find = |&number: &u64| {
-                    let row =
-                        |rows: &Rows| rows.get(&(connection, number)).map(|row| ((connection, number), row));
-                    match row(&self.held).map(held).or_else(|| row(&self.ended).map(ended)) {
-                        Some(found) => Some(Ok(Reported { sealed: Bytes::new(), ..found })),
-                        None => (number <= forgotten).then_some(Err(TOO_OLD)),
-                    }
-                };
-                numbers.iter().filter_map(find).collect::<Result<_, _>>()?
-            }
-            &Question::After(after) => {
-                ensure!(forgotten <= after, "{TOO_OLD}");
-                let (from, mut bytes) = (after.saturating_add(1), 0);
-                let mut holds = self.holds_of(connection, from).peekable();
-                let mut ends = rows_of(&self.ended, connection, from).peekable();
-                let next = || {
-                    let hold = holds.next_if(|(name, _)| ends.peek().is_none_or(|(next, _)| name < next));
-                    let found =
-                        hold.map(held).or_else(|| ends.next().map(ended)).filter(|_| bytes < PAGE_BYTES);
-                    found.inspect(|it| bytes += it.sealed.len())
-                };
-                std::iter::from_fn(next).take(PAGE_LEGS).collect()
+        let find = |&number: &u64| {
+            let row = |rows: &Rows| rows.get(&(connection, number)).map(|row| ((connection, number), row));
+            match row(&self.held).map(held).or_else(|| row(&self.ended).map(ended)) {
+                Some(found) => Some(Ok(Reported { sealed: Bytes::new(), ..found })),
+                None => (number <= forgotten).then_some(Err(TOO_OLD)),
             }
         };
-        for it in page
-            .iter_mut()
-            .filter(|it| self.has_screened && self.unscreened.contains(&(connection, it.number)))
-        {
-            it.said = Said::Unscreened;
-        }
-        Ok(pack(&page))
+        Ok(self.pack_report(connection, numbers.iter().filter_map(find).collect::<Result<_, _>>()?))
+    }
+
+    /// Returns how far it has come, and a page. One that ends for its size has at least one try.
+    pub(super) fn report_after(&self, connection: ConnectionNo, after: u64) -> Result<(u64, Bytes)> {
+        ensure!(self.forgotten.get(&connection).unwrap_or(0) <= after, "{TOO_OLD}");
+        let (from, mut bytes) = (after.saturating_add(1), 0);
+        let mut holds = self.holds_of(connection, from).peekable();
+        let mut ends = rows_of(&self.ended, connection, from).peekable();
+        let next = || {
+            let hold = holds.next_if(|(name, _)| ends.peek().is_none_or(|(next, _)| name < next));
+            let found = hold.map(held).or_else(|| ends.next().map(ended)).filter(|_| bytes < PAGE_BYTES);
+            found.inspect(|it| bytes += it.sealed.len())
+        };
+        let page = Vec::from_iter(std::iter::from_fn(next).take(PAGE_LEGS));
+        Ok((page.last().map_or(after, |it| it.number), self.pack_report(connection, page)))
+    }
+
+    fn pack_report(&self, connection: ConnectionNo, mut page: Vec<Reported>) -> Bytes {
+        let is_unscreened = |number| self.has_screened && self.unscreened.contains(&(connection, number));
+        page.iter_mut().filter(|it| is_unscreened(it.number)).for_each(|it| it.said = Said::Unscreened);
+        pack(&page)
     }
 }
