@@ -53,6 +53,8 @@ Independent readings found these, and they have not been tightened.
 
 | Check | What it lets pass | The cure |
 |---|---|---|
+| Oracle | `OutboxFull` for a send in a client's first crank, behind 64 undelivered calls of which one is 0.5 s old. | Count entries, and not calls |
+| Oracle | Doubt in a promise that follows a call to a forged name, as in that call itself | |
 | Mixed networks | An escrow of 0.6 at a ledger of 0.5, which is now refused. The drill, the witness and the cases avoid that pair. | Make it on real processes, and check the refusal |
 | `money/recovery`, `upgrade-load` | An escrow that is restored from before its upgrade | Restore one |
 | The drill | An overdraft on the way at a restored ledger; a party that never recovers, if any kernel is gone; a fifth message for a `throw`; more texts of errors | Tie each to the party that was lost |

@@ -307,7 +307,7 @@ impl Oracle {
             made_us: self.now_us,
             expiry: None,
             failed_at_once: false,
-            is_for_client: sender.is_some() && self.made.is_for_client,
+            for_client: sender.and(self.made.for_client),
             declined: None,
             last_crank_us: None,
             outlived_key: false,
@@ -387,13 +387,14 @@ impl Oracle {
     }
 
     /// A refusal is not recorded under a client's key, so a retry is a fresh delivery.
-    fn may_be_delivered(&self, call: &Call) -> bool {
-        call.delivery.is_none_or(|earlier| call.sender.is_none() && !earlier.committed && self.may_refuse())
+    fn may_be_delivered(&self, id: Id) -> bool {
+        let call = self.call(id);
+        call.delivery.is_none_or(|earlier| call.sender.is_none() && !earlier.committed && self.may_refuse(id))
     }
 
     fn check_delivery(&self, id: Id, object: Id, vat: Vat, committed: bool) {
         let call = self.call(id);
-        assert!(self.may_be_delivered(call), "exactly once: {id:?} was delivered twice");
+        assert!(self.may_be_delivered(id), "exactly once: {id:?} was delivered twice");
         assert!(
             !matches!(call.declined, Some(Declined::At(_))) || call.sender.is_none(),
             "marks: {id:?} was delivered after it had been declined"

@@ -120,8 +120,8 @@ pub struct Call {
     pub expiry: Option<Due>,
     /// It has an expiry, and was rejected in the crank that made it.
     pub failed_at_once: bool,
-    /// The first crank of a client's call made it.
-    pub is_for_client: bool,
+    /// The client's call whose first crank made it.
+    pub for_client: Option<Id>,
     /// When a kernel with a full disk threw it away after running it.
     pub declined: Option<Declined>,
     /// When one of its cranks last ran.

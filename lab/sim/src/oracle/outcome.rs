@@ -100,7 +100,10 @@ impl Oracle {
             Effect::InDoubt => {
                 self.may_lead_to_lost_state(id, Id(u32::MAX))
                     || self.severance.may_cross_a_retirement(id)
-                    || self.led_to_a_forged_loss(call, code)
+                    || self
+                        .chain(id, ALL_SEEING)
+                        .into_iter()
+                        .any(|link| self.led_to_a_forged_loss(link, code))
             }
         };
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
@@ -125,7 +128,8 @@ impl Oracle {
     }
 
     /// A forged name of an earlier incarnation looks just like one that was lost.
-    fn led_to_a_forged_loss(&self, call: &Call, code: Code) -> bool {
+    fn led_to_a_forged_loss(&self, id: Id, code: Code) -> bool {
+        let Origin::Call(call) = &self.promise(id).origin else { return false };
         let is_forged = |end| matches!(end, Decision::Object(id) if self.object(id).vat.kernel == usize::MAX);
         code == Code::PeerRestarted { state_lost: true }
             && match (call.target.kind, call.sent) {
@@ -150,7 +154,7 @@ impl Oracle {
 
     /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.
     fn may_reject(&self, id: Id, observer: Option<usize>, code: Code) -> bool {
-        let refused = code.is_backpressure() && self.may_refuse();
+        let refused = code.is_backpressure() && self.may_refuse(id);
         let thrown = |decision| decision == Decision::Rejected(if refused { Code::Threw } else { code });
         let promise = self.promise(id);
         match code {
@@ -172,7 +176,7 @@ impl Oracle {
                     |delivery: Delivered| self.doomed.contains(&self.object(delivery.object).vat);
                 let terminated = code == Code::VatTerminated && call.delivery.is_some_and(suspended_in);
                 let undelivered =
-                    self.may_be_delivered(call) || self.predates_rollback(id) || call.outlived_key;
+                    self.may_be_delivered(id) || self.predates_rollback(id) || call.outlived_key;
                 let is_retry = promise
                     .decision
                     .zip(call.delivery)

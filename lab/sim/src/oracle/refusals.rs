@@ -12,7 +12,7 @@ use super::{
 
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
-/// An outbox that sheds clients' calls has over 256 entries. At least this many are taken to be calls, and one this old.
+/// An outbox may shed clients' calls once this many calls wait in it, and one is this old.
 const SWAMPED_CALLS: usize = 64;
 const SWAMPED_US: u64 = 500_000;
 /// A kernel may take this long to see that its disk has room again.
@@ -42,8 +42,8 @@ pub struct Made {
     may_follow: bool,
     /// It asks for a wake-up, which may be stored as a send is.
     pub asks_to_wake: bool,
-    /// It is the first of a client's call.
-    pub is_for_client: bool,
+    /// The client's call whose first crank it is.
+    pub for_client: Option<Id>,
 }
 
 fn size_bytes(value: &ValueBuf) -> usize {
@@ -173,16 +173,16 @@ impl Oracle {
         self.made.has_long_message = true;
     }
 
-    /// Whether backpressure may have refused any call at all.
-    pub(super) fn may_refuse(&self) -> bool {
+    /// Whether backpressure may have refused any send of this call.
+    pub(super) fn may_refuse(&self, id: Id) -> bool {
         self.tight_limits
             || self.has_refused_as_late
             || self.has_lacked_space
-            || self.calls().any(|(_, call)| self.met_a_swamped_outbox(call))
+            || self.calls().any(|(_, call)| call.for_client == Some(id) && self.met_a_swamped_outbox(call))
     }
 
     fn met_a_swamped_outbox(&self, call: &Call) -> bool {
-        let Some(sender) = call.sender.filter(|_| call.is_for_client) else { return false };
+        let Some(sender) = call.for_client.and(call.sender) else { return false };
         let was_waiting = |(_, it): &(Id, &Call)| {
             matches!(it.sent, Sent::At(stamp) if stamp.kernel == sender.kernel)
                 && it.turn < call.turn
@@ -303,8 +303,9 @@ mod tests {
             let (mut oracle, object, _) = two_calls();
             let send =
                 |oracle: &mut Oracle| oracle.send(Some(NEAR), Label::new(object, Kind::Object), "go", false);
+            let client = oracle.send(None, Label::new(object, Kind::Object), "client", false);
             (0..waiting).for_each(|_| _ = send(&mut oracle));
-            (oracle.now_us, oracle.made.is_for_client) = (age_us, is_for_client);
+            (oracle.now_us, oracle.made.for_client) = (age_us, is_for_client.then_some(client));
             let last = send(&mut oracle);
             oracle.may_turn_away(last, Some(0), Code::OutboxFull)
         });

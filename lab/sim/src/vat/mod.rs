@@ -251,7 +251,7 @@ impl Crank<'_> {
         let (message, refs) = self.unpack(args);
         let call = Id(message.number);
         if self.stage.oracle.call(call).sender.is_none() {
-            self.stage.oracle.made.is_for_client = true;
+            self.stage.oracle.made.for_client = Some(call);
             self.stage.oracle.carry(call, refs.iter().map(Ref::id));
         }
         self.stage.say(format_args!("{vat:?} runs {call:?} {method}{refs:?} on {object:?}"));
