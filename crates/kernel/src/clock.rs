@@ -54,7 +54,7 @@ impl Clock {
         (clock, anchor)
     }
 
-    fn since_boot_ms(&self) -> u64 {
+    pub fn since_boot_ms(&self) -> u64 {
         (self.now.steady_us - self.boot_steady_us) / 1000
     }
 

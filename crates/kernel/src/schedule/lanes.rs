@@ -31,7 +31,7 @@ pub(super) enum Lane {
     Behind,
     /// A peer or vat with far more waiting than could be served promptly.
     Flood,
-    /// A peer that has yet to clear what built up before it connected. Were it a flood, a live peer that once fell behind
+    /// A peer that has yet to clear what built up in a long absence. Were it a flood, a live peer that once fell behind
     /// would join hundreds of these, and never again get the share that it needs to leave.
     CatchingUp,
     /// Jobs, collection and audits, and any peer or vat whose steps are costly.

@@ -37,6 +37,10 @@ pub(crate) use meter::Stopwatch;
 /// Eviction from the row cache gets one part of the thread for this many that turns get, or fewer once it is behind.
 const TURNS_PER_EVICTION: u64 = 24;
 const TURNS_PER_LATE_EVICTION: u64 = 4;
+/// A peer that is back this soon with no more than this, as after a failover at either end, is still a live one. Callers
+/// have not stopped needing it, and would add to its backlog faster than a peer that is catching up may clear one.
+const BRIEF_ABSENCE_MS: u64 = 2500;
+const BRIEF_ABSENCE_ENTRIES: u64 = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
@@ -64,12 +68,19 @@ pub enum Pace {
     Later,
 }
 
+/// Where a peer stood when it last had entries to take, or at the boot.
+#[derive(Default)]
+struct Standing {
+    since_boot_ms: u64,
+    is_catching_up: bool,
+    is_on_this_link: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Scheduler {
     lanes: Lanes,
     lateness: lateness::Lateness,
-    /// Whether each peer is catching up, once it has sent something on its present link.
-    catching_up: Lookup<PairId, bool>,
+    standings: Lookup<PairId, Standing>,
     pub pacers: pacing::Pacers,
     pub time: TimeSpent,
     /// Time spent in turns since the cache last had its chance to evict.
@@ -94,7 +105,7 @@ impl Scheduler {
     }
 
     pub fn note_link(&mut self, pair: PairId) {
-        self.catching_up.remove(&pair);
+        self.standings.entry(pair).and_modify(|last| last.is_on_this_link = false);
     }
 
     /// Takes the source whose turn it is, which lasts until [`ScheduleStep::end_turn`].
@@ -173,14 +184,26 @@ impl<'a> ScheduleStep<'a> {
     }
 
     fn is_catching_up(&mut self, id: PairId) -> bool {
-        let (Scheduler { lanes, catching_up, .. }, pair) = (&mut *self.scheduler, &self.peers[id]);
+        let (Scheduler { lanes, standings, .. }, pair) = (&mut *self.scheduler, &self.peers[id]);
         let backlog =
             Backlog { inbound_entries: pair.inbound_entries(), all_entries: pair.backlog_entries() };
-        pair.link.is_some()
-            && *catching_up
-                .entry(id)
-                .and_modify(|was| *was = lanes.is_catching_up(Some(*was), backlog))
-                .or_insert_with(|| lanes.is_catching_up(None, backlog))
+        if pair.link.is_none() {
+            return false;
+        }
+        let (since_boot_ms, last) = (self.clock.since_boot_ms(), standings.entry(id).or_default());
+        let is_still_live = || {
+            let owed_ms = if pair.outbox().entries > 0 { self.clock.ms_since(pair.oldest) } else { 0 };
+            !last.is_catching_up
+                && owed_ms.max(since_boot_ms - last.since_boot_ms) < BRIEF_ABSENCE_MS
+                && backlog.all_entries <= BRIEF_ABSENCE_ENTRIES
+        };
+        let was = (last.is_on_this_link || is_still_live()).then_some(last.is_catching_up);
+        *last = Standing {
+            since_boot_ms,
+            is_catching_up: lanes.is_catching_up(was, backlog),
+            is_on_this_link: true,
+        };
+        last.is_catching_up
     }
 
     pub fn line_up(&mut self) {

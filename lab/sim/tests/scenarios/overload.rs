@@ -378,6 +378,40 @@ fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_a
     );
 }
 
+#[test]
+fn after_a_restart_a_crowd_of_callers_yields_to_the_backlog_that_holds_up_its_answers() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 2000, ..large(Limits::default()) });
+    let (ledger, root) = (world.share_object(b, a), world.introduce(a, b));
+    let leg = world.script(|vat| {
+        vat.burn(1_600_000);
+        Finish::DONE
+    });
+    let pay = world.script(move |vat| {
+        vat.burn(1_600_000);
+        let ledger = vat.get(ledger);
+        Finish::with(vat.call(ledger, "reserve", &[], Task::Nothing))
+    });
+    world.kill(a.kernel);
+    for _ in 0..3 {
+        world.crank(b, move |vat| {
+            let root = vat.get(root);
+            (0..1000).for_each(|_| _ = vat.notify(root, "go", &[], leg));
+        });
+    }
+    let last = world.send(b, root, "ping", &[], Task::Nothing);
+    world.start(a.kernel);
+    world.run_for_ms(100);
+
+    for _ in 0..10_000 {
+        let (_, request) = world.prepare_call(world.root(a), &[], pay, false);
+        world.submit(a.kernel, request, |_, _, _| {});
+    }
+    world.run_until(60_000, |world| world.outcome(last).is_some());
+
+    let begun = world.status(a.kernel).expect("it is running").counters.calls_sent;
+    assert!((256..3000).contains(&begun), "{begun} calls began while their answers were behind the backlog");
+}
+
 /// A peer makes so many calls to one vat, each with the task for its number. Returns what has become of one more after 60 s.
 fn ping_behind(
     calls: usize,
