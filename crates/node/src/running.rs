@@ -38,9 +38,6 @@ const WORK_SLICE_US: u64 = 200;
 /// send without pause, and are refused, cannot take the thread from the cranks.
 const SLICE_PER_LOOK: u64 = 3;
 const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
-/// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
-/// sockets again before it seals, until a look finds nothing or it has looked this many times.
-const LAST_LOOKS: u32 = 4;
 /// Beside a longer sync, waking another thread for it costs little.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
 
@@ -60,8 +57,9 @@ pub(crate) struct Running {
     archiving: Archiving,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
-    /// How many turns in a row have put off the end of the batch, for a look at the sockets.
-    looks: u32,
+    /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
+    /// sockets again before it seals. It does so only once, since at the busiest every look finds more.
+    is_at_last_look: bool,
     /// Cranks have run, or the gate has opened, since the last turn ended.
     is_look_due: bool,
     help: Help,
@@ -91,7 +89,7 @@ impl Running {
             unnoted: Some(unnoted),
             roster: Default::default(),
             busy_since_us: None,
-            looks: 0,
+            is_at_last_look: false,
             is_look_due: false,
             help: Help::None,
             open_errands: 0,
@@ -219,9 +217,8 @@ impl Running {
             self.is_look_due = true;
         }
         let expects_more = may_work && self.engine.expects_more();
-        let looks_first = take(&mut self.is_look_due) && expects_more && self.looks < LAST_LOOKS;
-        self.looks = if looks_first { self.looks + 1 } else { 0 };
-        if !looks_first && self.engine.ends_batch() {
+        self.is_at_last_look = take(&mut self.is_look_due) && expects_more && !self.is_at_last_look;
+        if !self.is_at_last_look && self.engine.ends_batch() {
             self.engine.seal();
         }
         if !may_work {
@@ -262,7 +259,7 @@ impl Running {
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
     pub fn is_ready(&self) -> bool {
         let is_due = || self.engine.work_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
-        self.looks > 0 || self.engine.is_ready() || (!self.engine.has_batch() && is_due())
+        self.is_at_last_look || self.engine.is_ready() || (!self.engine.has_batch() && is_due())
     }
 
     pub fn wake_at(&self) -> Option<u64> {
