@@ -5,6 +5,8 @@ const CROWD_CALLS: u64 = 256;
 /// They are none while the kernel answers this many of its peers' calls for each that they begin. Their calls are then
 /// slow because of others' work, and yielding would starve them and shorten no queue.
 const ANSWERS_PER_CALL: u64 = 8;
+/// They are stuck while over this share of their recent calls have yet to end.
+const STUCK_SHARE: u64 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -43,10 +45,17 @@ impl Crowd {
         }
     }
 
+    fn sum(&self, count: fn(&Counts) -> u64) -> u64 {
+        self.counts.iter().map(count).sum()
+    }
+
     pub fn is_large(&self) -> bool {
-        let sum = |count: fn(&Counts) -> u64| self.counts.iter().map(count).sum::<u64>();
-        sum(|it| it.under_way) >= CROWD_CALLS
-            && sum(|it| it.begun) * ANSWERS_PER_CALL >= sum(|it| it.answered)
+        self.sum(|it| it.under_way) >= CROWD_CALLS
+            && self.sum(|it| it.begun) * ANSWERS_PER_CALL >= self.sum(|it| it.answered)
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.sum(|it| it.under_way) * STUCK_SHARE > self.sum(|it| it.begun)
     }
 }
 
@@ -73,6 +82,11 @@ mod tests {
     #[test]
     fn a_crowd_is_one_for_as_long_as_it_keeps_its_size() {
         assert!(after(9500, 400, 0).is_large());
+    }
+
+    #[test]
+    fn a_crowd_whose_calls_end_promptly_is_not_stuck() {
+        assert!(after(9999, 1000, 0).is_stuck() && !after(9999, 300, 0).is_stuck());
     }
 
     #[test]

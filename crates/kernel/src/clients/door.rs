@@ -319,6 +319,10 @@ impl Clients {
         self.crowd.is_large()
     }
 
+    pub fn are_stuck(&self) -> bool {
+        self.crowd.is_stuck()
+    }
+
     /// Whether the call that is being taken in was kept waiting by a crowd.
     pub fn crowd_is_waiting(&self) -> bool {
         self.door.is_serving_slowly && self.are_a_crowd()

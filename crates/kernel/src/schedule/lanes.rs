@@ -209,6 +209,12 @@ impl Lanes {
         self.is_late || self.has_work(Lane::Behind) || self.has_work(Lane::Flood)
     }
 
+    /// Whether a peer with work has only a small share, as one that is catching up or costly does.
+    pub fn puts_a_peer_last(&self) -> bool {
+        let ready = [Lane::CatchingUp, Lane::Background].map(|lane| &self.queues[lane as usize].ready);
+        ready.into_iter().flatten().any(|(_, source)| matches!(source, Source::Peer(_)))
+    }
+
     pub fn end_turn(&mut self, source: Source, turn: Turn) {
         let account = self.accounts.get_mut(&source).expect("a ready source has an account");
         let lane = account.demand.lane;

@@ -41,6 +41,9 @@ const TURNS_PER_LATE_EVICTION: u64 = 4;
 /// have not stopped needing it, and would add to its backlog faster than a peer that is catching up may clear one.
 const BRIEF_ABSENCE_MS: u64 = 2500;
 const BRIEF_ABSENCE_ENTRIES: u64 = 4096;
+/// How long a crowd may be stuck before it yields to any backlog, and the break that starts that time again.
+const STUCK_US: u64 = 4_000_000;
+const UNSTUCK_US: u64 = 2_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
@@ -81,6 +84,8 @@ pub(crate) struct Scheduler {
     lanes: Lanes,
     lateness: lateness::Lateness,
     standings: Lookup<PairId, Standing>,
+    /// From when until when a crowd has been seen stuck beside a backlog.
+    stuck_us: Option<std::ops::Range<u64>>,
     pub pacers: pacing::Pacers,
     pub time: TimeSpent,
     /// Time spent in turns since the cache last had its chance to evict.
@@ -206,6 +211,19 @@ impl<'a> ScheduleStep<'a> {
         last.is_catching_up
     }
 
+    /// Whether its calls are stuck, probably behind backlogs that it is keeping from the thread. It yields to those only once that has
+    /// lasted, or the door has a queue anyway, since other callers must then wait too.
+    fn is_crowd_in_its_own_way(&mut self) -> bool {
+        let (now_us, Scheduler { lanes, stuck_us, .. }) = (self.clock.now.steady_us, &mut *self.scheduler);
+        if !(lanes.puts_a_peer_last() && self.clients.are_stuck()) {
+            return false;
+        }
+        stuck_us.take_if(|span| now_us > span.end + UNSTUCK_US);
+        let span = stuck_us.get_or_insert(now_us..now_us);
+        span.end = now_us;
+        now_us >= span.start + STUCK_US || self.clients.are_queueing(now_us)
+    }
+
     pub fn line_up(&mut self) {
         while let Some(source) = self.waits.next_woken() {
             if self.scheduler.lanes.is_ready(source) {
@@ -229,7 +247,10 @@ impl<'a> ScheduleStep<'a> {
             Source::Vat(vat) => {
                 (Lane::Live, self.vats[vat].queue().entries.saturating_sub(self.vats[vat].share.tickets))
             }
-            Source::Clients if self.scheduler.lanes.is_behind() && self.clients.are_a_crowd() => {
+            Source::Clients
+                if self.clients.are_a_crowd()
+                    && (self.is_crowd_in_its_own_way() || self.scheduler.lanes.is_behind()) =>
+            {
                 (Lane::Crowd, 0)
             }
             Source::Clients | Source::Timers | Source::Consequences | Source::Withheld => (Lane::Live, 0),

@@ -378,8 +378,8 @@ fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_a
     );
 }
 
-#[test]
-fn after_a_restart_a_crowd_of_callers_yields_to_the_backlog_that_holds_up_its_answers() {
+/// A kernel restarts behind so many thousand calls, each as costly as it is to begin the payment that is returned.
+fn restarted_behind(thousands: u64) -> (World, Vat, Task, Id) {
     let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 2000, ..large(Limits::default()) });
     let (ledger, root) = (world.share_object(b, a), world.introduce(a, b));
     let leg = world.script(|vat| {
@@ -392,7 +392,7 @@ fn after_a_restart_a_crowd_of_callers_yields_to_the_backlog_that_holds_up_its_an
         Finish::with(vat.call(ledger, "reserve", &[], Task::Nothing))
     });
     world.kill(a.kernel);
-    for _ in 0..3 {
+    for _ in 0..thousands {
         world.crank(b, move |vat| {
             let root = vat.get(root);
             (0..1000).for_each(|_| _ = vat.notify(root, "go", &[], leg));
@@ -401,15 +401,48 @@ fn after_a_restart_a_crowd_of_callers_yields_to_the_backlog_that_holds_up_its_an
     let last = world.send(b, root, "ping", &[], Task::Nothing);
     world.start(a.kernel);
     world.run_for_ms(100);
+    (world, a, pay, last)
+}
 
-    for _ in 0..10_000 {
-        let (_, request) = world.prepare_call(world.root(a), &[], pay, false);
-        world.submit(a.kernel, request, |_, _, _| {});
+fn begin(world: &mut World, vat: Vat, task: Task, count: u64) {
+    for _ in 0..count {
+        let (_, request) = world.prepare_call(world.root(vat), &[], task, false);
+        world.submit(vat.kernel, request, |_, _, _| {});
     }
+}
+
+#[test]
+fn a_crowd_that_queues_at_the_door_yields_to_the_backlog_that_holds_up_its_answers() {
+    let (mut world, vat, pay, last) = restarted_behind(6);
+
+    begin(&mut world, vat, pay, 10_000);
     world.run_until(60_000, |world| world.outcome(last).is_some());
 
-    let begun = world.status(a.kernel).expect("it is running").counters.calls_sent;
+    let begun = world.status(vat.kernel).expect("it is running").counters.calls_sent;
     assert!((256..3000).contains(&begun), "{begun} calls began while their answers were behind the backlog");
+}
+
+/// How long that backlog takes while payments would have about two thirds of the thread.
+fn drain_beside_payments_ms(thousands: u64) -> u64 {
+    let (mut world, vat, pay, last) = restarted_behind(thousands);
+    let began_ms = world.now_ms();
+    while world.outcome(last).is_none() {
+        begin(&mut world, vat, pay, 35);
+        world.run_for_ms(10);
+    }
+    world.now_ms() - began_ms
+}
+
+#[test]
+fn a_crowd_yields_at_once_to_the_short_backlog_of_a_restart() {
+    let took_ms = drain_beside_payments_ms(4);
+    assert!(took_ms < 2500, "the backlog took {took_ms} ms");
+}
+
+#[test]
+fn a_crowd_that_stays_stuck_yields_to_a_long_backlog() {
+    let took_ms = drain_beside_payments_ms(20);
+    assert!(took_ms < 10_000, "the backlog took {took_ms} ms");
 }
 
 /// A peer makes so many calls to one vat, each with the task for its number. Returns what has become of one more after 60 s.
