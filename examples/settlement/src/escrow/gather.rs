@@ -13,8 +13,8 @@ use super::{
     round::{InHand, Round},
 };
 
-/// How long a link that has taken a reserve is believed to have room.
-const TRUST: Duration = Duration::from_millis(10);
+/// How long a link that has taken a reserve is believed to have room. Then a try goes alone to each ledger.
+const TRUST: Duration = Duration::from_millis(60);
 /// What one crank sends at most, unless it is one try. It takes a ledger about a millisecond.
 const MOST_LEGS: usize = 200;
 const MOST_BYTES: usize = 128 << 10;
