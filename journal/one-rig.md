@@ -113,7 +113,7 @@ No bug was planted for `trade chores` or the test of `feed.py`.
 |---|---|---|
 | contract, M24: `overdue_hold` outlasts `resolve` | The check | It looked once, at once. The ledger clears a deal's alarm at its next search for the escrow. The story waits for that. |
 | contract, M22 and M40 | Not found | They held in the one run at 510e1094, and hold in the story. |
-| money/recovery's false alarm | Not found | Ten seeds of the load held, in every mode, and about 30 of the trade, which keeps its excuses. |
+| money/recovery: "a key had two outcomes" | The check | It compared the Python library's texts, which rightly say "in doubt" for "did not run" after a lost try. The trade compares the kernel's own answers. |
 
 ## What the moved checks found
 
