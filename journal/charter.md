@@ -68,6 +68,27 @@ Every kernel parsed its whole file to see what to append, worked out every seat,
 that a statement is about, builds the roster once, and if it is an only copy marks a few seconds later. Those were found by reading, not by a profile, and were not measured singly. The
 roster, and the list of digests in an exchange, still cost in proportion to the members.
 
+A profile then showed two fifths of the side thread in P-384. A rustls server ranks key exchanges itself, so every dial had also taken a second round trip. Members now offer only X25519.
+That change alone, in three alternate runs of `bench members --calm-s 2 --probe` at 76f2b554 and its parent:
+
+| | `spread_s` | Bystanders' p99 in each change, s | Their calm p99, ms | CPU of the whole run, s |
+|---|---|---|---|---|
+| Before | 2.15, 1.43, 1.61 | 0.8 to 3.3 | 48, 15, 23 | 985, 744, 814 |
+| After | 1.02, 0.91, 2.55 | 0.5 to 1.3; in the third run 1.0 to 4.3 | 40, 25, 4,380 | 651, 568, 746 |
+
+The host was short of processors in the last run. No payment failed in any. The waits still miss twice the calm. A thousand kernels share 32 cores and one disk, and each makes five dials and two syncs at the
+same moment: a bare probe of syncs and hops waited up to 0.7 s beside them, and once 1.0 s, and longer in the last run. What is left of the profile is flat. Spreading more slowly would flatter this benchmark, and leave a stolen key good for longer.
+
+## What no design here can close
+
+Each has a test that is expected to fail.
+
+| Gap | Why |
+|---|---|
+| A withdrawal that crosses an appointment, or follows a rival one, holds only on its own side | See above |
+| A withdrawn key can withdraw its successor | The owner's rotation and the thief's look alike, and no kernel knows which was first |
+| A kernel that missed a change admits the old key until it reaches a member that has it | To wait at each start would stop two banks whenever the rest are away. [A restore does wait](bugs/restore-with-old-files-forgot-a-withdrawal.md). |
+
 ## What went wrong
 
 The mark was first written only once two copies had the charter. But a copy takes none until the mark has told it the network, so no kernel with three copies could join.

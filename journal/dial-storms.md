@@ -10,6 +10,7 @@ One member with three copies and 1,000 single-copy peers ran on one machine of 3
 from this and other work was 85 to 146. So the times are far from a quiet machine's, and each figure is one run. Dials count every TCP connection.
 
 Every row has X25519 in place of P-384, followers that hold and relay dials, and no second dial for 1 s once a TCP connection is taken. Those three were not measured apart.
+The first was a wrong belief: the server still chose P-384, until [a later profile](charter.md#with-1000-kernels) showed it.
 
 | | All links back, s | Longest wait, s | Dials | Leader's side threads, CPU s | Follower's |
 |---|---|---|---|---|---|

@@ -9,6 +9,7 @@ for a library again when it is upgraded. "Read" means just that: only those mark
 | Assumed | In fact | Outcome |
 |---|---|---|
 | No copying tool keeps a file's inode and birth time, so a copied store is always known for one | `cp` onto a file that exists keeps both. Ran: a store put back with `cp -a saved/. store/` answered with a stale balance until it met its peer. | A store also records the change time of its `lock` file, which such a copy alters |
+| rustls takes key exchanges in the provider's order | Its server ranks them itself. Ran: every handshake had a retry and P-384. | Members offer only X25519, with a test. The client port still takes all three. |
 | serde asks the decoder to skip each field that a type does not know | Tagged, untagged and flattened types copy the whole value first, and drop fields from the copy. Old code lost new fields there. | Fixed in the SDK, with a test |
 
 ## wasmtime 48

@@ -17,3 +17,6 @@ lightly optimised build. With governors a member's file lists only itself.
 
 Mandates were first stored under the member's name. A second reader saw that a later member of that name would get one, with its accounts to debit, so they are now stored under the ID.
 `payee("south/ledger")` also got round `disconnect("south")`.
+
+That a first payment needs the directory is a known issue. A restored ledger learns which escrows to ask only from its log there, so a connection that the log lacked could lose that escrow's payments.
+To ask every member instead would make each recovery wait for a thousand kernels.

@@ -40,7 +40,10 @@ The trial's SDK was JavaScript proxies. References, records, promises and the hi
 | A crank that runs aside keeps its instance | Not measured: the machine was too busy |
 
 The engine is a quarter of the calling kernel's CPU in `bench typescript`. The rest of the memory is an image and an instance for each module, and the
-store's copies of the modules. Storing the engine once is the next step.
+store's copies of the modules.
+
+Fifty modules then took 100.3 to 101 MiB. The kernel now stores the engine once, as a row of its own, and each module as its last few kilobytes. That alone gives 64 to 65 MiB, though on another
+machine. The cut is made by searching for the section's name, since any cut is correct; asking the VM for it would have changed the interface that every module is built on.
 
 ## Work that is not awaited
 
@@ -58,7 +61,11 @@ be in the first run and not in its replays.
 The surcharge stopped at 35,000 fuel, so 510,041 payments of 710,000 fuel each were admitted. They drained in 91 and 127 s, at a time when six million plain
 calls would have taken about 100. The first fix, the greater of that charge and one by fuel, changed nothing for them: their first crank is cheap, and their wakings are not.
 The two are now added, and the kernel also keeps the average fuel of each dear method's wakings. A method that has never woken since a boot is still judged by its first crank.
-That admits 340,710, which took 96 s on a less optimised kernel and the same busy machine. So the 60 s is not yet shown.
+That admits 340,710, which took 96 s on a less optimised kernel and the same busy machine. On a quiet one it took 45, 84 and 64 s.
+
+The estimate took a waking to cost what the first crank had, which is near the truth in Rust, whose replays skip closures. The interpreter runs everything again, so three wakings cost about two, three and four times that.
+Charged so, 160,000 are admitted. They drained in 15.2 to 15.7 s here, and would take 39 s at the worst rate above. The price is that a call which waits only once is overcharged: behind a cut, the test's plain calls fit 61 to
+1,200 entries, and its dear ones 6, where over 80 and at least 10 did. A lower fuel for each entry would have charged Rust's long cranks more too.
 
 ## Wrong guesses
 
