@@ -1,5 +1,7 @@
 //! Every version opens what every earlier one stored. `scripts/make-fixture` wrote these networks.
 
+mod features;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -16,14 +18,28 @@ use crate::example::Example;
 use crate::harness::{World, committed, eventually, share_code};
 use crate::network_file::entry;
 
-/// Each archive, and how many copies its kernels have.
-fn archives() -> Vec<(usize, PathBuf)> {
+/// Each release's archive of that story.
+fn stored(story: &str) -> Vec<PathBuf> {
     let all = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").read_dir().unwrap();
-    let copies = |path: &Path| path.to_str()?.strip_suffix(".tar.gz")?.rsplit('-').next()?.parse().ok();
-    let found: Vec<_> =
-        all.map(|entry| entry.unwrap().path()).map(|path| (copies(&path).unwrap(), path)).collect();
-    assert!(found.len() >= 2);
+    let is_wanted = |path: &PathBuf| path.to_str().unwrap().contains(&format!("-{story}.tar."));
+    let found = Vec::from_iter(all.map(|entry| entry.unwrap().path()).filter(is_wanted));
+    assert!(!found.is_empty());
     found
+}
+
+/// Each archive of the settlement example, and how many copies its kernels have.
+fn archives() -> Vec<(usize, PathBuf)> {
+    let with = |copies| stored(&format!("copies-{copies}")).into_iter().map(move |path| (copies, path));
+    [1, 3].into_iter().flat_map(with).collect()
+}
+
+fn is_before(archive: &Path, version: &str) -> bool {
+    archive.file_name().unwrap().to_str().unwrap() < version
+}
+
+fn stored_url(network: &Network, file: &str, name: &str) -> Ref {
+    let variables = std::fs::read_to_string(network.root().join(file)).unwrap();
+    variables.lines().find_map(|line| line.strip_prefix(&format!("export {name}="))).unwrap().parse().unwrap()
 }
 
 async fn for_each_archive(test: impl AsyncFn((usize, PathBuf))) {
@@ -39,7 +55,7 @@ fn put_in_place(network: &Network, kernel: usize) {
     slots.for_each(|slot| open(slot).unwrap().set_copied(false).unwrap());
 }
 
-/// The archived network with new keys, not yet started.
+/// The archived network, not yet started.
 fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     let (world, scratch) = unpack_as_a_copy(archive, copies);
     (0..3).for_each(|kernel| put_in_place(&world.network, kernel));
@@ -48,12 +64,13 @@ fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
 
 fn unpack_network(archive: &Path, options: Options) -> (Network, TempDir) {
     let scratch = tempfile::tempdir().unwrap();
-    assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status().unwrap().success());
+    assert!(Command::new("tar").arg("-xf").arg(archive).current_dir(&scratch).status().unwrap().success());
     let root = scratch.path().join("net");
     let network = Network::create(Options { dir: Some(root.clone()), ..options }).unwrap();
     share_code(&network.dir(0));
 
-    let keys = [(); 3].map(|()| Key::generate());
+    // From 0.6 on, these are the keys that it ran with, and they open its backups.
+    let keys = Vec::from_iter((0..network.kernels()).map(|kernel| Key::from_seed([kernel as u8; 32])));
     let mut roster = Roster::load(&root.join("roster.toml")).unwrap();
     roster.members.iter_mut().zip(&keys).for_each(|(member, key)| member.keys = vec![key.public()]);
     roster.save(&root.join("roster.toml")).unwrap();
@@ -65,17 +82,10 @@ fn unpack_network(archive: &Path, options: Options) -> (Network, TempDir) {
 
 fn unpack_as_a_copy(archive: &Path, copies: usize) -> (World, TempDir) {
     let (network, scratch) = unpack_network(archive, Options { copies, ..World::options() });
-    let variables = std::fs::read_to_string(scratch.path().join("net/example.env")).unwrap();
-    let url = |name: &str| -> Ref {
-        variables
-            .lines()
-            .find_map(|line| line.strip_prefix(&format!("export {name}=")))
-            .unwrap()
-            .parse()
-            .unwrap()
-    };
+    let url = |name| stored_url(&network, "example.env", name);
     let (ledgers, tellers) = (["LEDGER_A", "LEDGER_B"].map(url), ["TELLER_A", "TELLER_B"].map(url));
-    (World::of(network, Example { escrow: url("ESCROW"), ledgers, tellers }), scratch)
+    let example = Example { escrow: url("ESCROW"), ledgers, tellers };
+    (World::of(network, example), scratch)
 }
 
 async fn audit(world: &World) {
@@ -111,6 +121,38 @@ async fn connect(world: &mut World) {
     }
 }
 
+async fn open_parties(world: &World) {
+    for (kernel, vat) in [(0, "escrow"), (1, "ledger"), (2, "ledger")] {
+        world.at(world.network.ready(kernel).await.unwrap()).open(vat).await;
+    }
+}
+
+/// Vats from before 0.6 have no directory, and do not recover by themselves.
+async fn put_right_by_hand(world: &mut World, archive: &Path) {
+    for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
+        upgrade(world, kernel, vat).await;
+    }
+    connect(world).await;
+    let (client, escrow) = (world.network.client(0), world.example.escrow);
+    for id in ["checkpointed", "logged"] {
+        assert_eq!(client.await_outcome::<Value>(escrow, id).await.unwrap(), committed(id));
+    }
+    open_parties(world).await;
+    // The store has it undecided, and cannot tell that it stayed so.
+    let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
+    assert_eq!(stranded["in_doubt"], json!([0, 1]), "{}: {stranded}", archive.display());
+    for leg in [0, 1] {
+        let args = ("stranded", leg, "release", "moved");
+        // If its ledger's upgrade came before its reserve, no ledger has leg 1, and the escrow asks which it is at.
+        if let Err(refusal) = client.call::<Value>(escrow, "resolve", &args).await {
+            let asked = refusal.message.split_once("has leg 1; `identify` its own, which is number ");
+            let digits = asked.unwrap_or_else(|| panic!("{refusal}")).1.split(')').next().unwrap();
+            client.call::<Value>(escrow, "identify", &(digits.parse::<u64>().unwrap(), "b")).await.unwrap();
+            client.call::<Value>(escrow, "resolve", &args).await.unwrap();
+        }
+    }
+}
+
 /// As after a move to other disks, with the manual's steps.
 #[tokio::test]
 async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
@@ -118,34 +160,16 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
         let (mut world, _scratch) = unpack_as_a_copy(&archive, copies);
         world.network.start_all().await.unwrap();
         await_confirmation(&world).await;
-        for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
-            upgrade(&world, kernel, vat).await;
-        }
-        connect(&mut world).await;
-        let (client, escrow) = (world.network.client(0), world.example.escrow);
-        for id in ["checkpointed", "logged"] {
-            assert_eq!(client.await_outcome::<Value>(escrow, id).await.unwrap(), committed(id));
-        }
-        for (kernel, vat) in [(0, "escrow"), (1, "ledger"), (2, "ledger")] {
-            world.at(world.network.ready(kernel).await.unwrap()).open(vat).await;
-        }
-        // The store has it undecided, and cannot tell that it stayed so.
-        let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
-        assert_eq!(stranded["in_doubt"], json!([0, 1]), "{}: {stranded}", archive.display());
-        for leg in [0, 1] {
-            let args = ("stranded", leg, "release", "moved");
-            // If its ledger's upgrade came before its reserve, no ledger has leg 1, and the escrow asks which it is at.
-            if let Err(refusal) = client.call::<Value>(escrow, "resolve", &args).await {
-                let asked = refusal.message.split_once("has leg 1; `identify` its own, which is number ");
-                let digits = asked.unwrap_or_else(|| panic!("{refusal}")).1.split(')').next().unwrap();
-                client
-                    .call::<Value>(escrow, "identify", &(digits.parse::<u64>().unwrap(), "b"))
-                    .await
-                    .unwrap();
-                client.call::<Value>(escrow, "resolve", &args).await.unwrap();
+        if is_before(&archive, "0.6") {
+            put_right_by_hand(&mut world, &archive).await;
+            world.insist("new", 140).await;
+        } else {
+            // Their directory is a copy too, so it can vouch for none of them.
+            open_parties(&world).await;
+            for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("new", 100)] {
+                world.insist(id, amount).await;
             }
         }
-        world.insist("new", 140).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
         audit(&world).await;
     })
@@ -220,9 +244,10 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
         assert_eq!(stranded, committed("stranded"), "{}", archive.display());
         // An earlier ledger is no partner, and before 0.4 there were no mandates.
-        client.call::<Value>(escrow, "settle", &(world.terms("mixed", 100),)).await.unwrap_err();
+        let mixed = client.call::<Value>(escrow, "settle", &(world.terms("mixed", 100),)).await;
+        assert_eq!(mixed.is_err(), is_before(&archive, "0.6"), "{mixed:?}");
         upgrade(&world, 2, "ledger").await;
-        if archive.file_name().unwrap().to_str().unwrap() < "0.5" {
+        if is_before(&archive, "0.5") {
             connect(&mut world).await;
         }
         world.settle("mixed", 100).await;
@@ -262,14 +287,18 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         let leader = world.at(world.network.ready(1).await.unwrap());
         let checked = leader.run("check").await;
         let name = archive.file_name().unwrap().to_str().unwrap();
-        let is_old_code = ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|version| name.starts_with(version));
+        let is_old_code = is_before(&archive, "0.5");
         assert_eq!(checked.out.contains("is stopped until"), is_old_code, "{name}: {}", checked.out);
         assert_eq!(leader.run("vat list").await.out.contains("until `vat upgrade`"), is_old_code, "{name}");
         if is_old_code {
             assert_eq!(checked.code, Some(2), "{name}");
             upgrade(&world, 1, "ledger").await;
         }
-        assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
+        if is_before(&archive, "0.6") {
+            return assert_eq!(world.account(0).await, (-5, 0), "{name}");
+        }
+        world.insist("stranded", 40).await;
+        assert_eq!((world.account(0).await, world.account(1).await), ((-52, 0), (52, 0)), "{name}");
     })
     .await;
 }
@@ -336,6 +365,7 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
         assert!(has_alarm().await);
     }
 
+    await_confirmation(&world).await;
     at.put("old.wasm", include_bytes!("../../../../examples/settlement/tests/0.4.0/ledger.wasm"));
     at.refuses("vat upgrade ledger old.wasm", "from before 0.5").await;
     at.refuses("vat deploy another old.wasm", "from before 0.5").await;
