@@ -133,7 +133,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let new_calls = tokio::spawn(keep_calling(new.clone(), args.new_per_s, stop.clone()));
     let start = Instant::now();
     drop(cut);
-    backlog.drain(&piles, waiting, report).await?;
+    let settle_s = backlog.drain(&piles, waiting, report).await?;
     bystanders.watched("drain", start);
     stop.store(true, Relaxed);
     new_calls.await??;
@@ -156,6 +156,8 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
         backlog.sample(args.load, args.calls.div_ceil(6)).await?;
         report.figure("disk_growth_in_next_backlog_mib", disk_mib()? - disk_after_mib);
     }
+    // It comes last, so that a late backlog's answers are checked too.
+    ensure!(settle_s <= PROMISED_S, "the backlog took {settle_s:.0} s to settle");
     rig.stop().await
 }
 
@@ -264,7 +266,8 @@ impl Backlog<'_> {
         Ok(())
     }
 
-    async fn drain(&self, piles: &[Pile], full: u64, report: &mut Report) -> Result<()> {
+    /// Returns how many seconds it took.
+    async fn drain(&self, piles: &[Pile], full: u64, report: &mut Report) -> Result<f64> {
         let start = Instant::now();
         let (mut cuts, mut first_s, mut estimate_s, mut answered_s) = (0, f64::NAN, f64::NAN, f64::NAN);
         until_within(DRAIN_PATIENCE, "the backlog has settled", async || {
@@ -302,7 +305,6 @@ impl Backlog<'_> {
             settle_s,
             if standard && self.args.load != Load::Commits { 20.0 } else { PROMISED_S },
         );
-        ensure!(settle_s <= PROMISED_S, "the backlog took {settle_s:.0} s to settle");
         // New calls wait behind what the backlog's answers have left in the outbox: a drop for each hold, for one.
         until_within(DRAIN_PATIENCE, "new calls have caught up", async || self.has_caught_up().await).await?;
         report.figure("caught_up_s", s_since(start));
@@ -311,7 +313,7 @@ impl Backlog<'_> {
             report.figure("small_settle_s", first_s);
         }
         report.count("cuts", cuts);
-        Ok(())
+        Ok(settle_s)
     }
 }
 
