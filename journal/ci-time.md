@@ -13,6 +13,6 @@
 | Option | Gain, reckoned from that run | Verdict |
 |---|---|---|
 | Clippy and each install in a folder of their own, at once | None by itself, but without it the tests could gain only 45 s. They shared almost nothing: they compiled 470, 384 and 452 crates. | Taken |
-| A second `cargo test` for the simulated suites and the tutorial ([`.ci/lane`](../.ci/lane)) | About 200 s | Taken. Crowding cannot fail the former. |
+| A second `cargo test` for the simulated suites and the tutorial, now the manual ([`.ci/lane`](../.ci/lane)) | About 200 s | Taken. Crowding cannot fail the former. |
 | The last part beside the tests | 127 s | Not taken: it adds real kernels beside tests that wait on real clocks. It is the next step if one is needed. |
 | All test programs at once, as nextest runs them | About 450 s | Not taken, for that reason, and since it is not the README's command |
