@@ -100,7 +100,9 @@ impl Committer {
             Some(Pace::Soon) => LONGEST_BATCH_US,
         };
         let is_due = self.batch_began_us.is_some_and(|began_us| now_us >= began_us + length_us);
-        self.is_held = is_due && now_us < self.spacing.next_us;
+        // What came during a long rest would otherwise miss this group, and wait for as long again.
+        let grace_us = pace.map_or(0, |_| self.spacing.wide_gap_us() * 3 / 4);
+        self.is_held = is_due && now_us < self.spacing.next_us + grace_us;
         self.batch_began_us.take_if(|_| is_due && !self.is_held).is_some()
     }
 

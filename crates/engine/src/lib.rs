@@ -148,6 +148,8 @@ impl Engine {
         self.advance_muster();
         self.advance_reserving();
         self.dial_due();
+        // Vats run side by side only within one call of this.
+        let budget_us = budget_us.max(self.committer.spacing.wide_gap_us() / 8);
         self.is_ready = self.can_crank() && self.kernel.work(budget_us);
         self.is_ready
     }

@@ -25,6 +25,7 @@ impl Engine {
             Pace::Later => self.options.links.batch_bytes * BATCHES_PER_SEAL,
         };
         let sealed = self.kernel.seal();
+        self.committer.spacing.traffic = self.kernel.client_traffic();
         let is_read = |output: &Output| matches!(output, Output::Reply(..));
         let needs_barrier =
             self.options.read_barrier && (!self.unsealed.is_empty() || sealed.outputs.iter().any(is_read));

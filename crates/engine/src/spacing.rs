@@ -6,12 +6,19 @@
 
 use std::time::Duration;
 
+use vatkeep_kernel::Traffic;
+
 /// A crowded kernel's groups begin this many syncs' time apart, up to a limit. With copies each costs three machines.
 const SYNCS_PER_GAP: u64 = 3;
 const LONGEST_GAP_US: u64 = 1000;
 const LONGEST_GAP_WITH_COPIES_US: u64 = 1500;
 /// A hub's are further apart, by the peers that the last one wrote to.
 const GAP_PER_PEER_US: u64 = 30;
+/// A kernel whose clients have many calls under way keeps them further apart too, so that more calls share each message to a
+/// peer. That may take only a small part of what those calls wait anyway.
+const GAP_PER_CALL_US: u64 = 20;
+const GAPS_PER_WAIT: u64 = 16;
+const WIDEST_GAP_US: u64 = 4000;
 /// One group in this many is watched for input, since that costs a look at the sockets.
 const GROUPS_PER_WATCH: u64 = 4;
 /// Input during a watched group counts for this many groups. It takes two to make a kernel crowded.
@@ -30,6 +37,8 @@ pub(crate) struct Spacing {
     pub sync_time: Duration,
     /// How many peers the last seal had entries for.
     pub peers: u64,
+    /// As of the last seal.
+    pub traffic: Traffic,
     groups: u64,
     /// In groups.
     crowding: u64,
@@ -50,6 +59,13 @@ impl Spacing {
         self.crowding > CROWDING_GROUPS && !self.sync_time.is_zero()
     }
 
+    /// The gap that the clients' traffic calls for.
+    pub fn wide_gap_us(&self) -> u64 {
+        let Traffic { calls_under_way, mean_wait_us } = self.traffic;
+        let gap_us = (mean_wait_us / GAPS_PER_WAIT).min(calls_under_way * GAP_PER_CALL_US).min(WIDEST_GAP_US);
+        if self.is_crowded() && gap_us > LONGEST_GAP_WITH_COPIES_US { gap_us } else { 0 }
+    }
+
     pub fn is_watching(&self) -> bool {
         self.watched_until_us == Some(u64::MAX)
     }
@@ -65,7 +81,8 @@ impl Spacing {
     pub fn handed(&mut self, now_us: u64, began_us: u64, number: u64) {
         let longest_us = if self.has_copies { LONGEST_GAP_WITH_COPIES_US } else { LONGEST_GAP_US };
         let for_syncs_us = (SYNCS_PER_GAP * self.sync_time.as_micros() as u64).min(longest_us);
-        let gap_us = for_syncs_us.max(GAP_PER_PEER_US * std::mem::take(&mut self.peers));
+        let gap_us =
+            for_syncs_us.max(GAP_PER_PEER_US * std::mem::take(&mut self.peers)).max(self.wide_gap_us());
         let rested_us = if self.is_crowded() { began_us.max(self.next_us).min(now_us) + gap_us } else { 0 };
         let overlap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
         self.next_us = rested_us.max(now_us + overlap_us + overlap_us.min(MOST_EXTRA_GAP_US));
@@ -111,6 +128,16 @@ mod tests {
     #[test]
     fn a_caller_who_is_alone_never_waits_however_soon_it_calls_again() {
         assert_eq!(gaps_us(&mut Spacing::new(false), SYNC_US + 1, 2), [0; 100]);
+    }
+
+    #[test]
+    fn groups_are_wide_apart_only_if_calls_are_both_many_and_slow() {
+        let gap_us = |calls_under_way, mean_wait_us| {
+            let traffic = Traffic { calls_under_way, mean_wait_us };
+            gaps_us(&mut Spacing { traffic, ..Spacing::new(false) }, SYNC_US, 2)[99]
+        };
+        assert_eq!([gap_us(1000, 10_000), gap_us(30, 100_000)], [SYNCS_PER_GAP * SYNC_US; 2]);
+        assert_eq!([gap_us(1000, 32_000), gap_us(1000, 100_000)], [2000, WIDEST_GAP_US]);
     }
 
     #[test]

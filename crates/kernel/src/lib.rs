@@ -45,6 +45,7 @@ use crate::{
 
 pub use api::*;
 pub use boot::Recovery;
+pub use clients::Traffic;
 pub use clock::MachineTime;
 pub use history::History;
 pub use limits::Limits;

@@ -10,6 +10,7 @@ mod door;
 mod keys;
 mod lanes;
 mod spelling;
+mod traffic;
 mod url_keys;
 mod urls;
 mod waiters;
@@ -36,6 +37,8 @@ use crate::{
 };
 
 pub(crate) use self::door::Line;
+
+pub use traffic::Traffic;
 
 pub(crate) struct ClientPart {
     clients: Clients,
@@ -105,6 +108,10 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
+    pub fn traffic(&self, now_us: u64) -> Traffic {
+        self.timings.gauge.read(now_us)
+    }
+
     pub fn awaits(&self, promise: PromiseId) -> bool {
         self.waiters.awaits(promise)
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use smol_str::SmolStr;
 
-use super::ClientStep;
+use super::{ClientStep, traffic::Gauge};
 use crate::{
     Lookup, RequestId,
     admin::{WaitHistogram, Waits},
@@ -33,6 +33,7 @@ pub(super) struct Timings {
     places: Lookup<Option<Callee>, usize>,
     /// Replies that have yet to pass the gate, in order, each with its series and its call's arrival.
     leaving: VecDeque<(RequestId, usize, i64)>,
+    pub gauge: Gauge,
 }
 
 impl Timings {
@@ -56,7 +57,9 @@ impl ClientStep<'_> {
         self.clients.leaving.left(id);
         let timings = &mut self.clients.timings;
         if let Some((_, place, since_us)) = timings.leaving.pop_front_if(|(next, ..)| *next == id) {
-            timings.series[place].1.add(self.clock.now.steady_us.saturating_add_signed(-since_us));
+            let wait_us = self.clock.now.steady_us.saturating_add_signed(-since_us);
+            timings.series[place].1.add(wait_us);
+            timings.gauge.call_ended(self.clock.now.steady_us, wait_us);
         }
     }
 

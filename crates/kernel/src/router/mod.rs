@@ -229,6 +229,10 @@ impl Kernel {
         self.clients.are_queueing(self.clock.now.steady_us)
     }
 
+    pub fn client_traffic(&self) -> crate::Traffic {
+        self.clients.traffic(self.clock.now.steady_us)
+    }
+
     /// Whether this machine keeps failing to run a vat, which another might run.
     pub fn is_host_failing(&self) -> bool {
         self.vats.is_host_failing()
