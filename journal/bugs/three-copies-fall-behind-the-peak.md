@@ -6,3 +6,5 @@
 - **Cause:** the workload is near what its busiest kernel can do, and the fixes cost speed. Its p99 was seconds before the first fault.
 - **Still open:** no fix was tried, since it would be speed work. The workload is unchanged. In one run of a copy of it with 150 s to drain, on a busy machine,
   the drain took 55 s and every invariant held; calm came 65 s after a fault.
+
+At `510e1094`, with vats on several cores, one run on an idle machine refused nothing. It missed only the limits on bystanders' p99, with 57 ms against 50, and on setting up, with 8.07 s against 8.
