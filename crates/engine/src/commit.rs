@@ -16,9 +16,7 @@ use crate::{Record, Waiting, spacing::Spacing};
 /// A batch ends after this long even if the log is busy, or after the second if all that it served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
 const LONGEST_BULK_BATCH_US: u64 = 2000;
-/// With no long queue it waits longer. A record that is handed to a busy log takes the next sync, and what comes just after it waits for
-/// two. It also costs each other copy a message and perhaps a sync.
-const LONGEST_BATCH_ALONE_US: u64 = 3000;
+/// A record that is handed to a busy log shares the next sync here, but costs each other copy a message and perhaps a sync.
 const LONGEST_BATCH_WITH_COPIES_US: u64 = 20_000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
@@ -96,8 +94,7 @@ impl Committer {
             Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             None | Some(Pace::Now) if self.has_copies => LONGEST_BATCH_WITH_COPIES_US,
-            None | Some(Pace::Now) => LONGEST_BATCH_ALONE_US,
-            Some(Pace::Soon) => LONGEST_BATCH_US,
+            _ => LONGEST_BATCH_US,
         };
         let is_due = self.batch_began_us.is_some_and(|began_us| now_us >= began_us + length_us);
         // What came during a long rest would otherwise miss this group, and wait for as long again.
@@ -228,14 +225,12 @@ mod tests {
     }
 
     #[test]
-    fn with_no_long_queue_a_batch_waits_longer_for_a_busy_log_and_longest_with_copies() {
-        for (has_copies, longest_us) in
-            [(false, LONGEST_BATCH_ALONE_US), (true, LONGEST_BATCH_WITH_COPIES_US)]
-        {
-            let mut rig = Rig(Committer::new(has_copies), 0);
-            rig.seal(10).turn(0, Waiting::Someone);
-            assert!(!rig.0.ends_batch(longest_us - 1, None) && rig.0.ends_batch(longest_us, None));
-        }
+    fn with_copies_a_batch_waits_longer_for_a_busy_log() {
+        let mut rig = Rig(Committer::new(true), 0);
+        rig.seal(10).turn(0, Waiting::Someone);
+        assert!(
+            !rig.0.ends_batch(LONGEST_BATCH_US, None) && rig.0.ends_batch(LONGEST_BATCH_WITH_COPIES_US, None)
+        );
     }
 
     #[test]
