@@ -40,7 +40,7 @@ the rate held is noisy, since one slow step ends it. A swap is 2.39 cranks, 3.15
 
 Stage 2 raised the peak by a fifth, and the rate held by little. The two halves of stage 3 were measured only together, and were set by hand.
 On 8 cores they took the p99 at 16,000, 19,400 and 25,800 offered from 139, 311 and 295 ms to 43, 46 and 81. They cost CPU, so the kernel
-lingers only with six threads or more. That rule, and the present rule for taking helpers, were written after these runs.
+lingers only with six threads or more. That rule was written after these runs, and [has since changed](crew-size.md).
 
 On `main.toml`, where 12 kernels share a machine, one run each:
 
