@@ -73,8 +73,8 @@ Only the first is clearly more than noise. The meter was about a quarter of the 
 
 ## Setting up
 
-Most of `setup_s` was one thread compiling a module of 3.4 MB. A pool had been ruled out since it would stay in idle kernels, but the compiler has since moved to a child process.
+About half of `setup_s` was one thread compiling a module of 3.4 MB. A pool had been ruled out since it would stay in idle kernels, but the compiler has since moved to a child process.
 It now has up to eight threads. They share its limit on memory, so a child that fails but not for time is run again with one, and whether a module fits does not depend on the cores.
 A module that is in the code cache is no longer validated again. The lab's kernels had compiled in their own process, unlike the shipped program, and no longer do.
 
-Together these took `setup_s` from 9 to between 4.3 and 5.6 in 15 runs of 16, and 8.3 in the other, on a starved host. They were not timed apart.
+Together these took `setup_s` from 9 to between 4.3 and 5.6 in 14 runs of 15, and 8.3 in the other, on a starved host. They were not timed apart.
