@@ -40,8 +40,9 @@ These are shortened workloads on 32 AMD EPYC cores, **one run each**. In the fir
 | 60 | 30 µs, a twelfth, 8 ms | 98 to 215 | 7.8% | 193 |
 | 60 | 60 µs, an eighth, 12 ms, with rounds of 2 ms | 184 to 316 | 4.0% | 154 |
 
-The last row committed 48,000 to 51,000 a second. But with three copies it fell seconds behind before any fault, for a reason that was not found, so a narrower gap was chosen.
-The second table has all the other changes, on a quieter host.
+The last row committed 48,000 to 51,000 a second. But with three copies it fell seconds behind before any fault, so a narrower gap was chosen.
+The likely cause was found later, by reading. A prompt seal read 64 KiB from all outboxes with a backlog, however long since the last, and an escrow there sends 10 MB a second. It now reads that much for each millisecond. Neither table has that change.
+The second table has all the rest, on a quieter host.
 
 | | No wide gaps | **With them** |
 |---|---|---|

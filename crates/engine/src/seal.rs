@@ -10,20 +10,21 @@ use crate::{
     sessions::{Session, Stage},
 };
 
-/// One seal reads at most this many full batches from all long outboxes, so that draining them never holds up cranks.
+/// One seal reads about this many full batches from all long outboxes, so that draining them never holds up cranks.
 const BATCHES_PER_SEAL: u64 = 2;
 /// A seal that someone with a short queue waits for reads only this share of one. Such seals come often.
 const PROMPT_SHARE: u64 = 4;
+/// If they do not, each reads a share for so much of the time since the last. An outbox could otherwise fill faster than it is read.
+const SHARE_US: u64 = 1000;
+const MOST_SHARES: u64 = 16;
 /// A peer with no more than this waiting is served at every seal, however many backlogs are ahead of it.
 const SHORT_ENTRIES: u64 = 256;
 
 impl Engine {
     /// Ends the batch. Call it after [`Engine::work`]. Its record is kept for [`Engine::append_due`].
     pub fn seal(&mut self) -> Option<&mut Record> {
-        let budget_bytes = match self.kernel.pace() {
-            Pace::Now | Pace::Soon => self.options.links.batch_bytes.div_ceil(PROMPT_SHARE),
-            Pace::Later => self.options.links.batch_bytes * BATCHES_PER_SEAL,
-        };
+        let budget_bytes = self.reading_budget_bytes();
+        self.sealed_us = self.now_us;
         let sealed = self.kernel.seal();
         self.committer.spacing.traffic = self.kernel.client_traffic();
         let is_read = |output: &Output| matches!(output, Output::Reply(..));
@@ -47,6 +48,16 @@ impl Engine {
         self.dial_due();
         self.release();
         record.map(|record| self.committer.take(record))
+    }
+
+    fn reading_budget_bytes(&self) -> u64 {
+        let batch_bytes = self.options.links.batch_bytes;
+        let shares = (self.now_us.saturating_sub(self.sealed_us) / SHARE_US).clamp(1, MOST_SHARES);
+        let earned_bytes = shares * batch_bytes.div_ceil(PROMPT_SHARE);
+        match self.kernel.pace() {
+            Pace::Now | Pace::Soon => earned_bytes,
+            Pace::Later => earned_bytes.max(batch_bytes * BATCHES_PER_SEAL),
+        }
     }
 
     /// Every record up to this number is durable.

@@ -138,3 +138,29 @@ fn with_copies_a_call_that_only_reads_waits_for_an_empty_record() {
     assert!(!world.is_fulfilled(0, read));
     assert_eq!(world.members[0].records.last(), Some(&0));
 }
+
+#[test]
+fn a_backlog_drains_though_seals_are_far_apart_and_each_has_callers() {
+    let links = vatkeep_engine::Settings { base_window_bytes: 4 << 20, ..Default::default() };
+    let mut world = World::new(Options { links, ..Options::default() });
+    world.is_reachable = true;
+    world.run(2000);
+    let (target, wire) = (world.members[0].url, world.last_wire());
+
+    for calls in [100].into_iter().chain([12; 20]) {
+        world.now_ms += 8;
+        for _ in 0..calls {
+            let args = vatkeep_kernel::ClientValue { body: vec![0; 10_000], refs: Vec::new() };
+            let call = vatkeep_kernel::Request::Call { target, method: "echo".into(), args, key: None };
+            world.queue(0, call);
+        }
+        let member = &mut world.members[0];
+        member.engine.set_time(crate::support::now(world.now_ms));
+        while member.engine.work(1000) {}
+        member.records.extend(member.engine.seal().map(|record| record.bytes.len()));
+        member.engine.durable(member.records.len() as u64);
+        world.carry(wire, 0);
+    }
+
+    assert_eq!(world.members[1].engine.status().counters.resolutions_sent, 340);
+}
