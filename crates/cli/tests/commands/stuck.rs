@@ -9,7 +9,7 @@ use vatkeep_local::Network;
 use crate::harness::{World, committed, eventually};
 
 /// Settlements that come further apart than this never share a message.
-const APART: std::time::Duration = std::time::Duration::from_millis(15);
+const APART: std::time::Duration = std::time::Duration::from_millis(65);
 
 async fn vat(at: &crate::harness::At, name: &str) -> Value {
     at.rows("vat list").await.into_iter().find(|vat| vat["name"] == name).unwrap()
