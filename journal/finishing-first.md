@@ -13,12 +13,12 @@ The [scheduler](scheduling.md) was meant to finish calls before it began more. I
 
 | Cause | Now | By itself, in the simulator unless said |
 |---|---|---|
-| A step of over 0.3 ms was taken for a hog's, and a queue was long only from 256 entries. So batches went last, and clients never yielded to them. | A crank counts as more calls for the map entries that it writes | On the crowded machine, in overload: about 3,100 commits a second against 970, and no timeouts against 41,000. One run each. |
+| A step of over 0.3 ms was taken for a hog's, and a queue was long only from 256 entries. So batches went last, and clients never yielded to them. | A crank counts as more calls for the map entries that it writes | On the crowded machine, in overload: about 3,200 commits a second against 1,000, and no timeouts against 41,000. One run each. |
 | An outbox of under 256 entries was never shed, though each may have 200 legs | One of over 128 KiB may be, from 32 entries | Measured only with the row above. The last call of an overload waits under 0.4 s. With this alone, it waits 10.4. |
 | After a failover or a new key, **every** peer came back with 32 entries or more, and so was catching up, with a fifth of the thread | A peer that is back within 2.5 s, with at most 4,096 entries, is still live | Beside new payments, such a backlog drains in 1.8 s against 4.6 |
 | After a longer stall, new calls still had four fifths | A crowd whose calls are stuck yields to any peer, after 4 s or once the door has a queue | A backlog five times as long drains in 7.5 s against 15.0 |
 
-The failover that left 3,000 to 5,000 a second had the first two changes and not the last two.
+The failover that left 3,000 to 5,000 a second had the first two changes and not the last two. A later run there with all four was calm 5 s after its failover, but refused 7% before any fault. That may be the outboxes' budget, below; it was not confirmed.
 
 **Yielding at once** was the first cure for the third cause. It made a bystander wait 420 ms in `clients_do_not_yield_to_a_peer_that_is_catching_up`, whose limit is 50. The 2.5 s and the 4 s were
 chosen so that its cut and its surge, of 3 s each, are treated as before. So the price is that bystanders of a crowd that stays stuck now wait with it.
