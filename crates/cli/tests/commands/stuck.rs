@@ -80,6 +80,7 @@ async fn a_full_outbox_is_critical_refuses_new_work_and_drains_whole() {
     }
 
     assert_eq!(world.at(0).until("check", "the outbox to k2 is full").await.code, Some(2));
+    tokio::time::sleep(APART).await;
     let refused =
         world.at(0).run(format_args!("call escrow settle '{}' --timeout 1", world.terms("refused", 1))).await;
     assert!(refused.err.contains("OutboxFull") || refused.err.contains("TimedOut"), "{refused:?}");
