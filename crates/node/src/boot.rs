@@ -159,8 +159,6 @@ pub(crate) fn boot(
     };
     if is_asked || is_copied {
         crate::files::write_file(&dir.roster_restored_path(), b"", 0o644)?;
-    }
-    if is_copied || is_asked && !is_first_run {
         shared.doubt_charter();
     }
     let key = shared.members().lasting_secret;

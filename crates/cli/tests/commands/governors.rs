@@ -192,7 +192,7 @@ async fn an_old_charter_lets_in_no_suspended_member_though_that_one_agrees_with_
 }
 
 /// Kernel 0 suspends kernel 1, and then gets its old files and an old store. Only kernel 1 runs, and has not heard either.
-async fn forget_a_suspension(is_restored: bool) {
+async fn forget_a_suspension(command: Option<&str>) {
     let (network, all) = governed(3, 1).await;
     let root = network.deploy(0, "probe", vatkeep_vats::PROBE, json!([])).await.unwrap();
     network.stop_all().await.unwrap();
@@ -202,8 +202,8 @@ async fn forget_a_suspension(is_restored: bool) {
     enact(&all[0], "suspend k1").await;
     all[2].ok("charter submit change.toml").await;
     old.into_iter().for_each(|(text, file)| std::fs::write(file, text).unwrap());
-    if is_restored {
-        all[0].ok("restore old.backup --new-incarnation --yes").await;
+    if let Some(command) = command {
+        all[0].ok(command).await;
     }
     restart(&network, 0).await;
     network.stop(0).await.unwrap();
@@ -231,13 +231,18 @@ async fn forget_a_suspension(is_restored: bool) {
 
 #[tokio::test]
 async fn a_restored_kernel_with_old_files_lets_no_peer_in_until_two_members_have_given_it_the_charter() {
-    forget_a_suspension(true).await;
+    forget_a_suspension(Some("restore old.backup --new-incarnation --yes")).await;
+}
+
+#[tokio::test]
+async fn a_new_incarnation_with_old_files_lets_no_peer_in_until_two_members_have_given_it_the_charter() {
+    forget_a_suspension(Some("incarnation new --yes")).await;
 }
 
 #[tokio::test]
 #[should_panic = "the suspended member was let in"]
 async fn known_issue_a_disk_that_is_rolled_back_whole_lets_in_a_suspended_member_until_it_reaches_another() {
-    forget_a_suspension(false).await;
+    forget_a_suspension(None).await;
 }
 
 /// Tries a backup from after a rotation with the key from before it.
