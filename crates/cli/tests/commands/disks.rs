@@ -4,6 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
+use vatkeep_api::{Code, Effect, Json};
+use vatkeep_client::Request;
 
 use crate::harness::{At, Workshop, World, committed, eventually};
 
@@ -87,7 +89,13 @@ async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
     bank.ok("restore latest").await;
     world.restart(2).await;
     assert_eq!(bank.until("check", "waits to be confirmed by k0").await.code, Some(2));
-    bank.refuses(format_args!("call {} balance 1 --timeout 1", world.example.ledgers[1].0), "").await;
+    let ledger = world.example.ledgers[1];
+    let balance = Request::call(ledger, "balance", Json::of(&(1,)).unwrap(), None);
+    let refusal = world.network.client(2).attempt(&balance).await.unwrap_err();
+    assert_eq!((refusal.code, refusal.effect), (Code::Unavailable, Effect::DidNotRun));
+    // The command is in doubt if its time ends during one of its tries.
+    let ran = bank.run(format_args!("call {} balance 1 --timeout 1", ledger.0)).await;
+    assert!(ran.code == Some(1) || ran.code == Some(3) && ran.err.contains("TimedOut"), "{ran:#?}");
 
     world.restart(0).await;
     world.insist("after", 7).await;
