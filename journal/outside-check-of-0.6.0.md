@@ -42,7 +42,7 @@ The two new judges caught each of five forgeries.
 | 510e1094 | After a restore, a webhook gave a commit that another escrow had made under a second key. Only refunds were known to. | Fixed by 9f3e3685, and not seen since |
 | 5ed9c49d | One copy with an empty store, old `roster.*` and `incarnation new` ran an expelled member's calls. | Fixed by 8f4a6ddc, and tried again |
 | 510e1094 | `apply` said only "Nothing to change" while its escrow and ledger were closed. | It names them, and still succeeds. |
-| 1a8fdbc9 | A failed condition near a mandate's limit was an error, where the table of codes had only a refund. No money moved. | Reported for the table |
+| 1a8fdbc9 | A failed condition near a mandate's limit was an error, where the table of codes had only a refund. No money moved. | The table has both. |
 
 ## The storm of four copies that had never passed
 
