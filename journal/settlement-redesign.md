@@ -40,5 +40,5 @@ The guess was that receipts, two of nine cranks, cost more than the hold objects
 ## The main workload gained nothing
 
 With the sockets off its thread and the earlier vats, a 6 s `main.toml` had a p99 of 21 ms in its one quiet run. With these vats the whole file has
-[188 ms or more](../docs/performance.md#this-version). One guess was a first checkpoint, after a setup that logs 40 MB. A timeline refutes that: every one of the 20 seconds had
+[188 ms or more](figures-0.5.0.md#drafts-of-060). One guess was a first checkpoint, after a setup that logs 40 MB. A timeline refutes that: every one of the 20 seconds had
 a p99 of 39 to 425 ms. That leaves the escrow's cranks, which cost 1.6 times as much for a lone swap, at a kernel that was nearly full.
