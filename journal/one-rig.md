@@ -123,3 +123,14 @@ No bug was planted for `trade chores` or the test of `feed.py`.
 
 Two of my own first judges were wrong. A status was compared with what the client was told, which may rightly be "pending"; it is now compared with what the escrow keeps.
 And the onlooker broke "a refusal is not recorded": a call that was called pending keeps its refusal, as the manual says. The claim now allows that, only for a key that was looked up.
+
+## The whole witness
+
+| Programs | Held | Did not |
+|---|---|---|
+| 510e1094 | 70 of 72 | `line_order_in_an_overload`, since fixed. `a_spared_follower_takes_over` could not set its stage at a load of 55. |
+| 105f4064 | 86 of 86 | |
+| 89217346, at the lowest priority and a load of about 100 | 85 of 86 | The storm `compounds` with seed 1, in 12 checks |
+
+**That last failure is open, and has no test.** While all three disks of a kernel were full, pipelined calls that it had sent were rejected as `OutboxFull`, "did not run". That effect was true, and no other claim broke.
+The judge allows only `QueueFull` there. By reading, a full disk declines a forwarded call with `OutboxFull` if its outbox, of 200 entries in a storm, is full too. The storm was not run again, and the judge is unchanged.
