@@ -132,5 +132,5 @@ And the onlooker broke "a refusal is not recorded": a call that was called pendi
 | 105f4064 | 86 of 86 | |
 | 89217346, at the lowest priority and a load of about 100 | 85 of 86 | The storm `compounds` with seed 1, in 12 checks |
 
-**That last failure is open, and has no test.** While all three disks of a kernel were full, pipelined calls that it had sent were rejected as `OutboxFull`, "did not run". That effect was true, and no other claim broke.
-The judge allows only `QueueFull` there. By reading, a full disk declines a forwarded call with `OutboxFull` if its outbox, of 200 entries in a storm, is full too. The storm was not run again, and the judge is unchanged.
+**That last failure looks like the judge's.** While all three disks of a kernel were full, pipelined calls that it had sent were rejected as `OutboxFull`, "did not run". That effect was true, and no other claim broke.
+The judge allows only `QueueFull` there, while the [reference](../docs/reference/errors.md) allows either code for a full disk. By reading, a full disk declines a forwarded call with `OutboxFull` if its outbox, of 200 entries in a storm, is full too. The storm was not run again, and the judge is unchanged.
