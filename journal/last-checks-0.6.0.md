@@ -6,6 +6,21 @@ They ran on 32 shared cores, at a load of 20 to 140, so they say nothing about t
 
 Seeds from 1,000,000,000 add calls by name, and those from 2,000,000,000 several cores. The second range found most.
 
+### On the final program, `89217346`
+
+| Copies | Seeds | Failed |
+|---|---|---|
+| 1 | 10,000 from 0 | None |
+| | 10,000 from 2,000,000,000 | 2000000374 |
+| 3 | 10,000 from 0 | None |
+| | 10,000 from 2,000,000,000 | 2000007414, by [a forged incarnation](bugs/rumour-took-calls-by-name.md). Six [settled late](bugs/seeds-that-outrun-their-checkpoints.md), by their symptoms and disks: those that end in 1273, 1459, 1657, 2575, 5425 and 8413. |
+| 4 | 1,000 from 0 | None |
+
+Seed 2000000374 fails `garbage`. An operator's `ref import` committed and lost its answer, and its repeat was refused because the object's vat had been terminated. So its pinned URL stays.
+`url list` is the way to find such a URL, but the simulator's operator only repeats the import. That has not been changed.
+
+### Before it
+
 | Commit | Copies | Seeds | Failed |
 |---|---|---|---|
 | `510e1094` | 1 | 20,000 on one core, 10,000 on several | 5, 4 |
