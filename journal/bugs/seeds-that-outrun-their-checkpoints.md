@@ -6,4 +6,4 @@
   A seed adds clients and faults until 2,000 cranks have run, so these are left with 10,000 to 19,000 calls, which their clients repeat until they are answered.
 - **Not known:** why only seeds with several cores get there. They have more vats, and with cold rows their stints leave most of the tasks that they take: 63,525 against 1,825 that ran, in one kernel.
 - **Not done:** to offer such seeds less load, or more time. Either would loosen the test.
-- **Test:** none. Any change to the code changes which seeds they are.
+- **Test:** `known_issue_a_seed_with_the_slowest_disk_settles_late`. Any change to the code changes which seeds they are.

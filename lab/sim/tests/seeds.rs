@@ -115,3 +115,16 @@ fn seeds_on_several_cores_keep_every_promise() {
         assert!(report.counters.get("stints cut short") > 0);
     }
 }
+
+/// A change to the kernel may move this fault to other seeds, and likewise the next.
+#[test]
+#[should_panic = "never answered"]
+fn known_issue_a_seed_with_the_slowest_disk_settles_late() {
+    assert_eq!(run_seeds(2_000_001_273..2_000_001_274, 3, 1, 1).failures, []);
+}
+
+#[test]
+#[should_panic = "urls: 2"]
+fn known_issue_an_import_that_loses_its_answer_leaves_a_pinned_url() {
+    assert_eq!(run_seeds(2_000_000_374..2_000_000_375, 1, 1, 1).failures, []);
+}
