@@ -196,7 +196,16 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
 #[tokio::test]
 async fn what_a_stored_vat_was_given_is_not_guessed_at() {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.gz");
-    let (world, _scratch) = unpack(&archive, 1);
+    // A network file puts clients on the port after the peers', but a local network skips a port that is in use.
+    let mut passed_over = Vec::new();
+    let (world, _scratch) = loop {
+        let unpacked = unpack(&archive, 1);
+        let addresses = unpacked.0.network.addresses(1);
+        if addresses.client.port() == addresses.peer.port() + 1 {
+            break unpacked;
+        }
+        passed_over.push(unpacked);
+    };
     world.network.start_all().await.unwrap();
     let at = world.at(1);
     at.ok("vat upgrade ledger example:ledger").await;
