@@ -2,7 +2,7 @@
 
 ## Does the busiest member hold 24,000 legs a second through the loss of a site?
 
-`busiest-member.toml` passes on one machine, but there twelve logs share a disk, a proxy makes the distances, the power is lost by a wrapper, and the load has
+`busiest-member.toml` passed on one machine at `510e109`, but there twelve logs share a disk, a proxy makes the distances, the power is lost by a wrapper, and the load has
 fallen to 12,000 by then. `cluster-busiest.toml` keeps 24,000 throughout. It needs twelve machines of 8 cores, one for each copy.
 
 **No run met the target.** Every invariant held in all six, each of 1,920,539 operations, and nothing was left in doubt. The busiest ledger's thread was 36 to 47% busy.
@@ -26,6 +26,7 @@ two runs on the same machines show its gain, together with the other changes bet
 
 **What is not explained.** The later runs refused work before any fault. `510e109` did too on the same machines, so slow machines are one cause. But `5ed9c49` had twice its median there,
 and we did not find why. It may be a cost of the later changes. `7372e96` has a cure for an outbox that could not catch up, and still refused some.
+`busiest-member.toml` also refused 6.7% in one run of `8921734`, on a host that was short of processors.
 
 **Wrong guesses.** We expected the hot ledger to be the limit, and then the drill's proxy. In the first two runs the clients shared machines with the new leaders, at a higher priority;
 giving them their own did not stop the collapse.
