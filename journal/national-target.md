@@ -26,7 +26,7 @@ two runs on the same machines show its gain, together with the other changes bet
 
 **What is not explained.** The later runs refused work before any fault. `510e109` did too on the same machines, so slow machines are one cause. But `5ed9c49` had twice its median there,
 and we did not find why. It may be a cost of the later changes. `7372e96` has a cure for an outbox that could not catch up, and still refused some.
-`busiest-member.toml` also refused 6.7% in one run of `8921734`, on a host that was short of processors.
+`busiest-member.toml` also refused 6.7% in one run of `8921734`, on a host that was short of processors. On another, idle machine it passed, with a p99 of 58 ms.
 
 **Wrong guesses.** We expected the hot ledger to be the limit, and then the drill's proxy. In the first two runs the clients shared machines with the new leaders, at a higher priority;
 giving them their own did not stop the collapse.
