@@ -17,12 +17,15 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Key, Place, Time,
-    layout::{FORMAT, HORIZONS, Label, Name, STREAMS},
+    layout::{FORMAT, HORIZONS, Horizon, Label, Name, STREAMS},
+    listing::walk,
 };
 
 /// A request is given up after this, and a further millisecond for each hundred bytes that it sends.
 const PATIENCE: Duration = Duration::from_secs(15);
 const LEAST_BYTES_PER_MS: usize = 100;
+/// The most that an object of 0.6 lacks.
+const ADDED_FIELDS: usize = 3;
 const DELETED_AT_ONCE: usize = 200;
 /// Enough requests at once to fill a link to a distant store.
 pub(crate) const READ_AT_ONCE: usize = 24;
@@ -51,6 +54,7 @@ pub struct Archive {
     place: Arc<Place>,
     key: Key,
     pub(crate) label: Label,
+    pub(crate) end_path: Option<Arc<std::path::Path>>,
 }
 
 impl Archive {
@@ -79,7 +83,7 @@ impl Archive {
 
     fn unlabelled(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
         let label = Label { kernel, random: crate::random() };
-        Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label })
+        Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label, end_path: None })
     }
 
     pub(crate) fn seal(&self, name: Name, contents: &impl Serialize) -> Bytes {
@@ -105,8 +109,11 @@ impl Archive {
         match self
             .wait(sealed.len(), self.objects.put_opts(&path, sealed.clone().into(), PutMode::Create.into()))?
         {
-            Err(object_store::Error::AlreadyExists { .. }) if self.get(name)?? == sealed => Ok(()),
-            Err(object_store::Error::AlreadyExists { .. }) => Err(Fault::Damaged(name).into()),
+            Err(object_store::Error::AlreadyExists { .. }) => match self.get(name)? {
+                Ok(found) if found == sealed => Ok(()),
+                Ok(_) => Err(Fault::Damaged(name).into()),
+                Err(_) => bail!("its store reported a conflict"),
+            },
             put => put.map(drop).map_err(plainly),
         }
     }
@@ -120,10 +127,11 @@ impl Archive {
 
     pub(crate) fn fetch<T: DeserializeOwned>(&self, name: Name) -> Fetched<T> {
         let decrypt = |sealed: Bytes| age::decrypt(&self.key.0.0, &sealed).map_err(|_| Fault::Damaged(name));
-        let plain = match self.get(name)?.and_then(decrypt) {
+        let mut plain = match self.get(name)?.and_then(decrypt) {
             Ok(plain) => plain,
             Err(fault) => return Ok(Err(fault)),
         };
+        plain.extend([0; ADDED_FIELDS]);
         let contents = match postcard::take_from_bytes::<(u32, &str)>(&plain) {
             Ok(((FORMAT, its_name), rest)) if its_name == name.to_string() => postcard::from_bytes(rest).ok(),
             Ok(((format, _), _)) if format > FORMAT => {
@@ -144,20 +152,33 @@ impl Archive {
 
     /// The names directly under `folder` that parse, in order.
     pub(crate) fn children<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>> {
-        let listed =
-            self.wait(0, self.objects.list_with_delimiter(Some(&folder.into())))?.map_err(plainly)?;
-        let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|object| &object.location));
-        let mut children: Vec<T> = paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+        let paths: Vec<String> = match &*self.place {
+            Place::Directory { path, .. } => walk(path, folder, 1)?.into_iter().map(|it| it.0).collect(),
+            Place::S3(_) => {
+                let listed =
+                    self.wait(0, self.objects.list_with_delimiter(Some(&folder.into())))?.map_err(plainly)?;
+                let objects = listed.objects.into_iter().map(|object| object.location);
+                listed.common_prefixes.into_iter().chain(objects).map(Into::into).collect()
+            }
+        };
+        let mut children: Vec<T> =
+            paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok()).collect();
         children.sort();
         Ok(children)
     }
 
     /// Every object under `folder`, in order, and when it was written.
     pub(crate) fn list(&self, folder: &str) -> Result<Vec<(Name, Time)>> {
-        let _inside = RUNTIME.enter();
-        let (mut listing, mut found) = (self.objects.list(Some(&folder.into())), Vec::new());
-        while let Some(object) = self.wait(0, listing.try_next())?.map_err(plainly)? {
-            found.extend(Name::parse(object.location.as_ref()).map(|name| (name, time_of(&object))));
+        let mut found = Vec::new();
+        let mut note = |path: &str, at| found.extend(Name::parse(path).map(|name| (name, at)));
+        if let Place::Directory { path, .. } = &*self.place {
+            walk(path, folder, usize::MAX)?.into_iter().for_each(|(path, at)| note(&path, at));
+        } else {
+            let _inside = RUNTIME.enter();
+            let mut listing = self.objects.list(Some(&folder.into()));
+            while let Some(object) = self.wait(0, listing.try_next())?.map_err(plainly)? {
+                note(object.location.as_ref(), time_of(&object));
+            }
         }
         found.sort();
         Ok(found)
@@ -178,16 +199,16 @@ impl Archive {
     }
 
     /// No earlier point is promised.
-    pub(crate) fn horizon(&self) -> Result<Time> {
-        Ok(Time(self.children(HORIZONS)?.pop().unwrap_or(0)))
+    pub(crate) fn horizon(&self) -> Result<Horizon> {
+        Ok(self.children(HORIZONS)?.pop().unwrap_or_default())
     }
 
     /// The object is empty, so that a full store may still take it.
-    pub(crate) fn advance_horizon(&self, to: Time) -> Result<()> {
-        let name = |ms: u64| format!("{HORIZONS}/{ms}");
-        self.wait(0, self.objects.put(&name(to.0).into(), Bytes::new().into()))?.map_err(plainly)?;
-        let earlier = self.children::<u64>(HORIZONS)?.into_iter().filter(|&ms| ms < to.0);
-        self.delete(&earlier.map(name).collect::<Vec<_>>())
+    pub(crate) fn advance_horizon(&self, to: Horizon) -> Result<()> {
+        self.wait(0, self.objects.put(&to.to_string().into(), Bytes::new().into()))?.map_err(plainly)?;
+        let is_earlier = |name: &String| name.parse().is_ok_and(|it: Horizon| it < to);
+        let earlier = self.children(HORIZONS)?.into_iter().filter(is_earlier);
+        self.delete(&earlier.map(|name| format!("{HORIZONS}/{name}")).collect::<Vec<_>>())
     }
 
     fn wait<T>(&self, sent_bytes: usize, request: impl Future<Output = T>) -> Result<T> {

@@ -3,14 +3,21 @@
 //! | Name | Holds |
 //! |---|---|
 //! | `label` | a [`Label`] |
-//! | `horizons/TIME` | nothing. Points before the latest of these may have been removed. |
+//! | `horizons/TIME-AGE` | nothing. Points before the latest [`Horizon`] may have been removed. |
 //! | `streams/ID/start` | a [`Start`] |
 //! | `streams/ID/log/THOUSANDS/NUMBER` | a [`Piece`] |
 //! | `streams/ID/rows/THOUSANDS/NUMBER` | some [`Rows`] |
 //!
-//! The folders of a thousand let a new leader find the last piece in two short listings.
+//! The folders of a thousand let a new leader find the last piece in two short listings. A reader ignores fields after those
+//! that it knows, and takes any that are absent for zero, so 0.6 and this release read each other's objects.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    num::ParseIntError,
+    ops::{Range, RangeInclusive},
+    str::FromStr,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -87,12 +94,47 @@ pub struct Label {
     pub random: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+/// How far retention has got. 0.6 gave it no age.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Default)]
+pub struct Horizon {
+    /// See [`Piece::age`].
+    pub age: u64,
+    pub at: Time,
+}
+
+impl Horizon {
+    pub fn has_passed(self, head: &Head) -> bool {
+        head.age < self.age || (head.age == 0 && head.first().at <= self.at)
+    }
+}
+
+impl fmt::Display for Horizon {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{HORIZONS}/{}-{}", self.at.0, self.age)
+    }
+}
+
+impl FromStr for Horizon {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (at, age) = text.split_once('-').unwrap_or((text, "0"));
+        Ok(Self { age: age.parse()?, at: Time(at.parse()?) })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Start {
     pub incarnation: u64,
     /// No moment of the stream is earlier.
     pub began: Time,
     pub lineage: Lineage,
+    /// The last entry that the archive had, or did not need.
+    pub after: u64,
+    /// Each stream's last piece at the time that an operator began this incarnation. 0.6 noted none.
+    pub ended: Option<BTreeMap<StreamId, u64>>,
+    /// Dates that this tenure gave while its clock was ahead of where it stood both before and after.
+    pub leaps: Vec<RangeInclusive<Time>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +142,8 @@ pub struct Piece {
     pub head: Head,
     /// Up to the index of its last moment. An entry that is no record is empty.
     pub records: Vec<Bytes>,
+    /// For how many milliseconds kernels had sent to this archive, by their steady clocks. It is zero only from 0.6.
+    pub age: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,6 +156,9 @@ pub struct Head {
     pub next_base: Option<Base>,
     /// How many of this stream's [`Rows`] have been counted in a base.
     pub rows_counted: u64,
+    /// Its piece's.
+    #[serde(skip)]
+    pub age: u64,
 }
 
 /// The entries up to `index` had been confirmed by then.
@@ -150,6 +197,10 @@ pub struct Rows {
 }
 
 impl Piece {
+    pub fn into_head(self) -> Head {
+        Head { age: self.age, ..self.head }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.records.iter().map(|record| record.len() as u64).sum()
     }

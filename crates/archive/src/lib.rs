@@ -5,7 +5,10 @@
 //! [`layout`] has the names and contents.
 
 mod bucket;
+mod choosing;
+mod end;
 mod layout;
+mod listing;
 mod place;
 mod points;
 mod restore;

@@ -7,10 +7,13 @@ use anyhow::{Context, Result, ensure};
 use object_store::{
     Certificate, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3Builder, AwsCredential},
+    client::ReqwestConnector,
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::listing::Checked;
 
 /// What an archive leaves free on a disk that it shares with the kernel's store, besides the size of that store.
 const SPARED_BYTES: u64 = 1 << 30;
@@ -106,6 +109,7 @@ impl S3 {
             })))
             .with_unsigned_payload(!is_plain)
             .with_client_options(options)
+            .with_http_connector(Checked(ReqwestConnector::default()))
             .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
             .build()?;
         Ok(Arc::new(PrefixStore::new(bucket, self.prefix.as_str())))

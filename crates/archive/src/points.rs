@@ -1,6 +1,6 @@
-//! Finds the point to restore. Where the archive holds histories that disagree, it asks and does not guess.
+//! The streams of an archive, and the points in each.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, ensure};
 
 use crate::{
     Archive, StreamId, Time,
@@ -36,24 +36,12 @@ pub struct Stretch {
 pub(crate) struct Search {
     /// The last readable piece that begins by then.
     pub found: Option<(u64, Head)>,
-    /// What is wrong with the piece after that one.
-    pub fault: Option<Fault>,
+    /// The first point of the piece after that one.
+    pub next: Option<Result<Moment, Fault>>,
+    /// The stream's last entry, if its last piece can be read.
+    pub last_index: Option<u64>,
     /// One more than the number of the stream's last piece.
     pub pieces: u64,
-}
-
-struct Candidate {
-    stream: StreamId,
-    start: Start,
-    moment: Moment,
-    base: Option<Base>,
-    is_last: bool,
-    /// What is wrong with the next piece, if that may hold a nearer point.
-    fault: Option<Fault>,
-}
-
-fn unusable(fault: Fault) -> anyhow::Error {
-    anyhow!("{fault}; `vatkeep archive list` shows the other streams, for --stream")
 }
 
 impl Point {
@@ -64,72 +52,29 @@ impl Point {
 }
 
 impl Archive {
-    /// The last point at or before `time`.
-    pub fn find(&self, time: Time, only: Option<StreamId>) -> Result<Point> {
-        let horizon = self.horizon()?;
-        ensure!(time >= horizon, "it keeps nothing from before {horizon}");
-        let mut streams: Vec<StreamId> = self.children(STREAMS)?;
-        if let Some(only) = only {
-            ensure!(streams.contains(&only), "it has no stream {only}");
-            streams = vec![only];
-        }
-        let all = self.of_each(streams, move |archive, stream| archive.candidate(stream, time))?;
-        let all: Vec<Candidate> = all.into_iter().flatten().collect();
-        let whole: Vec<_> = all.iter().filter(|it| it.base.is_some()).collect();
-        // If a later stream needs the piece too, its restore says so.
-        for it in all.iter().rev() {
-            if let Some(fault) = it.fault
-                && !whole.iter().any(|other| other.stream > it.stream && other.replaces(it, &all))
-            {
-                let is_newest = whole.iter().all(|other| other.moment.at <= it.moment.at);
-                ensure!(is_newest, unusable(fault));
-                bail!("{fault}; for the last point before it, give --at {}", it.moment.at);
-            }
-        }
-        let newest = whole.iter().map(|it| it.moment.at).max().with_context(|| match time {
-            Time::LATEST => "the kernel has not finished sending its rows there".to_owned(),
-            _ => format!("it has nothing whole from as early as {time}"),
-        })?;
-        let has_lapsed = |it: &Candidate| it.is_last && it.moment.at < horizon.min(newest);
-        let kept: Vec<_> = whole.into_iter().filter(|it| !has_lapsed(it)).collect();
-        let is_replaced = |it: &Candidate| kept.iter().any(|other| other.replaces(it, &all));
-        let heads: Vec<_> = kept.iter().filter(|it| !is_replaced(it)).collect();
-        let [Candidate { stream, start, moment, base: Some(base), .. }] = heads[..] else {
-            let lines = heads.iter().map(|it| {
-                format!(
-                    "\n--stream {}: incarnation {}, until {}",
-                    it.stream, it.start.incarnation, it.moment.at
-                )
-            });
-            bail!(
-                "it holds histories that differ, as when a restored kernel has run beside its original. Choose one:{}",
-                lines.collect::<String>()
-            );
-        };
-        Ok(Point {
-            stream: *stream,
-            incarnation: start.incarnation,
-            at: moment.at,
-            unfinished: all.iter().map(|it| it.moment.at).max().filter(|&at| at > newest),
-            index: moment.index,
-            base: base.clone(),
-        })
+    /// Oldest first. Nothing else names the newest, so no one listing is trusted to have it.
+    pub(crate) fn streams(&self) -> Result<Vec<StreamId>> {
+        let mut streams = [self.children(STREAMS)?, self.children(STREAMS)?].concat();
+        streams.sort();
+        streams.dedup();
+        Ok(streams)
     }
 
     /// Oldest first.
     pub fn stretches(&self) -> Result<Vec<Stretch>> {
         let horizon = self.horizon()?;
-        let stretches = self.of_each(self.children(STREAMS)?, move |archive, stream| {
+        self.of_each(self.streams()?, move |archive, stream| {
             let start = archive.fetch::<Start>(Name::Start(stream))?;
-            let Search { found, fault, .. } = archive.search(stream, Time::LATEST)?;
+            let Search { found, next, .. } = archive.search(stream, Time::LATEST)?;
             let (incarnation, began) =
-                start.as_ref().map_or((0, horizon), |start| (start.incarnation, start.began));
+                start.as_ref().map_or((0, horizon.at), |start| (start.incarnation, start.began));
             let until = found.as_ref().map_or(began, |(_, head)| head.last().at);
+            let is_whole = archive.head(stream, 0)?.is_ok_and(|head| !horizon.has_passed(&head));
+            let from = if is_whole { began } else { began.max(horizon.at).min(until) };
             let bytes = found.and_then(|(_, head)| head.base).map(|base| base.rows.bytes + base.log.bytes);
-            let fault = fault.or(start.err()).map(|fault| fault.to_string());
-            Ok(Stretch { stream, incarnation, from: began.max(horizon), until, bytes, fault })
-        })?;
-        Ok(stretches.into_iter().filter(|stretch| stretch.until >= horizon).collect())
+            let fault = next.and_then(Result::err).or(start.err()).map(|fault| fault.to_string());
+            Ok(Stretch { stream, incarnation, from, until, bytes, fault })
+        })
     }
 
     pub(crate) fn of_each<T: Send + 'static>(
@@ -141,28 +86,8 @@ impl Archive {
         in_order(streams, READ_AT_ONCE, move |stream| read(&archive, stream)).collect()
     }
 
-    fn candidate(&self, stream: StreamId, time: Time) -> Result<Option<Candidate>> {
-        let start = self.fetch::<Start>(Name::Start(stream))?;
-        if start.as_ref().is_ok_and(|start| start.began > time) {
-            return Ok(None);
-        }
-        let Search { found, fault, pieces } = self.search(stream, time)?;
-        let Some((number, head)) = found else { return fault.map_or(Ok(None), |fault| Err(unusable(fault))) };
-        let fault = fault.filter(|_| head.last().at < time);
-        let moment = head.moments[head.moments.partition_point(|moment| moment.at <= time) - 1];
-        let is_last = number + 1 == pieces && head.last().at <= time;
-        Ok(Some(Candidate {
-            stream,
-            start: start.map_err(unusable)?,
-            moment,
-            base: head.base,
-            is_last,
-            fault,
-        }))
-    }
-
     pub(crate) fn head(&self, stream: StreamId, number: u64) -> Fetched<Head> {
-        Ok(self.fetch::<Piece>(Name::Log(stream, number))?.map(|piece| piece.head))
+        Ok(self.fetch::<Piece>(Name::Log(stream, number))?.map(Piece::into_head))
     }
 
     pub(crate) fn last_number(&self, stream: StreamId) -> Result<Option<u64>> {
@@ -181,16 +106,30 @@ impl Archive {
     }
 
     pub(crate) fn search(&self, stream: StreamId, time: Time) -> Result<Search> {
-        let Some(last) = self.last_number(stream)? else { return Ok(Search::default()) };
-        let pieces = last.saturating_add(1);
-        if let Some(head) = self.head(stream, last)?.ok().filter(|head| head.first().at <= time) {
-            return Ok(Search { found: Some((last, head)), fault: None, pieces });
+        self.search_while(stream, |head| head.first().at <= time)
+    }
+
+    /// `is_early` must hold for the stream's pieces up to some point, and for none after.
+    pub(crate) fn search_while(&self, stream: StreamId, is_early: impl Fn(&Head) -> bool) -> Result<Search> {
+        let mut pieces = self.last_number(stream)?.map_or(0, |last| last.saturating_add(1));
+        // The listing may have been short.
+        if pieces == 0 {
+            pieces = self.numbers(stream)?.pop().map_or(0, |last| last.saturating_add(1));
+        }
+        while pieces < u64::MAX && self.written_at(Name::Log(stream, pieces))?.is_some() {
+            pieces += 1;
+        }
+        let Some(last) = pieces.checked_sub(1) else { return Ok(Search::default()) };
+        let head = self.head(stream, last)?.ok();
+        let last_index = head.as_ref().map(|head| head.last().index);
+        if let Some(head) = head.filter(&is_early) {
+            return Ok(Search { found: Some((last, head)), next: None, last_index, pieces });
         }
         let (mut numbers, mut found) = (self.numbers(stream)?, None);
         numbers.retain(|&number| number < last);
         while let Some(&number) = numbers.get(numbers.len() / 2) {
             match self.head(stream, number)? {
-                Ok(head) if head.first().at <= time => {
+                Ok(head) if is_early(&head) => {
                     numbers.retain(|&it| it > number);
                     found = Some((number, head));
                 }
@@ -198,20 +137,8 @@ impl Archive {
                 Err(_) => numbers.retain(|&it| it != number),
             }
         }
-        let next = found.as_ref().map_or(0, |(number, _)| number + 1);
-        Ok(Search { found, fault: self.head(stream, next)?.err(), pieces })
-    }
-}
-
-impl Candidate {
-    /// It has all that `other` has, or its incarnation was begun only after `other` had fallen silent.
-    fn replaces(&self, other: &Self, all: &[Self]) -> bool {
-        let incarnation = self.start.incarnation;
-        if incarnation == other.start.incarnation {
-            return (self.moment.index, self.stream) > (other.moment.index, other.stream)
-                && self.start.lineage.agrees_at(&other.start.lineage, other.moment.index);
-        }
-        let mut its_streams = all.iter().filter(|it| it.start.incarnation == incarnation);
-        incarnation > other.start.incarnation && its_streams.all(|it| it.start.began >= other.moment.at)
+        let next = self.head(stream, found.as_ref().map_or(0, |(number, _)| number + 1))?;
+        ensure!(!next.as_ref().is_ok_and(is_early), "its store gave answers that disagree; try again");
+        Ok(Search { found, next: Some(next.map(|head| head.first())), last_index, pieces })
     }
 }

@@ -4,8 +4,10 @@
 //! other threads, which read confirmed entries back from the log. So an archive that is away costs only what the
 //! store is willing to keep of its log, and past that, another pass over the rows.
 
+mod dating;
 mod rows;
 mod stream;
+mod survey;
 mod tenure;
 mod uplink;
 
@@ -19,7 +21,7 @@ use parking_lot::Mutex;
 use vatkeep_store::{Store, spawn};
 
 use self::tenure::Tenure;
-use crate::Archive;
+use crate::{Archive, Time};
 
 #[derive(Clone, Copy)]
 pub struct Tuning {
@@ -40,6 +42,8 @@ pub struct Tuning {
     pub looks_per_pruning: u64,
     /// A lag that raises the alarm.
     pub late: Duration,
+    /// What dates the points.
+    pub clock: fn() -> Time,
 }
 
 impl Tuning {
@@ -55,6 +59,7 @@ impl Tuning {
             look: Duration::from_secs(60),
             looks_per_pruning: 60,
             late: Duration::from_secs(5),
+            clock: Time::now,
         }
     }
 }
@@ -103,8 +108,9 @@ impl Shipper {
     }
 
     /// For a tenure in `term`, once its first record, with its [mark](vatkeep_store::Lineage::mark), is confirmed.
-    pub fn ship(&self, store: Store, term: u64, incarnation: u64) -> Shipping {
-        let tenure = Tenure::begin(self.0.clone(), store, term, incarnation);
+    /// `is_first` says that the store began empty and unasked, so that no operator has ended what came before it.
+    pub fn ship(&self, store: Store, term: u64, incarnation: u64, is_first: bool) -> Shipping {
+        let tenure = Tenure::begin(self.0.clone(), store, term, incarnation, is_first);
         *self.0.tenure.lock() = Arc::downgrade(&tenure);
         let (timed, sent) = (tenure.clone(), tenure.clone());
         spawn("archive-clock", move || timed.keep_time());

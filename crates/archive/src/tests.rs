@@ -1,5 +1,9 @@
 //! Real stores on simulated disks, sent to a directory, beside a model of their rows.
 
+mod clocks;
+mod faults;
+mod s3;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -71,6 +75,8 @@ struct Site {
     key: Key,
     archive: Archive,
     tuning: Tuning,
+    /// The one that knows of none before it.
+    first_incarnation: u64,
 }
 
 fn place(home: &TempDir) -> Place {
@@ -90,7 +96,14 @@ impl Site {
             look: NEVER,
             ..Tuning::keeping(NEVER)
         };
-        Self { archive: Archive::create(place(&home), key.clone(), KERNEL).unwrap(), home, key, tuning }
+        let archive = Archive::create(place(&home), key.clone(), KERNEL).unwrap();
+        Self {
+            archive: archive.noting_its_end_in(home.path().join("end")),
+            home,
+            key,
+            tuning,
+            first_incarnation: 1,
+        }
     }
 
     fn path(&self, name: Name) -> PathBuf {
@@ -114,8 +127,11 @@ impl Site {
         Lineage::mark(&mut first, store.last().index + 1, u128::from(crate::random()).to_le_bytes());
         let rng = Rng::with_seed(store.append_record(first) ^ incarnation << 32);
         store.commit(store.sync().unwrap());
-        let shipper = Shipper::start(self.tuning, move || Archive::open(place.clone(), key.clone(), KERNEL));
-        let shipping = Some(shipper.ship(store.clone(), store.last().term, incarnation));
+        let end = self.home.path().join("end");
+        let open =
+            move || Ok(Archive::open(place.clone(), key.clone(), KERNEL)?.noting_its_end_in(end.clone()));
+        let (shipper, is_first) = (Shipper::start(self.tuning, open), incarnation == self.first_incarnation);
+        let shipping = Some(shipper.ship(store.clone(), store.last().term, incarnation, is_first));
         Kernel { rows: rows_of(&store), store, rng, shipper, shipping }
     }
 
@@ -132,6 +148,13 @@ impl Site {
     fn assert_has(&self, time: Time, stream: Option<StreamId>, rows: &Rows) {
         let store = Store::open(Arc::new(self.restore(time, stream).unwrap()), options()).unwrap();
         assert!(rows_of(&store) == *rows, "the restored rows differ");
+    }
+
+    /// As the last stream's writer would, if it kept the points since `time`.
+    fn prune(&self, archive: &Archive, time: Time) -> anyhow::Result<()> {
+        let (_, own) = self.archive.search(self.streams().pop().unwrap(), Time::LATEST)?.found.unwrap();
+        let (_, then) = self.archive.search(self.archive.find(time, None)?.stream, time)?.found.unwrap();
+        archive.prune(then.age + 1, time..=Time::LATEST, &own)
     }
 
     fn streams(&self) -> Vec<StreamId> {
@@ -323,15 +346,11 @@ fn any_object_that_is_damaged_cut_short_swapped_or_missing_is_named_and_restores
     site.boot(&disk, 1).catch_up().work(10).stop();
     let rows = site.boot(&disk, 1).catch_up().work(10).stop();
     let (names, label) = (site.names(), fs::read(site.path(Name::Label)).unwrap());
-    let last = *names.iter().rfind(|name| matches!(name, Name::Log(..))).unwrap();
     for name in names {
         let (path, good) = (site.path(name), fs::read(site.path(name)).unwrap());
         let mut flipped = good.clone();
         flipped[good.len() - 20] ^= 1;
-        // Nothing can show that the very last piece was ever there.
-        for bad in
-            [Some(&flipped[..]), Some(&good[..good.len() - 1]), Some(&label), (name == last).then_some(&[])]
-        {
+        for bad in [Some(&flipped[..]), Some(&good[..good.len() - 1]), Some(&label), None] {
             bad.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
             let verified = site.archive.verify(&|_, _| {}).expect_err(&name.to_string()).to_string();
             let restored = site.restore(Time::LATEST, None).err().unwrap();
@@ -382,9 +401,8 @@ fn pruning_removes_what_is_old_and_leaves_every_point_since_the_horizon() {
         points.push((kernel.stop(), instant()));
     }
     let streams = site.streams();
-    let (_, head) = site.archive.search(streams[streams.len() - 1], Time::LATEST).unwrap().found.unwrap();
     for first in [2, 4, 7, points.len() - 1] {
-        site.archive.prune(points[first].1, &head).unwrap();
+        site.prune(&site.archive, points[first].1).unwrap();
         points[first..].iter().for_each(|(rows, time)| site.assert_has(*time, None, rows));
         site.archive.verify(&|_, _| {}).unwrap();
     }
@@ -413,10 +431,9 @@ fn damage_at_the_end_of_a_replaced_stream_does_not_hide_the_latest_point() {
 fn pruning_keeps_the_start_of_a_stream_whose_last_piece_arrived_after_the_horizon() {
     let site = Site::new();
     let ((last, rows), horizon) = (two_separate_streams(&site), instant());
-    let (_, head) = site.archive.search(site.streams()[1], Time::LATEST).unwrap().found.unwrap();
     for (arrived, streams) in [(SystemTime::now() + NEVER, 2), (SystemTime::UNIX_EPOCH, 1)] {
         fs::File::open(site.path(last)).unwrap().set_modified(arrived).unwrap();
-        site.archive.prune(horizon, &head).unwrap();
+        site.prune(&site.archive, horizon).unwrap();
         site.assert_has(Time::LATEST, None, &rows);
         assert_eq!(site.streams().len(), streams);
     }

@@ -53,7 +53,7 @@ impl ArchiveVerb {
                 set(dir, config, ArchiveSettings { place, endpoint, region, ca, keep_days }, *output)
             }
             Self::Unset => {
-                Config { archive: None, ..config.clone() }.save(&dir.config_path())?;
+                stage(dir, config, None)?()?;
                 output.done("From its next start, the kernel sends nothing to an archive.")
             }
             Self::List => list(operator),
@@ -61,8 +61,8 @@ impl ArchiveVerb {
                 let bar = bar(0, "{pos}/{len} objects");
                 let progress = |done, all| bar.update(|bar| _ = (bar.set_len(all), bar.set_pos(done)));
                 let (objects, until) = using(operator, |archive| {
-                    let whole = archive.stretches()?.into_iter().filter(|stretch| stretch.bytes.is_some());
-                    let until = whole.map(|stretch| stretch.until).max();
+                    let whole = archive.stretches()?.into_iter().rfind(|stretch| stretch.bytes.is_some());
+                    let until = whole.map(|stretch| stretch.until);
                     Ok((
                         archive.verify(&progress)?,
                         until.context("the kernel has not finished sending its rows there")?,
@@ -86,6 +86,17 @@ pub fn using<T>(operator: &Operator, job: impl FnOnce(Archive) -> Result<T>) -> 
     done.with_context(|| format!("the archive at {}", settings.place))
 }
 
+/// Returns what puts the settings in force. A file that has them already is not written, since it may be read-only.
+fn stage(
+    dir: &Dir,
+    config: &Config,
+    archive: Option<ArchiveSettings>,
+) -> Result<impl FnOnce() -> Result<()>> {
+    let (is_wanted, next) = (archive.is_some(), Config { archive, ..config.clone() });
+    let staged = (next != *config).then(|| next.stage(&dir.config_path())).transpose()?;
+    Ok(move || staged.map_or(Ok(()), |staged| staged.commit()).and_then(|()| dir.want_archive(is_wanted)))
+}
+
 fn set(dir: &Dir, config: &Config, settings: ArchiveSettings, output: Output) -> Result<()> {
     let variable = |name| Some(std::env::var(name).ok()?.trim().to_owned()).filter(|text| !text.is_empty());
     let credentials = variable("AWS_ACCESS_KEY_ID").zip(variable("AWS_SECRET_ACCESS_KEY")).map(
@@ -95,10 +106,10 @@ fn set(dir: &Dir, config: &Config, settings: ArchiveSettings, output: Output) ->
             session_token: variable("AWS_SESSION_TOKEN"),
         },
     );
-    let staged = Config { archive: Some(settings.clone()), ..config.clone() }.stage(&dir.config_path())?;
+    let commit = stage(dir, config, Some(settings.clone()))?;
     let is_new =
         settings.prepare(dir, credentials).with_context(|| format!("the archive at {}", settings.place))?;
-    staged.commit()?;
+    commit()?;
     if is_new {
         eprintln!(
             "Nothing can be restored without {}. Keep it away from this machine and from the archive,\n\

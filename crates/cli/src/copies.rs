@@ -71,12 +71,18 @@ impl CopiesVerb {
             Self::Prepare { number, directory } => prepare(operator, number, &directory),
             Self::HandOver { number } => hand_over(operator, number).await,
             Self::ForceJoin(consent) => {
-                let CopiesInfo { this, role, waiting_for, .. } = info(operator).await?;
-                ensure!(role == CopyRole::Rejoining, "copy {this} is not waiting to rejoin");
-                consent.ask(format_args!(
-                    "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
-                     If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."
-                ))?;
+                let CopiesInfo { this, role, waiting_for, copies, .. } = info(operator).await?;
+                if role == CopyRole::Leader && copies.iter().filter(|copy| copy.voter).count() == 1 {
+                    consent.ask(format_args!(
+                        "Until the other copies are filled, whatever the kernel confirms is lost with copy {this}'s disk."
+                    ))?;
+                } else {
+                    ensure!(role == CopyRole::Rejoining, "copy {this} is not waiting to rejoin");
+                    consent.ask(format_args!(
+                        "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
+                         If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."
+                    ))?;
+                }
                 operator.admin.node(NodeCommand::JoinWithoutTheOthers).await?;
                 operator.output.done(format_args!("Copy {this} goes on with the copies that answer."))
             }

@@ -44,6 +44,8 @@ pub struct Config {
     pub wanted: Vec<u64>,
     /// The operator wants this copy to lead whenever it can do so well, however far it is from the others.
     pub is_preferred: bool,
+    /// This copy would send to an archive if it led. The others are only told.
+    pub has_archive: bool,
     /// This copy may begin from an empty store, if all the others are empty too. Of several, the lowest number does.
     pub may_found: bool,
     /// If this copy founds a log, that is the kernel's first: it has never run, and no new incarnation was asked for.
@@ -65,6 +67,7 @@ impl Config {
             this,
             wanted,
             is_preferred: false,
+            has_archive: false,
             may_found: false,
             is_first_run: false,
             incarnation_to_end: None,

@@ -37,6 +37,9 @@ pub(crate) struct Envelope {
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
+            Body::Report(report) if report.has_archive.is_some() => {
+                encode(&(self, report.outlook, report.has_archive))
+            }
             Body::Report(report) => encode(&(self, report.outlook)),
             Body::Raft(RaftMessage { proof: proof @ Some(_), .. }) => encode(&(self, proof)),
             Body::Piece(Piece { content: Content::End { digest: digest @ 1.., .. }, .. }) => {
@@ -49,7 +52,11 @@ impl Envelope {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match &mut envelope.body {
-            Body::Report(report) => report.outlook = postcard::from_bytes(rest).unwrap_or_default(),
+            Body::Report(report) => {
+                let (outlook, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+                (report.outlook, report.has_archive) =
+                    (outlook, postcard::from_bytes(rest).unwrap_or_default());
+            }
             Body::Raft(message) => message.proof = postcard::from_bytes(rest).unwrap_or_default(),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
                 *digest = postcard::from_bytes(rest).unwrap_or_default()
@@ -130,7 +137,7 @@ pub(crate) struct Pulse {
 }
 
 /// All that a copy has promised: it has voted in no later term, and nothing more recent was confirmed with its help.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pledge {
     pub term: u64,
     pub last: Position,
@@ -156,6 +163,9 @@ pub(crate) struct Report {
     /// It follows the envelope. A copy of 0.5 sends none, and could not run from what this release has written.
     #[serde(skip)]
     pub outlook: Option<Outlook>,
+    /// It follows that. A copy of 0.6 does not say.
+    #[serde(skip)]
+    pub has_archive: Option<bool>,
 }
 
 /// For a field that is written as an option, and is always there.

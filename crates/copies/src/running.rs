@@ -68,6 +68,18 @@ struct Ballot {
     /// The latest release that is known to have led.
     release: u8,
     followed: Followed,
+    stop: Stop,
+}
+
+/// Whether the last process to use this store stopped cleanly. One that was forced to join may never have met the keeper
+/// of its predecessor's pledge, so a kept pledge counts only for the store that it was made on, unused since.
+#[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
+enum Stop {
+    /// By 0.6.
+    #[default]
+    Unnoted,
+    None,
+    Pledged(Pledge),
 }
 
 impl Ballot {
@@ -85,6 +97,8 @@ pub(crate) struct Running {
     session: u64,
     links: BTreeMap<u64, Link>,
     rejoin: Rejoin,
+    /// That of any pledge that a keeper has offered, even if this store does not bear it out.
+    pledged_term: u64,
     watch: electing::Watch,
     jitter: Jitter,
     /// The real store is damaged, and this one is a stand-in.
@@ -161,8 +175,8 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.5.0 wrote no last field, and 0.4.0 neither of the last two.
-            bytes => postcard::from_bytes(&[bytes, &[0; 3]].concat())
+            // 0.6.0, 0.5.0 and 0.4.0 each wrote one field fewer.
+            bytes => postcard::from_bytes(&[bytes, &[0; 4]].concat())
                 .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
@@ -178,6 +192,7 @@ impl Running {
             session: context.rng.u64(1..),
             links: BTreeMap::new(),
             rejoin: Rejoin::new(context.config.trusted),
+            pledged_term: 0,
             watch: Default::default(),
             jitter: Jitter::default(),
             damaged,
@@ -233,9 +248,15 @@ impl Running {
     }
 
     pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
-        let pledge = self.pledge()?;
+        let pledge = self.pledge().filter(|_| !self.disk_has_hung())?;
+        self.store().save_ballot(encode(&Ballot { stop: Stop::Pledged(pledge), ..self.saved })).ok()?;
         self.links.retain(|_, link| link.is_sound(context.tick));
         Some(Leaving::new(pledge, self.lineage, self.links, context))
+    }
+
+    fn bears_out(&self, pledge: &Pledge) -> bool {
+        let is_own = !self.store().is_empty() && !self.store().is_copied();
+        is_own && [Stop::Unnoted, Stop::Pledged(*pledge)].contains(&self.saved.stop)
     }
 
     pub fn may_erase(&self) -> bool {
@@ -359,7 +380,14 @@ impl Running {
         if self.history.guarded_since().is_some() && ![raft::INVALID_ID, raft.id].contains(&raft.leader_id) {
             followed = followed.with(raft.term, || self.store().last().term);
         }
-        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, release, followed }
+        Ballot {
+            lineage: self.lineage,
+            term: raft.term,
+            vote: raft.vote,
+            release,
+            followed,
+            stop: Stop::None,
+        }
     }
 
     fn save_ballot(&mut self, context: &Context) -> Result<()> {

@@ -86,6 +86,7 @@ impl Status {
             reachable: number == self.this,
             sound: false,
             trouble: (number == self.this).then_some(trouble),
+            has_archive: None,
             behind: None,
         };
         self.copies = numbers.iter().map(describe).collect();
@@ -113,6 +114,8 @@ pub struct CopyStatus {
     /// It is reachable, has finished rejoining, has caught up, and has no trouble.
     pub sound: bool,
     pub trouble: Option<Trouble>,
+    /// See [`crate::Config::has_archive`]. `None` if it has not said.
+    pub has_archive: Option<bool>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
 }

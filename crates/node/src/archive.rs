@@ -1,4 +1,4 @@
-//! `[archive]` in `kernel.toml`, and the two secrets beside it.
+//! `[archive]` in `kernel.toml`, and the files beside it.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -14,6 +14,8 @@ use crate::{
 
 const KEY_FILE: &str = "archive.key";
 const CREDENTIALS_FILE: &str = "archive.credentials";
+const END_FILE: &str = "archive.end";
+const UNSET_FILE: &str = "archive.unset";
 const DEFAULT_KEEP_DAYS: u32 = 7;
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -62,7 +64,8 @@ impl ArchiveSettings {
     }
 
     pub fn open(&self, dir: &Dir, kernel: vatkeep_wire::KernelId) -> Result<Archive> {
-        Archive::open(self.locate(dir, None)?, read_key(dir)?, kernel)
+        let archive = Archive::open(self.locate(dir, None)?, read_key(dir)?, kernel)?;
+        Ok(archive.noting_its_end_in(dir.path().join(END_FILE)))
     }
 
     /// Makes the archive and its key, unless they exist, and saves any new `credentials` once they have worked.
@@ -107,6 +110,22 @@ impl ArchiveSettings {
 }
 
 impl Dir {
+    /// Notes the operator's wish apart from `kernel.toml`, which other tools may replace.
+    pub fn want_archive(&self, is_wanted: bool) -> Result<()> {
+        let [end, unset] = [END_FILE, UNSET_FILE].map(|name| self.path().join(name));
+        if is_wanted && files::exists(&unset)? {
+            std::fs::remove_file(&unset)?;
+        }
+        let note = if is_wanted { end } else { unset };
+        if files::exists(&note)? { Ok(()) } else { files::write_file(&note, b"", 0o600) }
+    }
+
+    /// `None` if nothing has been said here.
+    pub(crate) fn wants_archive(&self) -> Option<bool> {
+        let has = |name| self.path().join(name).exists();
+        if has(UNSET_FILE) { Some(false) } else { has(END_FILE).then_some(true) }
+    }
+
     /// For another copy of this kernel.
     pub fn share_archive_secrets(&self, with: &Self) -> Result<()> {
         for name in [KEY_FILE, CREDENTIALS_FILE] {

@@ -1,10 +1,13 @@
 //! The archive's part in a running process.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use vatkeep_archive::{Report, Shipper, Shipping, Tuning};
+use vatkeep_engine::Engine;
 use vatkeep_gateway::Metrics;
-use vatkeep_kernel::Kernel;
 use vatkeep_store::{Lineage, Position, Store};
 
 use crate::{
@@ -23,44 +26,60 @@ pub(crate) fn kept_log_bytes(config: &Config) -> u64 {
 
 pub(crate) fn start(dir: &Dir, config: &Config) -> Option<Shipper> {
     let (settings, dir, kernel) = (config.archive.clone()?, dir.clone(), config.id);
+    if let Err(error) = dir.want_archive(true) {
+        tracing::warn!("{error:#}");
+    }
     Some(Shipper::start(Tuning::keeping(settings.keep()), move || settings.open(&dir, kernel)))
 }
 
 /// Of one tenure.
 pub(crate) struct Archiving {
-    /// Until its sending begins.
-    store: Option<Store>,
+    store: Store,
     before: Position,
     is_marked: bool,
-    _shipping: Option<Shipping>,
+    has_booted: bool,
+    shipping: Option<Shipping>,
 }
 
 impl Archiving {
     pub fn new(shared: &Shared) -> Self {
         let store = lock(&shared.figures).store.clone().expect("a kernel runs on a store");
-        Self {
-            before: store.last(),
-            store: shared.archive.is_some().then_some(store),
-            is_marked: false,
-            _shipping: None,
-        }
+        Self { before: store.last(), store, is_marked: false, has_booted: false, shipping: None }
     }
 
     /// Even with no archive, or one that is set up later could take this tenure's entries for the last one's.
-    pub fn mark(&mut self, record: &mut Vec<u8>) {
+    pub fn mark(&mut self, shared: &Shared, record: &mut Vec<u8>) {
         if !self.is_marked && !record.is_empty() {
             self.is_marked = true;
             Lineage::mark(record, self.before.index + 1, random());
+            if let Some(is_wanted) =
+                shared.archive.as_ref().map(|_| true).or_else(|| shared.dir.wants_archive())
+            {
+                vatkeep_store::set_archived(record, is_wanted);
+            }
         }
     }
 
-    /// Records have become durable. A store that is fenced, or waits to be confirmed, sends nothing.
-    pub fn durable(&mut self, shared: &Shared, kernel: &Kernel) {
-        if let Some((store, shipper)) =
-            self.store.take_if(|_| kernel.history().is_running()).zip(shared.archive.as_ref())
-        {
-            self._shipping =
-                Some(shipper.ship(store, self.before.term.max(1), kernel.history().incarnation().0));
+    /// Records have become durable.
+    pub fn durable(&mut self, shared: &Arc<Shared>, engine: &Engine) {
+        if !std::mem::replace(&mut self.has_booted, true) && shared.archive.is_none() {
+            let (reader, store) = (shared.clone(), self.store.clone());
+            shared
+                .side
+                .spawn_blocking(move || store.is_archived().map(|it| reader.was_archived.store(it, Relaxed)));
+        }
+        self.review(shared, engine);
+    }
+
+    /// A store sends and prunes nothing until it has heard from its members, or while it is fenced or unconfirmed.
+    pub fn review(&mut self, shared: &Shared, engine: &Engine) {
+        let Some(shipper) = &shared.archive else { return };
+        let history = engine.kernel().history();
+        if !self.has_booted || engine.is_mustering() || !history.is_running() {
+            self.shipping = None;
+        } else if self.shipping.is_none() {
+            let (store, term) = (self.store.clone(), self.before.term.max(1));
+            self.shipping = Some(shipper.ship(store, term, history.incarnation().0, history.is_first()));
         }
     }
 }
@@ -76,14 +95,30 @@ impl Drop for LastEntries {
 
 impl Shared {
     pub fn archive_report(&self) -> Report {
-        let Some((shipper, settings)) = self.archive.as_ref().zip(self.config.archive.as_ref()) else {
-            return Report::default();
-        };
-        let report = shipper.report();
-        Report {
-            alarm: report.alarm.map(|alarm| format!("the archive at {} {alarm}", settings.place)),
-            ..report
+        let report = self.archive.as_ref().map(Shipper::report).unwrap_or_default();
+        let alarm = report.alarm.zip(self.config.archive.as_ref());
+        let alarm = alarm.map(|(alarm, settings)| format!("the archive at {} {alarm}", settings.place));
+        Report { alarm: alarm.or_else(|| self.lack_of_archive()), ..report }
+    }
+
+    /// If the kernel should have an archive, and some copy would send nothing.
+    fn lack_of_archive(&self) -> Option<String> {
+        let copies = lock(&self.figures).copies.upgrade();
+        let copies = copies.map(|copies| copies.status().copies).unwrap_or_default();
+        let that = |has| copies.iter().find(|copy| copy.has_archive == Some(has)).map(|copy| copy.number);
+        if let Some((with, without)) = that(true).zip(that(false)) {
+            return Some(format!(
+                "copy {with} has an archive, but copy {without} has none, and sends nothing while it leads. Run \
+                 `vatkeep archive set` or `unset` at every copy, and restart it"
+            ));
         }
+        let is_lacking =
+            self.archive.is_none() && self.dir.wants_archive().unwrap_or(self.was_archived.load(Relaxed));
+        is_lacking.then(|| {
+            "the kernel should have an archive, but started with no `[archive]` in kernel.toml, and sends nothing. \
+             Restart it after `vatkeep archive set`, or run `vatkeep archive unset`"
+                .into()
+        })
     }
 
     pub fn write_archive_metrics(&self, to: &mut Metrics) {

@@ -146,12 +146,12 @@ pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
 pub fn restore_with(dir: &Dir, fill: impl FnOnce(Arc<dyn Disk>, Options) -> Result<()>) -> Result<()> {
     let (config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
+    // Ending the backup's incarnation is a separate decision. Nor may a restore that is cut short leave an empty store that starts.
+    dir.cancel_new_incarnation()?;
     fill(disk.clone(), Options::default())?;
     let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
     let usable = usable.with_context(|| format!("cannot restore that into {}", dir.store_path().display()));
-    usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))?;
-    // Ending the backup's incarnation is a separate decision, made after the restore.
-    dir.cancel_new_incarnation()
+    usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))
 }
 
 #[cfg(test)]

@@ -179,6 +179,7 @@ pub(crate) fn boot(
         ))
     };
     let recovered = match start_as(start) {
+        _ if store.is_empty() && !dir.may_start_empty()? => Err(BootError::Empty),
         // Only a copy with a request founds an empty log, and another may be the first to boot from it.
         Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
         recovered => recovered,

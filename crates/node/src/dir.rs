@@ -13,9 +13,11 @@
 //! operators.toml    the operators' [`Passes`](crate::Passes)
 //! *.unrecorded      actions that wait for the kernel's record
 //! archive.key       encrypts the archive; `archive.credentials` opens its bucket
+//! archive.end       the last piece that was sent there; `archive.unset` says that no archive is wanted any more
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
 //! new-incarnation   if present, the next start begins an incarnation and then removes it; with copies, it names the one to end
+//!                   and it says whether it was asked for on a store that holds something
 //! first-run         if present, an empty store is expected; the first start removes it
 //! incarnation       the last incarnation that any copy has run, so that the next is later even if the clock has gone back
 //! admin.sock        the operator's socket
@@ -33,6 +35,9 @@ use vatkeep_store::{Options, RealDisk, Store};
 use vatkeep_wire::Incarnation;
 
 use crate::{Config, History, Key, PublicKey, Roster, boot, files};
+
+/// Ends a request for a new incarnation that an empty store does not satisfy.
+const NEEDS_STORE: &str = "on its store\n";
 
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Dir(PathBuf);
@@ -203,16 +208,19 @@ impl Dir {
         Ok(next)
     }
 
-    /// The operator's explicit step: the next start begins an incarnation, on whatever the store holds.
+    /// The operator's explicit step: the next start begins an incarnation, on what the store holds.
     pub fn new_incarnation(&self) -> Result<()> {
         let (config, _stopped) = (self.config()?, self.lock()?);
+        let store = Store::open(Arc::new(RealDisk::open(self.store_path())?), Options::default())?;
         let mut text = String::new();
         // Another copy may begin it, and die before it has told this one.
         if config.copies.is_some() {
-            let store = Store::open(Arc::new(RealDisk::open(self.store_path())?), Options::default())?;
             let stored =
                 boot::unless_unreadable(|| boot::stored_incarnation(&config, &store))??.unwrap_or_default();
             text = format!("{}\n", stored.max(self.last_incarnation()?));
+        }
+        if !store.is_empty() {
+            text += NEEDS_STORE;
         }
         files::write_file(&self.marker_path(), text.as_bytes(), 0o600)
     }
@@ -224,6 +232,14 @@ impl Dir {
     /// Whether the next start may begin an incarnation.
     pub fn has_pending_incarnation(&self) -> Result<bool> {
         Ok(files::exists(&self.marker_path())? || files::exists(&self.first_run_path())?)
+    }
+
+    /// Whether it may begin one with no vats.
+    pub(crate) fn may_start_empty(&self) -> Result<bool> {
+        match files::exists(&self.marker_path())? {
+            true => Ok(!files::read_text(&self.marker_path())?.ends_with(NEEDS_STORE)),
+            false => files::exists(&self.first_run_path()),
+        }
     }
 
     /// If an operator has asked for a new incarnation, the latest that is to be ended.
@@ -258,7 +274,7 @@ impl Dir {
 }
 
 fn read_incarnation(path: &Path, if_blank: Incarnation) -> Result<Option<Incarnation>> {
-    let read = || match files::read_text(path)?.trim() {
+    let read = || match files::read_text(path)?.trim_end_matches(NEEDS_STORE).trim() {
         "" => Ok(if_blank),
         text => text.parse().map(Incarnation).with_context(|| format!("{} is damaged", path.display())),
     };

@@ -112,10 +112,11 @@ impl Keeper {
         let numbers = config.numbers();
         let asked = shared.dir.incarnation_to_end()?;
         // `init` leaves a request in every new directory, even one that is to be filled by the others.
-        let may_found = asked.is_some()
-            || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
+        let may_found = (asked.is_some() || numbers.iter().min() == Some(&config.this))
+            && shared.dir.may_start_empty()?;
         let settings = vatkeep_copies::Config {
             is_preferred: config.prefer.contains(&config.this),
+            has_archive: shared.config.archive.is_some(),
             may_found,
             is_first_run: asked.is_none() && shared.dir.last_incarnation()?.0 == 0,
             // A request that names no incarnation would also end the one that it had begun.

@@ -119,6 +119,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
             .map(|files| Certificate::open(dir.path(), files))
             .transpose()?,
         archive: crate::archiving::start(dir, &config),
+        was_archived: Default::default(),
         traces: crate::traces::Exporter::start(&config, &side)?,
         dir: dir.clone(),
         config,

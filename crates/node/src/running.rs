@@ -201,7 +201,7 @@ impl Running {
             }
         }
         self.roster.durable(&self.shared, number);
-        self.archiving.durable(&self.shared, self.engine.kernel());
+        self.archiving.durable(&self.shared, &self.engine);
         self.engine.durable(number);
         self.is_look_due = true;
         Ok(())
@@ -226,9 +226,10 @@ impl Running {
         }
         let may_block = may_work && self.may_block();
         self.engine.append_due(|mut record, handover| {
-            self.archiving.mark(&mut record.bytes);
+            self.archiving.mark(&self.shared, &mut record.bytes);
             self.log.append(record, handover, may_block)
         });
+        self.archiving.review(&self.shared, &self.engine);
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
     }

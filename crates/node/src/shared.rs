@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub certificate: Option<Arc<Certificate>>,
     pub outlets: Outlets,
     pub archive: Option<vatkeep_archive::Shipper>,
+    /// See [`vatkeep_store::Store::is_archived`]. It is read only by a leader that has no archive.
+    pub was_archived: std::sync::atomic::AtomicBool,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
 }

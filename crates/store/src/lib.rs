@@ -35,7 +35,7 @@ pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;
 pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
-pub use store::{Lineage, Restoring, Snapshot, Stats, Store, stamp};
+pub use store::{Lineage, Restoring, Snapshot, Stats, Store, set_archived, stamp};
 pub use tree::{Miss, Reader, SharedView};
 
 /// The version of a store's files. Every earlier one is read too.

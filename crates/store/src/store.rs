@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-pub use archiving::{Lineage, stamp};
+pub use archiving::{Lineage, set_archived, stamp};
 use bytes::Bytes;
 use parking_lot::Mutex;
 pub use restoring::Restoring;

@@ -8,15 +8,17 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use vatkeep_store::{Entry, Kind, Lineage, Store, spawn};
+use vatkeep_store::{Entry, Kind, spawn};
 
 use super::{
     rows::{self, Sent},
+    survey::Survey,
     tenure::{Job, Tenure},
     uplink::Uplink,
 };
 use crate::{
-    Archive, StreamId,
+    Archive, StreamId, Time,
+    end::End,
     layout::{Base, Head, Moment, Name, Piece, STREAMS, Start},
 };
 
@@ -25,15 +27,13 @@ use crate::{
 const LOG_PER_BASE: u64 = 4;
 /// A restore takes about as long over a request as over this many bytes.
 const REQUEST_BYTES: u64 = 32 << 10;
-/// How many of the newest streams are tried for one to go on from.
-const TRIED_STREAMS: usize = 16;
 const LISTED_TENURES: usize = 1000;
 const MOST_MOMENTS: usize = 4096;
 
 struct Stream {
     uplink: Arc<Uplink>,
-    /// Until the first piece is sent.
-    lineage: Option<Lineage>,
+    /// It is completed and sent with the first piece.
+    start: Start,
     number: u64,
     /// The last entry that the archive has, or does not need.
     index: u64,
@@ -63,29 +63,16 @@ pub(super) fn send_all(tenure: &Arc<Tenure>) {
     }
 }
 
-fn record_of(entry: Entry) -> Bytes {
+pub(super) fn record_of(entry: Entry) -> Bytes {
     if entry.kind == Kind::Record { entry.data } else { Bytes::new() }
-}
-
-/// Whether the store's log leads through `piece`, and still has all that came after.
-fn leads_through(store: &Store, lineage: &Lineage, start: &Start, piece: &Piece) -> Result<bool> {
-    let last = piece.head.last().index;
-    if last > store.confirmed() || last < store.log_base().index || !lineage.agrees_at(&start.lineage, last) {
-        return Ok(false);
-    }
-    // A process that was cloned with its memory has two logs in one tenure.
-    let first = (last - piece.records.len() as u64).max(store.log_base().index) + 1;
-    let Some(own) = store.entries(first, last, u64::MAX) else { return Ok(false) };
-    Ok(piece.records.ends_with(&own.map(|entry| entry.map(record_of)).collect::<Result<Vec<_>, _>>()?))
 }
 
 impl Stream {
     fn begin(tenure: &Arc<Tenure>, may_go_on: bool) -> Result<Self> {
         let (archive, store) = ((tenure.shared.open)()?, &tenure.store);
         let (streams, lineage) = (archive.children::<StreamId>(STREAMS)?, store.lineage()?);
-        let earlier =
-            if may_go_on { Self::to_go_on_from(&archive, &streams, store, &lineage)? } else { None };
-        let (index, base, next_base) = match earlier {
+        let Survey { earlier, age, ended } = Survey::of(&archive, &streams, tenure, &lineage)?;
+        let (index, base, next_base) = match earlier.filter(|_| may_go_on) {
             Some(head) => (head.last().index, head.base, head.next_base),
             None => {
                 tracing::info!(
@@ -95,7 +82,20 @@ impl Stream {
                 (index, None, Some(Base::after(index)))
             }
         };
-        let serial = streams.last().map_or(1, |last| last.serial.saturating_add(1));
+        let head = Head { moments: Vec::new(), base, next_base, rows_counted: 0, age };
+        let (incarnation, lineage) = (tenure.incarnation, lineage.latest(LISTED_TENURES));
+        let start = Start { incarnation, began: Time(0), lineage, after: index, ended, leaps: Vec::new() };
+        Ok(Self::after(streams.last().copied(), tenure, archive, start, head))
+    }
+
+    fn after(
+        last: Option<StreamId>,
+        tenure: &Arc<Tenure>,
+        archive: Archive,
+        start: Start,
+        head: Head,
+    ) -> Self {
+        let serial = last.map_or(1, |last| last.serial.saturating_add(1));
         let uplink = Arc::new(Uplink {
             tenure: tenure.clone(),
             stream: StreamId { serial, random: crate::random() },
@@ -103,48 +103,40 @@ impl Stream {
             last: Default::default(),
             ended: Default::default(),
         });
-        let head = Head { moments: Vec::new(), base, next_base, rows_counted: 0 };
-        let lineage = Some(lineage.latest(LISTED_TENURES));
-        Ok(Self { uplink, lineage, number: 0, index, head, rows: None, uncounted: VecDeque::new() })
+        let keeper = uplink.clone();
+        spawn("archive-upkeep", move || keeper.keep_up());
+        Self { uplink, index: start.after, start, number: 0, head, rows: None, uncounted: VecDeque::new() }
     }
 
-    /// The last piece of the newest stream that suits, or of an older one if only that has a whole base.
-    fn to_go_on_from(
-        archive: &Archive,
-        streams: &[StreamId],
-        store: &Store,
-        lineage: &Lineage,
-    ) -> Result<Option<Head>> {
-        let mut baseless = None;
-        for &stream in streams.iter().rev().take(TRIED_STREAMS) {
-            if let Some(number) = archive.last_number(stream)?
-                && let Ok(start) = archive.fetch(Name::Start(stream))?
-                && let Ok(piece) = archive.fetch(Name::Log(stream, number))?
-                && leads_through(store, lineage, &start, &piece)?
-            {
-                if piece.head.base.is_some() {
-                    return Ok(Some(piece.head));
-                }
-                baseless.get_or_insert(piece.head);
-            }
-        }
-        Ok(baseless)
+    /// A stream is searched by its dates, so they never fall within one.
+    fn go_on_as_another(&mut self) -> Option<()> {
+        self.uplink.ended.set(None).ok()?;
+        tracing::warn!("the clock has been set back, so the archive goes on in a new stream");
+        let Uplink { tenure, stream, archive, .. } = &*self.uplink;
+        let (archive, start) = (archive.lock().clone(), Start { after: self.index, ..self.start.clone() });
+        let head = Head { moments: Vec::new(), rows_counted: 0, ..self.head.clone() };
+        *self = Self::after(Some(*stream), tenure, archive, start, head);
+        Some(())
     }
 
     fn run(&mut self) -> Option<()> {
-        let (tenure, keeper) = (self.uplink.tenure.clone(), self.uplink.clone());
-        spawn("archive-upkeep", move || keeper.keep_up());
+        let tenure = self.uplink.tenure.clone();
         let (tuning, mut sent_at) = (tenure.shared.tuning, Instant::now());
         loop {
             let (is_last, began) = (tenure.has_ended(), Instant::now());
-            let moments = tenure.moments_after(self.index, MOST_MOMENTS);
+            let mut moments = tenure.moments_after(self.index, MOST_MOMENTS);
+            if self.head.moments.last().is_some_and(|last| moments[0].at < last.at) {
+                self.go_on_as_another()?;
+            }
+            let rising = 1 + moments.windows(2).take_while(|pair| pair[0].at <= pair[1].at).count();
+            let has_more = moments.len() == MOST_MOMENTS || rising < moments.len();
+            moments.truncate(rising);
             let goal = moments[moments.len() - 1].index;
             (goal >= self.index && self.uplink.ended.get().is_none()).then_some(())?;
             self.uncounted.extend(self.rows.iter().flat_map(mpsc::Receiver::try_iter));
             let has_rows = self.uncounted.front().is_some_and(|sent| sent.index <= goal);
             let has_news = goal > self.index || has_rows || self.has_whole_next_base();
             if has_news || self.number == 0 || sent_at.elapsed() >= tuning.heartbeat {
-                let has_more = moments.len() == MOST_MOMENTS;
                 self.send(moments)?;
                 sent_at = began;
                 let is_behind = has_more || self.index < goal;
@@ -166,10 +158,10 @@ impl Stream {
         moments.truncate(last + 1);
         moments[last].index = self.index;
         self.head.moments = moments;
-        if let Some(lineage) = self.lineage.take() {
-            let start =
-                Start { incarnation: uplink.tenure.incarnation, began: self.head.first().at, lineage };
-            uplink.put(Job::Log, Name::Start(uplink.stream), &start)?;
+        self.head.age = uplink.tenure.age(self.head.age);
+        if self.number == 0 {
+            (self.start.began, self.start.leaps) = (self.head.first().at, uplink.tenure.leaps());
+            uplink.put(Job::Log, Name::Start(uplink.stream), &self.start)?;
         }
         self.count_rows();
         if self.head.next_base.is_none() && self.head.base.as_ref().is_some_and(|base| self.is_outgrown(base))
@@ -180,8 +172,16 @@ impl Stream {
         for base in self.head.base.iter_mut().chain(&mut self.head.next_base) {
             base.log.push(uplink.stream, self.number, bytes);
         }
-        let piece = Piece { head: self.head.clone(), records };
-        uplink.put(Job::Log, Name::Log(uplink.stream, self.number), &piece)?;
+        let piece = Piece { head: self.head.clone(), records, age: self.head.age };
+        let (stream, number, incarnation) = (uplink.stream, self.number, self.start.incarnation);
+        uplink.put(Job::Log, Name::Log(stream, number), &piece)?;
+        uplink.archive.lock().note_end(&End {
+            stream,
+            number,
+            incarnation,
+            index: self.index,
+            age: piece.age,
+        });
         uplink.tenure.note_sent(&piece.head, after);
         *uplink.last.lock() = Some((self.number, piece.head));
         self.number += 1;

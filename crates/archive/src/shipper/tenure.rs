@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,7 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 use vatkeep_store::Store;
 
-use super::Shared;
+use super::{Shared, dating::Dating};
 use crate::{
     Time,
     layout::{Head, Moment},
@@ -29,12 +30,17 @@ pub(super) struct Tenure {
     pub shared: Arc<Shared>,
     pub store: Store,
     pub incarnation: u64,
+    pub is_first: bool,
     term: u64,
+    began: Instant,
     state: Mutex<State>,
     changed: Condvar,
 }
 
 struct State {
+    dating: Dating,
+    /// The archive's age when the tenure began, as far as is known.
+    first_age: u64,
     latest: Moment,
     looked_at: Instant,
     /// Each with the look before it, at which none of its entries had been confirmed.
@@ -48,10 +54,18 @@ struct State {
 }
 
 impl Tenure {
-    pub fn begin(shared: Arc<Shared>, store: Store, term: u64, incarnation: u64) -> Arc<Self> {
+    pub fn begin(
+        shared: Arc<Shared>,
+        store: Store,
+        term: u64,
+        incarnation: u64,
+        is_first: bool,
+    ) -> Arc<Self> {
         store.keep_for_archive(Some(0));
         let state = Mutex::new(State {
-            latest: Moment { at: Time::now(), index: 0 },
+            dating: Dating::default(),
+            first_age: 1,
+            latest: Moment { at: (shared.tuning.clock)(), index: 0 },
             looked_at: Instant::now(),
             unsent: VecDeque::new(),
             baseless: None,
@@ -60,7 +74,16 @@ impl Tenure {
             has_ended: false,
             is_sent: false,
         });
-        Arc::new(Self { shared, store, incarnation, term, state, changed: Condvar::new() })
+        Arc::new(Self {
+            shared,
+            store,
+            incarnation,
+            is_first,
+            term,
+            began: Instant::now(),
+            state,
+            changed: Condvar::new(),
+        })
     }
 
     pub fn keep_time(&self) {
@@ -75,7 +98,8 @@ impl Tenure {
         if state.has_ended || self.store.term_at(index) != Some(self.term) {
             return;
         }
-        let latest = Moment { at: Time(Time::now().0 + 1).max(state.latest.at), index };
+        let latest =
+            Moment { at: state.dating.date((self.shared.tuning.clock)(), self.began.elapsed()), index };
         if index > state.latest.index {
             state.unsent.push_back((latest, state.looked_at));
         }
@@ -84,6 +108,18 @@ impl Tenure {
         while state.unsent.get(1).is_some_and(|(moment, _)| moment.index < base) {
             state.unsent.remove(1);
         }
+    }
+
+    /// The archive's [age](crate::layout::Piece::age), which is at least one that a piece has `reached`.
+    pub fn age(&self, reached: u64) -> u64 {
+        let (first_age, elapsed) =
+            (&mut self.state.lock().first_age, self.began.elapsed().as_millis() as u64);
+        *first_age = (reached + 1).saturating_sub(elapsed).max(*first_age);
+        *first_age + elapsed
+    }
+
+    pub fn leaps(&self) -> Vec<RangeInclusive<Time>> {
+        self.state.lock().dating.leaps.clone()
     }
 
     /// The first moments after `index`, or else the present one.

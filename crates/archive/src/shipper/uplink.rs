@@ -66,24 +66,31 @@ impl Uplink {
     }
 
     pub fn keep_up(&self) {
-        let (tuning, mut looks) = (self.tenure.shared.tuning, 0_u64);
+        let (tuning, mut looks, mut seen) = (self.tenure.shared.tuning, 0_u64, 0);
         while self.tenure.pause(tuning.look) && self.ended.get().is_none() {
-            match self.judge(Job::Upkeep, self.look(looks.is_multiple_of(tuning.looks_per_pruning))) {
+            match self
+                .judge(Job::Upkeep, self.look(&mut seen, looks.is_multiple_of(tuning.looks_per_pruning)))
+            {
                 Some(()) => looks += 1,
                 None => self.reconnect(),
             }
         }
     }
 
-    fn look(&self, prunes: bool) -> Result<()> {
+    /// Looks for the pieces from the one that was last `seen` on.
+    fn look(&self, seen: &mut u64, prunes: bool) -> Result<()> {
         let (archive, last) = (self.archive.lock().clone(), self.last.lock().clone());
-        let Some((number, head)) = last else { return Ok(()) };
-        let name = Name::Log(self.stream, number);
-        let looked = archive.written_at(name).and_then(|at| {
-            // One clock that jumps ahead must not empty the archive.
-            let now = at.ok_or(Fault::Missing(name))?.min(head.last().at);
-            let horizon = Time(now.0.saturating_sub(self.tenure.shared.tuning.keep.as_millis() as u64));
-            if prunes { archive.prune(horizon, &head) } else { Ok(()) }
+        let Some((last, head)) = last else { return Ok(()) };
+        let find = |_, number| {
+            let name = Name::Log(self.stream, number);
+            anyhow::Ok(archive.written_at(name)?.ok_or(Fault::Missing(name))?)
+        };
+        let looked = (*seen..=last).try_fold(Time(0), find).and_then(|at| {
+            *seen = last;
+            let (own, keep) = (head.last().at, self.tenure.shared.tuning.keep.as_millis() as u64);
+            // A date that is far ahead is wrong, and is no reason to keep an object until then.
+            let recent = Time(at.min(own).0.saturating_sub(keep))..=Time(at.max(own).0.saturating_add(keep));
+            if prunes { archive.prune(head.age.saturating_sub(keep), recent, &head) } else { Ok(()) }
         });
         // A volume that is not mounted has lost nothing.
         if looked.is_err() {

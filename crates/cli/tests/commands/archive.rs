@@ -189,3 +189,56 @@ async fn a_bucket_that_stops_answering_raises_an_alarm_catches_up_and_gives_back
     world.restart(2).await;
     assert_eq!(world.account(1).await, account);
 }
+
+#[tokio::test]
+async fn a_store_sends_nothing_while_it_waits_for_its_members_or_once_they_have_fenced_it() {
+    let world = World::new().await;
+    let (bank, store) = (world.at(2), world.network.dir(2).join("store"));
+    bank.ok("archive set vault").await;
+    world.network.kill(2);
+    let files = fs::read_dir(store).unwrap().map(|it| it.unwrap().path()).filter(|it| !it.ends_with("lock"));
+    let image: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    world.restart(2).await;
+    world.settle("later", 1).await;
+    bank.until("check", CAUGHT_UP).await;
+    world.network.kill(2);
+    image.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    (0..2).for_each(|peer| world.network.kill(peer));
+    let (began, admin) = (std::time::Instant::now(), world.network.admin(2));
+    let sends = async || admin.info().await.is_ok_and(|info| info.archive_lag_ms.is_some());
+    world.network.start(2).unwrap();
+    eventually("it gave up on its members", sends).await;
+    assert!(began.elapsed().as_secs() >= 1);
+    world.restart(0).await;
+    let _refused = world.submit("fencing", 1);
+    bank.until("check", "fenced").await;
+    assert!(!sends().await);
+}
+
+#[tokio::test]
+async fn a_kernel_that_has_lost_its_archives_settings_says_so_until_they_are_unset() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let settings = fs::read(at.0.join("kernel.toml")).unwrap();
+    at.ok("archive set vault").await;
+    let _running = shop.run(&at).await;
+    at.until("check", CAUGHT_UP).await;
+    at.ok("stop").await;
+    fs::write(at.0.join("kernel.toml"), settings).unwrap();
+    _ = fs::remove_file(at.0.join("archive.end"));
+    let _running = shop.run(&at).await;
+    assert_eq!(at.until("check", "should have an archive").await.code, Some(1));
+    at.ok("archive unset").await;
+    at.ok("check").await;
+}
+
+#[tokio::test]
+async fn every_copy_says_so_if_one_has_no_archive() {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    let at = |copy| At(network.dir(Slot { kernel: 0, copy }));
+    at(1).ok("archive set vault").await;
+    network.start_all().await.unwrap();
+    for copy in 0..3 {
+        assert_eq!(at(copy).until("check", "copy 2 has an archive, but copy").await.code, Some(1));
+    }
+}

@@ -362,3 +362,24 @@ async fn a_store_that_is_a_link_to_its_own_volume_is_restored_there() {
     let _running = shop.run(&at).await;
     assert_eq!(at.rows("vat list").await.len(), 1);
 }
+
+#[tokio::test]
+async fn no_request_for_an_incarnation_starts_an_empty_kernel_in_place_of_a_store_or_a_backup() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _running = shop.run(&at).await;
+    for line in ["vat deploy ledger example:ledger", "backup saved", "stop", "incarnation new --yes"] {
+        at.ok(line).await;
+    }
+    // As a restore that is killed leaves it, or a volume that is not mounted.
+    fs::rename(at.0.join("store"), at.0.join("away"))
+        .and_then(|()| fs::create_dir(at.0.join("store")))
+        .unwrap();
+    at.refuses("run", "is empty").await;
+
+    fs::rename(at.0.join("new-incarnation"), at.0.join("first-run")).unwrap();
+    let backup = fs::read(at.0.with_file_name("saved")).unwrap();
+    at.put("short", &backup[..backup.len() - 100]);
+    at.refuses("restore short", "cannot restore").await;
+    at.refuses("run", "is empty").await;
+}

@@ -156,9 +156,11 @@ impl Running {
         &mut self,
         context: &mut Context,
         from: u64,
-        report: Report,
+        mut report: Report,
         lineage: Option<Lineage>,
     ) -> Result<()> {
+        self.pledged_term = report.vitals.kept_pledge.map_or(0, |it| it.term).max(self.pledged_term);
+        report.vitals.kept_pledge.take_if(|pledge| !self.bears_out(pledge));
         let holds = lineage.filter(|_| report.last.index > 0);
         // A store of another history says nothing of this one's, so that copy might as well be dead.
         if holds.zip(self.lineage).is_none_or(|(theirs, ours)| theirs == ours) {
@@ -250,7 +252,8 @@ impl Running {
         }
         let deposes = self.store().is_copied() && findings.has_doubtful_partner;
         self.vouched_for &= !deposes;
-        self.node.abstain_in(self.node.raft.term.max(findings.term) + u64::from(deposes));
+        self.node
+            .abstain_in(self.node.raft.term.max(findings.term).max(self.pledged_term) + u64::from(deposes));
         self.rejoin.catch_up(findings.floor, self.lineage);
         if self.doubts_history(context) {
             // Whoever it votes for must know.

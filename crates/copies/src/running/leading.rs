@@ -81,23 +81,28 @@ impl Running {
         }
     }
 
+    /// A founder waits until its records would reach a second disk, unless it was already serving alone.
+    pub(super) fn awaits_second_disk(&self, context: &Context) -> bool {
+        let is_excused = context.config.trusted || self.rejoin.overridden;
+        self.history.current.voters.len() == 1 && context.config.wanted.len() > 1 && !is_excused
+    }
+
     /// Begins and ends tenures, and releases tickets.
     pub(super) fn follow_role(&mut self, context: &mut Context) {
         let raft = &self.node.raft;
         let (term, leads) = (raft.term, self.leads());
-        // A founder waits until its records would reach a second disk, unless it was already serving alone.
-        let config = &context.config;
-        let is_founding =
-            self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
+        let is_alone = self.awaits_second_disk(context);
         // Until its log is committed, another leader could drop the end of it, so no kernel boots on that.
         let is_committed =
             raft.commit_to_current_term() && raft.raft_log.committed == raft.raft_log.last_index();
-        let may_begin = self.tickets.is_some()
-            || is_committed && (!is_founding || self.rejoin.overridden || self.is_backup(context));
+        // Others are filled from a backup only once a kernel has recorded what it is. That kernel releases nothing.
+        let may_begin = (self.tickets.is_some() || is_committed) && (!is_alone || self.is_backup(context));
         let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
-            let why = if leads && !serves {
+            let why = if leads && is_alone {
+                "it waits for the other copies to be filled"
+            } else if leads && !serves {
                 "it is handing over"
             } else {
                 "it lost touch with the others, or one was elected"
@@ -120,7 +125,9 @@ impl Running {
             self.tell_of_space(context);
         }
         let committed = self.node.raft.raft_log.committed;
-        if let Some(ticket) = self.tickets.as_mut().and_then(|tickets| tickets.release(committed)) {
+        if let Some(ticket) =
+            self.tickets.as_mut().filter(|_| !is_alone).and_then(|tickets| tickets.release(committed))
+        {
             self.store().confirm(committed);
             context.outputs.push_back(Output::Durable { ticket });
         }

@@ -80,6 +80,7 @@ impl Running {
                 hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
                 has_four_voters: self.history.has_four_voters(),
             }),
+            has_archive: Some(context.config.has_archive),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
     }
@@ -126,6 +127,10 @@ impl Running {
                     link.is_some_and(|link| link.is_sound(context.tick) && has_caught_up(link))
                 },
                 trouble,
+                has_archive: match is_this {
+                    true => Some(config.has_archive),
+                    false => link.and_then(|link| link.report.as_ref()?.has_archive),
+                },
                 behind: raft
                     .prs()
                     .get(number)
@@ -224,6 +229,10 @@ impl Running {
                 "a leader went back in time, and the copies that answer cannot tell which of its records were \
                  confirmed. Bring back any that is away, or {LAST_RESORT}"
             )
+        } else if self.leads() && self.awaits_second_disk(context) {
+            "the kernel serves once the other copies have been filled from this one. To serve from this one disk \
+             meanwhile, run `vatkeep copies force-join`"
+                .into()
         } else if sound < size {
             let explain = |copy: &CopyStatus| match copy.trouble {
                 Some(trouble) => format!("copy {}: {trouble}", copy.number),

@@ -257,8 +257,8 @@ fn a_learner_is_never_ahead_of_a_leader_that_loses_power() {
     world.heal();
 }
 
-#[test]
-fn a_backup_that_founds_three_copies_is_still_known_for_a_backup() {
+/// A backup is restored at copy 2, and none has started.
+fn restored() -> World {
     let (source, mut backup) = (SimDisk::new(1), Vec::new());
     let store = Store::open(Arc::new(source.clone()), Options::tiny()).unwrap();
     store.append_record(numbered(0, 42));
@@ -266,8 +266,62 @@ fn a_backup_that_founds_three_copies_is_still_known_for_a_backup() {
     Store::backup_stopped(Arc::new(source), Options::tiny(), &mut backup).unwrap();
     let mut world = World::empty(11, &[1, 2, 3]);
     Store::restore(Arc::new(world.machine(2).disk.clone()), Options::tiny(), &backup[..]).unwrap();
+    world
+}
+
+#[test]
+fn a_backup_that_founds_three_copies_is_still_known_for_a_backup() {
+    let mut world = restored();
     world.heal();
-    assert_eq!((&world.told_copied[..], world.confirmed[0]), (&[true][..], 42));
+    assert_eq!((&world.told_copied[..], world.confirmed[0]), (&[true, false][..], 42));
+}
+
+#[test]
+fn a_restored_copy_confirms_nothing_on_its_disk_alone_unless_the_operator_says_so() {
+    let mut world = restored();
+    (1..=3).for_each(|copy| world.start(copy));
+    world.run_until("its kernel booted", |world| !world.told_copied.is_empty());
+    [1, 3].into_iter().for_each(|copy| world.kill(copy));
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    assert!(world.status(2).alarm.unwrap().contains("force-join"));
+    world.core(2).join_without_the_others();
+    world.confirm_more();
+}
+
+#[test]
+fn a_stop_that_one_copy_noted_vouches_for_no_disk_once_the_next_start_was_forced_past_that_copy() {
+    for lost in
+        ["empty", "an image from before the stop", "files from after it", "an image from after the start"]
+    {
+        let mut world = World::with_seed(4);
+        let (leader, [keeper, forced]) = (world.leader(), world.followers());
+        let before = world.machine(forced).disk.image();
+        world.isolate(leader);
+        world.stop(forced);
+        let files = world.machine(forced).disk.copy();
+        world.cuts.clear();
+        world.run_ms(50);
+        world.isolate(keeper);
+        world.start(forced);
+        world.run_until("it waited for the keeper", |world| world.status(forced).waiting_for == [keeper]);
+        world.core(forced).join_without_the_others();
+        let after = world.machine(forced).disk.image();
+        world.confirm_more();
+        world.run_ms(300);
+        world.kill(leader);
+        let disk = match lost {
+            "empty" => SimDisk::new(1),
+            "an image from before the stop" => before,
+            "files from after it" => files,
+            _ => after,
+        };
+        world.swap_disk(forced, disk);
+        world.cuts.clear();
+        world.start(forced);
+        world.assert_nothing_is_confirmed_for_ms(5000);
+        assert_eq!(world.status(forced).waiting_for, [leader], "{lost}");
+        world.heal();
+    }
 }
 
 #[test]

@@ -99,8 +99,15 @@ fn two_empty_copies_do_not_elect_a_third_that_may_be_behind() {
     assert!(world.status(1).alarm.unwrap().contains("copy 3 has lost its store too"));
 }
 
+/// The copy's disk is not the one that it stopped on, so it waits for the other until the operator says not to.
+fn force_past(world: &mut World, copy: u64, other: u64) {
+    world.run_until("it heard from one", |world| world.status(copy).waiting_for.len() < 2);
+    assert_eq!(world.status(copy).waiting_for, [other]);
+    world.core(copy).join_without_the_others();
+}
+
 #[test]
-fn with_one_machine_dead_the_other_two_can_be_restarted_cleanly_in_turn_on_any_disk() {
+fn with_one_machine_dead_the_other_two_can_be_restarted_cleanly_in_turn_and_on_any_disk_if_forced() {
     for seed in 0..30 {
         let mut world = World::with_seed(seed);
         let dead = seed % 3 + 1;
@@ -112,13 +119,17 @@ fn with_one_machine_dead_the_other_two_can_be_restarted_cleanly_in_turn_on_any_d
                 (1..=3).all(|copy| world.status(copy).role != Role::Rejoining)
             });
             world.stop(copy);
-            match world.rng.u8(..3) {
+            let disk = world.rng.u8(..3);
+            match disk {
                 0 => world.swap_disk(copy, images[copy as usize - 1].image()),
                 1 => world.swap_disk(copy, SimDisk::new(seed)),
                 _ => {}
             }
             world.run_ms(seed * 50);
             world.start(copy);
+            if disk < 2 {
+                force_past(&mut world, copy, dead);
+            }
         }
         world.confirm_more();
     }
@@ -172,7 +183,7 @@ fn a_copy_that_stopped_cleanly_and_forgot_its_term_does_not_help_a_deposed_leade
         world.run_ms(10);
         world.swap_disk(forgetful, images[forgetful as usize - 2].image());
         world.start(forgetful);
-        world.run_until("it had heard enough", |world| world.status(forgetful).waiting_for.is_empty());
+        force_past(&mut world, forgetful, 1);
         world.cuts.clear();
         world.isolate(leader);
         world.machine(1).paused = false;
@@ -200,6 +211,7 @@ fn a_copy_that_stopped_cleanly_and_forgot_its_vote_does_not_vote_again_in_that_t
     world.swap_disk(3, old);
     world.run_ms(1500);
     world.start(3);
+    force_past(&mut world, 3, 2);
     world.writing = true;
     world.confirm_more();
     world.heal();
@@ -250,23 +262,16 @@ fn copies_that_stop_together_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn a_pledge_outlasts_a_damaged_store_and_its_keepers_change_of_members() {
-    for is_damaged in [true, false] {
-        let mut world = aged(3);
-        world.kill(3);
-        world.run_ms(3000);
-        world.stop(2);
-        match is_damaged {
-            true => {
-                [20, 4116].into_iter().for_each(|offset| world.machine(2).disk.flip_bit_at("rows", offset, 0))
-            }
-            false => world.set_wanted(&[1, 2, 4]),
-        }
-        world.run_ms(200);
-        world.start(2);
-        world.writing = true;
-        world.confirm_more();
-    }
+fn a_pledge_outlasts_its_keepers_change_of_members() {
+    let mut world = aged(3);
+    world.kill(3);
+    world.run_ms(3000);
+    world.stop(2);
+    world.set_wanted(&[1, 2, 4]);
+    world.run_ms(200);
+    world.start(2);
+    world.writing = true;
+    world.confirm_more();
 }
 
 #[test]

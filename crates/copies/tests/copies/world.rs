@@ -147,7 +147,8 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
 fn without_outlook(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    if kind == REPORT { message.slice(..message.len() - 1) } else { message }
+    // Its last byte, and the two that follow it.
+    if kind == REPORT { message.slice(..message.len() - 3) } else { message }
 }
 
 impl World {

@@ -45,6 +45,12 @@ impl History {
         members.set_roster(boot.id, roster);
         Ok(Self { identity, db, members, round: Default::default(), succession: Default::default() })
     }
+
+    /// Whether the store began as the kernel's first, which knows of no earlier incarnation.
+    pub fn is_first(&self) -> bool {
+        let history = self.db.history.peek(&0).expect("the table stays in memory");
+        history.is_some_and(|history| *history & LATER_HISTORY == 0)
+    }
 }
 
 impl HistoryStep<'_> {

@@ -31,6 +31,16 @@ pub fn stamp(record: &mut Vec<u8>, stamp: u64) {
     add_row(record, &[TENURE_PREFIX, &[0xff]].concat(), &stamp.to_le_bytes());
 }
 
+/// It sorts after the tenures' rows too.
+fn archived_key() -> Vec<u8> {
+    [TENURE_PREFIX, &[0xfe]].concat()
+}
+
+/// See [`Store::is_archived`].
+pub fn set_archived(record: &mut Vec<u8>, is_archived: bool) {
+    add_row(record, &archived_key(), &[is_archived.into()]);
+}
+
 impl Lineage {
     /// Adds the row to the first `record` of a tenure that began at `index`.
     pub fn mark(record: &mut Vec<u8>, index: u64, random: [u8; 16]) {
@@ -41,6 +51,11 @@ impl Lineage {
     pub fn agrees_at(&self, other: &Self, index: u64) -> bool {
         let tenure = |lineage: &Self| lineage.0.range(..=index).next_back().map(|(&first, &id)| (first, id));
         tenure(self).is_some() && tenure(self) == tenure(other)
+    }
+
+    /// The first index of the latest tenure.
+    pub fn last_start(&self) -> u64 {
+        self.0.keys().next_back().copied().unwrap_or(0)
     }
 
     pub fn latest(self, count: usize) -> Self {
@@ -73,17 +88,36 @@ impl Store {
 
     /// Of the confirmed entries. It reads all the log after the checkpoint.
     pub fn lineage(&self) -> Result<Lineage> {
-        let ((version, entries), mut lineage) = (self.version_and_log(self.confirmed()), Lineage::default());
-        View::bulk(version).scan(TENURE_PREFIX, true, &mut |key, value| lineage.note(key, value))?;
+        let mut lineage = Lineage::default();
+        self.visit_confirmed(TENURE_PREFIX, &mut |key, value| lineage.note(key, value))?;
+        Ok(lineage)
+    }
+
+    /// Whether the kernel should have an archive, as [`set_archived`] last said. It reads as much.
+    pub fn is_archived(&self) -> Result<bool> {
+        let (wanted, mut is_archived) = (archived_key(), false);
+        self.visit_confirmed(&wanted, &mut |key, value| {
+            if key == wanted {
+                is_archived = value == [1];
+            }
+            false
+        })?;
+        Ok(is_archived)
+    }
+
+    /// The checkpoint's rows from `from` on, while `visit` returns true; and then every confirmed change since.
+    fn visit_confirmed(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
+        let (version, entries) = self.version_and_log(self.confirmed());
+        View::bulk(version).scan(from, true, visit)?;
         for record in Tail(entries) {
             for change in record::changes(&record?).flatten() {
                 match change {
-                    Change::Put { key, value } | Change::Create { key, value } => lineage.note(key, value),
-                    Change::Delete { key } => lineage.note(key, &[]),
+                    Change::Put { key, value } | Change::Create { key, value } => visit(key, value),
+                    Change::Delete { key } => visit(key, &[]),
                 };
             }
         }
-        Ok(lineage)
+        Ok(())
     }
 
     /// Like [`Store::keep_log_from`], but never with more than a third of the disk's spare room. For `None`, see

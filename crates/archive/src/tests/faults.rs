@@ -1,0 +1,144 @@
+//! Stores that answer wrongly, or have lost something.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::*;
+
+/// Streams of which the last needs nothing of the first. Returns each point's rows, and a time just after it.
+fn history(site: &mut Site) -> Vec<(Rows, Time)> {
+    let (disk, mut points) = (SimDisk::new(1), Vec::<(Rows, Time)>::new());
+    (site.tuning.least_log_bytes, site.tuning.rows_bytes) = (0, 1 << 20);
+    while points.len() < 4
+        || site.archive.find(points[points.len() - 3].1, None).unwrap().base.log.spans[0].0
+            == site.streams()[0]
+    {
+        points.push((site.boot(&disk, 1).work(40).catch_up().work(40).catch_up().stop(), instant()));
+    }
+    points
+}
+
+/// Runs `job` with each run of `width` of its requests that begin with `verb` given that answer, until it makes no more.
+fn with_each_fault(
+    site: &Site,
+    verb: &'static str,
+    width: usize,
+    answer: Option<s3::Answer>,
+    job: impl Fn(&Archive),
+) {
+    for first in 0.. {
+        let (seen, answer) = (Arc::new(AtomicUsize::new(0)), answer.clone());
+        let count = seen.clone();
+        job(&s3::serve(site, move |request| {
+            let is_hit =
+                request.starts_with(verb) && (first..first + width).contains(&count.fetch_add(1, Relaxed));
+            answer.clone().filter(|_| is_hit)
+        }));
+        if seen.load(Relaxed) <= first {
+            return assert!(first > 0);
+        }
+    }
+}
+
+fn listing(is_truncated: bool) -> Option<s3::Answer> {
+    Some((
+        200,
+        format!("<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated></ListBucketResult>").into(),
+    ))
+}
+
+#[test]
+fn no_failed_or_short_answer_makes_pruning_remove_what_a_kept_point_needs() {
+    let mut site = Site::new();
+    let points = history(&mut site);
+    let kept = &points[points.len() - 3..];
+    let files: Vec<_> =
+        site.names().into_iter().map(|it| (site.path(it), fs::read(site.path(it)).unwrap())).collect();
+    let prune = |archive: &Archive| {
+        for (path, bytes) in &files {
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+            fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        site.prune(archive, kept[0].1)
+    };
+    prune(&s3::serve(&site, |_| None)).unwrap();
+    let needed = site.names();
+    assert!(needed.len() < files.len());
+    kept.iter().for_each(|(rows, time)| site.assert_has(*time, None, rows));
+    for width in [1, 1000] {
+        for (verb, answer) in
+            [("LIST", listing(false)), ("GET streams", s3::error(404)), ("GET streams", s3::error(200))]
+        {
+            with_each_fault(&site, verb, width, answer, |archive| {
+                let _may_fail = prune(archive);
+                needed.iter().for_each(|&name| assert!(site.path(name).exists(), "{name} went after {verb}"));
+            });
+        }
+    }
+}
+
+#[test]
+fn no_failed_or_short_listing_makes_a_restore_take_an_earlier_point() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    (0..2).for_each(|_| _ = site.boot(&disk, 1).work(5).catch_up().work(5).stop());
+    let latest = site.archive.find(Time::LATEST, None).unwrap().index;
+    with_each_fault(&site, "LIST", 1, listing(false), |archive| {
+        assert_eq!(archive.find(Time::LATEST, None).map_or(latest, |point| point.index), latest);
+    });
+}
+
+#[test]
+fn a_listing_that_is_an_error_or_is_cut_short_or_has_an_entry_that_cannot_be_read_fails() {
+    let site = Site::new();
+    site.boot(&SimDisk::new(1), 1).work(5).catch_up().stop();
+    for answer in [s3::error(200), listing(true)] {
+        assert!(
+            s3::serve(&site, move |it| answer.clone().filter(|_| it.starts_with("LIST")))
+                .list(STREAMS)
+                .is_err()
+        );
+    }
+    let unreadable = site.home.path().join("archive/streams/000002-0000000000000000");
+    std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
+    assert!(site.archive.list(STREAMS).is_err() && site.archive.find(Time::LATEST, None).is_err());
+}
+
+#[test]
+fn a_conflict_is_tried_again_and_is_no_loss() {
+    let (site, name) = (Site::new(), Name::Start("1-1".parse().unwrap()));
+    let archive = s3::serve(&site, |request| s3::error(409).filter(|_| request.starts_with("PUT")));
+    assert!(!archive.put(name, "sealed".into()).unwrap_err().is::<crate::bucket::Fault>());
+}
+
+#[test]
+fn a_kernel_that_takes_itself_for_new_does_not_replace_the_history_that_it_finds() {
+    let mut site = Site::new();
+    let rows = site.boot(&SimDisk::new(1), 1).work(20).catch_up().stop();
+    let (empty, _) = (SimDisk::new(2), instant());
+    site.first_incarnation = 2;
+    for _ in 0..2 {
+        site.boot(&empty, 2).catch_up().stop();
+        assert!(site.restore(Time::LATEST, None).err().unwrap().contains("histories that differ"));
+    }
+    site.assert_has(Time::LATEST, Some(site.streams()[0]), &rows);
+    let rows = site.boot(&site.restore(Time::LATEST, Some(site.streams()[0])).unwrap(), 3).catch_up().stop();
+    site.assert_has(Time::LATEST, None, &rows);
+}
+
+#[test]
+fn an_archive_that_has_lost_its_end_neither_verifies_nor_restores_unasked() {
+    for is_whole_stream in [false, true] {
+        let (site, disk) = (Site::new(), SimDisk::new(1));
+        let mut kernel = site.boot(&disk, 1);
+        let (rows, before) = (kernel.work(20).catch_up().rows.clone(), site.names());
+        if is_whole_stream {
+            kernel.stop();
+            kernel = site.boot(&disk, 1);
+        }
+        kernel.work(5).catch_up().stop();
+        let newest = site.names().into_iter().filter(|name| !before.contains(name));
+        newest.for_each(|name| fs::remove_file(site.path(name)).unwrap());
+        assert!(site.archive.verify(&|_, _| {}).unwrap_err().to_string().contains("is missing"));
+        let advice = site.restore(Time::LATEST, None).err().unwrap();
+        site.assert_has(Time::LATEST, advice.split_once("--stream ").unwrap().1.parse().ok(), &rows);
+    }
+}
