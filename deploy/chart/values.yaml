@@ -7,7 +7,7 @@ id: ""
 name: ""
 # The text of its roster.toml. A new volume starts from this, so it must list the key in `secret`.
 roster: ""
-# A Secret with its key.pem.
+# A Secret with its key.pem, and any backup.keys, archive.key and archive.credentials.
 secret: ""
 # A Secret of type kubernetes.io/tls, for the client port.
 tlsSecret: ""

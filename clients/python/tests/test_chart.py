@@ -87,6 +87,15 @@ def test_three_pods_outlast_a_rolling_restart_and_a_lost_volume(tmp_path: Path) 
         deploy = "vatkeep vat deploy asker example:questions"
         eventually(lambda: any(pod.exec(deploy).returncode == 0 for pod in pods))
 
+        # A real pod's settings are read-only, so there the command is refused. Either way it must not be undone.
+        vault = tmp_path / "vault"
+        for pod in pods:
+            assert pod.exec(f"vatkeep archive set {vault}").returncode == 0
+            for other in pods:
+                for folder in [other.root / "secret", Path(other.env["VATKEEP_DIR"])]:
+                    if not (folder / "archive.key").exists():
+                        shutil.copy(Path(pod.env["VATKEEP_DIR"], "archive.key"), folder)
+
         for pod in reversed(pods):
             pod.stop()
             run("chmod", "-R", "g+rwX", pod.root / "data")
@@ -95,6 +104,14 @@ def test_three_pods_outlast_a_rolling_restart_and_a_lost_volume(tmp_path: Path) 
             pod.start()
             eventually(lambda: all(pod.passes("readinessProbe") for pod in pods))
         eventually(lambda: any("asker" in pod.exec("vatkeep vat list").stdout for pod in pods))
+        eventually(lambda: all(pod.exec("vatkeep archive verify").returncode == 0 for pod in pods))
+
+        lock = Path(pods[1].env["VATKEEP_DIR"], "store/lock")
+        pods[1].stop()
+        changed = lock.stat().st_ctime_ns
+        pods[1].start()
+        eventually(lambda: pods[1].passes("readinessProbe"))
+        assert lock.stat().st_ctime_ns == changed
         assert all(pod.passes("livenessProbe") for pod in pods)
     finally:
         for pod in pods:
