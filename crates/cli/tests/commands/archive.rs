@@ -193,16 +193,14 @@ async fn a_bucket_that_stops_answering_raises_an_alarm_catches_up_and_gives_back
 #[tokio::test]
 async fn a_store_sends_nothing_while_it_waits_for_its_members_or_once_they_have_fenced_it() {
     let world = World::new().await;
-    let (bank, store) = (world.at(2), world.network.dir(2).join("store"));
+    let (bank, image) = (world.at(2), world.network.root().join("image"));
     bank.ok("archive set vault").await;
     world.network.kill(2);
-    let files = fs::read_dir(store).unwrap().map(|it| it.unwrap().path()).filter(|it| !it.ends_with("lock"));
-    let image: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    world.network.save_disk(2, &image).unwrap();
     world.restart(2).await;
     world.settle("later", 1).await;
     bank.until("check", CAUGHT_UP).await;
-    world.network.kill(2);
-    image.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    world.network.roll_back_disk(2, &image).unwrap();
     (0..2).for_each(|peer| world.network.kill(peer));
     let (began, admin) = (std::time::Instant::now(), world.network.admin(2));
     let sends = async || admin.info().await.is_ok_and(|info| info.archive_lag_ms.is_some());
