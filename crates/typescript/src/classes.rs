@@ -138,9 +138,15 @@ pub fn describe(mut types: Types<'_, '_>) -> Result<(program::Program, String)> 
     let (dropped, despite_open_calls, unchecked) =
         (listed("dropped")?, listed("despiteOpenCalls")?, listed("unchecked")?);
     let routine = reading.routine(&methods[root])?;
-    let schema = Schema { types: types.finish(), classes, root };
+    let (types, parameters) = types.finish();
+    let schema = Schema { types, classes, root };
     Ok((
-        program::Program { schema, methods, waivers: Waivers { dropped, despite_open_calls, unchecked } },
+        program::Program {
+            schema,
+            methods,
+            parameters,
+            waivers: Waivers { dropped, despite_open_calls, unchecked },
+        },
         routine,
     ))
 }
@@ -171,8 +177,12 @@ fn describe_class(types: &mut Types<'_, '_>, id: ClassId) -> Result<(program::Cl
     }];
     for &ancestor in &lineage {
         let mut reading = Reading::new(types, ancestor);
+        // Even a class with no fields of its own must not seem to migrate or rename one.
+        for setting in ["migrations", "renamed"] {
+            reading.setting_for("", setting, "{ field: … }", Some)?;
+        }
         for field in fields(reading.class, false) {
-            let field = reading.field(field)?;
+            let field = reading.field(field, &all_fields)?;
             all_fields.retain(|other| other.name != field.name);
             all_fields.push(field);
         }
@@ -319,7 +329,7 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
             && parts.iter().filter(|part| variants(part).any(|it| matches!(it, Ref(_) | Own(_)))).count() <= 1
     }
 
-    fn field(&mut self, field: &'a PropertyDefinition<'a>) -> Result<Field> {
+    fn field(&mut self, field: &'a PropertyDefinition<'a>, inherited: &[Field]) -> Result<Field> {
         let file = self.file;
         let name = field
             .key
@@ -334,8 +344,18 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
         };
         let steps = |it| items(it)?.into_iter().map(old_type).collect::<Option<Vec<_>>>();
         let steps = self.setting_for(&name, "migrations", "{ field: [(old: OldType) => …] }", steps)?;
-        let earlier = steps.into_iter().flatten().map(|it| self.types.of(&it.type_annotation, &self.scope));
-        let versions: Vec<_> = earlier.chain([current]).collect();
+        let is_same = |it: &&Field| {
+            it.name == name
+                && it.versions.last().and_then(|&it| self.types.get(it)) == self.types.get(current)
+        };
+        let (versions, declared_by): (Vec<_>, _) = match (steps, inherited.iter().find(is_same)) {
+            (None, Some(parent)) => (parent.versions.clone(), parent.declared_by),
+            (steps, _) => {
+                let earlier =
+                    steps.into_iter().flatten().map(|it| self.types.of(&it.type_annotation, &self.scope));
+                (earlier.chain([current]).collect(), self.id)
+            }
+        };
         if let Some(why) = versions.iter().find_map(|&it| self.types.problem(it)) {
             bail!(refusal(&format!("cannot be stored: {why}")));
         }
@@ -347,7 +367,7 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
             place: file.place(field.span),
             key,
             versions,
-            declared_by: self.id,
+            declared_by,
             default: field.value.as_ref().and_then(|value| self.types.constant(value, self.scope.file)),
         })
     }
@@ -355,26 +375,18 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
     fn method(&mut self, name: &str, method: &'a MethodDefinition<'a>) -> Result<Method> {
         let (types, parameters) = (&mut *self.types, &method.value.params);
         let scope = types.generic(method.value.type_parameters.as_deref(), &self.scope);
-        let (mut parameter_names, mut items, mut rest) = (Vec::new(), Vec::new(), None);
-        for (place, it) in parameters.items.iter().enumerate() {
-            let of = types.annotated(it.type_annotation.as_deref(), &scope);
-            let of = of.or_else(|| types.infer(it.initializer.as_ref()?, false, &scope));
-            let of = of.unwrap_or_else(|| types.unsupported(&scope, it.span, "needs a type"));
-            items.push(types.optional(of, it.optional || it.initializer.is_some()));
-            parameter_names.push(
-                it.pattern.get_identifier_name().map_or(format!("arguments[{place}]"), |it| it.to_string()),
-            );
-        }
-        if let Some(it) = &parameters.rest {
-            rest = match types.annotated(it.type_annotation.as_deref(), &scope).and_then(|of| types.get(of)) {
-                Some(Type::List { items: more, rest }) => {
-                    items.extend(more);
-                    rest
-                }
-                _ => Some(types.unsupported(&scope, it.span, "needs the type of an array")),
-            };
-            parameter_names.extend(it.rest.argument.get_identifier_name().map(|it| it.to_string()));
-        }
+        let named = parameters
+            .items
+            .iter()
+            .map(|it| &it.pattern)
+            .chain(parameters.rest.iter().map(|it| &it.rest.argument));
+        let parameter_names = named
+            .enumerate()
+            .map(|(place, it)| {
+                it.get_identifier_name().map_or(format!("arguments[{place}]"), |it| it.to_string())
+            })
+            .collect();
+        let (items, rest) = types.parameters(parameters, &scope);
         let (parameters, is_public) = (types.add(Type::List { items, rest }), is_public(name, method));
         if let Some(why) = types.problem(parameters).filter(|_| is_public) {
             let why = format!("`{name}` is public, so its arguments must be checked, but {why}");

@@ -96,6 +96,7 @@ impl<'a> Visit<'a> for Closures<'_, 'a> {
         };
         self.frames.push(Frame::default());
         parameters.items.iter().for_each(|it| self.declare(&it.pattern, site));
+        parameters.rest.iter().for_each(|it| self.declare(&it.rest.argument, site));
     }
 
     fn leave_node(&mut self, node: AstKind<'a>) {

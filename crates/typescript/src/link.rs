@@ -3,7 +3,7 @@
 use anyhow::{Error, Result};
 use oxc_ast::ast::*;
 use oxc_ast_visit::{Visit, walk};
-use oxc_span::GetSpan;
+use oxc_span::{GetSpan, Span};
 
 use crate::erase::{self, Edits, Eraser};
 use crate::names::{Link, Named, Space, declaration, declared};
@@ -101,8 +101,14 @@ fn link_code<'n>(link: &Link<'_, '_>, name_of: impl Fn(FileId) -> &'n str, bundl
 
 /// Hands the engine a module's stored classes, and the values that are to be frozen.
 fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
-    let (mut classes, mut values) = (Vec::new(), Vec::new());
-    for (name, named) in types.sources.files[id].tree.body.iter().flat_map(|it| declared(id, it)) {
+    let (file, mut classes, mut values) = (&types.sources.files[id], Vec::new(), Vec::new());
+    let mut code = String::from("\n;");
+    // It may have no name.
+    if file.tree.body.iter().any(|it| matches!(it, Statement::ExportDefaultDeclaration(_))) {
+        code += &format!("import * as $exports from {};", quoted(&file.name));
+        values.push("$exports.default");
+    }
+    for (name, named) in file.tree.body.iter().flat_map(|it| declared(id, it)) {
         match named {
             Named::Alias(..) | Named::Interface(..) => continue,
             Named::Class(_, class) => {
@@ -112,7 +118,7 @@ fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
         }
         values.push(name);
     }
-    format!("\n;$declare([{}], [{}]);", classes.join(", "), values.join(", "))
+    format!("{code}$declare([{}], [{}]);", classes.join(", "), values.join(", "))
 }
 
 /// Whether an expression awaits.
@@ -136,8 +142,39 @@ struct Uses<'t, 's, 'a> {
     error: Option<Error>,
 }
 
+impl Uses<'_, '_, '_> {
+    /// Has the first argument of `tail` bring its object along.
+    fn name_receiver(&mut self, method: &Expression<'_>) {
+        match method.get_inner_expression() {
+            Expression::ConditionalExpression(it) => {
+                [&it.consequent, &it.alternate].into_iter().for_each(|it| self.name_receiver(it));
+            }
+            other => {
+                if let Some(object) =
+                    other.get_member_expr().map(|it| it.object()).filter(|it| !it.is_super())
+                {
+                    self.edits.push((Span::empty(object.span().start), "$methodsOf(".into()));
+                    self.edits.push((Span::empty(object.span().end), ")".into()));
+                }
+            }
+        }
+    }
+}
+
 impl<'a> Visit<'a> for Uses<'_, '_, 'a> {
     fn visit_ts_type(&mut self, _: &TSType<'a>) {}
+
+    /// A class or an instance that the top level makes is frozen, even if no constant leads to it.
+    fn visit_class(&mut self, it: &Class<'a>) {
+        if !it.declare && self.types.own(it).is_none() {
+            let instances = if it.heritage.is_none() { "#$declared = $declare?.([], [this])" } else { "" };
+            self.edits.push((
+                Span::empty(it.span.end - 1),
+                format!(";static {{ $declare?.([], [this]) }} {instances};"),
+            ));
+        }
+        walk::walk_class(self, it);
+    }
 
     fn visit_identifier_reference(&mut self, it: &IdentifierReference<'a>) {
         let (file, name) = (&self.types.sources.files[self.file], it.name.as_str());
@@ -173,6 +210,11 @@ impl<'a> Visit<'a> for Uses<'_, '_, 'a> {
                 );
             }
             self.edits.push((arguments.span, format!(".$of({of})")));
+        }
+        if let Some(method) = it.arguments.first().and_then(Argument::as_expression)
+            && let Some(Named::Sdk("tail")) = sources.search(Space::Value).expression(self.file, &it.callee)
+        {
+            self.name_receiver(method);
         }
         walk::walk_call_expression(self, it);
     }

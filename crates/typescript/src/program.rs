@@ -40,7 +40,7 @@ pub enum Type {
     Own(ClassId),
     Promise(TypeId),
     Resolver(TypeId),
-    /// A method of an interface, with its result.
+    /// A method of an interface, with its result. Overloads are a union of these.
     Method(TypeId),
     /// A result that no one looks at.
     Void,
@@ -124,6 +124,8 @@ pub struct Program {
     pub schema: Schema,
     /// For each class, with its constructor and those that it inherits.
     pub methods: Vec<Vec<Method>>,
+    /// For each of the schema's types that is a [`Type::Method`], the [`Type::List`] of its parameters.
+    pub parameters: Vec<TypeId>,
     pub waivers: Waivers,
 }
 

@@ -43,13 +43,23 @@ pub struct Types<'s, 'a> {
     interned: HashMap<Type, TypeId>,
     /// By the place of the declaration, and its arguments.
     named: HashMap<(FileId, Span, Vec<TypeId>), TypeId>,
+    /// Those of each [`Type::Method`].
+    parameter_lists: HashMap<TypeId, TypeId>,
     pub depth: usize,
 }
 
 impl<'s, 'a> Types<'s, 'a> {
     pub fn new(sources: &'s Sources<'a>, classes: &'s [Declared<'a>]) -> Self {
         let (slots, interned) = (vec![Slot::Is(Type::Unknown)], [(Type::Unknown, UNKNOWN)].into());
-        Self { sources, classes, slots, interned, named: HashMap::new(), depth: 0 }
+        Self {
+            sources,
+            classes,
+            slots,
+            interned,
+            named: HashMap::new(),
+            parameter_lists: HashMap::new(),
+            depth: 0,
+        }
     }
 
     pub fn own(&self, class: &Class<'_>) -> Option<ClassId> {
@@ -132,16 +142,55 @@ impl<'s, 'a> Types<'s, 'a> {
         self.problem(id).map_or(id, |why| self.add(Type::Unsupported(why)))
     }
 
-    pub fn finish(mut self) -> Vec<Type> {
-        let mut all = Vec::new();
+    /// Also gives the program's `parameters`.
+    pub fn finish(mut self) -> (Vec<Type>, Vec<TypeId>) {
+        let (mut all, mut parameters) = (Vec::new(), Vec::new());
         while all.len() < self.slots.len() {
+            let list = self.parameter_lists.get(&self.resolved(all.len())).and_then(|&it| self.get(it));
+            let checkable = |of: TypeId| self.problem(of).map_or(of, |_| UNKNOWN);
+            parameters.push(match list {
+                Some(Type::List { items, rest }) => self.add(Type::List {
+                    items: items.into_iter().map(checkable).collect(),
+                    rest: rest.map(checkable),
+                }),
+                _ => UNKNOWN,
+            });
             all.push(match self.get(all.len()).expect("all have been read") {
                 Type::Union(_) => Type::Union(self.variants(all.len())),
                 Type::Method(result) => Type::Method(self.or_problem(result)),
                 other => other,
             });
         }
-        all
+        (all, parameters)
+    }
+
+    /// The items and the rest of their list.
+    pub fn parameters(
+        &mut self,
+        all: &'a FormalParameters<'a>,
+        scope: &Scope<'a>,
+    ) -> (Vec<TypeId>, Option<TypeId>) {
+        let mut items = Vec::new();
+        for it in &all.items {
+            let of = self.annotated(it.type_annotation.as_deref(), scope);
+            let of = of.or_else(|| self.infer(it.initializer.as_ref()?, false, scope));
+            let of = of.unwrap_or_else(|| self.unsupported(scope, it.span, "needs a type"));
+            items.push(self.optional(of, it.optional || it.initializer.is_some()));
+        }
+        let Some(it) = &all.rest else { return (items, None) };
+        match self.annotated(it.type_annotation.as_deref(), scope).and_then(|of| self.get(of)) {
+            Some(Type::List { items: more, rest }) => ([items, more].concat(), rest),
+            _ => (items, Some(self.unsupported(scope, it.span, "needs the type of an array"))),
+        }
+    }
+
+    /// Each is a type of its own, since its parameters are kept beside it.
+    fn method(&mut self, parameters: &'a FormalParameters<'a>, result: TypeId, scope: &Scope<'a>) -> TypeId {
+        let (items, rest) = self.parameters(parameters, scope);
+        let list = self.add(Type::List { items, rest });
+        self.parameter_lists.insert(self.slots.len(), list);
+        self.slots.push(Slot::Is(Type::Method(result)));
+        self.slots.len() - 1
     }
 
     pub fn annotated(&mut self, it: Option<&'a TSTypeAnnotation<'a>>, scope: &Scope<'a>) -> Option<TypeId> {
@@ -202,7 +251,8 @@ impl<'s, 'a> Types<'s, 'a> {
             TSType::TSTypeLiteral(it) => self.members(it.members.iter(), Vec::new(), None, scope)?,
             TSType::TSFunctionType(it) => {
                 let scope = self.generic(it.type_parameters.as_deref(), scope);
-                Type::Method(self.result(Some(&it.return_type), it.span, &scope))
+                let result = self.result(Some(&it.return_type), it.span, &scope);
+                return Some(self.method(&it.params, result, &scope));
             }
             TSType::TSTypeOperatorType(it) => {
                 let of = self.of(&it.type_annotation, scope);
@@ -257,6 +307,7 @@ impl<'s, 'a> Types<'s, 'a> {
         mut rest: Option<TypeId>,
         scope: &Scope<'a>,
     ) -> Option<Type> {
+        let mut overloads = HashMap::<_, Vec<_>>::new();
         for member in members {
             let (key, of) = match member {
                 TSSignature::TSPropertySignature(it) => {
@@ -266,7 +317,9 @@ impl<'s, 'a> Types<'s, 'a> {
                 TSSignature::TSMethodSignature(it) => {
                     let scope = self.generic(it.type_parameters.as_deref(), scope);
                     let result = self.result(it.return_type.as_deref(), it.key.span(), &scope);
-                    (&it.key, self.add(Type::Method(result)))
+                    let all = overloads.entry(it.key.static_name()?).or_default();
+                    all.push(self.method(&it.params, result, &scope));
+                    (&it.key, self.union(all.clone()))
                 }
                 TSSignature::TSIndexSignature(it) => {
                     rest = self.annotated(Some(&it.type_annotation), scope);
@@ -395,7 +448,8 @@ impl<'s, 'a> Types<'s, 'a> {
                     {
                         let scope = self.generic(class.type_parameters.as_deref(), &Scope::of_file(file));
                         let result = classes::result(self, method, &scope);
-                        set(&mut properties, &name, self.add(Type::Method(result)));
+                        let scope = self.generic(method.value.type_parameters.as_deref(), &scope);
+                        set(&mut properties, &name, self.method(&method.value.params, result, &scope));
                     }
                 }
                 Type::Ref(self.add(Type::Object { properties, rest: None }))

@@ -2,18 +2,19 @@
 //!
 //! A call ends only when all of its strands have, so work that a method did not await is finished too.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use vatkeep_abi::{End, Handle, Host, Level, Until, Value, ValueBuf};
 
 use crate::fault::{self, abort, trap};
 use crate::js::{self, Js};
-use crate::program::{Method, Type, UNKNOWN};
+use crate::program::{Method, Type, TypeId, UNKNOWN};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, Bound, Class, type_of};
 use crate::waits::{self, Open, STRETCH};
 use crate::write::{self, Form};
-use crate::{history, objects, promises};
+use crate::{compare, history, objects, promises};
 
 /// Each resumption replays all that came before it.
 const MAX_AWAITS: u32 = 256;
@@ -71,23 +72,44 @@ thread_local! {
     pub static CURRENT: Cell<Option<Head>> = const { Cell::new(None) };
     /// What `tail` gave the program, and the call that it stands for.
     static TAIL: Cell<Option<(Js, Head)>> = const { Cell::new(None) };
+    /// The result's type, as the first method to state one had it before a `tail`. It is the step that follows such a head.
+    static PROMISED: Cell<TypeId> = const { Cell::new(UNKNOWN) };
+    /// The methods that have been taken from an object other than the call's target.
+    static OF_OTHERS: RefCell<BTreeSet<Js>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 const TAIL_IS_LAST: &str = "the method must return what tail() gives, and call it only once";
 
-pub fn tail(function: Js, arguments: Js) -> Js {
+/// Objects of one class share their methods, so a function alone does not say whose it is.
+pub fn note_receiver(method: Js, object: Handle) {
+    if CURRENT.get().is_some_and(|head| head.target != object) {
+        OF_OTHERS.with_borrow_mut(|all| all.insert(method));
+    }
+}
+
+/// `receiver` is `undefined` unless the source names it.
+pub fn tail(receiver: Js, function: Js, arguments: Js) -> Js {
     let head = CURRENT.get().unwrap_or_else(|| trap("only a method, or onTakeOver, can end with tail()"));
-    let bound =
-        vat::class_numbered(head.class).and_then(|it| it.methods.iter().find(|it| it.function == function));
-    let Some(Bound { method, .. }) = bound else {
-        trap("tail() takes a method of the object that was called")
+    let (target, class) = match objects::OBJECTS.of(receiver) {
+        Some(object) => (object.handle, object.class()),
+        None if OF_OTHERS.with_borrow(|all| all.contains(&function)) => (head.target, None),
+        None => (head.target, vat::class_numbered(head.class)),
+    };
+    let bound = class.and_then(|it| it.methods.iter().find(|it| it.function == function));
+    let (Some(class), Some(Bound { method, .. })) = (class, bound) else {
+        trap("tail() takes a method of an object of this vat, written out as in tail(object.method, …)")
     };
     let arguments = write::write(arguments, Form::Stored)
-        .and_then(|written| Reader::new(written, Rules::Stored).fit(method.parameters, 0).map(|()| written))
+        .and_then(|written| {
+            Reader::of_written(written, Rules::Stored).fit(method.parameters, 0).map(|()| written)
+        })
         .unwrap_or_else(|error| trap(&error.of_arguments(&method.parameter_names)));
     let mark = Js::object();
     if TAIL
-        .replace(Some((mark, Head { method: &method.name, arguments, is_message: false, ..head })))
+        .replace(Some((
+            mark,
+            Head { target, class: class.number, method: &method.name, arguments, is_message: false },
+        )))
         .is_some()
     {
         trap(TAIL_IS_LAST);
@@ -115,6 +137,8 @@ pub fn run(head: Head) -> End {
     let this = objects::reference(head.target);
     if head.is_message {
         this.know_class(Some(class));
+    } else {
+        PROMISED.set(history::number_step(|_| Ok(UNKNOWN as u64)) as TypeId);
     }
     match arguments(bound.method, head.arguments, head.rules()) {
         Ok(arguments) => drive(class, bound.method, bound.function.try_call(this.js, &arguments), true),
@@ -125,14 +149,23 @@ pub fn run(head: Head) -> End {
 /// Runs what `method` has begun.
 pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bool) -> End {
     let bug = |what: &str| End::Trap(format!("{}.{} ({}) {what}", class.name, method.name, method.place));
-    let begun = begun.map(|value| if value.is_instance() { vat::hook("adopt", &[value]) } else { value });
-    // Whether the call had several waits when it was last suspended, and whether its method had returned by then.
-    let (mut had_strands, mut had_returned) = (false, false);
+    // The kernel would follow a promise to all of its value.
+    let is_wider = |value| {
+        promises::PROMISES.of(value).is_some_and(|it| results(method).any(|of| compare::drops(it.result, of)))
+    };
+    let begun = begun.map(|it| if it.is_instance() || is_wider(it) { vat::hook("adopt", &[it]) } else { it });
+    // Whether the method had returned when the call was last suspended.
+    let mut had_returned = false;
     loop {
         js::run_jobs();
         let outcome = begun.map_or_else(|error| Some(Err(error)), Js::settled);
+        let unhandled = || {
+            let error = promises::unhandled(begun.ok())?;
+            Some(bug(&format!("left a failure unhandled: {}", fault::describe(error))))
+        };
         match (outcome, waits::count()) {
-            (Some(Err(error)), 1..) if had_strands => {
+            (Some(Err(_)), _) | (_, 0) if let Some(end) = unhandled() => return end,
+            (Some(Err(error)), 1..) if promises::is_earlier_work_pending() => {
                 return bug(&format!(
                     "failed while other work that it had begun was still waiting, and would be lost; \
                      wait for that first, as with Promise.allSettled. The error was {}",
@@ -150,10 +183,13 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
         let is_live = history::is_live();
         let Err(open) = waits::wake() else { continue };
         if !is_live {
-            (had_strands, had_returned) = (waits::count() > 1, outcome.is_some());
+            had_returned = outcome.is_some();
             STRETCH.set(STRETCH.get() + 1);
             objects::forget();
             continue;
+        }
+        if let Some(end) = unhandled() {
+            return end;
         }
         if !may_wait {
             return bug("cannot wait; send a call to a method that does");
@@ -176,16 +212,21 @@ fn suspend(class: &Class, method: &str, state: ValueBuf, Open { promises, until,
     End::Wait { state, promises, until, deadline, label: [class.name, ".", method].concat() }
 }
 
+/// The types that the call's result must be of, the earliest first.
+fn results(method: &Method) -> impl DoubleEndedIterator<Item = TypeId> {
+    let is_stated = |of: &TypeId| !matches!(type_of(*of), Type::Unknown | Type::Unsupported(_));
+    [PROMISED.get(), method.result].into_iter().filter(is_stated)
+}
+
 fn finish(method: &Method, value: Js) -> Result<End, String> {
-    if let Some(error) = promises::unhandled() {
-        return Err(format!("left a failure unhandled: {}", fault::describe(error)));
-    }
     match TAIL.get() {
         // The next method begins in a crank of its own, as each of its replays will.
         Some((mark, head)) if mark == value => {
             let (mut state, class) =
                 (ValueBuf::default(), vat::class_numbered(head.class).expect("it was found"));
             head.steps().iter().for_each(|step| history::push(&mut state, step.as_value()));
+            let promised = results(method).next().unwrap_or(UNKNOWN);
+            history::push(&mut state, Value { body: &promised.to_be_bytes(), refs: &[] });
             Ok(suspend(
                 class,
                 head.method,
@@ -196,9 +237,8 @@ fn finish(method: &Method, value: Js) -> Result<End, String> {
         Some(_) => Err(format!("dropped its tail call: {TAIL_IS_LAST}")),
         None => {
             // The kernel has the result follow a promise.
-            let is_unchecked = promises::PROMISES.of(value).is_some()
-                || matches!(type_of(method.result), Type::Unsupported(_));
-            let result = write::message(value, if is_unchecked { UNKNOWN } else { method.result });
+            let mut types = results(method).rev().filter(|_| promises::PROMISES.of(value).is_none());
+            let result = write::write(value, Form::Message).and_then(|it| types.try_fold(it, read::trimmed));
             let result = result.map_err(|error| format!("cannot return: {}", error.of("result")))?;
             objects::save();
             Ok(End::Return(result.to_buf()))

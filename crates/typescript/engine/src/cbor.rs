@@ -61,6 +61,7 @@ pub enum Item<'a> {
     Text(&'a str),
     Bytes(&'a [u8]),
     List(Left),
+    /// In a stored value, one with no stated length is an object with no prototype.
     Map(Left),
     Ref(Handle),
     Version(usize),
@@ -102,7 +103,8 @@ pub fn put(to: &mut ValueBuf, item: Item<'_>) {
         Item::Text(text) => run(out, TEXT, text.as_bytes()),
         Item::Bytes(bytes) => run(out, BYTES, bytes),
         Item::List(count) => head(out, LIST, count.expect("a writer knows it")),
-        Item::Map(count) => head(out, MAP, count.expect("a writer knows it")),
+        Item::Map(Some(count)) => head(out, MAP, count),
+        Item::Map(None) => out.push(MAP | UNSTATED_LENGTH),
         Item::Ref(handle) => {
             out.extend_from_slice(REF_PREFIX);
             head(out, UNSIGNED, to.refs.len() as u64);
@@ -110,6 +112,11 @@ pub fn put(to: &mut ValueBuf, item: Item<'_>) {
         }
         Item::Version(version) => head(out, TAG, VERSION_TAGS + version as u64),
     }
+}
+
+/// Follows the entries of a map that began with `count`.
+pub fn end_map(to: &mut ValueBuf, count: Left) {
+    to.body.extend(count.is_none().then_some(BREAK));
 }
 
 fn take_bytes<'a>(from: &mut Value<'a>, count: u64) -> Option<&'a [u8]> {

@@ -22,6 +22,14 @@ pub fn serves(one: TypeId, other: TypeId) -> bool {
             .is_ok()
 }
 
+/// Whether a value of the type `one` may have more in it than `other` declares.
+pub fn drops(one: TypeId, other: TypeId) -> bool {
+    let schema = &vat().program.schema;
+    one != other
+        && schema.has_properties(other, 0)
+        && Comparison::new(schema, schema, &[]).check(one, other, "").is_err()
+}
+
 pub struct Comparison<'a> {
     writer: &'a Schema,
     reader: &'a Schema,

@@ -10,7 +10,7 @@ use vatkeep_guest::WasmHost;
 
 use crate::{fault, write};
 
-const NOTHING: Value<'static> = Value { body: &[], refs: &[] };
+pub const NOTHING: Value<'static> = Value { body: &[], refs: &[] };
 
 thread_local! {
     static HOST: Cell<*mut WasmHost> = const { Cell::new(std::ptr::null_mut()) };

@@ -14,6 +14,7 @@ use crate::fault;
 thread_local! {
     static CONTEXT: Cell<*mut JSContext> = const { Cell::new(ptr::null_mut()) };
     static PLAIN: Cell<(JSClassID, Js)> = const { Cell::new((0, Js::UNDEFINED)) };
+    static ARRAY_PROTOTYPES: Cell<[Js; 2]> = const { Cell::new([Js::UNDEFINED; 2]) };
 }
 
 pub fn context() -> *mut JSContext {
@@ -45,6 +46,7 @@ pub fn start() {
     (8..=128).step_by(8).for_each(|bytes| _ = quick!(js_malloc(bytes)));
     let plain = Js::object();
     PLAIN.set((plain.class(), plain.prototype()));
+    ARRAY_PROTOTYPES.set([Js::array(&[]), Js::from_bytes(&[])].map(Js::prototype));
 }
 
 pub fn run_jobs() {
@@ -138,6 +140,14 @@ pub enum Kind {
     Other,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Property {
+    Value(Js),
+    Getter,
+    /// Its key is a symbol, or it is not enumerable.
+    Hidden,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(transparent)]
 pub struct Js(JSValue);
@@ -173,6 +183,11 @@ impl Js {
 
     pub fn object() -> Self {
         Self(quick!(JS_NewObject()))
+    }
+
+    /// An object with no prototype.
+    pub fn dictionary() -> Self {
+        Self(quick!(JS_NewObjectProto(JS_NULL)))
     }
 
     pub fn array(items: &[Self]) -> Self {
@@ -243,6 +258,33 @@ impl Js {
         unsafe { JS_IsObject(self.0) }
     }
 
+    pub fn is_dictionary(self) -> bool {
+        self.prototype() == Self::NULL
+    }
+
+    /// Of an array, or a `Uint8Array`.
+    pub fn is_of_subclass(self) -> bool {
+        !ARRAY_PROTOTYPES.get().contains(&self.prototype())
+    }
+
+    /// With symbols, and those that are not enumerable.
+    pub fn keys(self) -> &'static [JSPropertyEnum] {
+        let (mut names, mut count) = (ptr::null_mut(), 0);
+        quick!(JS_GetOwnPropertyNames(
+            &mut names,
+            &mut count,
+            self.0,
+            (JS_GPN_STRING_MASK | JS_GPN_SYMBOL_MASK) as _
+        ));
+        // SAFETY: there are so many, in a block that is never null and never freed.
+        unsafe { slice::from_raw_parts(names, count as usize) }
+    }
+
+    /// Whether an array's only properties are all of its items, and then its length.
+    pub fn is_dense(self) -> bool {
+        matches!(self.keys().get(self.items().len()..), Some([last]) if Atom(last.atom) == Atom::new("length"))
+    }
+
     pub fn is_instance(self) -> bool {
         self.class() == PLAIN.get().0 && !matches!(self.kind(), Kind::Plain)
     }
@@ -310,18 +352,28 @@ impl Js {
         Self::checked(quick!(JS_GetPropertyUint32(self.0, index)))
     }
 
-    /// A plain object's properties. A getter has no value.
-    pub fn properties(self) -> impl ExactSizeIterator<Item = (Atom, Option<Self>)> {
-        let (mut names, mut count) = (ptr::null_mut(), 0);
-        let which = JS_GPN_STRING_MASK | JS_GPN_ENUM_ONLY;
-        quick!(JS_GetOwnPropertyNames(&mut names, &mut count, self.0, which as _));
-        (0..count as usize).map(move |place| {
-            // SAFETY: there are so many, and they are never freed.
-            let name = unsafe { (*names.add(place)).atom };
-            let mut found = descriptor(Self::UNDEFINED);
-            quick!(JS_GetOwnProperty(&mut found, self.0, name));
-            (Atom(name), (found.flags as u32 & JS_PROP_GETSET == 0).then_some(Self(found.value)))
+    /// A plain object's own.
+    pub fn properties(self) -> impl Iterator<Item = (Atom, Property)> {
+        self.keys().iter().map(move |key| {
+            let (key, mut found) = (Atom(key.atom), descriptor(Self::UNDEFINED));
+            quick!(JS_GetOwnProperty(&mut found, self.0, key.0));
+            let has = |flag| found.flags as u32 & flag != 0;
+            // SAFETY: this only looks at the tag.
+            if !has(JS_PROP_ENUMERABLE) || unsafe { JS_IsSymbol(key.value().0) } {
+                return (key, Property::Hidden);
+            }
+            (key, if has(JS_PROP_GETSET) { Property::Getter } else { Property::Value(Self(found.value)) })
         })
+    }
+
+    /// What an array or a plain object holds.
+    pub fn parts(self) -> Vec<Self> {
+        let value = |(_, property)| if let Property::Value(value) = property { Some(value) } else { None };
+        match self.kind() {
+            Kind::Array => self.items().collect(),
+            Kind::Plain => self.properties().filter_map(value).collect(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn get(self, name: &str) -> Self {

@@ -41,7 +41,7 @@ pub fn encode(key: Js, of: TypeId, may_be_prefix: bool) -> Result<ValueBuf, Misf
 /// Returns how many bytes of text it had.
 fn put(key: &mut ValueBuf, part: Js, of: TypeId) -> Result<usize, Misfit> {
     let (written, out) = (write::write(part, Form::Stored)?, &mut key.body);
-    Reader::new(written, Rules::Exact).fit(of, 0)?;
+    Reader::of_written(written, Rules::Exact).fit(of, 0)?;
     match Reader::new(written, Rules::Exact).item()? {
         Item::Boolean(is_true) => out.push(if is_true { TRUE } else { FALSE }),
         Item::Integer(integer) => put_number(out, integer.number().expect("it was a number")),

@@ -42,6 +42,9 @@ const NO_ARGUMENTS: Value<'static> = Value { body: b"\x80", refs: &[] };
 extern "C" fn vatkeep_alarms_on_restore() {}
 
 #[unsafe(no_mangle)]
+extern "C" fn vatkeep_sdk_0_7() {}
+
+#[unsafe(no_mangle)]
 extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {
     vatkeep_guest::run(delivery_bytes, |delivery, host| match delivery {
         Delivery::Start { args } if !vat::is_loaded() => {

@@ -1,9 +1,11 @@
 //! `StoredMap`: a row for each entry.
 
+use std::cell::RefCell;
+
 use vatkeep_abi::{Host, Key, MapId, Value, ValueBuf};
 
 use crate::fault::trap;
-use crate::js::Js;
+use crate::js::{Js, Kind};
 use crate::misfit::Misfit;
 use crate::native::Native;
 use crate::objects::{self, Object};
@@ -19,6 +21,35 @@ pub struct Map {
     owner: &'static Object,
     class: &'static Class,
     field: &'static Field,
+}
+
+/// An entry that an `update` is changing. Until that ends, its row is out of date.
+#[derive(Clone)]
+struct Update {
+    map: MapId,
+    key: ValueBuf,
+    /// `None` once the entry has been set or deleted.
+    value: Option<Js>,
+    /// The objects and arrays that it began with.
+    parts: Vec<Js>,
+}
+
+thread_local! {
+    /// The outermost first.
+    static UPDATES: RefCell<Vec<Update>> = const { RefCell::new(Vec::new()) };
+}
+
+fn being_updated(map: MapId, key: Value<'_>) -> Option<Js> {
+    UPDATES.with_borrow(|all| all.iter().rfind(|it| it.map == map && it.key.as_value() == key)?.value)
+}
+
+fn all_parts(value: Js) -> Vec<Js> {
+    let (mut all, mut next) = (vec![value], 0);
+    while let Some(part) = all.get(next) {
+        all.extend(part.parts().into_iter().filter(|it| it.is_object()));
+        next += 1;
+    }
+    all
 }
 
 pub fn of(owner: &'static Object, class: &'static Class, field: &'static Field) -> Js {
@@ -55,11 +86,60 @@ impl Map {
         self.sure("value", Reader::of_row(row).versioned(self.field))
     }
 
-    /// The caller freezes it, unless it is to be changed and set again.
+    fn row(&self, value: Js) -> Result<ValueBuf, Misfit> {
+        let mut writer = Writer::new(Form::Stored);
+        writer.versioned(value, self.field).map(|()| writer.out)
+    }
+
+    /// A copy of an entry as an `update` has it now.
+    fn unsaved(&self, map: MapId, key: Value<'_>) -> Option<Js> {
+        being_updated(map, key).map(|value| self.value(write::leak(self.sure("value", self.row(value)))))
+    }
+
+    /// The caller freezes it.
     pub fn get(&self, key: Js) -> Js {
         let (map, key) = (self.id(), self.key(key, false));
+        self.unsaved(map, key.as_value()).unwrap_or_else(|| self.saved(map, &key))
+    }
+
+    /// Begins an `update`, if there is such an entry. One within another gets the same object.
+    pub fn open(&self, key: Js) -> Js {
+        let (map, key) = (self.id(), self.key(key, false));
+        let value = being_updated(map, key.as_value()).unwrap_or_else(|| self.saved(map, &key));
+        if value != Js::UNDEFINED {
+            UPDATES.with_borrow_mut(|all| {
+                all.push(Update { map, key, value: Some(value), parts: all_parts(value) })
+            });
+        }
+        value
+    }
+
+    /// Ends the latest `update`, whose function has no result if it threw.
+    pub fn close(&self, result: Option<Js>) {
+        let Update { key, value, parts, .. } = UPDATES.with_borrow_mut(Vec::pop).expect("it was opened");
+        let (Some(value), Some(result)) = (value, result) else { return };
+        if !parts.contains(&result) && self.is_replacement(result, value) {
+            trap(
+                "update() changes a value in place, and would drop the new one that its function returned; use set()",
+            );
+        }
+        if being_updated(self.id(), key.as_value()).is_none() {
+            self.store(self.id(), &key, Some(value));
+        }
+    }
+
+    /// Whether `other` could be stored in the place of `value`, and is neither a part nor a copy of it.
+    fn is_replacement(&self, other: Js, value: Js) -> bool {
+        matches!(
+            (other.kind(), value.kind()),
+            (Kind::Plain, Kind::Plain) | (Kind::Array, Kind::Array) | (Kind::Bytes, Kind::Bytes)
+        ) && matches!((self.row(other), self.row(value)), (Ok(new), Ok(old)) if new != old)
+            && !all_parts(value).contains(&other)
+    }
+
+    fn saved(&self, map: MapId, key: &ValueBuf) -> Js {
         let row =
-            history::step(|host| Ok(host.map_get(map, as_key(&key))?.map(Value::to_buf).unwrap_or_default()));
+            history::step(|host| Ok(host.map_get(map, as_key(key))?.map(Value::to_buf).unwrap_or_default()));
         (!row.body.is_empty()).then(|| self.value(row)).into()
     }
 
@@ -74,17 +154,20 @@ impl Map {
     }
 
     pub fn set(&self, key: Js, value: Js) {
-        let (map, key, mut writer) = (self.id(), self.key(key, false), Writer::new(Form::Stored));
-        if history::is_live() {
-            self.sure("value", writer.versioned(value, self.field));
-        }
-        history::act(|host| host.map_set(map, as_key(&key), Some(writer.out.as_value())));
-        write::freeze(value);
+        self.store(self.id(), &self.key(key, false), Some(value));
     }
 
     pub fn delete(&self, key: Js) {
-        let (map, key) = (self.id(), self.key(key, false));
-        history::act(|host| host.map_set(map, as_key(&key), None));
+        self.store(self.id(), &self.key(key, false), None);
+    }
+
+    fn store(&self, map: MapId, key: &ValueBuf, value: Option<Js>) {
+        let row = value.filter(|_| history::is_live()).map(|value| self.sure("value", self.row(value)));
+        history::act(|host| host.map_set(map, as_key(key), row.as_ref().map(ValueBuf::as_value)));
+        UPDATES.with_borrow_mut(|all| {
+            let replaced = all.iter_mut().filter(|it| it.map == map && it.key == *key);
+            replaced.filter_map(|it| it.value.take()).chain(value).for_each(write::freeze);
+        });
     }
 
     /// The first entry at or after `from`, which is `undefined` for the start.
@@ -102,8 +185,9 @@ impl Map {
         if row.body.is_empty() {
             return None;
         }
-        let key = keys::decode(history::pop(&mut row), self.field.key.expect("it is a map"));
-        let entry = [key, self.value(history::pop(&mut row))];
+        let key = history::pop(&mut row);
+        let value = self.unsaved(map, key).unwrap_or_else(|| self.value(history::pop(&mut row)));
+        let entry = [keys::decode(key, self.field.key.expect("it is a map")), value];
         entry.into_iter().for_each(write::freeze);
         Some(Js::array(&entry))
     }

@@ -7,11 +7,12 @@ use crate::fault::{self, trap};
 use crate::history::{self, act, bytes_step, handle_step, number_step};
 use crate::js::{self, Js, Kind};
 use crate::objects::{self, OBJECTS};
+use crate::program::UNKNOWN;
 use crate::promises::{self, PROMISES, RESOLVERS};
 use crate::read::{self, Rules};
 use crate::waits::{self, Wanted};
 use crate::write::{self, Form};
-use crate::{call, maps, send, vat};
+use crate::{call, compare, maps, send, vat};
 
 /// A span, a time or a label. A fraction is rounded up, and `Infinity` is the most.
 fn amount(value: Js) -> u64 {
@@ -125,6 +126,8 @@ natives! {
     mapGet(map, key) { maps::bound(map).get(key) }
     mapHas(map, key) { maps::bound(map).has(key) }
     mapSet(map, key, value) { maps::bound(map).set(key, value) }
+    mapOpen(map, key) { maps::bound(map).open(key) }
+    mapClose(map, has_returned, result) { maps::bound(map).close((has_returned == true.into()).then_some(result)) }
     mapDelete(map, key) { maps::bound(map).delete(key) }
     mapNext(map, from, is_inclusive) { maps::bound(map).next(from, is_inclusive == true.into()) }
 
@@ -133,12 +136,12 @@ natives! {
         send::sender(target, expiry_ms)
     }
     call(result, target, method, arguments) {
-        send::call(target, text(method), &arguments.items().collect::<Vec<_>>(), index(result), None)
+        send::call(target, text(method), &arguments.items().collect::<Vec<_>>(), Some(index(result)), None)
     }
     notify(target, method, arguments, label) {
         send::notify(target, text(method), &arguments.items().collect::<Vec<_>>(), amount(label))
     }
-    tail(method, arguments) { call::tail(method, arguments) }
+    tail(receiver, method, arguments) { call::tail(receiver, method, arguments) }
 
     isPromise(value) { PROMISES.of(value).is_some() }
     settled(promise) {
@@ -161,7 +164,13 @@ natives! {
     }
     fulfil(this, value) {
         let (handle, of) = resolver(this);
-        let of = if PROMISES.of(value).is_some() { crate::program::UNKNOWN } else { of };
+        let of = match PROMISES.of(value) {
+            Some(promise) if promise.result != UNKNOWN && compare::drops(promise.result, of) => {
+                trap("this promise's value has more in it than the Resolver's type declares; await it first")
+            }
+            Some(_) => UNKNOWN,
+            None => of,
+        };
         let value = write::message(value, of).unwrap_or_else(|error| trap(&error.of("value")));
         number_step(|host| host.fulfil(handle, value).map(u64::from)) == 1
     }

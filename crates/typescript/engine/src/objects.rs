@@ -17,7 +17,7 @@ use crate::program::{Field, Type, TypeId, UNKNOWN};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, Class, type_of, vat};
 use crate::write::{self, Form, Writer};
-use crate::{history, maps};
+use crate::{call, history, maps};
 
 pub static OBJECTS: Native<Object> = Native::new();
 
@@ -40,7 +40,7 @@ struct Record {
     /// By the class's fields.
     values: Vec<Cell<Js>>,
     /// Fields of later code, which old code keeps as they are.
-    unknown: Vec<(&'static str, Js)>,
+    unknown: Vec<(&'static str, Value<'static>)>,
     may_have_changed: Cell<bool>,
     is_new: bool,
 }
@@ -134,8 +134,11 @@ impl Record {
                     record.values[place].set(sure(field, reader.versioned(field)));
                     seen[place] = true;
                 }
-                None if history::IS_OLD_CODE.get() => record.unknown.push((name, reader.value(UNKNOWN)?)),
-                None => reader.fit(UNKNOWN, 0)?,
+                None => {
+                    record.unknown.extend(history::IS_OLD_CODE.get().then_some((name, reader.from)));
+                    reader.version()?;
+                    reader.fit(UNKNOWN, 0)?;
+                }
             }
         }
         for (place, field) in class.fields.iter().enumerate() {
@@ -158,7 +161,9 @@ impl Record {
         }
         for &(name, value) in &self.unknown {
             writer.put(Item::Text(name));
-            writer.value(value).unwrap_or_else(|error| abort(&error.of(name)));
+            Reader::of_row(value)
+                .copy(UNKNOWN, &mut writer.out)
+                .unwrap_or_else(|error| abort(&error.of(name)));
         }
     }
 }
@@ -239,6 +244,7 @@ impl Exotic for Object {
         };
         let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
             let method = class.methods.iter().find(|method| method.key == key).map(|method| method.function);
+            method.inspect(|&method| call::note_receiver(method, self.handle));
             return method.unwrap_or_else(|| vat::hook("get", &[class.prototype, key.value(), self.js]));
         };
         if class.fields[place].key.is_some() {

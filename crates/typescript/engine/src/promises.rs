@@ -30,17 +30,23 @@ thread_local! {
     static IS_ADOPTING: Cell<bool> = const { Cell::new(false) };
     /// JavaScript's own promises that are rejected, and have no handler yet, with their reasons.
     static UNHANDLED: RefCell<BTreeMap<Js, Js>> = const { RefCell::new(BTreeMap::new()) };
+    /// JavaScript's own promises, each with the stretch that made it. Every `async` function has one.
+    static MADE: RefCell<Vec<(u32, Js)>> = const { RefCell::new(Vec::new()) };
 }
 
 pub fn register(hooks: Js) {
     extern "C" fn on_event(
         _: *mut JSContext,
         event: JSPromiseHookType,
-        _: JSValue,
+        promise: JSValue,
         _: JSValue,
         _: *mut c_void,
     ) {
         IS_ADOPTING.set(event == quick::JSPromiseHookType_JS_PROMISE_HOOK_BEFORE);
+        if event == quick::JSPromiseHookType_JS_PROMISE_HOOK_INIT && vat::is_loaded() {
+            // SAFETY: it is an argument from QuickJS.
+            MADE.with_borrow_mut(|all| all.push((waits::STRETCH.get(), unsafe { Js::keep(promise) })));
+        }
     }
     extern "C" fn on_rejection(
         _: *mut JSContext,
@@ -77,9 +83,14 @@ fn then(this: Js, handlers: &[Js]) -> Js {
     promise.then(handlers[0], handlers[1])
 }
 
-/// The reason of a rejection that nothing has handled.
-pub fn unhandled() -> Option<Js> {
-    UNHANDLED.with_borrow(|all| all.values().next().copied())
+/// The reason of a rejection that nothing has handled, other than that of the method's own promise.
+pub fn unhandled(own: Option<Js>) -> Option<Js> {
+    UNHANDLED.with_borrow(|all| all.iter().find(|it| Some(*it.0) != own).map(|it| *it.1))
+}
+
+pub fn is_earlier_work_pending() -> bool {
+    let now = waits::STRETCH.get();
+    MADE.with_borrow(|all| all.iter().take_while(|it| it.0 < now).any(|it| it.1.settled().is_none()))
 }
 
 pub fn promise(handle: Handle, result: TypeId) -> Js {

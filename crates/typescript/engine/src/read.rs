@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Host, Value};
+use vatkeep_abi::{Handle, Host, Value, ValueBuf};
 
 use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
 use crate::js::Js;
 use crate::misfit::{Misfit, Step, Why};
-use crate::program::{Field, Literal, Type, TypeId, UNKNOWN};
+use crate::program::{ClassId, Field, Literal, Type, TypeId, UNKNOWN};
 use crate::vat::{self, type_of, vat};
 use crate::{history, objects, promises};
 
@@ -22,6 +22,8 @@ pub enum Rules {
     Message,
     /// The same, but a class may be another vat's, since that may run the same code.
     Result,
+    /// The same, but any object is of every class, so that a replay decides as its call did.
+    Unclassed,
     /// Undeclared properties are dropped.
     Stored,
     Exact,
@@ -33,13 +35,33 @@ type Choice = (TypeId, usize, &'static [u8]);
 pub struct Reader {
     pub from: Value<'static>,
     rules: Rules,
-    dropped: usize,
+    /// This vat has just written the value, as a replay may not, so the check adds nothing to the history.
+    is_written: bool,
+    pub dropped: usize,
     /// By the value's address and the union. Without it, nested unions would take exponential time.
     choices: BTreeMap<(usize, TypeId), Result<Choice, Misfit>>,
 }
 
 pub fn read(from: Value<'static>, of: TypeId, rules: Rules) -> Result<Js, Misfit> {
-    Reader::new(from, rules).value(of)
+    if is_void(of) { Ok(Js::UNDEFINED) } else { Reader::new(from, rules).value(of) }
+}
+
+/// Whether it is all of a result that no one looks at. As a part of a type, `void` is `undefined`.
+fn is_void(of: TypeId) -> bool {
+    match type_of(of) {
+        Type::Union(variants) => !variants.is_empty() && variants.iter().copied().all(is_void),
+        other => matches!(other, Type::Void),
+    }
+}
+
+/// A message that is to leave, without what its type does not declare.
+pub fn trimmed(written: Value<'static>, of: TypeId) -> Result<Value<'static>, Misfit> {
+    if is_void(of) {
+        return Ok(Value { body: vatkeep_abi::NULL_BODY, refs: &[] });
+    }
+    let mut reader = Reader::of_written(written, Rules::Result);
+    reader.fit(of, 0)?;
+    Ok(if reader.dropped == 0 { written } else { Reader { from: written, ..reader }.trim(of) })
 }
 
 fn item_type(list: &Type, index: usize) -> Option<TypeId> {
@@ -64,7 +86,11 @@ fn left_off(list: &'static Type, count: usize) -> &'static [TypeId] {
 
 impl Reader {
     pub fn new(from: Value<'static>, rules: Rules) -> Self {
-        Self { from, rules, dropped: 0, choices: BTreeMap::new() }
+        Self { from, rules, is_written: false, dropped: 0, choices: BTreeMap::new() }
+    }
+
+    pub fn of_written(written: Value<'static>, rules: Rules) -> Self {
+        Self { is_written: true, ..Self::new(written, rules) }
     }
 
     /// Old code must not drop what newer code has added.
@@ -73,7 +99,7 @@ impl Reader {
     }
 
     fn is_message(&self) -> bool {
-        matches!(self.rules, Rules::Message | Rules::Result)
+        matches!(self.rules, Rules::Message | Rules::Result | Rules::Unclassed)
     }
 
     pub fn value(&mut self, of: TypeId) -> Result<Js, Misfit> {
@@ -85,13 +111,7 @@ impl Reader {
 
     /// A field's value or a map's, which is migrated if it is of an earlier version.
     pub fn versioned(&mut self, field: &'static Field) -> Result<Js, Misfit> {
-        let start = self.from;
-        let version = if let Item::Version(version) = self.item()? {
-            version
-        } else {
-            self.from = start;
-            0
-        };
+        let version = self.version()?;
         let mut value =
             self.value(*field.versions.get(version).ok_or(Why::Other("is of a later version"))?)?;
         for step in version..field.versions.len() - 1 {
@@ -101,6 +121,16 @@ impl Reader {
             value = read(written, field.versions[step + 1], Rules::Exact)?;
         }
         Ok(value)
+    }
+
+    /// Takes the tag that says how many migrations a stored value has been through, if it has one.
+    pub fn version(&mut self) -> Result<usize, Misfit> {
+        let start = self.from;
+        if let Item::Version(version) = self.item()? {
+            return Ok(version);
+        }
+        self.from = start;
+        Ok(0)
     }
 
     pub fn item(&mut self) -> Result<Item<'static>, Misfit> {
@@ -137,7 +167,6 @@ impl Reader {
                 (self.dropped, self.from.body) = (self.dropped + dropped, rest);
                 return Ok(());
             }
-            Type::Void if is_message => return self.fit(UNKNOWN, depth),
             Type::Unsupported(why) => crate::fault::trap(why),
             _ => {}
         }
@@ -156,7 +185,7 @@ impl Reader {
             (_, Item::Version(_)) => return Err(MALFORMED.into()),
             (Type::Unknown | Type::Number, Item::Float(number)) => number.abs() <= MAX_SAFE_INTEGER as f64,
             (Type::Number, Item::Integer(integer)) => integer.number().is_some(),
-            (Type::Undefined, Item::Null) | (Type::BigInt, Item::Integer(_)) => is_message,
+            (Type::Undefined | Type::Void, Item::Null) | (Type::BigInt, Item::Integer(_)) => is_message,
             (Type::Unknown, _)
             | (Type::Undefined | Type::Void, Item::Undefined)
             | (Type::Null, Item::Null)
@@ -165,15 +194,26 @@ impl Reader {
             | (Type::String, Item::Text(_))
             | (Type::Bytes, Item::Bytes(_)) => true,
             (Type::Literal(literal), _) => is_literal(literal, item, is_message),
-            (Type::Own(class), Item::Ref(handle)) if self.rules == Rules::Message => {
-                let own = objects::reference(handle).class();
-                own.is_some_and(|own| vat().program.schema.ancestry(own.id).any(|it| it == *class))
-            }
-            (Type::Ref(_) | Type::Own(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
+            (Type::Own(class), Item::Ref(handle)) => !is_promise(handle) && self.is_of_class(handle, *class),
+            (Type::Ref(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
             (Type::Promise(_), Item::Ref(handle)) => is_promise(handle),
             _ => false,
         };
         if fits { Ok(()) } else { Err(Why::Expected(of, Some(item)).into()) }
+    }
+
+    /// Except as an argument, an object may be revoked or another vat's, since its fields then trap.
+    fn is_of_class(&self, handle: Handle, class: ClassId) -> bool {
+        let own = match (self.is_written, self.is_message()) {
+            (true, _) if history::is_live() && self.rules != Rules::Unclassed => {
+                history::sure(history::host().class_of(handle)).and_then(vat::class_numbered)
+            }
+            (false, true) => objects::reference(handle).class(),
+            _ => None,
+        };
+        own.map_or(self.rules != Rules::Message, |own| {
+            vat().program.schema.ancestry(own.id).any(|it| it == class)
+        })
     }
 
     fn fit_list(&mut self, list: &'static Type, mut left: cbor::Left, depth: usize) -> Result<(), Misfit> {
@@ -245,6 +285,43 @@ impl Reader {
         best
     }
 
+    /// What its type declares of a value that fits.
+    pub fn trim(mut self, of: TypeId) -> Value<'static> {
+        let mut out = ValueBuf::default();
+        self.copy(of, &mut out).ok().expect("it fits");
+        crate::write::leak(out)
+    }
+
+    /// Takes one value, which fits, and writes what its type declares of it.
+    pub fn copy(&mut self, of: TypeId, out: &mut ValueBuf) -> Result<(), Misfit> {
+        let wanted = type_of(of);
+        if let Type::Union(variants) = wanted {
+            return self.choose(of, variants, 0).and_then(|choice| self.copy(choice.0, out));
+        }
+        let (item, start, mut count) = (self.item()?, out.body.len(), 0);
+        let (Item::List(mut left) | Item::Map(mut left)) = item else {
+            cbor::put(out, item);
+            return if let Item::Version(_) = item { self.copy(of, out) } else { Ok(()) };
+        };
+        while cbor::has_more(&mut self.from, &mut left) {
+            let of = if let Item::List(_) = item {
+                item_type(wanted, count)
+            } else {
+                let key = Self::new(self.from, self.rules).item()?;
+                property_type(wanted, self.key()?).map(|it| it.0).inspect(|_| cbor::put(out, key))
+            };
+            match of {
+                Some(of) => self.copy(of, out).map(|()| count += 1)?,
+                None => self.fit(UNKNOWN, 0)?,
+            }
+        }
+        let (parts, count) = (out.body.split_off(start), left.map(|_| count as u64));
+        cbor::put(out, if let Item::List(_) = item { Item::List(count) } else { Item::Map(count) });
+        out.body.extend(parts);
+        cbor::end_map(out, count);
+        Ok(())
+    }
+
     /// Takes one value, which fits.
     fn make(&mut self, of: TypeId) -> Result<Js, Misfit> {
         let wanted = type_of(of);
@@ -272,7 +349,9 @@ impl Reader {
                 Js::array(&items)
             }
             Item::Map(mut left) => {
-                let (object, mut seen) = (Js::object(), vec![false; declared(wanted).len()]);
+                let object =
+                    if left.is_none() && !self.is_message() { Js::dictionary() } else { Js::object() };
+                let mut seen = vec![false; declared(wanted).len()];
                 while cbor::has_more(&mut self.from, &mut left) {
                     let name = self.key()?;
                     let Some((of, place)) = property_type(wanted, name) else {

@@ -1,16 +1,17 @@
 //! `E(target)` and its like, whose properties send calls.
 
-use vatkeep_abi::{Effect, Handle, Host, Rejection};
+use vatkeep_abi::{Effect, Handle, Host, Rejection, Value};
 use vatkeep_guest::layout::{CODES, place};
 
 use crate::fault::trap;
 use crate::js::{Atom, Js};
 use crate::native::{Exotic, Native};
 use crate::objects::OBJECTS;
-use crate::program::{Type, TypeId};
+use crate::program::{Type, TypeId, UNKNOWN};
 use crate::promises::{self, PROMISES};
+use crate::read::{Reader, Rules};
 use crate::vat::{Class, type_of, vat};
-use crate::write::{Form, Writer};
+use crate::write::{self, Form, Writer};
 use crate::{compare, history};
 
 static SENDERS: Native<Sender> = Native::new();
@@ -40,7 +41,7 @@ impl Exotic for Sender {
     fn get(&'static self, key: Atom) -> Js {
         fn send(bound: Js, arguments: &[Js]) -> Js {
             let &(Sender { target, expiry_ms }, method) = METHODS.of(bound).expect("it was bound below");
-            call(*target, method, arguments, result_of(*target, method), *expiry_ms)
+            call(*target, method, arguments, None, *expiry_ms)
         }
         (key != vat().then)
             .then(|| Js::function(send, 0, Some(METHODS.wrap(|_| (self, key.text())).0)))
@@ -56,77 +57,131 @@ impl Exotic for Sender {
     }
 }
 
-fn written(method: &str, arguments: &[Js]) -> Writer {
+fn written(method: &str, arguments: &[Js]) -> Value<'static> {
     let mut writer = Writer::new(Form::Message);
-    if history::is_live()
-        && let Err(error) = writer.list(arguments.iter().copied(), 0)
-    {
+    if let Err(error) = writer.list(arguments.iter().copied(), 0) {
         trap(&format!("in the call of `{method}`, {}", error.of("arguments")));
     }
-    writer
+    write::leak(writer.out)
 }
 
-pub fn call(target: Js, method: &str, arguments: &[Js], result: TypeId, expiry_ms: Option<u64>) -> Js {
-    let (target, arguments) = (handle(target), written(method, arguments).out);
+/// A call's arguments, and the types that are declared for its result. A replay sends nothing, so it may get no arguments.
+///
+/// The signatures that count are those that the arguments fit, and the one that drops least says what leaves. If they fit
+/// none, it is for the receiver to refuse them.
+fn typed(target: Js, method: &str, arguments: &[Js]) -> (Value<'static>, Vec<TypeId>) {
+    let mut signatures = signatures(target, method);
+    let mut sent = history::NOTHING;
+    if history::is_live() || signatures.len() > 1 {
+        sent = written(method, arguments);
+        let dropped = |&signature: &Signature| {
+            let mut reader = Reader::of_written(sent, Rules::Unclassed);
+            reader.fit(signature.parameters, 0).ok().map(|()| (reader.dropped, signature))
+        };
+        let fitting: Vec<_> = signatures.iter().filter_map(dropped).collect();
+        if let Some(&(dropped, best)) = fitting.iter().min_by_key(|it| it.0) {
+            sent = if dropped == 0 {
+                sent
+            } else {
+                Reader::of_written(sent, Rules::Unclassed).trim(best.parameters)
+            };
+            signatures = fitting.into_iter().map(|it| it.1).collect();
+        }
+    }
+    (sent, signatures.into_iter().map(|it| it.result).collect())
+}
+
+/// `result` is given for a call by name, which takes nothing from its target's type.
+pub fn call(
+    target: Js,
+    method: &str,
+    arguments: &[Js],
+    result: Option<TypeId>,
+    expiry_ms: Option<u64>,
+) -> Js {
+    let (arguments, result) = match result {
+        Some(result) if history::is_live() => (written(method, arguments), result),
+        Some(result) => (history::NOTHING, result),
+        None => {
+            let (arguments, results) = typed(target, method, arguments);
+            (arguments, most_exact(&results, method))
+        }
+    };
+    let target = handle(target);
     let promise = history::handle_step(|host| match expiry_ms {
-        None => host.call(target, method, arguments.as_value()),
-        Some(span_ms) => host.call_expiring(target, method, arguments.as_value(), span_ms),
+        None => host.call(target, method, arguments),
+        Some(span_ms) => host.call_expiring(target, method, arguments, span_ms),
     });
     promises::promise(promise, result)
 }
 
 /// Returns the error to throw, if backpressure refuses it.
 pub fn notify(target: Js, method: &str, arguments: &[Js], label: u64) -> Option<Js> {
-    let (target, arguments) = (handle(target), written(method, arguments).out);
+    let (target, arguments) = (handle(target), typed(target, method, arguments).0);
     let refusal = history::number_step(|host| {
-        let code = host.notify(target, method, arguments.as_value(), label)?;
+        let code = host.notify(target, method, arguments, label)?;
         Ok(code.map_or(0, |code| u64::from(place(&CODES, code)) + 1))
     });
     let code = CODES[refusal.checked_sub(1)? as usize];
     Some(promises::rejection(&Rejection::new(code, Effect::DidNotRun, "the send was refused")))
 }
 
-fn declared_by_class(class: &Class, method: &str) -> Option<TypeId> {
-    class.method(method).filter(|bound| bound.method.is_public).map(|bound| bound.method.result)
+#[derive(Clone, Copy)]
+struct Signature {
+    parameters: TypeId,
+    result: TypeId,
 }
 
-fn declared(interface: TypeId, method: &str, results: &mut Vec<TypeId>, depth: usize) {
+fn declared_by_class(class: &Class, method: &str) -> Option<Signature> {
+    let method = class.method(method).map(|bound| bound.method).filter(|it| it.is_public)?;
+    Some(Signature { parameters: method.parameters, result: method.result })
+}
+
+fn declared(interface: TypeId, method: &str, all: &mut Vec<Signature>, depth: usize) {
     match type_of(interface) {
         // A promise of a reference to a union, at most.
         _ if depth > 3 => {}
-        Type::Own(class) => results.extend(declared_by_class(&vat().classes[*class], method)),
-        Type::Ref(interface) => declared(*interface, method, results, depth + 1),
-        Type::Union(variants) => variants.iter().for_each(|&it| declared(it, method, results, depth + 1)),
-        Type::Unsupported(why) => trap(why),
+        Type::Own(class) => all.extend(declared_by_class(&vat().classes[*class], method)),
+        Type::Ref(interface) => declared(*interface, method, all, depth + 1),
+        Type::Union(variants) => variants.iter().for_each(|&it| declared(it, method, all, depth + 1)),
+        Type::Unsupported(_) => all.push(Signature { parameters: UNKNOWN, result: interface }),
         Type::Object { properties, .. } => {
-            let property = properties.iter().find(|property| property.0 == method);
-            if let Some(&Type::Method(result)) = property.map(|property| type_of(property.1)) {
-                results.push(result);
-            }
+            let Some((_, of)) = properties.iter().find(|property| property.0 == method) else { return };
+            let overloads = if let Type::Union(all) = type_of(*of) { all } else { std::slice::from_ref(of) };
+            all.extend(overloads.iter().filter_map(|&of| match *type_of(of) {
+                Type::Method(result) => Some(Signature { parameters: vat().program.parameters[of], result }),
+                _ => None,
+            }));
         }
         _ => {}
     }
 }
 
-/// What the method returns, by the most exact of the types that its target has come by.
-fn result_of(target: Js, method: &str) -> TypeId {
-    let mut results = Vec::new();
+/// By the types that its target has come by.
+fn signatures(target: Js, method: &str) -> Vec<Signature> {
+    let mut all = Vec::new();
     if let Some(promise) = PROMISES.of(target) {
-        declared(promise.result, method, &mut results, 0);
+        declared(promise.result, method, &mut all, 0);
     } else if let Some(object) = OBJECTS.of(target) {
-        object.interfaces.borrow().iter().for_each(|&interface| declared(interface, method, &mut results, 0));
-        if results.is_empty() {
+        object.interfaces.borrow().iter().for_each(|&interface| declared(interface, method, &mut all, 0));
+        if all.is_empty() {
             let class = object.last_class.get().or_else(|| object.class());
-            results.extend(class.and_then(|class| declared_by_class(class, method)));
+            all.extend(class.and_then(|class| declared_by_class(class, method)));
+        }
+    }
+    all
+}
+
+fn most_exact(results: &[TypeId], method: &str) -> TypeId {
+    for &result in results {
+        if let Type::Unsupported(why) = type_of(result) {
+            trap(why);
         }
     }
     let serves_all =
         |&&one: &&TypeId| results.iter().all(|&other| one == other || compare::serves(one, other));
     match results.iter().find(serves_all) {
-        Some(&result) => match type_of(result) {
-            Type::Unsupported(why) => trap(why),
-            _ => result,
-        },
+        Some(&result) => result,
         None if results.is_empty() => trap(&format!(
             "this reference's declared type has no public method `{method}`; to give it another type, use check<Ref<T>>()"
         )),

@@ -11,7 +11,7 @@ use crate::compare::{Comparison, is_listed};
 use crate::history::{host, sure};
 use crate::js::Js;
 use crate::native::Exotic;
-use crate::program::{Class, Field, Schema, Type};
+use crate::program::{Class, ClassId, Field, Schema, Type};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, vat};
 use crate::write::{self, Form, Writer};
@@ -78,6 +78,34 @@ fn check_field(types: &mut Comparison<'_>, written: &Field, read: &Field, place:
     written.versions.iter().zip(&read.versions).try_for_each(|(&from, &to)| types.check(from, to, place))
 }
 
+/// A class must take each migration that its parent gains for a field, and inherit none that its parent already had.
+fn check_inherited(
+    old: &Schema,
+    was: &Class,
+    before: &Field,
+    id: ClassId,
+    field: &Field,
+) -> Result<(), String> {
+    let classes = &vat().program.schema.classes;
+    let gained = field.versions.len() - before.versions.len();
+    for parent in vat().program.schema.ancestry(id).skip(1).map(|it| &classes[it]) {
+        let mut old_parents =
+            was.parent.into_iter().flat_map(|it| old.ancestry(it)).map(|it| &old.classes[it]);
+        let had =
+            old_parents.find(|it| it.stored_as == parent.stored_as).and_then(|it| counterpart(it, field));
+        let Some(has) = counterpart(parent, field) else { continue };
+        let due = has.versions.len().saturating_sub(had.unwrap_or(before).versions.len());
+        if gained < due || gained > due && has.declared_by == field.declared_by {
+            let (class, name, parent) = (&classes[id].name, &field.name, &parent.name);
+            return Err(format!(
+                "`{class}.{name}` gains {gained} migrations, but that of `{parent}` gains {due}; list in `{class}`'s own \
+                 `static migrations` the steps that its records need, if only as `{name}: []`"
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// What a stored value has become, in today's version.
 fn migrated(stored: &[u8], field: &'static Field) -> Option<Value<'static>> {
     let value =
@@ -137,6 +165,7 @@ impl Saved {
             }
             if let Some(before) = before {
                 check_field(types, before, field, &place)?;
+                check_inherited(&old.schema, was, before, bound.id, field)?;
             } else {
                 types.add_place(&place)?;
                 if field.key.is_none()

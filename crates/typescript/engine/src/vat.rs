@@ -79,6 +79,16 @@ impl program::Schema {
         std::iter::successors(Some(class), |&class| self.classes[class].parent)
     }
 
+    /// Whether it may be, or hold, an object that is plain data.
+    pub fn has_properties(&self, of: TypeId, depth: usize) -> bool {
+        let has = |&of: &TypeId| depth > 4 || self.has_properties(of, depth + 1);
+        match &self.types[of] {
+            Type::List { items, rest } => items.iter().chain(rest).any(has),
+            Type::Union(variants) => variants.iter().any(has),
+            other => matches!(other, Type::Object { .. }),
+        }
+    }
+
     /// Whether a value of this type may be `null`, or `undefined`.
     pub fn admits(&self, of: TypeId, nothing: &Type) -> bool {
         match &self.types[of] {

@@ -6,16 +6,16 @@ use std::collections::BTreeSet;
 use vatkeep_abi::{Value, ValueBuf};
 
 use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
-use crate::js::{Js, Kind};
+use crate::js::{Js, Kind, Property};
 use crate::misfit::{Misfit, Step, Why};
 use crate::program::{Field, TypeId};
 use crate::read::{MAX_DEPTH, Reader, Rules};
-use crate::{fault, promises, vat};
+use crate::{fault, promises, read, vat};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
     Message,
-    /// Keeps `5n` apart from `5`, and `undefined` from `null`.
+    /// Keeps `5n` apart from `5`, `undefined` from `null`, `-0` from `0`, and an object with no prototype from others.
     Stored,
 }
 
@@ -38,8 +38,7 @@ pub fn write(value: Js, form: Form) -> Result<Value<'static>, Misfit> {
 
 /// A result, which must be of its declared type.
 pub fn message(value: Js, of: TypeId) -> Result<Value<'static>, Misfit> {
-    let written = write(value, Form::Message)?;
-    Reader::new(written, Rules::Result).fit(of, 0).map(|()| written)
+    read::trimmed(write(value, Form::Message)?, of)
 }
 
 impl Writer {
@@ -65,7 +64,7 @@ impl Writer {
         let written = Value { body: &self.out.body[start..], refs: &self.out.refs };
         // SAFETY: only a misfit could outlast the borrow, and then the buffers are leaked.
         let written = unsafe { std::mem::transmute::<Value<'_>, Value<'static>>(written) };
-        let fitted = Reader::new(written, Rules::Exact).fit(field.current(), 0);
+        let fitted = Reader::of_written(written, Rules::Exact).fit(field.current(), 0);
         fitted.inspect_err(|_| _ = leak(std::mem::take(&mut self.out)))
     }
 
@@ -78,16 +77,25 @@ impl Writer {
     }
 
     fn object(&mut self, object: Js, depth: usize) -> Result<(), Misfit> {
-        let is_kept = |value| self.form == Form::Stored || value != Some(Js::UNDEFINED);
-        let properties: Vec<_> = object.properties().filter(|(_, value)| is_kept(*value)).collect();
-        self.put(Item::Map(Some(properties.len() as u64)));
-        for (key, value) in properties {
+        let is_sent = |property| !matches!(property, Property::Hidden | Property::Value(Js::UNDEFINED));
+        let is_stored = self.form == Form::Stored;
+        let properties: Vec<_> = object.properties().filter(|it| is_stored || is_sent(it.1)).collect();
+        let count = (!is_stored || !object.is_dictionary()).then_some(properties.len() as u64);
+        self.put(Item::Map(count));
+        for (key, property) in properties {
             let name = key.text();
             self.put(Item::Text(name));
-            let value = value.ok_or_else(|| Why::Other("is a getter, which cannot be stored or sent").into());
-            let written = value.and_then(|value| self.nested(value, depth + 1));
+            let written = match property {
+                Property::Value(value) => self.nested(value, depth + 1),
+                Property::Getter => Err(Why::Other("is a getter, which cannot be stored or sent").into()),
+                Property::Hidden => {
+                    Err(Why::Other("is named by a symbol, or is not enumerable, and would not come back")
+                        .into())
+                }
+            };
             written.map_err(|error| error.within(Step::Property(name)))?;
         }
+        cbor::end_map(&mut self.out, count);
         Ok(())
     }
 
@@ -114,6 +122,9 @@ impl Writer {
             Kind::Float(number) if number.abs() > MAX_SAFE_INTEGER as f64 => {
                 return refuse("is a number past 2^53, which has lost digits; use a bigint");
             }
+            Kind::Float(zero @ 0.0) if zero.is_sign_negative() && self.form == Form::Stored => {
+                Item::Float(zero)
+            }
             Kind::Float(number) if number.fract() == 0.0 => {
                 Item::Integer(Integer::of((number as i64).into()))
             }
@@ -121,6 +132,12 @@ impl Writer {
             Kind::ShortBigInt(number) => big(Integer::of(number.into())),
             Kind::BigInt => big(integer(value).ok_or(Why::Other("is a bigint past 128 bits"))?),
             Kind::String => Item::Text(value.try_text().ok_or(Why::Other("has half of a surrogate pair"))?),
+            Kind::Array | Kind::Bytes if self.form == Form::Stored && value.is_of_subclass() => {
+                return refuse(vat::hook("refusal", &[value]).text());
+            }
+            Kind::Array if self.form == Form::Stored && !value.is_dense() => {
+                return refuse("is an array with holes or named properties, which would not come back");
+            }
             Kind::Array => return self.list(value.items(), depth),
             Kind::Plain => return self.object(value, depth),
             Kind::Bytes => {
@@ -154,8 +171,7 @@ fn is_frozen(value: Js) -> bool {
 /// Freezes all of a value whose changes would not be stored. It has been written, or read, so it has no cycle.
 pub fn freeze(value: Js) {
     match value.kind() {
-        Kind::Array => value.items().for_each(freeze),
-        Kind::Plain => value.properties().filter_map(|(_, value)| value).for_each(freeze),
+        Kind::Array | Kind::Plain => value.parts().into_iter().for_each(freeze),
         Kind::Bytes => return FROZEN_BYTES.with_borrow_mut(|all| all.push((value, value.bytes()))),
         _ => return,
     }

@@ -73,7 +73,13 @@ export function tail<Args extends unknown[], Result>(
   method: (...args: Args) => Result,
   ...args: Args
 ): Result {
-  return engine.tail(method, args);
+  const [receiver, named] = Array.isArray(method) ? (method as unknown[]) : [undefined, method];
+  return engine.tail(receiver, named, args);
+}
+
+/** The builder turns `tail(object.method, …)` into `tail($methodsOf(object).method, …)`. */
+export function $methodsOf(object?: Record<PropertyKey, unknown>): unknown {
+  return object && new Proxy({}, { get: (_, name) => [object, object[name]] });
 }
 
 /** The right to settle an open promise. Store it in a field or a map. Each method returns false if it is too late. */

@@ -44,13 +44,15 @@ interface Engine {
   mapGet(map: object, key: unknown): unknown;
   mapHas(map: object, key: unknown): boolean;
   mapSet(map: object, key: unknown, value: unknown): void;
+  mapOpen(map: object, key: unknown): unknown;
+  mapClose(map: object, hasReturned: boolean, result?: unknown): void;
   mapDelete(map: object, key: unknown): void;
   mapNext(map: object, from: unknown, isInclusive: boolean): [unknown, unknown] | undefined;
 
   sender: (target: object, options?: object) => never;
   call(result: TypeId, target: object, method: string, args: unknown[]): never;
   notify(target: object, method: PropertyKey, args: unknown[], label: number): Error | undefined;
-  tail(method: unknown, args: unknown[]): never;
+  tail(receiver: unknown, method: unknown, args: unknown[]): never;
 
   isPromise(value: unknown): boolean;
   settled(promise: object): never;

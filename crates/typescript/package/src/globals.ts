@@ -1,6 +1,6 @@
 /** The globals that a vat sees, and freezing what its top level made, since every crank begins with that. */
 
-import { Resolver } from "./calls.js";
+import { $methodsOf, Resolver } from "./calls.js";
 import { engine } from "./engine.js";
 import { explain, Rejection, trapBugs } from "./errors.js";
 import { StoredMap } from "./stored.js";
@@ -65,29 +65,38 @@ function watchHidden(): (() => void) | undefined {
 const refuseChange = (): never =>
   engine.trap("a module's constant is reset after every crank, so it cannot change; use a field");
 
+const isIterator = (value: object): boolean =>
+  /Iterator|Generator\]/.test(Object.prototype.toString.call(value));
+
 /** A package's objects are left alone, since they may keep caches. */
 function freezeConstants(): void {
-  const prototypes = new Set<unknown>([null, Object.prototype, Array.prototype, Function.prototype]);
-  for (const value of constants) if (typeof value === "function") prototypes.add(value.prototype);
+  const own = new Set<unknown>([null, Object.prototype, Array.prototype]);
+  for (const value of constants) if (typeof value === "function") own.add(value).add(value.prototype);
   const all = new Set([...constants, ...hidden.map(({ get }) => get())]);
-  for (const value of all) {
-    if (value instanceof Uint8Array) engine.freeze(value);
-    const isCollection = [Map, Set, WeakMap, WeakSet, Date].some((type) => value instanceof type);
-    const isOwn =
-      typeof value === "function"
-        ? constants.includes(value)
-        : Object(value) === value && prototypes.has(Object.getPrototypeOf(value));
-    if (!isCollection && !isOwn) continue;
+  for (const value of all as Set<object>) {
+    if (Object(value) !== value) continue;
+    const buffer = ArrayBuffer.isView(value) ? value.buffer : value;
+    if (buffer instanceof ArrayBuffer) {
+      engine.freeze(value instanceof Uint8Array ? value : new Uint8Array(buffer));
+      continue;
+    }
+    const collection = [Map, Set, WeakMap, WeakSet, Date].find((type) => value instanceof type);
+    const changers = isIterator(value)
+      ? ["next", "return", "throw"]
+      : Object.getOwnPropertyNames(collection?.prototype ?? {}).filter((name) =>
+          /^(set|add|delete|clear|getOrInsert)/.test(name),
+        );
+    const prototype: unknown = Object.getPrototypeOf(value);
+    const isOwn = typeof value === "function" ? own.has(value) : own.has(prototype) || all.has(prototype);
+    if (changers.length === 0 && !isOwn) continue;
     if (value instanceof Map || value instanceof Set) {
       value.forEach((item: unknown, key: unknown) => all.add(item).add(key));
     }
-    for (const property of Object.values(Object.getOwnPropertyDescriptors(value))) {
-      if (property.enumerable) all.add(property.value);
+    for (const key of Reflect.ownKeys(value)) {
+      if (typeof value !== "function" || key !== "prototype")
+        all.add(Object.getOwnPropertyDescriptor(value, key)?.value);
     }
-    for (const name of isCollection ? Object.getOwnPropertyNames(Object.getPrototypeOf(value)) : []) {
-      if (/^(set|add|delete|clear|getOrInsert)/.test(name))
-        Reflect.defineProperty(value as object, name, { value: refuseChange });
-    }
+    for (const name of changers) Reflect.defineProperty(value, name, { value: refuseChange });
     Object.freeze(value);
   }
 }
@@ -97,6 +106,7 @@ const remove = (names: string[]): void => names.forEach((name) => Reflect.delete
 remove(["$engine", "WeakRef", "FinalizationRegistry", "SharedArrayBuffer", "performance"]);
 Object.assign(globalThis, {
   $declare,
+  $methodsOf,
   $watch,
   console: { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) },
 });
@@ -107,8 +117,7 @@ engine.connect({
   resolverPrototype: Resolver.prototype,
   seal() {
     freezeConstants();
-    remove(["$declare"]);
-    Object.freeze(Object.assign(globalThis, { $watch: undefined }));
+    Object.freeze(Object.assign(globalThis, { $declare: undefined, $watch: undefined }));
     trapBugs();
     return watchHidden();
   },

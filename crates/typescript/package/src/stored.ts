@@ -64,6 +64,13 @@ export type Frozen<T> = T extends Ref | Uint8Array | PromiseLike<unknown> | { "~
   ? T
   : { readonly [Name in keyof T]: Frozen<T[Name]> };
 
+/** What `splice` last took out of an array, which `update` must not mistake for a new value. */
+let spliced: unknown;
+const splice = Array.prototype.splice;
+Array.prototype.splice = function (...args: [number, number]) {
+  return (spliced = splice.apply(this, args) as unknown[]);
+};
+
 /** A field that is stored entry by entry, in the order of its keys, and so can be any size. There is no `size`: keep a count. */
 export class StoredMap<K extends Key, V> {
   get(key: K): Frozen<V> | undefined {
@@ -88,13 +95,19 @@ export class StoredMap<K extends Key, V> {
 
   /** Changes an object or an array in place. Returns false if there is no such entry. */
   update(key: K, change: (value: V & object) => void): boolean {
-    const value = engine.mapGet(this, key) as (V & object) | undefined;
+    const value = engine.mapOpen(this, key) as (V & object) | undefined;
     if (value === undefined) return false;
     if (typeof value !== "object")
       engine.trap(`update() cannot change a ${typeof value} in place; use set()`);
-    const result: unknown = change(value);
+    let result: unknown;
+    try {
+      result = change(value);
+    } catch (error) {
+      engine.mapClose(this, false);
+      throw error;
+    }
     if (result instanceof Promise) engine.trap("update() cannot wait");
-    engine.mapSet(this, key, value);
+    engine.mapClose(this, true, result === spliced ? undefined : result);
     return true;
   }
 

@@ -75,10 +75,18 @@ for (const name of ["all", "allSettled", "any", "race"] as const) {
     }
     const joined = asPromise((yes, no) => {
       const stoppers: (() => void)[] = [];
-      const stop = (): void => stoppers.forEach((stop) => stop());
+      let isOver = false;
+      // Each member's promise is settled too, since one that stayed pending would count as a helper.
+      const stop = (): void => {
+        isOver = true;
+        stoppers.forEach((stop) => stop());
+      };
       const follow = (member: unknown): unknown =>
-        isWait(member) ? new Promise((yes, no) => stoppers.push(begin(member, yes, no))) : member;
+        isWait(member)
+          ? new Promise<void>((yes, no) => stoppers.push(begin(member, yes as Handler, no), yes))
+          : member;
       const end = (handler: Handler) => (value: unknown) => {
+        if (isOver) return;
         stop();
         handler(value);
       };

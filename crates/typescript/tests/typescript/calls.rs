@@ -257,3 +257,27 @@ fn a_call_behind_a_cut_is_charged_for_its_cranks_before_and_after_its_wait() {
         "{plain} {dear} {dear_later}"
     );
 }
+
+#[test]
+fn a_tail_goes_on_with_the_object_whose_method_it_names() {
+    let account = "class Account extends Stored {
+        paid = 0;
+        async pay(times: number): Promise<void> { this.paid++; if (times > 1) return tail(this.pay, times - 1) }
+        async unnamed(): Promise<void> { const method = this.pay; return tail(method, 1) }
+        async charge(other: Account, method: string): Promise<void> { return other[method](3) }
+        async hand(other: Account): Promise<void> { return tail(other!['pay'] as Account['pay'], 1) }
+    }";
+    let source = class(
+        "ann = new Account(); bob = new Account(); paid() { return [this.ann.paid, this.bob.paid] }
+        charge(method: string) { return E(this.ann).charge(this.bob, method) }
+        hand() { return E(this.ann).hand(this.bob) } own() { return E(this.ann).unnamed() }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("{account} {source}")));
+    desk.ask("charge", ("pay",));
+    assert_eq!(desk.ask("paid", ()), json!([0, 3]));
+    desk.fails("charge", ("unnamed",), Code::Trapped, "tail(object.method");
+    desk.ask("hand", ());
+    desk.ask("own", ());
+    assert_eq!(desk.ask("paid", ()), json!([1, 4]));
+}

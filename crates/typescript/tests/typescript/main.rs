@@ -2,7 +2,10 @@
 
 mod building;
 mod calls;
+mod maps;
 mod mistakes;
+mod node;
+mod results;
 mod upgrades;
 mod values;
 

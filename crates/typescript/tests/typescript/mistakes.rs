@@ -31,6 +31,10 @@ fn each_mistake_in_a_method_traps_with_its_line_and_changes_nothing() {
         ("return 1n / 0n", "RangeError…LINE"),
         ("await new Promise(() => {})", "nothing can settle…LINE"),
         ("(async () => { throw new Error('lost') })()", "unhandled: Error: lost…LINE"),
+        ("(async () => { throw new Error('lost') })(); await sleep(1)", "unhandled: Error: lost…LINE"),
+        ("this.items = Object.assign([1], { sum: 1 })", "named properties…LINE"),
+        ("this.items = [{ [Symbol()]: 1 }]", "a symbol…LINE"),
+        ("this.items = [Object.defineProperty({}, 'n', { value: 1 })]", "not enumerable…LINE"),
         ("SEEN.add(1)", "constant is reset…LINE"),
         ("LIMITS.each.push(1)", "TypeError…LINE"),
         ("next()", "`n` (vat.ts:1) was made at the top level"),
@@ -176,4 +180,58 @@ fn work_that_is_not_awaited_is_finished_or_else_traps() {
     assert!(world.suspended_calls(kernel).is_empty());
     desk.fails("abandons", (), Code::Trapped, "still waiting…declined");
     assert_eq!(world.suspended_calls(kernel).len(), 1);
+}
+
+#[test]
+fn a_throw_traps_exactly_if_a_helper_of_an_earlier_crank_still_waits() {
+    let (world, [kernel, _]) = world();
+    let source = class(
+        "private async nap() { await sleep(1) }
+        async shared() {
+          const first = this.nap();
+          await Promise.all([(async () => { await first; await sleep(1) })(), first.then(() => { throw new Error('no') })]);
+        }
+        async timed() { await timeout(9, sleep(1)); this.nap(); throw new Error('no') }
+        async raced() { await Promise.race([sleep(9), sleep(1)]); this.nap(); throw new Error('no') }",
+    );
+    let desk = deploy(&world, kernel, &module(&source));
+    desk.fails("shared", (), Code::Trapped, "still waiting");
+    desk.fails("timed", (), Code::Threw, "no");
+    desk.fails("raced", (), Code::Threw, "no");
+    assert_eq!(world.suspended_calls(kernel).len(), 1);
+}
+
+#[test]
+fn no_counter_of_the_top_level_is_reset_in_silence() {
+    let ids = "class Ids { n = 0; next = () => ++this.n }";
+    for (exported, change) in [
+        ("new Ids()", "it.next()"),
+        ("new Ids().next", "it()"),
+        ("{ n: 0 } as { n: number }", "it.n++"),
+        ("class { static n = 0 }", "it.n++"),
+        ("new (class { n = 0 })()", "it.n++"),
+        ("new (class extends Map {})()", "it.set(1, 1)"),
+        ("(function* () { yield 1 })()", "it.next()"),
+        ("(async function* () { yield 1 })()", "it.next()"),
+        ("[1, 2].values()", "for (const _ of it);"),
+        ("new Uint32Array(1)", "it[0]++"),
+        ("new ArrayBuffer(1)", "new DataView(it).setInt8(0, 1)"),
+        ("{ [Symbol.for('n')]: [] }", "it[Symbol.for('n')].push(1)"),
+        ("((...all: number[]) => () => all.pop())(1)", "it()"),
+    ] {
+        let vat = format!(
+            "import {{ Stored }} from '@vatkeep/vat'; import it from './it'; {}",
+            class(&format!("change() {{ {change} }} other() {{}}"))
+        );
+        let it = format!("{ids}\nexport default {exported}");
+        let module = build_files(&[("vat.ts", vat.as_bytes()), ("it.ts", it.as_bytes())]).unwrap();
+        let (world, [kernel, _]) = world();
+        let desk = deploy(&world, kernel, &module);
+        assert_eq!(
+            desk.call::<()>("change", ()).wait().map_err(|it| it.code()),
+            Err(Some(Code::Trapped)),
+            "{exported}"
+        );
+        desk.ask("other", ());
+    }
 }

@@ -133,3 +133,48 @@ fn new_code_can_take_over_or_cancel_an_open_call() {
     world.admin(kernel, Command::CancelCall { id: world.suspended_calls(kernel)[0].id }).unwrap();
     assert_eq!(calls.map(|call| call.wait().unwrap()), ["new", "wait 2 true", "old"]);
 }
+
+#[test]
+fn a_migrated_field_can_be_dropped_and_is_kept_by_code_that_lacks_it() {
+    let (world, [kernel, _]) = world();
+    let first = "n = 0; add() { return ++this.n } async later() { await sleep(1000); return this.add() }";
+    let desk = deploy(&world, kernel, &module(&class(first)));
+    let open = desk.call::<u8>("later", ());
+    world.run();
+    let fee = "fee?: [bigint, Ref]; static migrations = { fee: [(old: number) => undefined] };
+        onUpgrade() { this.fee = [5n, this] } isKept() { return this.fee[0] === 5n && this.fee[1] === this }";
+    upgrade(&world, kernel, &format!("{first} {fee}")).unwrap();
+    assert_eq!(open.wait(), Ok(1));
+    assert_eq!(desk.ask("isKept", ()), true);
+    upgrade(&world, kernel, &format!("{first} static dropped = ['Desk.fee']")).unwrap();
+    assert_eq!(desk.ask("add", ()), 2);
+}
+
+#[test]
+fn a_field_that_a_subclass_declares_again_misses_no_migration() {
+    let code = |of_account: &str, of_gold: &str| {
+        let steps = |all: &str| match all {
+            "" => String::new(),
+            _ => {
+                format!("static migrations = {{ n: {} }}", all.replace("step", "(old: number) => 100 * old"))
+            }
+        };
+        module(&format!(
+            "class Account extends Stored {{ n = 1; {} }} class Gold extends Account {{ override n = 5; {} }} {}",
+            steps(of_account),
+            steps(of_gold),
+            class("a = new Account(); b = new Gold(); all() { return [this.a.n, this.b.n] }")
+        ))
+    };
+    let (world, [kernel, other]) = world();
+    let desk = deploy(&world, kernel, &code("", ""));
+    world.upgrade(kernel, "vat", &code("[step]", "")[..], ()).unwrap();
+    assert_eq!(desk.ask("all", ()), json!([100, 500]));
+    let refusal =
+        |kernel, module: Vec<u8>| world.upgrade(kernel, "vat", &module[..], ()).unwrap_err().to_string();
+    assert_says(&refusal(kernel, code("[step, step]", "[step]")), "`Gold.n`…`Account`");
+
+    // As 0.6 left such a subclass, whose records may be in either unit.
+    deploy(&world, other, &code("[step]", "[]"));
+    assert_says(&refusal(other, code("[step]", "")), "`Gold.n`…`Account`");
+}

@@ -129,3 +129,18 @@ fn there_is_fuel_for_the_longest_text_and_for_thousands_of_objects() {
         assert_eq!(desk.ask("count", ()), count);
     }
 }
+
+#[test]
+fn a_dictionary_comes_back_with_no_prototype_and_zero_with_its_sign() {
+    let source = class(
+        "one: unknown; rows = new StoredMap<1, unknown>();
+        private make() { return [Object.assign(Object.create(null), { a: {} }), -0] }
+        async fill() { this.one = this.make(); this.rows.set(1, this.make()); return tail(this.read, this.make()) }
+        read(given: unknown) {
+          return [this.one, this.rows.get(1), given].map(([it, zero]) => ['constructor' in it, 'constructor' in it.a, 1 / zero < 0, it]);
+        }",
+    );
+    let (world, [kernel, _]) = world();
+    let all = deploy(&world, kernel, &module(&source)).ask("fill", ());
+    assert_eq!(all, json!(vec![json!([false, true, true, { "a": {} }]); 3]));
+}
