@@ -130,8 +130,7 @@ impl Engine {
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes(), false),
         };
-        let protocol = self.sessions[&conn].link.protocol();
-        let verdict = self.kernel_mut().connect(peer, ours, theirs.hello, protocol);
+        let verdict = self.kernel_mut().connect(peer, ours, theirs.hello);
         self.note_answer(peer, theirs.hello, verdict)?;
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");

@@ -11,7 +11,7 @@
 
 use vatkeep_kernel::LinkError;
 use vatkeep_link::{ConnId, Greeting, Message};
-use vatkeep_wire::{Contest, Hello, KernelId, Protocol};
+use vatkeep_wire::{Contest, Hello, KernelId};
 
 use crate::{Closing, Engine, sessions::Session};
 
@@ -77,10 +77,9 @@ impl Engine {
             .then_some(Message::Release { contest: self.serial.boot })
     }
 
-    /// A member of release 0.5 is never asked. It keeps a new link from other stores for a second.
     fn has_reserved(&self, peer: KernelId) -> bool {
         let session = self.peers.get(&peer).and_then(|state| self.sessions.get(&state.live?));
-        session.is_some_and(|session| session.is_reserved || session.link.protocol() == Protocol::V2)
+        session.is_some_and(|session| session.is_reserved)
     }
 
     pub(crate) fn advance_reserving(&mut self) {

@@ -12,7 +12,7 @@ use vatkeep_kernel::{
     Boot, ClientValue, Kernel, Limits, Now, Output, Recovery, Reply, Request, RequestId, Start, Storage,
     admin::{Answer, Command},
 };
-use vatkeep_wire::{Incarnation, KernelId, Protocol, Token};
+use vatkeep_wire::{Incarnation, KernelId, Token};
 
 const IDS: [KernelId; 2] = [KernelId([1; 8]), KernelId([2; 8])];
 const NULL: Value<'_> = Value { body: NULL_BODY, refs: &[] };
@@ -114,7 +114,7 @@ impl Network {
         });
         let hellos = [0, 1].map(|nth| kernels[nth].greet(IDS[1 - nth]));
         for nth in [0, 1] {
-            kernels[nth].connect(IDS[1 - nth], hellos[nth], hellos[1 - nth], Protocol::NEWEST).unwrap();
+            kernels[nth].connect(IDS[1 - nth], hellos[nth], hellos[1 - nth]).unwrap();
         }
         Self { kernels, requests: 0 }
     }

@@ -13,7 +13,7 @@ use leader::{Leader, NULL};
 use siphasher::sip128::{Hasher128, SipHasher24};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Time, ValueBuf, Vm};
 use vatkeep_kernel::{LinkError, Request, RequestId, admin::Command};
-use vatkeep_wire::{Ack, Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
+use vatkeep_wire::{Ack, Hello, Incarnation, KernelId, Mark, Name, Tag};
 
 const PEER: KernelId = KernelId([2; 8]);
 
@@ -42,7 +42,7 @@ fn greet(leader: &mut Leader, received: u64, mark: Option<Mark>) -> Result<(), L
 fn answer(leader: &mut Leader, ours: Hello, received: u64, mark: Option<Mark>) -> Result<(), LinkError> {
     let (incarnation, knows) = (Incarnation(1), ours.incarnation);
     let theirs = Hello { incarnation, knows, received, acknowledged: 0, mark, probe: false };
-    leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST)
+    leader.kernel.connect(PEER, ours, theirs)
 }
 
 /// The kernel as it is in the snapshot, with a link up.
@@ -139,7 +139,7 @@ fn one_that_goes_back_to_before_its_first_start_is_fenced_by_a_peer_that_proves_
         let hear = |&mark: &Mark| {
             let ours = again.kernel.greet(PEER);
             let theirs = Hello { incarnation: Incarnation(1), knows, mark: Some(mark), ..ours };
-            again.kernel.connect(PEER, ours, theirs, Protocol::NEWEST)
+            again.kernel.connect(PEER, ours, theirs)
         };
         marks.iter().try_for_each(hear)
     };
@@ -173,7 +173,7 @@ fn a_mark_that_was_made_for_another_peer_fences_no_one() {
     let greet_as_other = |leader: &mut Leader, mark| {
         let ours = leader.kernel.greet(other);
         let theirs = Hello { incarnation: Incarnation(1), knows: ours.incarnation, mark, ..ours };
-        leader.kernel.connect(other, ours, theirs, Protocol::NEWEST)
+        leader.kernel.connect(other, ours, theirs)
     };
     greet_as_other(&mut leader, None).unwrap();
     leader.turn();
@@ -199,7 +199,7 @@ fn a_peers_earlier_incarnation_is_shown_until_the_new_one_has_given_a_mark() {
             mark: None,
             probe: false,
         };
-        leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST).unwrap();
+        leader.kernel.connect(PEER, ours, theirs).unwrap();
         leader.turn();
     }
     leader.kernel.outgoing(PEER, 1 << 16).expect("a link begins with a marker");
@@ -213,7 +213,7 @@ fn shown_after(leader: &mut Leader, incarnation: u64) -> (Incarnation, Option<Ma
     let (ours, incarnation) = (leader.kernel.greet(PEER), Incarnation(incarnation));
     let theirs =
         Hello { incarnation, knows: Incarnation(0), received: 0, acknowledged: 0, mark: None, probe: false };
-    _ = leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST);
+    _ = leader.kernel.connect(PEER, ours, theirs);
     leader.turn();
     let ours = leader.kernel.greet(PEER);
     (ours.knows, ours.mark)

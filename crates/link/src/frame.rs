@@ -4,9 +4,9 @@
 //! The decoder accepts the bytes split anywhere, and checks a frame's length before it keeps any of it.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_wire::{Ack, Batch, Contest, Hello, KernelId, Protocol, Retirement, record};
+use vatkeep_wire::{Ack, Batch, Contest, Hello, KernelId, Retirement, record};
 
-/// `vatkp\n`, then the version of the framing as two little-endian bytes. It is the same for every [`Protocol`].
+/// `vatkp\n`, then the version of the framing as two little-endian bytes. It is the same for every version of the protocol.
 pub const PREFACE: [u8; 8] = *b"vatkp\n\x01\x00";
 
 /// No frame is longer than this, a batch's entries aside.
@@ -87,18 +87,6 @@ pub enum Frame {
 pub enum Never {}
 
 impl Frame {
-    /// The first version that has this frame.
-    pub fn since(&self) -> Protocol {
-        match self {
-            Self::Retired(_)
-            | Self::Reserve { .. }
-            | Self::Reserved
-            | Self::Contested(_)
-            | Self::Release { .. } => Protocol::V3,
-            _ => Protocol::V2,
-        }
-    }
-
     pub fn encode(&self, to: &mut Vec<u8>) {
         let start = to.len();
         if let Self::Batch { batch, .. } = self {

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch, Contest, KernelId, Protocol, Retirement, v2};
+use vatkeep_wire::{Ack, Batch, Contest, KernelId, Protocol, Retirement};
 
 use crate::{
     Decoder, Durable, Expired, Frame, Greeting, Interest, Message, PREFACE, Pool, Settings, Violation,
@@ -141,14 +141,10 @@ impl Link {
 
     fn take_frame(&mut self, now_us: u64, frame: Frame) -> Result<Option<Event>, Violation> {
         match frame {
-            _ if frame.since() > self.protocol => return Err(Violation::Malformed),
             // Bytes that are still waiting to be written will do as the answer.
             Frame::Ping if self.outbound().is_empty() => self.write(&Frame::Pong),
             Frame::Ping | Frame::Pong => {}
-            Frame::Goodbye(reason) => {
-                let retirement = v2::retirement_in(&reason).filter(|_| self.protocol == Protocol::V2);
-                return Ok(Some(retirement.map_or_else(|| Event::Goodbye(shorten(reason)), Event::Retired)));
-            }
+            Frame::Goodbye(reason) => return Ok(Some(Event::Goodbye(shorten(reason)))),
             Frame::Retired(retirement) => return Ok(Some(Event::Retired(retirement))),
             Frame::Greeting(greeting) if !self.is_greeted => {
                 self.is_greeted = true;
@@ -234,10 +230,7 @@ impl Link {
             }
             Message::Retired(retirement) => {
                 self.has_said_goodbye = true;
-                self.write(&match self.protocol {
-                    Protocol::V2 => Frame::Goodbye(v2::goodbye(retirement)),
-                    Protocol::V3 => Frame::Retired(retirement),
-                });
+                self.write(&Frame::Retired(retirement));
             }
         }
     }
@@ -267,11 +260,7 @@ impl Link {
         }
     }
 
-    /// Leaves out a frame that the peer's version lacks.
     fn write(&mut self, frame: &Frame) {
-        if frame.since() > self.protocol {
-            return;
-        }
         self.write_ack();
         frame.encode(&mut self.outbound);
         (self.pulse.owes_answer, self.part_since_us) = (false, None);

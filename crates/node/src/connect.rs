@@ -30,7 +30,7 @@ const WRITE_BUFFER_BYTES: usize = 128 << 10;
 /// Each port has this many handshakes at once, within this share of the files that the process may open.
 const MAX_HANDSHAKES: u64 = 2048;
 const HANDSHAKES_SHARE: u64 = 8;
-pub(crate) const NO_SUCH_PROTOCOL: &str = "it runs an earlier release";
+const NO_SUCH_PROTOCOL: &str = "it runs a release before 0.6, and must be upgraded";
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
@@ -181,7 +181,7 @@ impl Connector {
             Some(CHARTER_ALPN_NAME) => Some((Protocol::NEWEST, false)),
             name => name.and_then(Protocol::agreed),
         };
-        let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other("it runs a release before 0.5"))?;
+        let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other(NO_SUCH_PROTOCOL))?;
         let address = stream.get_ref().0.get_ref().peer_addr()?;
         Ok(Connection { member, key, protocol, is_offer, address, relay: None, stream: Box::new(stream) })
     }
@@ -290,9 +290,10 @@ pub(crate) fn explain(error: &io::Error) -> String {
         Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
             "our key is not on its roster".into()
         }
-        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-            NO_SUCH_PROTOCOL.into()
-        }
+        Some(
+            rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)
+            | rustls::Error::NoApplicationProtocol,
+        ) => NO_SUCH_PROTOCOL.into(),
         _ if error.kind() == ErrorKind::UnexpectedEof => "it closed the connection".into(),
         _ => error.to_string(),
     }

@@ -12,7 +12,7 @@ use vatkeep_abi::Time;
 use vatkeep_kernel::{
     Boot, Limits, LinkError, MachineTime, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
 };
-use vatkeep_wire::{Incarnation, KernelId, Protocol};
+use vatkeep_wire::{Incarnation, KernelId};
 
 use crate::{
     Kernel,
@@ -235,8 +235,8 @@ impl Network {
             })
         };
         let before = progress(self);
-        let first = self.input(a).connect(b.id(), hellos[0], hellos[1], Protocol::NEWEST);
-        let second = self.input(b).connect(a.id(), hellos[1], hellos[0], Protocol::NEWEST);
+        let first = self.input(a).connect(b.id(), hellos[0], hellos[1]);
+        let second = self.input(b).connect(a.id(), hellos[1], hellos[0]);
         self.links.insert((a, b));
         let Err(error) = first.and(second) else { return };
         self.refuse(a, b, &error);

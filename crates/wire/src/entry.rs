@@ -20,6 +20,11 @@ pub struct Export {
     pub tag: Tag,
 }
 
+impl Export {
+    /// No object has this name.
+    pub const NOTHING: Self = Self { number: 0, tag: Tag([0; 16]) };
+}
+
 /// A promise that one side of the pair, the decider, owes to the other, the asker.
 ///
 /// The asker may send calls to it until it has taken the [`Entry::Resolve`]. If that is an object, the decider
@@ -64,7 +69,7 @@ pub enum Reference {
     },
     Promise(Passed),
     /// A promise whose outcome the sender relays only once it is sent [`Entry::Open`]. Until then `parcel`, a new object
-    /// of the sender's, holds it. That is mentioned and dropped like any other. It is never stored for a peer of version 2.
+    /// of the sender's, holds it. That is mentioned and dropped like any other.
     Dormant {
         parcel: Export,
         origin: Name,

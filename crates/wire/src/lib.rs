@@ -8,7 +8,6 @@ pub mod reconcile;
 pub mod record;
 mod session;
 pub mod trace;
-pub mod v2;
 
 pub use entry::{Canvass, Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};

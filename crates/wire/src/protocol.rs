@@ -1,18 +1,15 @@
 //! Versions of the peer protocol. The two ends of a connection agree on one in its TLS handshake, by ALPN.
-//!
-//! Kernels think and store in the newest. What crosses a connection of the one before is [translated](crate::v2).
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Protocol {
-    /// Release 0.5.
-    V2 = 2,
-    V3,
+    /// Since release 0.6.
+    V3 = 3,
 }
 
 impl Protocol {
     pub const NEWEST: Self = Self::V3;
     /// In the order of preference.
-    pub const ALL: [Self; 2] = [Self::V3, Self::V2];
+    pub const ALL: [Self; 1] = [Self::V3];
 
     pub fn alpn_name(self) -> Vec<u8> {
         format!("vatkeep/{}", self as u16).into_bytes()

@@ -28,7 +28,6 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "calls expired",
         "sends refused as late",
         "calls declined for want of space",
-        "programs upgraded",
         "audits under traffic",
         "cycle objects collected",
         "cycle traces cancelled",

@@ -141,7 +141,8 @@ impl CollectorStep<'_> {
         if suspects.is_empty() {
             return;
         }
-        let id = vatkeep_wire::v2::trace_id(lane, self.secrets.random());
+        // It leaves room to add a member's place.
+        let id = self.secrets.random() >> 2;
         self.begin_session(None, id, (quarry, lane), reach, &suspects);
         self.cycles.traces.put(Tracer {
             id,

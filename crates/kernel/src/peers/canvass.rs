@@ -213,15 +213,10 @@ impl PairStep<'_> {
         self.peers.canvass.unheard.insert((member, behalf), Some((pair, number)));
     }
 
-    pub(super) fn is_open_canvass(&self, pair: PairId, number: u64) -> bool {
-        self.peers.canvass.questions_to(self.peers[pair].row.peer).any(|(_, key)| key == Some((pair, number)))
-    }
-
     pub(super) fn take_answer(&mut self, pair: PairId, answered: u64, heard: &[Party]) {
         let (party, known) = (self.peers[pair].party(), self.peers.by_id.len());
-        let protocol = self.peers[pair].link.as_ref().expect("an entry has come by it").protocol;
         for (behalf, key) in Vec::from_iter(self.peers.canvass.questions_to(party.id)) {
-            if !key.is_some_and(|(asked, it)| asked == pair && wire::v2::answers(protocol, answered, it)) {
+            if key != Some((pair, answered)) {
                 continue;
             }
             let canvass = &mut self.peers.canvass;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record, v2::NOTHING};
+use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record};
 
 use super::PairStep;
 use crate::{
@@ -189,7 +189,7 @@ impl PairStep<'_> {
             let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");
             match Entry::decode(bytes).expect("we encoded it") {
                 _ if number <= acknowledged => continue,
-                Entry::Call { method: "", .. } | Entry::Drop { object: NOTHING, .. } => continue,
+                Entry::Call { method: "", .. } | Entry::Drop { object: Export::NOTHING, .. } => continue,
                 Entry::Call { method, reply: wire::ReplyTo::OneWay(receipt), .. } => {
                     self.fail_one_way(receipt, method, self.peers[pair].row.loss(number))
                 }
@@ -223,7 +223,7 @@ impl PairStep<'_> {
     fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let names = self.read_exports(pair, from, u64::MAX, self.limits.step_rows());
         for name in &names {
-            self.add_pin(pair, ObjectId(name.number), false);
+            self.add_pin(pair, ObjectId(name.number));
             self.remove_export(pair, *name);
         }
         self.list_breaks(pair, BreakKind::Export, names.iter().map(|name| name.number).collect());

@@ -3,7 +3,7 @@
 //! The [history](crate::history) judges the peer's hello first. A handshake is checked in full before it changes any pair.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::Party};
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, trace::Party};
 
 use super::{Link, PairStep};
 use crate::{
@@ -31,10 +31,7 @@ impl PairStep<'_> {
     }
 
     /// The last checks of a handshake. `is_later` if it is with a new incarnation.
-    pub fn admit_link(&mut self, party: Party, protocol: Protocol, is_later: bool) -> Result<(), LinkError> {
-        if self.speaks_an_earlier_version(party, protocol) {
-            return Err(LinkError::PeerRolledBack);
-        }
+    pub fn admit_link(&mut self, party: Party, is_later: bool) -> Result<(), LinkError> {
         if is_later && !self.charge_incarnation(party.id) {
             return violation("it has begun too many incarnations, and must wait");
         }
@@ -42,7 +39,7 @@ impl PairStep<'_> {
     }
 
     /// Takes the place of any earlier connection. Returns whether the pair was not live before.
-    pub fn open_link(&mut self, party: Party, ours: Hello, their_received: u64, protocol: Protocol) -> bool {
+    pub fn open_link(&mut self, party: Party, ours: Hello, their_received: u64) -> bool {
         let (peer, before) = (party.id, self.peers.live(party.id));
         self.settle_onward(peer);
         self.disconnect(peer);
@@ -56,7 +53,6 @@ impl PairStep<'_> {
         let pair = self.pair_mut(id);
         (pair.row.open, pair.down_since) = (true, None);
         pair.link = Some(Link {
-            protocol,
             first: their_received + 1,
             shown_branch: ours.mark.map(|mark| mark.branch),
             is_marked: false,
@@ -75,7 +71,6 @@ impl PairStep<'_> {
             given: Given::since(heard_at + 1),
             heard_at,
         });
-        self.note_version(id, protocol);
         before != Some(id)
     }
 

@@ -12,7 +12,7 @@ use vatkeep_abi::{
     Code, MAX_BODY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection,
 };
 use vatkeep_wire::{
-    self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
+    self as wire, Batch, Entry, KernelId, Payload, Question, Reference, Target, record,
     trace::{Party, Trace},
 };
 
@@ -132,11 +132,8 @@ impl PairStep<'_> {
     /// `None` if it is malformed.
     #[inline(always)]
     pub fn read_entry<'a>(&self, pair: PairId, head: &'a Head) -> Option<Entry<'a>> {
-        let bytes = &head.batch.entries[head.first.clone()];
-        match self.peers[pair].link.as_ref()?.protocol {
-            Protocol::V3 => Entry::decode(bytes),
-            Protocol::V2 => wire::v2::read(Entry::decode(bytes)?, |it| self.is_open_canvass(pair, it)),
-        }
+        self.peers[pair].link.as_ref()?;
+        Entry::decode(&head.batch.entries[head.first.clone()])
     }
 
     /// Takes what [`Self::read_entry`] gave, or closes the link.

@@ -39,7 +39,7 @@ use std::{
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use vatkeep_abi::{Code, Moment, Rejection};
-use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, Receipt, trace::Party};
+use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Receipt, trace::Party};
 
 use crate::{
     History, Output,
@@ -68,7 +68,6 @@ const WHOEVER_ANSWERS: Incarnation = Incarnation(0);
 
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
-    protocol: Protocol,
     /// The first of our entries that the peer lacked when it greeted us.
     first: u64,
     /// That of the peer's mark in our hello.
@@ -105,8 +104,6 @@ pub(crate) struct Pair {
     /// Where its peer is in [`Peers::by_id`], from which none is removed.
     peer_place: usize,
     pub link: Option<Link>,
-    /// That of its last connection. It never falls, since the outbox may hold what an earlier one cannot say.
-    version: Option<Protocol>,
     changed: bool,
     /// The newest entries, not yet made into a chunk.
     tail: Vec<u8>,
@@ -150,7 +147,6 @@ impl Pair {
             last_claim_answered: 0,
             row,
             link: None,
-            version: None,
             changed: false,
             tail: Vec::new(),
             tail_count: 0,
@@ -382,10 +378,6 @@ impl PairStep<'_> {
         }
         self.load_drainable();
         self.peers.surcharges = surcharges::Surcharges::load(self.db);
-        self.db.versions.keep_resident(&PairId(0));
-        self.db.versions.slice(&PairId(0), usize::MAX, |id, number| {
-            self.peers[*id].version = Protocol::ALL.into_iter().find(|it| *it as u8 == *number)
-        });
         self.db.watched.keep_resident(&PairId(0));
         self.db.watched.slice(&PairId(0), usize::MAX, |id, ()| self.peers[*id].is_watched = true);
         self.peers.announced.extend(self.peers.by_id.keys());
@@ -462,17 +454,6 @@ impl PairStep<'_> {
         self.peers.pairs.push(Pair::new(row, &mut self.peers.by_id));
         self.pair_mut(id);
         id
-    }
-
-    /// An earlier release cannot open a store that a later one has written, so such a peer has an old store.
-    fn speaks_an_earlier_version(&self, party: Party, version: Protocol) -> bool {
-        self.peers.find(party).is_some_and(|id| self.peers[id].version > Some(version))
-    }
-
-    fn note_version(&mut self, id: PairId, version: Protocol) {
-        if self.peers[id].version.replace(version) != Some(version) {
-            self.db.versions.put(id, version as u8);
-        }
     }
 
     pub(crate) fn save_pairs(&mut self) {

@@ -209,11 +209,12 @@ impl PairStep<'_> {
         let has_met =
             matches!(self.graph.object(id).kind, Kind::Import(import) if self.peers[import.pair].is_live());
         self.counters.handoffs += 1;
-        Reference::Third { name, pin: self.add_pin(pair, id, has_met), has_met }
+        Reference::Third { name, pin: self.add_pin(pair, id), has_met }
     }
 
-    pub(super) fn add_pin(&mut self, pair: PairId, id: ObjectId, has_met: bool) -> u64 {
-        let pin = wire::v2::pin(self.ids.draw(), has_met);
+    pub(super) fn add_pin(&mut self, pair: PairId, id: ObjectId) -> u64 {
+        // Stored pins are twice an ID, or one more.
+        let pin = 2 * self.ids.draw();
         self.db.pins.create((pair, pin), id);
         self.pair_mut(pair).row.held += 1;
         self.graph.hold(id, By::Root);

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record, v2};
+use vatkeep_wire::{Ack, Batch, Entry, KernelId, record};
 
 use super::{PairStep, Peers, expiry::withdraw};
 use crate::{
@@ -120,10 +120,8 @@ impl PairStep<'_> {
         let mut key = link.next_chunk.or_else(|| self.find_chunk(id, first))?;
         let sealed = self.outbox_at_hand(id, key, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
         let mut next = first;
-        let is_translated = self.peers[id].link.as_ref()?.protocol == Protocol::V2;
-        let most_bytes = Batch::MAX_BYTES / if is_translated { v2::MOST_GROWTH } else { 1 };
         let (mut parts, mut room_bytes) =
-            (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(most_bytes));
+            (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
         while next <= sealed {
             let whole = self.whole_chunk(id, key);
             let chunk = whole
@@ -162,7 +160,6 @@ impl PairStep<'_> {
         (link.next, link.next_chunk) = (next, Some(key));
         let count = (next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
-        let entries = if is_translated { v2::write(&entries).into() } else { entries };
         Some(Batch { first, count, mark, entries })
     }
 

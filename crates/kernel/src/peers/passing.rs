@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{Entry, Export, Name, Passed, Protocol, Question, Reference, v2};
+use vatkeep_wire::{Entry, Export, Name, Passed, Question, Reference, Tag};
 
 use super::{PairStep, outbound::Sequel};
 use crate::{
@@ -36,48 +36,15 @@ impl PairStep<'_> {
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
         });
-        let is_far = hops > EAGER_HOPS && (sequel.is_nested || self.stays_dormant(pair, id, sequel));
-        let id =
-            if is_far && self.graph.is_dormant(id) { self.pass_on_dormant(pair, id, origin) } else { id };
-        let alias = match self.peers[pair].version.filter(|_| is_far) {
-            Some(Protocol::V2) => v2::shared_alias(origin.tag),
-            Some(Protocol::V3) => {
-                let parcel = self.new_object(Kind::Parcel(id.into()));
-                self.graph.hold(id, By::Node(parcel.into()));
-                return Reference::Dormant { parcel: self.mention(pair, parcel), origin };
-            }
-            // A peer that has yet to connect can read this in either version, and causes no more of them meanwhile.
-            None => v2::own_alias(own_name.tag),
-        };
+        // An outcome may be the answer to an `Open`. If that roused what it holds, each `Open` could cause the next, without end.
+        if hops > EAGER_HOPS && (sequel.is_nested || sequel.is_outcome && self.graph.is_dormant(id)) {
+            let parcel = self.new_object(Kind::Parcel(id.into()));
+            self.graph.hold(id, By::Node(parcel.into()));
+            return Reference::Dormant { parcel: self.mention(pair, parcel), origin };
+        }
+        // It is even, since a peer may have stored an odd one that a liar chose.
+        let alias = Tag((u128::from_le_bytes(own_name.tag.0) & !1).to_le_bytes());
         Reference::Promise(Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias })
-    }
-
-    /// An outcome may be the answer to an `Open`. If that roused what it holds, each `Open` could cause the next, without end.
-    fn stays_dormant(&mut self, pair: PairId, id: PromiseId, sequel: &Sequel) -> bool {
-        sequel.is_outcome && self.peers[pair].version == Some(Protocol::V3) && self.graph.is_dormant(id)
-    }
-
-    /// Returns the promise to pass in its place. To relay it at once rouses it, and its value may hold another copy of it,
-    /// without end. So a peer of version 2, which merges those copies anyway, is given the first each time. One that has yet to
-    /// connect must speak version 3.
-    fn pass_on_dormant(&mut self, pair: PairId, id: PromiseId, origin: Name) -> PromiseId {
-        if self.peers[pair].version != Some(Protocol::V2) {
-            self.note_version(pair, Protocol::V3);
-            return id;
-        }
-        let Some(&Decider::Dormant(parcel)) = self.graph.decider(id) else { return id };
-        let Some(source) = self.graph.pair_of(parcel) else { return id };
-        let alias = v2::shared_alias(origin.tag);
-        if let Some(&first) =
-            self.db.relays.get(&(source, alias.0)).filter(|it| !self.cycles.is_disowning(**it))
-        {
-            return first;
-        }
-        self.db.relays.put((source, alias.0), id);
-        let relay = Relay { origin, hops: EAGER_HOPS + 1, key: Some((source, alias)) };
-        self.promise_mut(id).relay = Some(Box::new(relay));
-        self.keep_for_its_return(id);
-        id
     }
 
     /// It may be going round a ring in which no one keeps it.
@@ -88,7 +55,7 @@ impl PairStep<'_> {
 
     pub(super) fn take_dormant(&mut self, pair: PairId, parcel: Export, origin: Name) -> PromiseId {
         let parcel = self.find_import(pair, parcel).unwrap_or_else(|| self.add_import(pair, parcel));
-        if let Some(own) = self.own_promise(origin).filter(|id| self.may_stand_in(pair, *id)) {
+        if let Some(own) = self.own_promise(origin).filter(|id| self.may_stand_in(*id)) {
             return own;
         }
         let id = self.new_promise(Decider::Dormant(parcel.into()));
@@ -124,10 +91,9 @@ impl PairStep<'_> {
 
     /// An unrooted promise may be on a garbage cycle that another kernel is emptying. The peer's copy keeps the objects in
     /// its value alive, but not the parcels that ours leads to.
-    fn may_stand_in(&mut self, pair: PairId, id: PromiseId) -> bool {
+    fn may_stand_in(&mut self, id: PromiseId) -> bool {
         let holds_promises = |it: &Promise| it.slots().iter().any(|slot| matches!(slot, Slot::Promise(_)));
-        self.peers[pair].version == Some(Protocol::V2)
-            || !self.graph.promises().get(&id).is_some_and(holds_promises)
+        !self.graph.promises().get(&id).is_some_and(holds_promises)
             || self.graph.holds(id.into()).is_some_and(|holds| holds.rooted > 0)
     }
 
@@ -167,7 +133,7 @@ impl PairStep<'_> {
         let known = self.own_promise(origin).or_else(|| {
             self.db.relays.get(&(pair, alias.0)).copied().filter(|id| !self.cycles.is_disowning(*id))
         });
-        let known = known.filter(|id| self.may_stand_in(pair, *id));
+        let known = known.filter(|id| self.may_stand_in(*id));
         if let Some(id) = self.db.passed.get(&(pair, number)) {
             return known.unwrap_or(*id);
         }

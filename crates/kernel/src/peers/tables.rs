@@ -14,7 +14,7 @@
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Export, Name, trace::Party, v2::NOTHING};
+use vatkeep_wire::{Entry, Export, Name, trace::Party};
 
 use super::{PairRows, PairStep};
 use crate::{
@@ -190,7 +190,7 @@ impl PairStep<'_> {
         has_met: bool,
     ) -> ObjectId {
         let export = Export { number: name.number, tag: name.tag };
-        let home = if export == NOTHING {
+        let home = if export == Export::NOTHING {
             Err(Code::NoSuchObject)
         } else if name.incarnation == super::WHOEVER_ANSWERS {
             Err(Code::PeerRestarted { state_lost: true })

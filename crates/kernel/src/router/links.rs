@@ -1,6 +1,6 @@
 //! What links ask of the kernel. The [history](crate::history) judges who a peer is, and the [pairs](crate::peers) do the rest.
 
-use vatkeep_wire::{Ack, Batch, Hello, KernelId, Protocol, Retirement, trace::Party};
+use vatkeep_wire::{Ack, Batch, Hello, KernelId, Retirement, trace::Party};
 
 use crate::{
     Kernel, LinkError, Want,
@@ -17,22 +17,16 @@ impl Kernel {
     }
 
     /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
-    pub fn connect(
-        &mut self,
-        peer: KernelId,
-        ours: Hello,
-        theirs: Hello,
-        protocol: Protocol,
-    ) -> Result<(), LinkError> {
+    pub fn connect(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<(), LinkError> {
         let party = Party { id: peer, incarnation: theirs.incarnation };
         let is_later = self.judge_hello(peer, theirs)?;
         let their_received = self.with_pairs(|pairs| pairs.check_streams(peer, ours, theirs))?;
         if !self.with_history(|history| history.weigh_hello(peer, ours, theirs)) {
             return Err(LinkError::Probe);
         }
-        self.with_pairs(|pairs| pairs.admit_link(party, protocol, is_later))?;
+        self.with_pairs(|pairs| pairs.admit_link(party, is_later))?;
         self.with_history(|history| history.drop_dispute(peer));
-        if self.with_pairs(|pairs| pairs.open_link(party, ours, their_received, protocol)) {
+        if self.with_pairs(|pairs| pairs.open_link(party, ours, their_received)) {
             self.with_history(|history| history.meet(peer, party.incarnation));
         }
         self.with_pairs(|pairs| pairs.begin_to_talk(peer));

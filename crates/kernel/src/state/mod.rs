@@ -314,7 +314,7 @@ tables! {
     62 drainable: PairId => u64, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
-    /// The version of the protocol that each pair last spoke, if it has connected since format 5.
+    /// Only release 0.6 stored these, and nothing reads them.
     72 versions: PairId => u8, ordered false;
 }
 

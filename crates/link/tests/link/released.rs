@@ -1,16 +1,15 @@
-//! Release 0.5 sends these bytes, and stored outboxes hold them. `released.hex` is what 0.1.0 wrote for every kind of
+//! Every release sends these bytes, and stored outboxes hold them. `released.hex` is what 0.1.0 wrote for every kind of
 //! frame and entry, a line each, and `released-2.hex` is what 0.4.0 wrote for those of version 2. Never record either
 //! again: add to the protocol instead.
 
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
-    Ack, Batch, Canvass, Entry, Export, Hello, Incarnation, KernelId, Mark, Name, Passed, Payload, Question,
-    Receipt, Reference, ReplyTo, Tag, Target,
+    Ack, Batch, Entry, Export, Hello, Incarnation, KernelId, Mark, Name, Passed, Payload, Question, Receipt,
+    Reference, ReplyTo, Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
     record,
     trace::{Fact, Lane, Party, Seed, Trace},
-    v2,
 };
 
 const TAG: Tag = Tag(*b"sixteen tag byte");
@@ -147,50 +146,6 @@ fn what_version_2_added_is_written_and_read_as_its_release_did() {
     let expired = Entry::Expired { result: 6, refs: [Reference::Mine(OBJECT)].into_iter().collect() };
     // Only release 0.4 sent the first.
     compare(include_str!("released-2.hex").split_once('\n').unwrap().1, frames, vec![expired]);
-}
-
-#[test]
-fn what_version_3_names_crosses_a_link_of_version_2_in_that_ones_fields() {
-    let expired = |has_met| {
-        let third = Reference::Third { name: NAME, pin: v2::pin(4, true), has_met };
-        Entry::Expired { result: 6, refs: [third].into_iter().collect() }
-    };
-    let explore = |lane| {
-        let id = v2::trace_id(Lane::Hasty, 9);
-        Entry::Trace(Trace::Explore { id, begins: Some(lane), limit: 1, seeds: vec![] })
-    };
-    let nothing = Export { number: 0, tag: Tag([0; 16]) };
-    assert_eq!((v2::pin(4, true) % 2, v2::trace_id(Lane::Hasty, 9) >> 63), (1, 1));
-    for (new, old) in [
-        (expired(true), expired(false)),
-        (explore(Lane::Hasty), explore(Lane::Patient)),
-        (Entry::Canvass(Canvass::Own { retired: vec![] }), Entry::Claim(nothing)),
-        (Entry::Canvassed { question: 7, heard: vec![] }, Entry::Claimed { claim: 7, found: false }),
-    ] {
-        let [new_bytes, old_bytes] = [&new, &old].map(|entry| {
-            let mut bytes = Vec::new();
-            record::write_sized(&mut bytes, |out| record::append(out, entry));
-            bytes
-        });
-        assert_eq!(v2::write(&new_bytes), old_bytes);
-        assert!(old_bytes.len() <= v2::MOST_GROWTH * new_bytes.len());
-        assert_eq!(v2::read(old, |number| number == 7).as_ref(), Some(&new));
-        assert_eq!(v2::read(new, |_| true), None);
-    }
-}
-
-#[test]
-fn a_call_to_a_grant_is_a_call_to_no_object_in_version_2() {
-    let (method, args) =
-        ("pay", Payload { body: b"body", refs: [Reference::Mine(OBJECT)].into_iter().collect() });
-    let call = Entry::CallGrant { from: "a", vat: "b", grant: "c", method, args: args.clone(), result: 6 };
-    let mut bytes = Vec::new();
-    record::write_sized(&mut bytes, |out| record::append(out, &call));
-
-    let written = v2::write(&bytes);
-
-    let (target, reply) = (Target::Object(v2::NOTHING), ReplyTo::Result(6));
-    assert_eq!(Entry::decode(&written[1..]), Some(Entry::Call { target, method, args, reply, hops: 0 }));
 }
 
 fn compare(released: &str, frames: Vec<Frame>, entries: Vec<Entry<'_>>) {

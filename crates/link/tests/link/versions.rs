@@ -1,10 +1,10 @@
-use vatkeep_link::{ConnId, Event, Frame, Gate, Link, Message, PREFACE, Pool, Settings, Violation};
+use vatkeep_link::{ConnId, Event, Frame, Gate, Link, Message, PREFACE, Pool, Settings};
 use vatkeep_wire::{Incarnation, Protocol, Retirement};
 
 use crate::support::Pair;
 
 #[test]
-fn each_version_says_and_hears_a_retirement_only_in_its_own_way() {
+fn a_retirement_is_said_and_heard_only_by_its_own_frame() {
     let retirement = Retirement { by: Incarnation(7) };
     let words = "the peer was retired by incarnation 7".to_owned();
     let [old, new] = [Frame::Goodbye(words.clone()), Frame::Retired(retirement)].map(|frame| {
@@ -12,16 +12,13 @@ fn each_version_says_and_hears_a_retirement_only_in_its_own_way() {
         frame.encode(&mut bytes);
         bytes
     });
-    let link = |protocol| Link::new(0, Settings::default(), protocol);
-    for (protocol, bytes) in [(Protocol::V2, &old), (Protocol::V3, &new)] {
-        let (mut sender, mut gate) = (link(protocol), Gate::<()>::default());
-        gate.hold_message(ConnId(1), Message::Retired(retirement));
-        sender.offer(gate.next_message().unwrap().1);
-        assert_eq!(sender.outbound(), bytes);
-        assert_eq!(link(protocol).receive(0, &mut &bytes[..]), Ok(Some(Event::Retired(retirement))));
-    }
-    assert_eq!(link(Protocol::V2).receive(0, &mut &new[..]), Err(Violation::Malformed));
-    assert_eq!(link(Protocol::V3).receive(0, &mut &old[..]), Ok(Some(Event::Goodbye(words))));
+    let link = || Link::new(0, Settings::default(), Protocol::NEWEST);
+    let (mut sender, mut gate) = (link(), Gate::<()>::default());
+    gate.hold_message(ConnId(1), Message::Retired(retirement));
+    sender.offer(gate.next_message().unwrap().1);
+    assert_eq!(sender.outbound(), new);
+    assert_eq!(link().receive(0, &mut &new[..]), Ok(Some(Event::Retired(retirement))));
+    assert_eq!(link().receive(0, &mut &old[..]), Ok(Some(Event::Goodbye(words))));
 }
 
 #[test]

@@ -41,8 +41,8 @@ fn pair(new: [bool; 2], names: impl FnOnce(SocketAddr) -> Arc<Names>) -> Pair {
     let [dialler, acceptor] = [0, 1].map(|nth| {
         let mut members = Members::new(Roster::new(vec![member(0), member(1)]), &keys[nth]);
         if !new[nth] {
-            Arc::make_mut(&mut members.client).alpn_protocols = vec![Protocol::V2.alpn_name()];
-            Arc::make_mut(&mut members.server).alpn_protocols = vec![Protocol::V2.alpn_name()];
+            Arc::make_mut(&mut members.client).alpn_protocols = vec![b"vatkeep/2".into()];
+            Arc::make_mut(&mut members.server).alpn_protocols = vec![b"vatkeep/2".into()];
         }
         Connector {
             members: Arc::new(members),
@@ -78,12 +78,11 @@ impl Pair {
 }
 
 #[tokio::test]
-async fn both_ends_agree_on_the_newest_version_that_both_speak() {
-    for new in [[true, true], [true, false], [false, true]] {
+async fn a_peer_of_0_5_gets_no_connection_whichever_dials() {
+    for new in [[true, false], [false, true]] {
         let mut pair = pair(new, |_| Names::system());
-        let agreed = if new == [true, true] { Protocol::NEWEST } else { Protocol::V2 };
-        let connection = pair.dialler.dial(IDS[1], &[pair.address.to_string()]).await.unwrap();
-        assert_eq!((connection.protocol, pair.accepted.recv().await), (agreed, Some(agreed)));
+        let refusal = pair.dial(&pair.address.to_string()).await.unwrap_err();
+        assert!(refusal.contains("must be upgraded") && pair.accepted.try_recv().is_err(), "{refusal}");
     }
 }
 

@@ -127,9 +127,7 @@ impl Run {
             }
             6..8 => world.reset(a, b),
             choice @ 8..12 => {
-                if choice == 8 {
-                    world.upgrade_program(machine)
-                } else if choice == 9 {
+                if choice < 10 {
                     world.kill_machine(machine)
                 } else {
                     world.power_off(machine)

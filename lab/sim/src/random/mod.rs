@@ -36,14 +36,10 @@ struct Run {
 pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
     let cores = if seed < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
-    let mut world = World::new(rng.u64(..), Setup { copies, cores, trace, ..Setup::draw(&mut rng) });
+    let world = World::new(rng.u64(..), Setup { copies, cores, trace, ..Setup::draw(&mut rng) });
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
     world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;
-    // Version 2 has no grants.
-    if rng.u32(..4) == 0 && seed < FIRST_WIDE_SEED {
-        world.all_kernels().filter(|_| rng.bool()).for_each(|kernel| world.begin_with_version_2(kernel));
-    }
     world
 }
 

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use vatkeep_kernel::{admin::Mode, census::Plant};
 use vatkeep_store::{SimDisk, Store};
 
-use vatkeep_wire::Protocol;
-
 use super::{
     World, kernel_id,
     machine::{Chore, Machine},
@@ -145,23 +143,6 @@ impl World {
     pub(crate) fn skew_machine_clock(&mut self, machine: usize, skew_ms: i64) {
         self.say(format_args!("FAULT: the wall clock of m{machine} is now off by {skew_ms} ms"));
         self.machines[machine].clock_skew_ms = skew_ms;
-    }
-
-    /// Has a kernel that has yet to connect speak as release 0.5 does.
-    pub fn begin_with_version_2(&mut self, kernel: usize) {
-        self.copies_of(kernel).for_each(|machine| self.machines[machine].protocol = Protocol::V2);
-    }
-
-    /// Kills the machine's process. Its kernel speaks the newest version from then on, since no earlier release can
-    /// follow a later one.
-    pub fn upgrade_program(&mut self, machine: usize) {
-        self.say(format_args!("m{machine} gets the newest program"));
-        if self.machines[machine].protocol < Protocol::NEWEST {
-            self.count("programs upgraded");
-        }
-        self.kill_machine(machine);
-        let copies = self.copies_of(self.machines[machine].kernel);
-        copies.for_each(|machine| self.machines[machine].protocol = Protocol::NEWEST);
     }
 
     /// Ends every fault.

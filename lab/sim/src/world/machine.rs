@@ -7,7 +7,6 @@ use vatkeep_abi::Time;
 use vatkeep_copies::Core;
 use vatkeep_kernel::{MachineTime, Now};
 use vatkeep_store::{Error, SimDisk};
-use vatkeep_wire::Protocol;
 
 use super::{
     Event, World,
@@ -55,8 +54,6 @@ pub struct Machine {
     pub clock_skew_ms: i64,
     /// When it last lost power, which is when its monotonic clock read zero.
     pub powered_us: u64,
-    /// The newest that its program speaks.
-    pub protocol: Protocol,
     pub process: Option<Process>,
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
@@ -78,7 +75,6 @@ impl Machine {
             disks_swapped: 0,
             clock_skew_ms: 0,
             powered_us: 0,
-            protocol: Protocol::NEWEST,
             process: None,
             leader: None,
             put_off: vec![],

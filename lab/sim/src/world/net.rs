@@ -79,16 +79,11 @@ impl World {
         if candidates.is_empty() || self.machines[from].is_paused {
             return;
         }
-        let dialler = kernel_id(self.machines[from].kernel);
+        let (dialler, protocol) = (kernel_id(self.machines[from].kernel), vatkeep_wire::Protocol::NEWEST);
         let accepted = candidates.into_iter().find_map(|to| {
-            let protocol = self.machines[from].protocol.min(self.machines[to].protocol);
-            Some((
-                to,
-                protocol,
-                self.with_engine(to, |engine| engine.opened(dialler, Side::Accepted, protocol))??,
-            ))
+            Some((to, self.with_engine(to, |engine| engine.opened(dialler, Side::Accepted, protocol))??))
         });
-        let Some((to, protocol, theirs)) = accepted else {
+        let Some((to, theirs)) = accepted else {
             self.with_engine(from, |engine| engine.dial_failed(kernel_id(peer), "refused".into()));
             return;
         };

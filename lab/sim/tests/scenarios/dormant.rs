@@ -136,49 +136,30 @@ fn a_garbage_cycle_through_a_parcel_is_collected() {
     assert!(world.counters().get("cycle objects collected") > 0);
 }
 
-/// The last kernel speaks version 2, so it is sent every outcome unasked.
-#[test]
-fn a_promise_that_holds_itself_is_not_unrolled_for_ever_for_a_peer_of_0_5() {
-    let (mut world, vats @ [first, .., last]) = World::of::<6>(1);
-    world.begin_with_version_2(last.kernel);
-    let promise = open(&mut world, first, Some(DAY_S));
-    hand_along(&mut world, &vats, promise);
-    let inner = open(&mut world, first, Some(DAY_S));
-    wrap(&mut world, first, inner, inner);
-
-    wrap(&mut world, first, promise, inner);
-
-    assert!(world.counters().get("entries received") < 500);
-    world.assert_all_is_collected();
-}
-
 /// Its value comes round a ring, so the copy of itself that it holds is dormant, and leads round that ring again.
 #[test]
 fn a_result_that_holds_a_far_copy_of_itself_is_not_unrolled_for_ever() {
-    for old in 0..5 {
-        let (mut world, vats @ [first, .., last]) = World::of::<4>(1);
-        vats.get(old).inspect(|vat| world.begin_with_version_2(vat.kernel));
-        let (outer, root) = (open(&mut world, first, Some(DAY_S)), world.introduce(last, first));
-        hand_along(&mut world, &vats, outer);
-        let follow = world.script(move |vat| Finish::with(vat.get(outer)));
-        let result = world.crank(first, move |vat| {
-            let root = vat.get(root);
-            let call = vat.call(root, "await", &[], follow);
-            vat.keep(call)
-        });
-        world.run_until_quiet();
+    let (mut world, vats @ [first, .., last]) = World::of::<4>(1);
+    let (outer, root) = (open(&mut world, first, Some(DAY_S)), world.introduce(last, first));
+    hand_along(&mut world, &vats, outer);
+    let follow = world.script(move |vat| Finish::with(vat.get(outer)));
+    let result = world.crank(first, move |vat| {
+        let root = vat.get(root);
+        let call = vat.call(root, "await", &[], follow);
+        vat.keep(call)
+    });
+    world.run_until_quiet();
 
-        world.cut(first.kernel, vats[1].kernel);
-        world.crank(first, move |vat| {
-            let (resolver, result) = (vat.resolver(outer), vat.get(result));
-            vat.resolve(resolver, Some(Answer::Value(vec![result])));
-        });
-        // After a boot, a kernel does not know its own promise's name.
-        world.lose_power_and_recover(first.kernel);
-        world.heal();
-        world.run_for_ms(3000);
+    world.cut(first.kernel, vats[1].kernel);
+    world.crank(first, move |vat| {
+        let (resolver, result) = (vat.resolver(outer), vat.get(result));
+        vat.resolve(resolver, Some(Answer::Value(vec![result])));
+    });
+    // After a boot, a kernel does not know its own promise's name.
+    world.lose_power_and_recover(first.kernel);
+    world.heal();
+    world.run_for_ms(3000);
 
-        assert!(world.counters().get("entries received") < 500);
-        world.assert_all_is_collected();
-    }
+    assert!(world.counters().get("entries received") < 500);
+    world.assert_all_is_collected();
 }

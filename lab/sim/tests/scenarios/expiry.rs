@@ -1,4 +1,4 @@
-//! Calls with an expiry, and peers that speak an earlier protocol.
+//! Calls with an expiry.
 
 use super::*;
 
@@ -11,19 +11,16 @@ fn send_expiring(world: &mut World, vat: Vat, target: Id, span_ms: u64) -> Id {
 }
 
 #[test]
-fn a_waiting_call_is_withdrawn_whichever_version_the_peer_comes_back_with() {
-    for (is_old, is_upgraded) in [(true, false), (true, true), (false, true)] {
+fn a_waiting_call_is_withdrawn_whether_or_not_the_peer_restarts() {
+    for restarts in [false, true] {
         let (mut world, [a, b]) = World::of(1);
-        if is_old {
-            world.begin_with_version_2(b.kernel);
-        }
         let ledger = world.share_object(b, a);
         world.cut(a.kernel, b.kernel);
         let call = send_expiring(&mut world, a, ledger, 1000);
         world.notify(a, ledger, "after");
         world.run_for_ms(5000);
-        if is_upgraded {
-            world.upgrade_program(world.machine_of(b.kernel));
+        if restarts {
+            world.kill(b.kernel);
             world.start(b.kernel);
         }
         world.heal();
@@ -135,20 +132,4 @@ fn a_restart_forgets_none_of_a_wait_and_adds_none_of_its_own_time() {
 
         assert_eq!(world.outcome(call), outcome);
     }
-}
-
-#[test]
-fn a_peer_that_has_spoken_version_3_is_refused_in_version_2_and_loses_nothing() {
-    let (mut world, [a, b]) = World::of(1);
-    let ledger = world.share_object(b, a);
-    world.begin_with_version_2(b.kernel);
-    world.lose_power_and_recover(a.kernel);
-    world.notify(a, ledger, "pay");
-    world.run_for_ms(5000);
-    assert!(world.deliveries(ledger).is_empty());
-
-    world.upgrade_program(world.machine_of(b.kernel));
-    world.start(b.kernel);
-    world.run_until_settled();
-    assert_eq!(world.deliveries(ledger), ["pay"]);
 }

@@ -410,11 +410,11 @@ fn a_reference_outlives_a_retirement_between_its_home_and_a_kernel_that_had_hand
     }
 }
 
-fn retire_the_only_giver(prepare_taker: fn(&mut World, usize)) {
+#[test]
+fn a_reference_that_is_on_its_way_outlives_its_homes_retiring_its_only_giver() {
     for (is_told, restarted) in [true, false].into_iter().flat_map(|told| (0..4).map(move |nth| (told, nth)))
     {
         let (mut world, vats @ [home, giver, taker]) = World::of(1);
-        prepare_taker(&mut world, taker.kernel);
         let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
         retire_rogue(&mut world);
         if is_told {
@@ -438,17 +438,6 @@ fn retire_the_only_giver(prepare_taker: fn(&mut World, usize)) {
         assert_eq!(ping(&mut world, taker, object), FULFILLED, "it was collected");
         assert_eq!(world.rows(home.kernel).in_flight, 0, "what the giver held is still kept");
     }
-}
-
-#[test]
-fn a_reference_that_is_on_its_way_outlives_its_homes_retiring_its_only_giver() {
-    retire_the_only_giver(|_, _| {});
-}
-
-#[test]
-#[should_panic = "it was collected"]
-fn known_issue_a_reference_arrives_dead_at_a_kernel_that_speaks_version_2_if_its_home_retires_its_giver() {
-    retire_the_only_giver(World::begin_with_version_2);
 }
 
 /// The home has never met the kernel that it retires, and holds nothing for it.

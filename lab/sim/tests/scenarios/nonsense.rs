@@ -236,14 +236,6 @@ fn a_holder_cannot_decide_a_promise_that_is_nested_over_three_links() {
 }
 
 #[test]
-#[should_panic = "was seen as Rejected(Threw, Ran), which nothing durable explains"]
-fn known_issue_a_holder_decides_a_nested_promise_at_a_kernel_that_speaks_version_2() {
-    let (mut world, vats @ [.., last]) = World::of::<4>(1);
-    world.begin_with_version_2(last.kernel);
-    lie_about_a_nested_promise(world, vats);
-}
-
-#[test]
 fn a_holder_of_a_promise_cannot_pass_its_own_off_as_one_that_programs_hand_along_a_long_chain() {
     let (mut world, vats @ [a, .., d, e]) = World::of::<5>(1);
     let (real, fake, _) = forge_promise(&mut world, a, d);

@@ -136,13 +136,3 @@ fn an_original_gets_its_members_back_from_a_backup_that_vanished_before_it_had_w
     });
     assert!((1..100).contains(&survivals.count()));
 }
-
-#[test]
-#[should_panic = "both are fenced"]
-fn known_issue_both_are_fenced_when_the_member_that_is_cut_off_from_the_backup_speaks_version_2() {
-    for delay_ms in 0..100 {
-        let (mut world, vats @ [_, _, member, ..]) = network(1, 500);
-        world.begin_with_version_2(member.kernel);
-        backup_wins((world, vats), |world, scene| part(world, scene, delay_ms, 40_000, |_, _| {}));
-    }
-}

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tokio::{
@@ -21,7 +21,6 @@ use vatkeep_wire::KernelId;
 use super::file;
 use crate::{
     Member,
-    connect::NO_SUCH_PROTOCOL,
     mailbox::KernelInput,
     shared::{Condition, Shared, lock},
 };
@@ -36,8 +35,6 @@ const BEHIND_GAP: Duration = Duration::from_millis(200);
 const LEAST_GAP: Duration = Duration::from_millis(100);
 /// How long a start waits for members that are silent. It leaves the muster time to hear the others.
 const START_PATIENCE: Duration = Duration::from_millis(600);
-/// A kernel of release 0.5 logs each refusal.
-const EARLIER_RELEASE_GAP: Duration = Duration::from_secs(600);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 /// The members that a restored kernel hears before it lets a peer in. One alone may be the thief of a withdrawn key.
 const VOUCHERS: usize = 2;
@@ -52,7 +49,6 @@ pub(crate) struct Spreading {
     /// Held from reading the charter until its successor is in force.
     taking: Mutex<()>,
     saved: Mutex<Option<file::Saved>>,
-    earlier_releases: Mutex<BTreeMap<KernelId, Instant>>,
     /// The members that this process has dialled, and that gave it all of the charter that they had, if any.
     pub(super) heard: Mutex<BTreeSet<KernelId>>,
     /// Each exchange that a member has begun holds a clone.
@@ -67,7 +63,6 @@ impl Spreading {
             is_abreast: watch::Sender::new(!is_governed),
             taking: Mutex::default(),
             saved: Mutex::default(),
-            earlier_releases: Mutex::default(),
             heard: Mutex::default(),
             answering: Mutex::default(),
         }
@@ -182,15 +177,7 @@ impl Shared {
     }
 
     async fn try_member(self: &Arc<Self>, member: KernelId) -> bool {
-        let earlier = &self.roster.spreading.earlier_releases;
-        if lock(earlier).get(&member).is_some_and(|at| at.elapsed() < EARLIER_RELEASE_GAP) {
-            return false;
-        }
         let ended = self.exchange_with_member(member).await;
-        if ended.as_ref().is_err_and(|why| why.to_string().contains(NO_SUCH_PROTOCOL)) {
-            lock(earlier).insert(member, Instant::now());
-            lock(&self.roster.spreading.heard).insert(member);
-        }
         ended.inspect_err(|why| tracing::debug!("no exchange of charters with {member}: {why:#}")).is_ok()
     }
 
