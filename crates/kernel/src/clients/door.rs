@@ -14,6 +14,7 @@ use super::{
     ClientStep, Clients, Verdict, callee,
     keys::{Pin, places_of},
     outcome_key,
+    spelling::canonical,
     waits::Timing,
 };
 use crate::{
@@ -103,6 +104,14 @@ impl Door {
         (round, self.arrivals)
     }
 
+    /// Has the line's next requests served after this place.
+    fn fall_in_behind(&mut self, (round, _): Place, line: Line, stream: StreamId) {
+        if let Line::Of(vat) = line {
+            let last = self.last_rounds.entry((vat, stream)).or_default();
+            *last = round.max(*last);
+        }
+    }
+
     fn pop(&mut self) -> Option<Waiting> {
         let (place, waiting) = self.queue.pop_first()?;
         let is_new_round = place.0 > self.floor_round;
@@ -137,7 +146,7 @@ pub(super) fn key_of(request: &Request) -> Option<OutcomeKey> {
 
 fn is_same_call(one: &Request, other: &Request) -> bool {
     matches!((one, other), (Request::Call { method, args, .. }, Request::Call { method: its_method, args: its_args, .. })
-        if method == its_method && args == its_args)
+        if method == its_method && (args == its_args || canonical(args).is_some_and(|it| Some(it) == canonical(its_args))))
 }
 
 impl ClientStep<'_> {
@@ -160,11 +169,8 @@ impl ClientStep<'_> {
             }
             original.ids.push(id);
             // A client that has come back on a new stream keeps its order.
-            if let Line::Of(vat) = self.line_for(&request) {
-                let last = self.clients.door.last_rounds.entry((vat, stream)).or_default();
-                *last = place.0.max(*last);
-            }
-            return;
+            let line = self.line_for(&request);
+            return self.clients.door.fall_in_behind(place, line, stream);
         }
         let may_pass = door.revocation.is_none();
         let is_live = self.knows_url(request.target());
@@ -189,9 +195,10 @@ impl ClientStep<'_> {
         if is_crowded || door.queued_bytes > 2 * DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
+        // It stays behind the call that has its key, whichever stream that came on. A look-up holds up nothing else.
+        place.filter(|_| is_call).inspect(|place| door.fall_in_behind(*place, line, stream));
         let mut own_place = door.next_place(line, stream, now_us);
-        // A look-up stays behind the call that has its key, whichever stream that came on.
-        own_place.0 = own_place.0.max(place.filter(|_| !is_call).map_or(0, |(round, _)| round));
+        own_place.0 = own_place.0.max(place.map_or(0, |(round, _)| round));
         if matches!(request, Request::Revoke(_)) {
             door.revocation = Some(own_place);
         }
