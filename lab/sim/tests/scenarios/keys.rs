@@ -4,7 +4,10 @@ mod answers;
 
 use std::{cell::RefCell, rc::Rc};
 
-use vatkeep_kernel::{ClientOutcome, Refusal, Reply, Request};
+use vatkeep_kernel::{
+    ClientOutcome, Refusal, Reply, Request,
+    admin::{Answer, Command},
+};
 
 use crate::{Limits, Setup, Task, World, with_limits};
 
@@ -66,4 +69,20 @@ fn a_key_holds_until_it_expires_and_then_its_call_runs_again() {
 
     assert_eq!(first, in_time);
     assert_ne!(first, late);
+}
+
+#[test]
+#[should_panic = "a URL that no one has"]
+fn known_issue_an_import_that_loses_its_answer_leaves_a_pinned_url() {
+    let (mut world, [home, taker]) = World::of(1);
+    let share = Command::Share { url: world.root(home).token };
+    let Answer::Name(name) = world.admin(home.kernel, share) else { panic!("it has no name") };
+    let before = world.rows(taker.kernel).urls;
+    let _lost = world.admin(taker.kernel, Command::Import { name });
+    world.order_termination(home);
+    world.run_until_quiet();
+
+    let is_given = world.try_admin(taker.kernel, Command::Import { name }).is_ok();
+
+    assert_eq!(world.rows(taker.kernel).urls, before + u64::from(is_given), "a URL that no one has");
 }
