@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation. They have a process of their own, since the watchdog counts all its memory.
 
-use vatkeep_sim::{FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds};
+use vatkeep_sim::{FIRST_CRAMPED_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -115,15 +115,17 @@ fn seeds_on_several_cores_keep_every_promise() {
     }
 }
 
-/// A change to the kernel may move this fault to other seeds, and likewise the next.
+#[test]
+fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
+    let report = run_seeds(FIRST_CRAMPED_SEED..FIRST_CRAMPED_SEED + 64, 1, 2, 1);
+
+    assert_eq!(report.failures, []);
+    assert!(report.counters.get("cranks run ahead") > 0);
+}
+
+/// A change to the kernel may move this fault to other seeds.
 #[test]
 #[should_panic = "never answered"]
 fn known_issue_a_seed_with_the_slowest_disk_settles_late() {
     assert_eq!(run_seeds(2_000_001_273..2_000_001_274, 3, 1, 1).failures, []);
-}
-
-#[test]
-#[should_panic = "urls: 2"]
-fn known_issue_an_import_that_loses_its_answer_leaves_a_pinned_url() {
-    assert_eq!(run_seeds(2_000_000_374..2_000_000_375, 1, 1, 1).failures, []);
 }

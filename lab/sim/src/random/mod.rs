@@ -17,6 +17,8 @@ use crate::{
 pub const FIRST_WIDE_SEED: u64 = 1_000_000_000;
 /// And from this one, kernels have more vats, and run them on several cores.
 pub const FIRST_SEED_WITH_CORES: u64 = 2_000_000_000;
+/// And from this one, cranks often pass their round's budget of bytes.
+pub const FIRST_CRAMPED_SEED: u64 = 3_000_000_000;
 const FEWEST_CRANKS: u64 = 2000;
 
 /// What a run's clients and operators remember.
@@ -36,7 +38,8 @@ struct Run {
 pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
     let cores = if seed < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
-    let world = World::new(rng.u64(..), Setup { copies, cores, trace, ..Setup::draw(&mut rng) });
+    let round_bytes = if seed < FIRST_CRAMPED_SEED { usize::MAX } else { 32 << (seed / 2 % 8) };
+    let world = World::new(rng.u64(..), Setup { copies, cores, round_bytes, trace, ..Setup::draw(&mut rng) });
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
     world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;

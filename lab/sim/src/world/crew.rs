@@ -11,6 +11,7 @@ pub struct SimCrew {
     pub stage: Shared,
     pub kernel: usize,
     pub threads: usize,
+    pub round_bytes: usize,
     pub rng: fastrand::Rng,
     /// For each vat with a stint, where the oracle stood around each of its cranks that has yet to be adopted.
     pub savepoints: BTreeMap<u32, Vec<usize>>,
@@ -54,6 +55,10 @@ impl Crew for SimCrew {
             stage.count("stints cut short");
             stage.oracle.strike_out(self.kernel, first..last);
         }
+    }
+
+    fn most_bytes(&self) -> usize {
+        self.round_bytes
     }
 
     fn is_free(&self) -> bool {

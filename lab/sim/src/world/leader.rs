@@ -138,6 +138,7 @@ impl World {
             stage: self.stage.clone(),
             kernel,
             threads: self.setup.cores,
+            round_bytes: self.setup.round_bytes,
             rng: self.rng.fork(),
             savepoints: Default::default(),
         });

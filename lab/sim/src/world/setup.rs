@@ -24,6 +24,8 @@ pub struct Setup {
     pub budget_us: u64,
     /// With more than one, vats run in rounds.
     pub cores: usize,
+    /// The most that the cranks of one round may read and write.
+    pub round_bytes: usize,
     /// The share of stored rows that are not in memory until they are fetched. If any, modules are compiled aside too.
     pub cold_percent: u64,
     /// The chance that a checkpoint leaves all that was fetched cold again.
@@ -52,6 +54,7 @@ impl Default for Setup {
             checkpoint_us: 2000,
             budget_us: 500,
             cores: 1,
+            round_bytes: usize::MAX,
             cold_percent: 0,
             eviction_percent: 0,
             has_cold_meta: false,

@@ -5,7 +5,7 @@ use vatkeep_abi::{Delivery, Handle, Value};
 use super::{Cause, How, aside::Venue, ground::Ground, host::Crank};
 use crate::{
     Limits,
-    state::{Kind, Message, ObjectId},
+    state::{Cold, Kind, Message, ObjectId},
 };
 
 /// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
@@ -29,7 +29,7 @@ pub(super) fn trial_fuel(limits: &Limits, venue: Venue, delivered_bytes: u64) ->
 }
 
 impl Buffers {
-    /// Has `run` run the crank, with so much fuel. The row of any object that it is for must be at hand.
+    /// Has `run` run the crank, with so much fuel. It runs nothing if the ground will not give the row of its object.
     pub fn deliver<G: Ground, T>(
         &mut self,
         Crank { ground, draft }: Crank<'_, G>,
@@ -37,14 +37,14 @@ impl Buffers {
         how: How,
         old_code: bool,
         run: impl FnOnce(u64, Delivery<'_>, Crank<'_, G>) -> T,
-    ) -> T {
+    ) -> Result<T, Cold> {
         let Self { record, handles } = self;
         let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
         if let Cause::Call { target: object, .. }
         | Cause::Broken { watcher: object, .. }
         | Cause::GroupEnd { target: object } = cause
         {
-            let Ok(Kind::Local(local)) = ground.kind(object) else { unreachable!("the caller checked it") };
+            let Kind::Local(local) = ground.kind(object)? else { unreachable!("the caller checked it") };
             (class, bytes) = (local.class, bytes + local.state.size_bytes());
             record.extend_from_slice(&local.state.body);
             handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));
@@ -97,6 +97,6 @@ impl Buffers {
         if bytes > KEPT_BYTES {
             *self = Self::default();
         }
-        ran
+        Ok(ran)
     }
 }

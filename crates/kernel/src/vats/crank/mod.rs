@@ -462,6 +462,7 @@ impl VatStep<'_> {
                 Progress::Ended(end, fuel)
             })
         });
+        let ran = ran.expect("outside a probe, the kernel waits for a row");
         (self.runner.vm, self.runner.buffers) = (Some(vm), buffers);
         ran
     }

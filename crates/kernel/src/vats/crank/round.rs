@@ -34,6 +34,11 @@ pub trait Crew {
     /// Lets go of its threads and modules, until the next round.
     fn rest(&mut self) {}
 
+    /// A simulated crew lowers what a round may read and write, so that small rows pass it.
+    fn most_bytes(&self) -> usize {
+        usize::MAX
+    }
+
     /// A simulated crew costs nothing, so it is used for every crank, however quiet the kernel.
     fn is_free(&self) -> bool {
         false
@@ -292,7 +297,8 @@ impl VatStep<'_> {
         }
         let (snapshot, mut stints) =
             (Arc::new(Snapshot::take(self)), mem::take(&mut self.runner.helpers.stints));
-        let round_bytes = ROUND_BYTES.min(self.log.backing().budget.most_bytes.get());
+        let crews_bytes = self.runner.helpers.crew.as_ref().map_or(0, |crew| crew.most_bytes());
+        let round_bytes = ROUND_BYTES.min(crews_bytes).min(self.log.backing().budget.most_bytes.get());
         for &(vat, tasks, expected_ns) in &runnable {
             let stint = stints.push_mut(Stint::new(self.runner.helpers.spare.pop(), vat, self));
             (stint.0.snapshot, stint.0.tasks, stint.0.expected_ns) =

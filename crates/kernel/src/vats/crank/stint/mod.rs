@@ -207,10 +207,12 @@ impl Cranks {
         draft.clear();
         draft.begin(self.vat, cause, reply, first_new_id, &view.snapshot.hasher);
         let crank = Crank { ground: view, draft: &mut draft };
-        let (end, fuel) =
-            self.buffers.deliver(crank, cause, How::Here(venue), false, |fuel, delivery, mut host| {
+        let (end, fuel) = self
+            .buffers
+            .deliver(crank, cause, How::Here(venue), false, |fuel, delivery, mut host| {
                 vm.run(code, fuel, delivery, &mut host)
-            });
+            })
+            .ok()?;
         let concluded = draft.conclude(cause, &end);
         let is_stumped =
             view.is_stumped || concluded.is_ok() && view.check_writes(&mut draft, self.is_last).is_err();
