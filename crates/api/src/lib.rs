@@ -2,6 +2,7 @@
 //! languages.
 
 pub mod admin;
+pub mod blocking;
 mod error;
 pub mod node;
 pub mod operators;

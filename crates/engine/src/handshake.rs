@@ -11,7 +11,7 @@ use vatkeep_wire::{Hello, KernelId, Protocol};
 
 use crate::{
     Action, Closing, Engine, Side,
-    sessions::{Session, Stage},
+    sessions::{Peer, Session, Stage},
 };
 
 /// Connections from one peer that are not live. The oldest makes way.
@@ -27,7 +27,10 @@ impl Engine {
         }
         self.close_excused(peer);
         let links = self.options.links.among(self.known_peers().count());
-        let state = self.peers.entry(peer).or_default();
+        let state = self
+            .peers
+            .entry(peer)
+            .or_insert(Peer { is_only_mustered: side == Side::Dialled, ..Peer::default() });
         if side == Side::Dialled && (state.live.is_some() || state.dialled.is_some()) {
             return None;
         }
@@ -161,8 +164,8 @@ impl Engine {
             && !matches!(verdict, Err(LinkError::EndedIncarnation { .. }))
         {
             muster.strike_off(peer);
-            self.read_want(peer);
         }
+        self.read_want(peer);
         verdict.map_err(Closing::Kernel)
     }
 
@@ -174,7 +177,8 @@ impl Engine {
             }
             _ => false,
         });
-        keeps_live || (state.dialled.is_some() && self.id < peer)
+        let wants_link = |conn: ConnId| !matches!(self.sessions[&conn].stage, Stage::Asked);
+        keeps_live || (state.dialled.is_some_and(wants_link) && self.id < peer)
     }
 
     /// Stops taking input from a connection, and closes it once our reason has passed the gate.

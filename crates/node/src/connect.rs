@@ -9,7 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    net::sockopt,
+    process::{Resource, getrlimit},
+};
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -31,6 +34,8 @@ const WRITE_BUFFER_BYTES: usize = 128 << 10;
 const MAX_HANDSHAKES: u64 = 2048;
 const HANDSHAKES_SHARE: u64 = 8;
 const NO_SUCH_PROTOCOL: &str = "it runs a release before 0.6, and must be upgraded";
+/// A link with nothing at stake has no pings, and the peer may have given it to our successor during a cut.
+const KEEPALIVE_GAP: Duration = Duration::from_secs(5);
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
@@ -167,6 +172,9 @@ impl Connector {
 
     fn adopt(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         socket.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
+        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_GAP)?;
         let socket = socket.into_std()?;
         let _home = self.home.enter();
         Ok(BufReader::with_capacity(READ_BUFFER_BYTES, TcpStream::from_std(socket)?))

@@ -50,6 +50,8 @@ pub(crate) enum KernelInput {
     Accepted(Connection),
     /// It is this member's turn to be offered a connection.
     OfferDue(KernelId),
+    /// Or to be probed.
+    ProbeDue(KernelId),
     /// The member has taken up our offer.
     OfferTaken(Connection),
     Dialled(KernelId, Result<Connection, String>),

@@ -1,4 +1,4 @@
-//! Offering connections to members that may be unable to dial this kernel.
+//! The rounds of members that the kernel has no business with: it offers each a connection, and probes each.
 //!
 //! A member that lists us with no address, or that cannot reach the one that it lists, has no way to say that it needs a
 //! link. Nor can we know that it is so. Each member is therefore offered a connection in turn, and one that has no use for
@@ -6,6 +6,8 @@
 //!
 //! A copied store must hear from every member several times, and in quick succession. So a kernel that cannot be dialled
 //! keeps up its offers to one that has only probed it.
+//!
+//! Only a hello can tell a kernel that another store has taken its place, so it asks the members for one in turn.
 
 use std::{sync::Arc, time::Duration};
 
@@ -34,18 +36,26 @@ pub(crate) async fn offer_to_prober(shared: Arc<Shared>, peer: KernelId) {
 }
 
 pub(crate) async fn offer_forever(shared: Arc<Shared>) {
+    let gap = |members: u32| if is_hidden(&shared) { ROUND / members } else { GAP.max(ROUND / members) };
+    go_round(&shared, gap, KernelInput::OfferDue).await;
+}
+
+pub(crate) async fn probe_forever(shared: Arc<Shared>) {
+    go_round(&shared, |_| GAP, KernelInput::ProbeDue).await;
+}
+
+async fn go_round(shared: &Shared, gap: impl Fn(u32) -> Duration, input: fn(KernelId) -> KernelInput) {
     for turn in 0.. {
         let members = shared.members();
         let all = &members.roster().members;
         // Each begins after its own place, so that kernels which start together do not all turn to one.
         let ours = all.iter().position(|member| member.id == shared.config.id);
         let others = members.others(shared.config.id);
-        let share = ROUND / others.len().max(1) as u32;
-        tokio::time::sleep(if is_hidden(&shared) { share } else { share.max(GAP) }).await;
+        tokio::time::sleep(gap(others.len().max(1) as u32)).await;
         if let Some(place) = (turn + ours.unwrap_or(0)).checked_rem(others.len())
             && shared.is_serving()
         {
-            shared.mailbox.tell(KernelInput::OfferDue(others[place]));
+            shared.mailbox.tell(input(others[place]));
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), the store's two and the allocator's. Copies add up to six more, a busy kernel one for its
+//! Starting and stopping. A process has six threads: the kernel's (cranks, peers' sockets and the gateway), the side
+//! thread (handshakes and signals) and one that keeps its pool open, the store's two and the allocator's. Copies add up to six more, a busy kernel one for its
 //! sockets, and a hub a few more. Compiling and backups borrow another while they run.
 
 use std::{
@@ -72,6 +72,7 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
         .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
         .build()?;
+    vatkeep_api::blocking::wait_for_threads(side.handle());
     let (its_dir, its_side) = (dir.clone(), side.handle().clone());
     let ended = crate::relief::run(side.handle().clone(), move || begin(&its_dir, disk, its_side, hangups));
     side.shutdown_background();
@@ -190,6 +191,7 @@ fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
     tokio::spawn(crate::offers::offer_forever(shared.clone()));
+    tokio::spawn(crate::offers::probe_forever(shared.clone()));
     tokio::spawn(shared.clone().spread_forever());
     let (admitting, taking) = (shared.clone(), shared.clone());
     let admit = move |socket| {

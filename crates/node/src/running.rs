@@ -124,6 +124,7 @@ impl Running {
                 self.sockets.adopt(engine, connection, Side::Accepted)
             }
             KernelInput::OfferDue(peer) => self.sockets.offer(engine, peer),
+            KernelInput::ProbeDue(peer) => self.sockets.probe(engine, peer),
             KernelInput::Dialled(_, Ok(connection)) => self.sockets.adopt(engine, connection, Side::Dialled),
             KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
@@ -297,9 +298,9 @@ impl Running {
                 Action::Write(conn) => self.sockets.queue(&mut self.engine, conn),
                 Action::Doubt(conn) => self.sockets.doubt(&mut self.engine, conn),
                 Action::Dial(peer) => self.sockets.dial(peer),
-                Action::Connected(_, peer) => self.sockets.connected(peer),
+                Action::Connected(conn, peer) => self.sockets.connected(conn, peer),
                 Action::Close { conn, peer, why, last_bytes } => {
-                    self.sockets.close(conn, peer, &why, last_bytes)
+                    self.sockets.close(&self.engine, conn, peer, &why, last_bytes)
                 }
                 Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),
                 Action::Alarm(text) => {

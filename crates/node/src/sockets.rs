@@ -51,6 +51,7 @@ struct Socket {
     /// Where we dialled it.
     dialled: Option<SocketAddr>,
     pump: usize,
+    has_been_live: bool,
 }
 
 /// A peer's dials in progress. The oldest is left to finish, since the path may only be slow. A newer one makes way
@@ -127,6 +128,15 @@ impl Sockets {
         }
     }
 
+    /// The engine itself dials a member that it wants.
+    pub fn probe(&self, engine: &Engine, peer: KernelId) {
+        if engine.could_link_to(peer) && !engine.wants(peer) && engine.kernel().history().is_running() {
+            spawn_dial(&self.shared, peer, Manner::default(), move |dialled| {
+                dialled.is_ok().then(|| KernelInput::Dialled(peer, dialled))
+            });
+        }
+    }
+
     /// A peer's offer stands in for a dial of ours.
     pub fn consider(&mut self, engine: &mut Engine, offer: Connection) {
         if engine.wants(offer.member) {
@@ -166,7 +176,7 @@ impl Sockets {
             let is_home_full =
                 self.open.values().filter(|socket| socket.pump == HOME).count() >= HOME_SOCKETS;
             let pump = self.pumps.adopt(&line, is_home_full);
-            self.open.insert(conn, Socket { member, key, line, dialled, pump });
+            self.open.insert(conn, Socket { member, key, line, dialled, pump, has_been_live: false });
             self.queue(engine, conn);
         }
     }
@@ -177,7 +187,8 @@ impl Sockets {
         }
     }
 
-    pub fn connected(&mut self, peer: KernelId) {
+    pub fn connected(&mut self, conn: ConnId, peer: KernelId) {
+        self.open.get_mut(&conn).into_iter().for_each(|socket| socket.has_been_live = true);
         self.summons.note_reached(peer);
         self.attempts.remove(&peer);
         self.offers.remove(&peer);
@@ -239,7 +250,14 @@ impl Sockets {
         self.pumps.set_apart(is_apart);
     }
 
-    pub fn close(&mut self, conn: ConnId, peer: KernelId, why: &Closing, last_bytes: Vec<u8>) {
+    pub fn close(
+        &mut self,
+        engine: &Engine,
+        conn: ConnId,
+        peer: KernelId,
+        why: &Closing,
+        last_bytes: Vec<u8>,
+    ) {
         if !why.is_routine() {
             self.log_trouble(peer, &why.to_string());
         }
@@ -249,7 +267,11 @@ impl Sockets {
             self.offers.insert(peer, task);
         }
         self.detours.remove(&(peer, conn.0));
-        let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
+        let Some(Socket { line, dialled, has_been_live, .. }) = self.open.remove(&conn) else { return };
+        // The peer may have given the link to our successor.
+        if has_been_live {
+            self.probe(engine, peer);
+        }
         if let Some(address) =
             dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced)
         {

@@ -7,6 +7,7 @@ mod keys;
 mod moving;
 mod muster;
 mod odd_machines;
+mod replaced;
 mod starting;
 mod strangers;
 mod support;

@@ -2,6 +2,7 @@
 // slow.test takes 1.2 s and gives the loopback address. While the file at $DISK_FULL exists, its store can write nothing.
 // While the one at $DISK_HUNG does, its syncs wait, and while the one at $DISK_DEAD does, they fail. While the one at
 // $DISK_SANDBOXED does, they take no time, and there is no `sync_file_range`. With $NO_PROC set, /proc has no links.
+// While the file at $NO_THREADS exists, no thread can be started.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -61,6 +62,12 @@ ssize_t readlink(const char *path, char *target, size_t room) {
         return -1;
     }
     return syscall(SYS_readlinkat, AT_FDCWD, path, target, room);
+}
+
+typedef int Create(pthread_t *, const pthread_attr_t *, void *(*)(void *), void *);
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
+    return is_flagged("NO_THREADS") ? EAGAIN : ((Create *)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, run, argument);
 }
 
 typedef int LookUp(const char *, const char *, const struct addrinfo *, struct addrinfo **);

@@ -40,7 +40,7 @@ static LIBRARY: LazyLock<String> = LazyLock::new(|| {
 });
 
 fn odd_network(copies: usize) -> Network {
-    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" DISK_FULL="$2/full" \
+    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" DISK_FULL="$2/full" NO_THREADS="$2/no-threads" \
         DISK_HUNG="$2/hung" DISK_DEAD="$2/dead" DISK_SANDBOXED="$2/sandboxed" exec "$1" run "$2""#;
     let program = Program::new("/bin/sh", &["-c", script, &LIBRARY, env!("CARGO_BIN_EXE_vatkeep")]);
     Network::create(Options { program, copies, ..options(2) }).unwrap()
@@ -244,4 +244,25 @@ async fn a_kernel_that_could_never_compile_does_not_start() {
     let output =
         tokio::time::timeout(Duration::from_secs(60), command.output()).await.expect("it started").unwrap();
     assert!(!output.status.success() && String::from_utf8(output.stderr).unwrap().contains("needs /proc"));
+}
+
+#[tokio::test]
+async fn a_call_waits_while_no_thread_can_be_started() {
+    let Bank { network, ledgers, .. } = &bank_on(odd_network(1)).await;
+    network.stop(1).await.unwrap();
+    network.start_all().await.unwrap();
+    // Idle threads end after a second.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let limit = network.dir(1).join("no-threads");
+    fs::write(&limit, "").unwrap();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+
+    let client = network.client(1);
+    let (account, ()) = tokio::join!(client.call::<Value>(ledgers[1], "balance", &(1,)), async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(network.exit_status(1), None);
+        fs::remove_file(limit).unwrap();
+    });
+
+    assert_eq!(account.unwrap()["balance"], 1_000_000_000);
 }

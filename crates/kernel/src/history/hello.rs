@@ -85,7 +85,7 @@ impl HistoryStep<'_> {
             (Ordering::Equal, Some(mark)) => self.check_mark(peer, mark),
             (_, None) => MarkCheck::InHistory,
         };
-        let (theirs, known) = (theirs.incarnation, self.own.members.latest(peer));
+        let (knows, theirs, known) = (theirs.knows, theirs.incarnation, self.own.members.latest(peer));
         match check {
             MarkCheck::Forged => violation("it handed back a mark that we never made"),
             MarkCheck::OutsideHistory => {
@@ -94,8 +94,10 @@ impl HistoryStep<'_> {
             }
             _ if theirs < known => Verdict::Refused(LinkError::EndedIncarnation { theirs, known }),
             _ if self.own.members.has_retired_us(peer, theirs) => Verdict::Refused(LinkError::HasRetiredUs),
-            _ if theirs > known => Verdict::Later,
-            MarkCheck::InHistory => Verdict::Latest,
+            MarkCheck::InHistory => {
+                self.greet_if_unknown_to(peer, knows);
+                if theirs > known { Verdict::Later } else { Verdict::Latest }
+            }
         }
     }
 }

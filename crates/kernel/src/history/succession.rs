@@ -33,7 +33,7 @@ pub(super) struct Succession {
     dispute: Option<(KernelId, Incarnation)>,
     /// This boot began the incarnation.
     pub is_new: bool,
-    /// Members that are dialled until they have answered once.
+    /// Members that are dialled until they have a link, or refuse one.
     ungreeted: BTreeSet<KernelId>,
 }
 
@@ -75,6 +75,17 @@ impl HistoryStep<'_> {
         self.own.succession.ungreeted.remove(&peer);
     }
 
+    /// A member lets in our earlier incarnation until it has had a link with this one. A probe tells it nothing.
+    pub(super) fn greet_if_unknown_to(&mut self, peer: KernelId, knows: Incarnation) {
+        if knows < self.own.identity.incarnation && (knows > Incarnation(0) || !self.began_as_the_first()) {
+            self.own.succession.ungreeted.insert(peer);
+        }
+    }
+
+    fn began_as_the_first(&mut self) -> bool {
+        self.own.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0)
+    }
+
     /// A peer says that our incarnation has ended. We stop for good if it shows a mark that the later one made with
     /// our store's secret or our key. The later one may share neither, so its word is saved in any case.
     pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello) -> LinkError {
@@ -106,8 +117,7 @@ impl HistoryStep<'_> {
         earlier: Incarnation,
         mark: Mark,
     ) -> MarkCheck {
-        let is_first = self.own.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0);
-        let is_proved = is_first
+        let is_proved = self.began_as_the_first()
             && self.own.succession.has_spoken.insert(peer)
             && mark.branch == self.secrets.vouched(mark.branch, self.own.identity.id, earlier);
         if is_proved { MarkCheck::OutsideHistory } else { MarkCheck::InHistory }

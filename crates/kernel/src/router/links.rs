@@ -26,6 +26,7 @@ impl Kernel {
         }
         self.with_pairs(|pairs| pairs.admit_link(party, is_later))?;
         self.with_history(|history| history.drop_dispute(peer));
+        HistoryStep::of(self).note_greeted(peer);
         if self.with_pairs(|pairs| pairs.open_link(party, ours, their_received)) {
             self.with_history(|history| history.meet(peer, party.incarnation));
         }
