@@ -61,6 +61,8 @@ pub(crate) struct Context {
     pub notice: (u64, Bytes),
     pub syncs: Times,
     pub in_hand: InHand,
+    /// When the job that is out in [`Lane::Maintain`] began.
+    pub maintaining_since_us: Option<u64>,
     pub has_certificate_expired: bool,
     /// A leader has said which incarnation runs. From then on this process heeds and passes on no request to end one.
     pub is_incarnation_settled: bool,
@@ -204,6 +206,7 @@ impl Core {
             notice: Default::default(),
             syncs: Times::default(),
             in_hand: InHand::default(),
+            maintaining_since_us: None,
             has_certificate_expired: false,
             is_incarnation_settled: false,
             unfit_until_tick: 0,
@@ -451,6 +454,7 @@ impl Core {
         let may_confirm_alone = running.may_confirm_alone(&self.context);
         let has_traffic = lane == Lane::Maintain && running.is_committing(&self.context);
         if lane == Lane::Maintain {
+            self.context.maintaining_since_us = Some(self.context.now_us);
             let is_their_turn =
                 self.pieces_since_maintenance < PIECES_PER_MAINTENANCE && self.pieces_turn_us > 0;
             if is_their_turn || !self.wants_maintenance(running) {
@@ -476,6 +480,7 @@ impl Core {
 
     pub fn finish(&mut self, Done { job, result }: Done) {
         self.busy[job.lane as usize] = false;
+        self.context.maintaining_since_us.take_if(|_| job.lane == Lane::Maintain);
         if job.opening != self.openings {
             return;
         }

@@ -22,6 +22,8 @@ pub(crate) trait Internals {
     /// Sends the copy no entries until the checkpoint at `index` has been reported on. Returns whether it is a member.
     fn await_checkpoint(&mut self, copy: u64, index: u64) -> bool;
     fn set_window(&mut self, copy: u64, messages: usize);
+    /// For a leader's next look at whether it still has a quorum.
+    fn count_as_active(&mut self, copy: u64);
     /// One that the copy takes only if it has all that it was sent, and that Raft does not count as sent.
     fn empty_append(&self, copy: u64) -> Option<Message>;
     /// An answer that has the leader of this term send all that follows what this copy knows to be committed.
@@ -65,6 +67,10 @@ impl Internals for RawNode<RaftLog> {
 
     fn set_window(&mut self, copy: u64, messages: usize) {
         self.raft.adjust_max_inflight_msgs(copy, messages);
+    }
+
+    fn count_as_active(&mut self, copy: u64) {
+        self.raft.mut_prs().get_mut(copy).into_iter().for_each(|progress| progress.recent_active = true);
     }
 
     fn empty_append(&self, copy: u64) -> Option<Message> {

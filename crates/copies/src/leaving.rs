@@ -35,6 +35,9 @@ impl Leaving {
         let (began_us, began_tick) = (context.now_us, context.tick);
         let leaving = Self { pledge, lineage, links, is_given: false, began_us, began_tick };
         leaving.ask(context);
+        if leaving.is_over() {
+            Self::warn(context);
+        }
         leaving
     }
 

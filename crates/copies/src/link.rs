@@ -23,7 +23,7 @@ pub(crate) struct Link {
     pub ours: Stamp,
     pub theirs: Stamp,
     pub heard_at_beat: Option<u64>,
-    /// When anything last came from it, even a stale message or part of a long one.
+    /// When anything last came from it, even part of a long message. A stale one shows only that it does not hear us.
     pub stirred_at_tick: u64,
     pub appended_at_beat: u64,
     /// From its present session.
@@ -67,10 +67,10 @@ impl Link {
     }
 
     pub fn admit(&mut self, envelope: &Envelope, beat: u64) -> Verdict {
-        self.stirred_at_tick = beat / BEATS_PER_TICK;
         if envelope.echo != self.ours {
             return Verdict::Stale;
         }
+        self.stirred_at_tick = beat / BEATS_PER_TICK;
         self.heard_at_beat = Some(beat);
         if envelope.stamp.session == self.theirs.session {
             self.theirs.met = self.theirs.met.max(envelope.stamp.met);

@@ -37,9 +37,7 @@ pub(crate) struct Envelope {
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
-            Body::Report(report) if report.has_archive.is_some() => {
-                encode(&(self, report.outlook, report.has_archive))
-            }
+            Body::Report(report) if report.extras.is_some() => encode(&(self, report.outlook, report.extras)),
             Body::Report(report) => encode(&(self, report.outlook)),
             Body::Raft(RaftMessage { proof: proof @ Some(_), .. }) => encode(&(self, proof)),
             Body::Piece(Piece { content: Content::End { digest: digest @ 1.., .. }, .. }) => {
@@ -54,8 +52,7 @@ impl Envelope {
         match &mut envelope.body {
             Body::Report(report) => {
                 let (outlook, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-                (report.outlook, report.has_archive) =
-                    (outlook, postcard::from_bytes(rest).unwrap_or_default());
+                (report.outlook, report.extras) = (outlook, postcard::from_bytes(rest).unwrap_or_default());
             }
             Body::Raft(message) => message.proof = postcard::from_bytes(rest).unwrap_or_default(),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
@@ -163,9 +160,24 @@ pub(crate) struct Report {
     /// It follows the envelope. A copy of 0.5 sends none, and could not run from what this release has written.
     #[serde(skip)]
     pub outlook: Option<Outlook>,
-    /// It follows that. A copy of 0.6 does not say.
+    /// It follows that. A copy of 0.6 sends none.
     #[serde(skip)]
-    pub has_archive: Option<bool>,
+    pub extras: Option<Extras>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Extras {
+    pub has_archive: bool,
+    /// It has finished rejoining, whatever its trouble.
+    pub has_joined: bool,
+}
+
+impl Report {
+    /// It has finished rejoining, and no trouble puts what it has stored in doubt.
+    pub fn is_intact(&self) -> bool {
+        let is_harmless = |trouble: Trouble| trouble == Trouble::Full || !trouble.is_of_disk();
+        self.extras.map_or(self.joined, |it| it.has_joined && self.vitals.trouble.is_none_or(is_harmless))
+    }
 }
 
 /// For a field that is written as an option, and is always there.

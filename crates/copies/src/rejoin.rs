@@ -183,14 +183,14 @@ impl Rejoin {
     /// Whether this copy's disk, or a sound copy's, holds all that was pledged. A floor that none could reach would
     /// keep this copy out for good.
     fn is_kept(&self, own: &Own, pledge: &Pledge) -> bool {
-        let sound = self.heard_of_others(own).filter(|heard| heard.latest.joined);
+        let sound = self.heard_of_others(own).filter(|heard| heard.latest.is_intact());
         let durable = sound.map(|heard| heard.latest.vitals.durable);
         durable.chain([own.last]).any(|last| recency(last) >= recency(pledge.last))
     }
 
     fn usable_pledge(&self, own: &Own) -> Option<Pledge> {
         let kept = self.heard_of_others(own).filter_map(|heard| heard.latest.vitals.kept_pledge);
-        let has_company = self.heard_of_others(own).any(|heard| heard.latest.joined);
+        let has_company = self.heard_of_others(own).any(|heard| heard.latest.is_intact());
         kept.chain(own.pledge).find(|pledge| has_company && self.is_kept(own, pledge))
     }
 
@@ -222,7 +222,7 @@ impl Rejoin {
     pub fn may_erase(&self, own: &Own) -> bool {
         let others = self.others(own);
         let mut voters = self.voters().unwrap_or(&others).intersection(&others).peekable();
-        let is_sound = |copy| self.heard.get(copy).is_some_and(|heard: &Heard| heard.latest.joined);
+        let is_sound = |copy| self.heard.get(copy).is_some_and(|heard: &Heard| heard.latest.is_intact());
         let has_company = voters.peek().is_some();
         has_company
             && (self.usable_pledge(own).is_some()

@@ -42,7 +42,7 @@ use crate::{
     link::Link,
     measures::{Commits, Jitter},
     members::History,
-    message::{Body, Envelope, Lineage, Pledge, RaftMessage},
+    message::{Body, Envelope, Lineage, Pledge, RaftMessage, Report},
     raft_log::{RaftLog, from_raft},
     rejoin::{Phase, Rejoin},
     service::Restraint,
@@ -250,7 +250,8 @@ impl Running {
     pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
         let pledge = self.pledge().filter(|_| !self.disk_has_hung())?;
         self.store().save_ballot(encode(&Ballot { stop: Stop::Pledged(pledge), ..self.saved })).ok()?;
-        self.links.retain(|_, link| link.is_sound(context.tick));
+        let is_intact = |link: &Link| link.report.as_ref().is_some_and(Report::is_intact);
+        self.links.retain(|_, link| link.is_reachable(context.tick) && is_intact(link));
         Some(Leaving::new(pledge, self.lineage, self.links, context))
     }
 
@@ -328,6 +329,8 @@ impl Running {
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
+            let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
+            Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
             self.node.tick();
             // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
             if self.leads() && self.unheard_beats(context) >= LEASE_TICKS as u64 * BEATS_PER_TICK {
@@ -431,6 +434,12 @@ impl Running {
             early.into_iter().map(|it| (it, false)).chain(late.into_iter().map(|it| (it, true)))
         {
             let waits = match message.msg_type {
+                // It would keep no digests, which would later look like a fork.
+                MessageType::MsgSnapshot | MessageType::MsgAppend
+                    if self.history.guarded_since().is_some() && self.is_of_earlier_release(message.to) =>
+                {
+                    continue;
+                }
                 MessageType::MsgSnapshot => {
                     self.begin_transfer(context, message.to);
                     continue;

@@ -23,6 +23,8 @@ use crate::{Config, Core, InHand, Job, Lane, Output, Packets, Status, Trouble};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a delay this many times as long as it took.
 const DELAY_PER_PIECE: u32 = 3;
+/// A piece that took long may have sat out a pause, and checkpoints wait for the delay too.
+const MOST_DELAY: Duration = Duration::from_millis(200);
 /// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
 /// How long a status and a hand-over wait for the core's lock.
@@ -401,7 +403,7 @@ impl Shared {
             let done = job.hurried().run();
             self.with(|core| core.finish(done));
             if must_wait {
-                thread::sleep(began.elapsed() * DELAY_PER_PIECE);
+                thread::sleep(delay_after(began.elapsed()));
             }
         }
     }
@@ -426,6 +428,10 @@ impl Shared {
             thread::park_timeout(wake_at.saturating_sub(self.began.elapsed()));
         }
     }
+}
+
+fn delay_after(piece: Duration) -> Duration {
+    (piece * DELAY_PER_PIECE).min(MOST_DELAY)
 }
 
 struct LeaderLog {
@@ -469,5 +475,16 @@ impl Append for LeaderLog {
     fn fail(&mut self, error: Error) {
         let tenure = self.tenure;
         self.shared.soon(move |core| core.fail(tenure, error));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_during_a_piece_does_not_put_off_checkpoints() {
+        assert_eq!(delay_after(Duration::from_millis(2)), Duration::from_millis(6));
+        assert!(delay_after(Duration::from_secs(25)) < Duration::from_secs(1));
     }
 }

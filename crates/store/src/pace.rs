@@ -43,6 +43,8 @@ pub(crate) struct Leisure {
     logged_bytes: AtomicU64,
     delayed_us: AtomicU64,
     ready_epochs: AtomicUsize,
+    /// See [`crate::Store::progress`].
+    pub steps: AtomicU64,
 }
 
 impl Leisure {
@@ -131,6 +133,7 @@ impl Pace {
 
     pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
         file.write_at(offset, bytes)?;
+        self.leisure.iter().for_each(|(leisure, _)| _ = leisure.steps.fetch_add(1, Relaxed));
         self.unsent_bytes += bytes.len().max(REQUEST_BYTES);
         if self.unsent_bytes >= PIECE_BYTES << self.behind_now().min(MOST_DOUBLINGS) {
             self.unsent_bytes = 0;

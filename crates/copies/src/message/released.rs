@@ -42,7 +42,7 @@ fn report(trouble: Trouble) -> Body {
             owed_index: 297,
         },
         outlook: None,
-        has_archive: None,
+        extras: None,
     }))
 }
 

@@ -52,6 +52,8 @@ pub(super) struct Watch {
     pub silences: Patience,
     false_alarms: Patience,
     stand_at_beat: u64,
+    /// When this copy first kept a rival back, since it last knew of a leader or a new term.
+    outranks_since_beat: Option<u64>,
     /// When the step began that has saved a ballot since the last beat.
     pub saved_at_us: Option<u64>,
 }
@@ -174,8 +176,9 @@ impl Running {
             let rounds = if raft.state == StateRole::Candidate { raft.term - watch.led_term - 1 } else { 0 };
             let beats = (MOST_BEATS + BEATS_PER_TICK) << rounds.min(MOST_DOUBLINGS);
             watch.stand_at_beat = context.beat + beats + context.rng.u64(..=BEATS_PER_TICK);
-            (watch.pulse, watch.deaf_until_beat) = Default::default();
+            (watch.pulse, watch.deaf_until_beat, watch.outranks_since_beat) = Default::default();
         }
+        watch.outranks_since_beat.take_if(|_| raft.leader_id != INVALID_ID);
         if raft.leader_id != INVALID_ID && (watch.leader, watch.led_term) != (raft.leader_id, raft.term) {
             (watch.leader, watch.led_term, watch.heard_at_beat) = (raft.leader_id, raft.term, context.beat);
         }
@@ -226,6 +229,9 @@ impl Running {
         if !self.is_leader(from, pulse.term) {
             return;
         }
+        // It had nothing to answer for as long as nothing came.
+        let silent_beats = (context.beat - self.watch.heard_at_beat).saturating_sub(1);
+        self.watch.unheard_since_beat = context.beat.min(self.watch.unheard_since_beat + silent_beats);
         self.hear_from_leader(context, from, pulse.term);
         let before = std::mem::replace(&mut self.watch.pulse, pulse);
         if pulse.unheard_beats > 0 {
@@ -246,21 +252,27 @@ impl Running {
                 context.note(format!("copy {from} leads, but has heard no one for {unheard_ms} ms"));
                 self.give_up_leader(context);
             }
+        } else if self.node.raft.leader_id == INVALID_ID && context.beat >= self.watch.deaf_until_beat {
+            // Or followers whose messages were only held up would elect each other before the next heartbeat.
+            self.imagine_heartbeat(from);
         }
+    }
+
+    fn imagine_heartbeat(&mut self, from: u64) {
+        let (msg_type, to, term) = (MessageType::MsgHeartbeat, self.node.raft.id, self.node.raft.term);
+        // The only error is a message from a copy that is no longer a member.
+        let _ = self.node.step(Message { msg_type, from, to, term, ..Default::default() });
     }
 
     /// Takes the part of a long message for the heartbeats that are stuck behind it. The answer confirms no read.
     pub fn arriving(&mut self, context: &Context, from: u64) {
-        let (to, term) = (self.node.raft.id, self.node.raft.term);
+        let term = self.node.raft.term;
         self.receiving.note_life();
         self.links.entry(from).and_modify(|link| link.stirred_at_tick = context.tick);
         let is_due = context.tick >= self.watch.answered_at_tick + HEARTBEAT_TICKS as u64;
         if self.is_leader(from, term) && self.hear_from_leader(context, from, term) && is_due {
             self.watch.answered_at_tick = context.tick;
-            let heartbeat =
-                Message { msg_type: MessageType::MsgHeartbeat, from, to, term, ..Default::default() };
-            // The only error is a message from a copy that is no longer a member.
-            let _ = self.node.step(heartbeat);
+            self.imagine_heartbeat(from);
         }
     }
 
@@ -301,13 +313,17 @@ impl Running {
     }
 
     /// Of two copies that ask for pre-votes at once, only one may get the other's, or they would split the vote. That
-    /// one asks again at once, since the other has evidently given up the leader too.
+    /// one asks again at once, since the other has evidently given up the leader too. If it has not won in good time, it may be
+    /// unable to, and gives way.
     pub(super) fn outranks(&mut self, context: &Context, rival: &Message) -> bool {
         let raft = &self.node.raft;
         let is_rival_well = self.links.get(&rival.from).and_then(Link::trouble).is_none();
         let ours = (recency(self.store().last()), self.trouble(context).is_none(), rival.from);
         let theirs = (recency(Position { index: rival.index, term: rival.log_term }), is_rival_well, raft.id);
-        let outranks = raft.state == StateRole::PreCandidate && rival.term == raft.term + 1 && ours > theirs;
+        let outranks = raft.state == StateRole::PreCandidate
+            && rival.term == raft.term + 1
+            && ours > theirs
+            && context.beat < *self.watch.outranks_since_beat.get_or_insert(context.beat) + MOST_BEATS;
         if outranks {
             self.watch.stand_at_beat = context.beat;
         }

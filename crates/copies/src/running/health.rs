@@ -14,6 +14,8 @@ use crate::{
 const HUNG_BEATS: u64 = 40 * BEATS_PER_TICK;
 /// The same, at the least, if the kernel has stopped too, and so is probably waiting to read that disk.
 const LEAST_HUNG_BEATS: u64 = 4;
+/// The same, at the least, for a checkpoint or other background work that gets no further. Its syncs are far larger.
+const LEAST_HUNG_JOB_BEATS: u64 = 200 * BEATS_PER_TICK;
 /// When a kernel that has stopped makes the leader try the disks, and when it is stuck whatever they do.
 const PROBE_BEATS: u64 = 2;
 const LEAST_STUCK_BEATS: u64 = 60 * BEATS_PER_TICK;
@@ -25,7 +27,12 @@ pub(super) struct Health {
     /// Beats since the last sync in which this copy had entries to sync. A leader counts only those in which the
     /// other two had already synced some, unless it sends one of them only what it has synced itself.
     stalled_beats: u64,
+    /// Those in which any other had. One that is behind may be waiting for this very disk.
+    outpaced_beats: u64,
     has_hung: bool,
+    /// How far the background job has got, and for how long it has stood there.
+    job: (Option<(u64, u64)>, u64),
+    job_patience: Patience,
     disk_patience: Patience,
     /// For how long each has been in hand, and the longer of the two.
     in_hand: [(Option<u64>, u64); 2],
@@ -42,12 +49,13 @@ impl Health {
         if beats < super::LEASE_TICKS as u64 * BEATS_PER_TICK {
             self.disk_patience.learn(beats);
         }
-        self.has_hung = false;
+        (self.has_hung, self.outpaced_beats) = (false, 0);
     }
 
     pub fn fade(&mut self, tick: u64) {
         self.disk_patience.fade(tick);
         self.kernel_patience.fade(tick);
+        self.job_patience.fade(tick);
     }
 }
 
@@ -60,7 +68,9 @@ impl Running {
         let failed_lately = context.failure.filter(|&(tick, _)| context.tick < tick + PROBATION_TICKS);
         if self.damaged {
             Some(Trouble::Damaged)
-        } else if self.disk_has_hung() {
+        } else if self.disk_has_hung()
+            || self.health.job.1 >= self.health.job_patience.beats(LEAST_HUNG_JOB_BEATS)
+        {
             Some(Trouble::Hung)
         } else if self.store().is_space_low() || context.awaits_room() {
             Some(Trouble::Full)
@@ -78,11 +88,21 @@ impl Running {
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
         let least_hung_beats = LEAST_HUNG_BEATS.max(self.excused_beats(context));
         let holds_one_back = self.links.values().any(|link| link.is_of_earlier_release);
+        let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || holds_one_back || raft.raft_log.committed > raft.raft_log.persisted;
         if is_behind && !self.unsynced.is_empty() {
             // The sync may have only just begun.
             health.stalled_beats += if health.stalled_beats == 0 { 1 } else { beats };
+        }
+        if leads && raft.prs().iter().any(|(_, other)| other.matched > raft.raft_log.persisted) {
+            health.outpaced_beats += beats;
+        }
+        if job.is_some() && job == health.job.0 {
+            health.job.1 += beats;
+        } else {
+            let (_, waited_beats) = std::mem::replace(&mut health.job, (job, 0));
+            health.job_patience.learn(waited_beats.min(2 * LEAST_HUNG_JOB_BEATS));
         }
         for (watched, work) in health.in_hand.iter_mut().zip(context.in_hand) {
             *watched = (work, if work.is_some() && work == watched.0 { watched.1 + beats } else { 0 });
@@ -94,7 +114,7 @@ impl Running {
             health.has_probed = false;
         }
         let beats = health.stalled_beats.min(health.stuck_beats);
-        health.has_hung |= health.stalled_beats >= HUNG_BEATS
+        health.has_hung |= health.stalled_beats.max(health.outpaced_beats) >= HUNG_BEATS
             || (leads && beats >= health.disk_patience.beats(least_hung_beats));
         // A kernel that waits for a read writes nothing, so there would be no sync to compare.
         if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {

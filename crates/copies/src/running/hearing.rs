@@ -185,6 +185,7 @@ impl Running {
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
         link.is_of_earlier_release = report.outlook.is_none();
         (link.committed_index, link.report) = (report.committed.index, Some(report));
+        self.tell_of_space(context);
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
     }

@@ -9,10 +9,11 @@ use raft::{
 
 use super::{LEASE_TICKS, Running, WINDOW_MESSAGES};
 use crate::{
-    Output,
+    Output, Trouble,
     core::Context,
     encode,
     internals::Internals,
+    link::Link,
     measures::{LAG_TICKS, Times},
     members::{FOUR, Guard, Members},
     message::{Body, Question, TransferId},
@@ -157,9 +158,19 @@ impl Running {
         self.tell_of_space(context);
     }
 
-    fn tell_of_space(&mut self, context: &mut Context) {
+    /// New work would then use up the reserve on which that copy must drain.
+    fn needs_a_full_follower(&self, context: &Context) -> bool {
+        let members = &self.history.current;
+        let links = members.voters.iter().filter_map(|copy| self.links.get(copy));
+        let troubles = links.filter(|link| link.is_reachable(context.tick)).map(|link| link.trouble());
+        troubles.clone().any(|it| it == Some(Trouble::Full))
+            && troubles.filter(|it| !it.is_some_and(Trouble::is_of_disk)).count() < members.helpers()
+    }
+
+    pub(super) fn tell_of_space(&mut self, context: &mut Context) {
         // A kernel that is handing over should redirect its clients, and not refuse them.
-        let low = self.store().is_space_low() && self.node.raft.lead_transferee.is_none();
+        let low = (self.store().is_space_low() || self.needs_a_full_follower(context))
+            && self.node.raft.lead_transferee.is_none();
         let Some(tickets) = &mut self.tickets else { return };
         if std::mem::replace(&mut tickets.space_low, low) != low {
             context.outputs.push_back(Output::SpaceLow(low));
@@ -194,6 +205,7 @@ impl Running {
         }
         let times_us = self.round_trip_us(context, Times::least_us).zip(context.syncs.usual_us());
         self.has_near_follower = times_us.is_some_and(|(trip_us, sync_us)| NEAR_TRIPS * trip_us < sync_us);
+        self.tell_of_space(context);
         self.keep_log(context);
         self.pace_laggards(context);
         self.change_members(context);
@@ -241,6 +253,12 @@ impl Running {
         });
         self.keep_from = needs.min().unwrap_or(u64::MAX);
         self.store().keep_log_from(self.keep_from);
+    }
+
+    /// A copy answers nothing while it writes a piece of a checkpoint, and a new term would begin the transfer again.
+    pub(super) fn may_be_writing(&self, context: &Context, copy: u64) -> bool {
+        let is_alive = |link: &Link| link.report.is_some() && link.heard_within(KEEP_LOG_TICKS, context.tick);
+        self.sending.contains_key(&copy) && self.links.get(&copy).is_some_and(is_alive)
     }
 
     /// A copy has restarted, and may no longer have what it acknowledged.
@@ -341,7 +359,7 @@ impl Running {
     }
 
     /// Voters that stay, and may be of a release that knows nothing of forks.
-    pub(super) fn not_known_to_be_upgraded(&self, context: &Context) -> impl Iterator<Item = u64> {
+    fn not_known_to_be_upgraded(&self, context: &Context) -> impl Iterator<Item = u64> {
         let config = &context.config;
         let stays = |copy: &u64| *copy != config.this && config.wanted.contains(copy);
         self.history

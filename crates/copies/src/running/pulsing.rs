@@ -49,7 +49,11 @@ impl Running {
 
     /// For how many whole beats this leader has heard from too few other voters to commit.
     pub(super) fn unheard_beats(&self, context: &Context) -> u64 {
-        let mut beats = Vec::from_iter(self.followers().filter_map(|(_, link)| link.heard_at_beat));
+        let latest = self.followers().filter_map(|(_, link)| link.heard_at_beat).max();
+        let heard = |(&copy, link): (_, &Link)| {
+            if self.may_be_writing(context, copy) { latest } else { link.heard_at_beat }
+        };
+        let mut beats = Vec::from_iter(self.followers().filter_map(heard));
         beats.sort_unstable();
         let heard_at_beat = beats.into_iter().rev().take(self.history.current.helpers()).next_back();
         heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))

@@ -9,7 +9,7 @@ use crate::{
     link::Link,
     measures::LAG_TICKS,
     members::{FOUR, quorum},
-    message::{Body, Outlook, Report, Standing, Vitals},
+    message::{Body, Extras, Outlook, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
@@ -80,7 +80,7 @@ impl Running {
                 hears_nothing: link.is_some_and(|link| link.hears_nothing(context.tick)),
                 has_four_voters: self.history.has_four_voters(),
             }),
-            has_archive: Some(context.config.has_archive),
+            extras: Some(Extras { has_archive: context.config.has_archive, has_joined: self.has_joined() }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
     }
@@ -129,7 +129,7 @@ impl Running {
                 trouble,
                 has_archive: match is_this {
                     true => Some(config.has_archive),
-                    false => link.and_then(|link| link.report.as_ref()?.has_archive),
+                    false => link.and_then(|link| Some(link.report.as_ref()?.extras?.has_archive)),
                 },
                 behind: raft
                     .prs()
@@ -188,8 +188,11 @@ impl Running {
             is_stuck && self.is_of_earlier_release(copy) && self.is_ahead_of_this_release(context, copy)
         });
         let (size, in_words) = if wanted.len() >= FOUR { (FOUR, "four") } else { (3, "three") };
-        let holds_up_growth =
-            self.not_known_to_be_upgraded(context).find(|&copy| self.is_of_earlier_release(copy));
+        let holds_up_growth = self
+            .others(context)
+            .into_iter()
+            .filter(|copy| wanted.contains(copy))
+            .find(|&copy| self.is_of_earlier_release(copy));
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -223,7 +226,7 @@ impl Running {
                 "only a copy of an earlier release has the latest records, and it cannot lead; upgrade copy {copy}"
             )
         } else if let Some(copy) = holds_up_growth.filter(|_| size == FOUR) {
-            format!("a fourth copy is added only once all three run this release; upgrade copy {copy}")
+            format!("a fourth copy is added only once all run this release; upgrade copy {copy}")
         } else if status.leader.is_none() && self.rejoin.forked_term == Some(self.store().last().term) {
             format!(
                 "a leader went back in time, and the copies that answer cannot tell which of its records were \

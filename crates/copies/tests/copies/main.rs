@@ -6,6 +6,7 @@ mod operating;
 mod random;
 mod rejoining;
 mod repairing;
+mod serving;
 mod sites;
 mod slow_disks;
 mod threads;

@@ -80,6 +80,7 @@ pub struct Machine {
     pub ballot_us: u64,
     held_until_us: u64,
     pub disk_hangs: bool,
+    pub checkpoints_hang: bool,
     pub kernel_hangs: bool,
     /// Its reports have no outlook that can be read, as those of 0.5.
     pub is_older: bool,
@@ -147,8 +148,8 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
 fn without_outlook(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // Its last byte, and the two that follow it.
-    if kind == REPORT { message.slice(..message.len() - 3) } else { message }
+    // Its last byte, and the three that follow it.
+    if kind == REPORT { message.slice(..message.len() - 4) } else { message }
 }
 
 impl World {
@@ -213,6 +214,7 @@ impl World {
             ballot_us: 0,
             held_until_us: 0,
             disk_hangs: false,
+            checkpoints_hang: false,
             kernel_hangs: false,
             is_older: false,
             delay_us: 0,
@@ -453,7 +455,8 @@ impl World {
             return;
         }
         for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
-            if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !machine.disk_hangs) {
+            let hangs = machine.disk_hangs || (machine.checkpoints_hang && lane == Lane::Maintain);
+            if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !hangs) {
                 core.finish(job.run());
             }
             if slot.is_none() {

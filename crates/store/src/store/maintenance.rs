@@ -122,6 +122,11 @@ impl Store {
         })
     }
 
+    /// A number that keeps changing while a long round gets anywhere.
+    pub fn progress(&self) -> u64 {
+        self.0.log.leisure.steps.load(Relaxed)
+    }
+
     /// Finds out whether space is low without waiting for a round, which a kernel that boots could outrun.
     pub(crate) fn look_for_space(&self) -> Result<()> {
         self.give_up_reserve_if_full(self.0.reserve.fill(&self.needs()?, false))
