@@ -370,3 +370,15 @@ async fn a_newcomers_address_is_corrected_at_the_second_copy_that_is_told_of_it(
     third.ok(format_args!("copies set 2 3 4={right}")).await;
     assert_eq!(third.json("member card").await["addresses"], serde_json::json!([two, three, right]));
 }
+
+#[tokio::test]
+async fn a_hand_over_that_is_asked_of_a_follower_is_not_reported_as_interrupted() {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    for copy in (0..3).cycle().take(20) {
+        let at = At(network.dir(Slot { kernel: 0, copy }));
+        at.ok("copies status --wait").await;
+        let ran = at.run(format_args!("copies hand-over {}", copy + 1)).await;
+        assert!(!ran.err.contains("Interrupted"), "{ran:#?}");
+    }
+}

@@ -383,3 +383,22 @@ async fn no_request_for_an_incarnation_starts_an_empty_kernel_in_place_of_a_stor
     at.refuses("restore short", "cannot restore").await;
     at.refuses("run", "is empty").await;
 }
+
+#[tokio::test]
+async fn a_backup_opens_with_its_key_in_either_form_of_pkcs_8() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _running = shop.run(&at).await;
+    at.ok("stop").await;
+    let path = at.0.join("key.pem");
+    let first = fs::read_to_string(&path).unwrap();
+    let pair = rcgen::KeyPair::from_pem(&first).unwrap();
+    let der = [b"\x30\x51\x02\x01\x01", &pair.serialize_der()[5..], b"\x81\x21\x00", pair.public_key_raw()];
+    let second = rcgen::KeyPair::try_from(der.concat()).unwrap().serialize_pem();
+    for (name, then, now) in [("one", &first, &second), ("two", &second, &first)] {
+        fs::write(&path, then).unwrap();
+        at.ok(format_args!("backup {name}")).await;
+        fs::write(&path, now).unwrap();
+        at.ok(format_args!("restore {name} --yes")).await;
+    }
+}
