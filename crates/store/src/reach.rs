@@ -1,7 +1,7 @@
 //! How many frames the log is known to have synced. A log cannot show by itself that it has lost its end.
 //!
 //! The count is written after each sync, before anything is confirmed, so it is never too high. A copy that may
-//! confirm alone syncs it too, unless the group has an echo in the log's own file.
+//! confirm alone syncs it too.
 //! One of three voters need not: after every start it learns from the others what it has lost.
 
 use std::sync::Arc;

@@ -1,11 +1,7 @@
 //! A second copy of the latest two groups, at the head of their segment's file, so that one sync makes both durable.
 //!
-//! A log that has lost a confirmed group looks just like one that never synced it. But damage to the log's end leaves the
-//! echo, which puts its group back and says how many frames came before. Power loss that tears both copies came before
-//! anything was confirmed. Groups take the two slots in turn, so a torn echo leaves the one before.
-//!
-//! Damage that takes the whole file takes the echoes too. So the first group of a segment, and of each opening, still syncs the
-//! [reach](crate::reach), as does one that is too long for a slot.
+//! Damage to the log's end leaves the echo, which puts its group back and says how many frames came before. Groups take the
+//! two slots in turn, so a torn echo leaves the one before. If both copies are lost, only the [reach](crate::reach) shows it.
 
 use crate::{Options, disk::SECTOR_BYTES, sum::xxh3_64_with_seed};
 
