@@ -2,15 +2,16 @@
 
 use std::{
     collections::VecDeque,
+    io::Read,
     str::FromStr,
     sync::{Arc, LazyLock},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::{Builder, Runtime};
 use vatkeep_wire::KernelId;
@@ -21,9 +22,13 @@ use crate::{
     listing::walk,
 };
 
-/// A request is given up after this, and a further millisecond for each hundred bytes that it sends.
+/// A request is given up after this, and a further millisecond for each hundred bytes that it sends. That part doubles
+/// with each upload in a row that is given up.
 const PATIENCE: Duration = Duration::from_secs(15);
 const LEAST_BYTES_PER_MS: usize = 100;
+const MOST_DOUBLINGS: u32 = 5;
+/// Within an answer.
+const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 /// The most that an object of 0.6 lacks.
 const ADDED_FIELDS: usize = 3;
 const DELETED_AT_ONCE: usize = 200;
@@ -44,6 +49,10 @@ pub(crate) enum Fault {
     #[error("`{0}` is damaged")]
     Damaged(Name),
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("its store did not answer in {} s", .0.as_secs())]
+pub(crate) struct Unanswered(Duration);
 
 /// An error is one of reaching the store.
 pub(crate) type Fetched<T> = Result<Result<T, Fault>>;
@@ -77,7 +86,7 @@ impl Archive {
 
     pub fn create(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
         let archive = Self::unlabelled(place, key, kernel)?;
-        archive.put_new(Name::Label, archive.seal(Name::Label, &archive.label))?;
+        archive.put_new(Name::Label, archive.seal(Name::Label, &archive.label), 0)?;
         Ok(archive)
     }
 
@@ -99,18 +108,19 @@ impl Archive {
     }
 
     /// It may be repeated with the same bytes.
-    pub(crate) fn put(&self, name: Name, sealed: Bytes) -> Result<()> {
+    pub(crate) fn put(&self, name: Name, sealed: Bytes, times_unanswered: u32) -> Result<()> {
         self.place.check_room()?;
-        self.put_new(name, sealed)
+        self.put_new(name, sealed, times_unanswered.min(MOST_DOUBLINGS))
     }
 
-    fn put_new(&self, name: Name, sealed: Bytes) -> Result<()> {
+    fn put_new(&self, name: Name, sealed: Bytes, doublings: u32) -> Result<()> {
         let path = path(name);
-        match self
-            .wait(sealed.len(), self.objects.put_opts(&path, sealed.clone().into(), PutMode::Create.into()))?
-        {
-            Err(object_store::Error::AlreadyExists { .. }) => match self.get(name)? {
-                Ok(found) if found == sealed => Ok(()),
+        match self.wait(
+            sealed.len() << doublings,
+            self.objects.put_opts(&path, sealed.clone().into(), PutMode::Create.into()),
+        )? {
+            Err(object_store::Error::AlreadyExists { .. }) => match self.get(name, sealed.len() as u64)? {
+                Ok(Some(found)) if found == sealed => Ok(()),
                 Ok(_) => Err(Fault::Damaged(name).into()),
                 Err(_) => bail!("its store reported a conflict"),
             },
@@ -118,18 +128,38 @@ impl Archive {
         }
     }
 
-    fn get(&self, name: Name) -> Fetched<Bytes> {
-        match self.wait(0, self.objects.get(&path(name)))? {
-            Err(object_store::Error::NotFound { .. }) => Ok(Err(Fault::Missing(name))),
-            found => found.and_then(|found| RUNTIME.block_on(found.bytes())).map(Ok).map_err(plainly),
+    /// `None` if it is longer.
+    fn get(&self, name: Name, most_bytes: u64) -> Fetched<Option<Vec<u8>>> {
+        let found = match self.wait(0, self.objects.get(&path(name)))? {
+            Err(object_store::Error::NotFound { .. }) => return Ok(Err(Fault::Missing(name))),
+            found => found.map_err(plainly)?,
+        };
+        if found.meta.size > most_bytes {
+            return Ok(Ok(None));
         }
+        let mut bytes = Vec::new();
+        match found.payload {
+            GetResultPayload::File(mut file, _) => _ = file.read_to_end(&mut bytes)?,
+            GetResultPayload::Stream(mut parts) => {
+                while let Some(part) = within(LONGEST_SILENCE, parts.try_next())?.map_err(plainly)? {
+                    bytes.extend_from_slice(&part);
+                }
+            }
+        }
+        Ok(Ok(Some(bytes)))
     }
 
     pub(crate) fn fetch<T: DeserializeOwned>(&self, name: Name) -> Fetched<T> {
-        let decrypt = |sealed: Bytes| age::decrypt(&self.key.0.0, &sealed).map_err(|_| Fault::Damaged(name));
-        let mut plain = match self.get(name)?.and_then(decrypt) {
-            Ok(plain) => plain,
-            Err(fault) => return Ok(Err(fault)),
+        Ok(self.fetch_up_to(name, u64::MAX)?.map(|found| found.expect("none is longer")))
+    }
+
+    /// `None` if it is longer.
+    pub(crate) fn fetch_up_to<T: DeserializeOwned>(&self, name: Name, most_bytes: u64) -> Fetched<Option<T>> {
+        let decrypt =
+            |sealed: Vec<u8>| age::decrypt(&self.key.0.0, &sealed).map_err(|_| Fault::Damaged(name));
+        let mut plain = match self.get(name, most_bytes)?.and_then(|sealed| sealed.map(decrypt).transpose()) {
+            Ok(Some(plain)) => plain,
+            other => return Ok(other.map(|_| None)),
         };
         plain.extend([0; ADDED_FIELDS]);
         let contents = match postcard::take_from_bytes::<(u32, &str)>(&plain) {
@@ -139,7 +169,7 @@ impl Archive {
             }
             _ => None,
         };
-        Ok(contents.ok_or(Fault::Damaged(name)))
+        Ok(contents.map(Some).ok_or(Fault::Damaged(name)))
     }
 
     /// By the store's clock. `None` if it is missing.
@@ -217,9 +247,13 @@ impl Archive {
             Place::Directory { .. } => Duration::MAX,
             Place::S3(_) => PATIENCE + Duration::from_millis((sent_bytes / LEAST_BYTES_PER_MS) as u64),
         };
-        let answer = RUNTIME.block_on(async { tokio::time::timeout(patience, request).await });
-        answer.ok().with_context(|| format!("its store did not answer in {} s", patience.as_secs()))
+        within(patience, request)
     }
+}
+
+fn within<T>(patience: Duration, request: impl Future<Output = T>) -> Result<T> {
+    let answer = RUNTIME.block_on(async { tokio::time::timeout(patience, request).await });
+    Ok(answer.map_err(|_| Unanswered(patience))?)
 }
 
 fn path(name: Name) -> Path {
@@ -244,12 +278,12 @@ fn plainly(error: object_store::Error) -> anyhow::Error {
 /// Does up to `width` pieces of work at once, and gives their results in order.
 pub(crate) fn in_order<T: Send + 'static, U: Send + 'static>(
     items: impl IntoIterator<Item = T>,
-    width: usize,
+    width: impl Fn() -> usize,
     work: impl Fn(T) -> U + Clone + Send + 'static,
 ) -> impl Iterator<Item = U> {
     let (mut items, mut running) = (items.into_iter().fuse(), VecDeque::new());
     std::iter::from_fn(move || {
-        for item in items.by_ref().take(width - running.len()) {
+        for item in items.by_ref().take(width().saturating_sub(running.len())) {
             let work = work.clone();
             running.push_back(RUNTIME.spawn_blocking(move || work(item)));
         }

@@ -1,6 +1,6 @@
 //! Where an archive is, and the secrets that open it.
 
-use std::{os::unix::fs::MetadataExt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{os::unix::fs::MetadataExt, path::PathBuf, str::FromStr, sync::Arc};
 
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, ensure};
@@ -17,7 +17,6 @@ use crate::listing::Checked;
 
 /// What an archive leaves free on a disk that it shares with the kernel's store, besides the size of that store.
 const SPARED_BYTES: u64 = 1 << 30;
-const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub enum Place {
@@ -84,8 +83,7 @@ impl S3 {
         let mut options = ClientOptions::new()
             .with_allow_http(is_plain)
             .with_no_system_certificates(is_plain || self.authorities.is_some())
-            .with_timeout_disabled()
-            .with_read_timeout(LONGEST_SILENCE);
+            .with_timeout_disabled();
         if let Some(pem) = &self.authorities {
             let certificates = Certificate::from_pem_bundle(pem.as_bytes())?;
             ensure!(!certificates.is_empty(), "its `ca` file holds no PEM certificate");

@@ -83,7 +83,7 @@ impl Archive {
         read: impl Fn(&Self, StreamId) -> Result<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>> {
         let archive = self.clone();
-        in_order(streams, READ_AT_ONCE, move |stream| read(&archive, stream)).collect()
+        in_order(streams, || READ_AT_ONCE, move |stream| read(&archive, stream)).collect()
     }
 
     pub(crate) fn head(&self, stream: StreamId, number: u64) -> Fetched<Head> {

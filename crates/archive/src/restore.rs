@@ -12,6 +12,10 @@ use crate::{
     layout::{Name, Piece, Rows},
 };
 
+/// Fewer objects that are longer than this are held at once.
+const LONG_BYTES: u64 = 12 << 20;
+const LONG_AT_ONCE: usize = 3;
+
 impl Archive {
     /// Like [`vatkeep_store::Store::restore`]. `progress` is told of each part of [`Point::bytes`].
     pub fn restore(
@@ -51,7 +55,13 @@ impl Archive {
         &self,
         names: impl IntoIterator<Item = Name>,
     ) -> impl Iterator<Item = Fetched<T>> {
-        let archive = self.clone();
-        in_order(names, READ_AT_ONCE, move |name| archive.fetch(name))
+        let (archive, again) = (self.clone(), self.clone());
+        let short =
+            in_order(names, || READ_AT_ONCE, move |name| (name, archive.fetch_up_to(name, LONG_BYTES)));
+        in_order(
+            short,
+            || LONG_AT_ONCE,
+            move |(name, short)| short?.transpose().map_or_else(|| again.fetch(name), Ok),
+        )
     }
 }

@@ -31,6 +31,9 @@ pub struct Tuning {
     pub tick: Duration,
     /// The gap between pieces of the log, unless they are full, and between tries.
     pub gap: Duration,
+    /// While uploads take no longer than this, the link is not what limits them, and more is sent at once.
+    pub quick: Duration,
+    /// A backlog may make a piece several times as long.
     pub piece_bytes: u64,
     pub rows_bytes: usize,
     /// The rows are not sent again for less log than this.
@@ -52,6 +55,7 @@ impl Tuning {
             keep,
             tick: Duration::from_millis(250),
             gap: Duration::from_secs(1),
+            quick: Duration::from_secs(3),
             piece_bytes: 8 << 20,
             rows_bytes: 4 << 20,
             least_log_bytes: 256 << 20,

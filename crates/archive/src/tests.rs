@@ -122,14 +122,23 @@ impl Site {
     }
 
     fn boot(&self, disk: &SimDisk, incarnation: u64) -> Kernel {
+        let (place, key, end) = (place(&self.home), self.key.clone(), self.home.path().join("end"));
+        let open =
+            move || Ok(Archive::open(place.clone(), key.clone(), KERNEL)?.noting_its_end_in(end.clone()));
+        self.boot_with(disk, incarnation, open)
+    }
+
+    fn boot_with(
+        &self,
+        disk: &SimDisk,
+        incarnation: u64,
+        open: impl Fn() -> anyhow::Result<Archive> + Send + Sync + 'static,
+    ) -> Kernel {
         let store = Store::open(Arc::new(disk.clone()), options()).unwrap();
-        let (mut first, place, key) = (vec![0], place(&self.home), self.key.clone());
+        let mut first = vec![0];
         Lineage::mark(&mut first, store.last().index + 1, u128::from(crate::random()).to_le_bytes());
         let rng = Rng::with_seed(store.append_record(first) ^ incarnation << 32);
         store.commit(store.sync().unwrap());
-        let end = self.home.path().join("end");
-        let open =
-            move || Ok(Archive::open(place.clone(), key.clone(), KERNEL)?.noting_its_end_in(end.clone()));
         let (shipper, is_first) = (Shipper::start(self.tuning, open), incarnation == self.first_incarnation);
         let shipping = Some(shipper.ship(store.clone(), store.last().term, incarnation, is_first));
         Kernel { rows: rows_of(&store), store, rng, shipper, shipping }

@@ -4,6 +4,7 @@
 //! goes on where it was after a restart or at another copy.
 
 use std::{
+    cell::Cell,
     sync::{Arc, mpsc},
     time::Instant,
 };
@@ -16,7 +17,8 @@ use crate::{
     layout::{Base, Name, Rows},
 };
 
-const SENT_AT_ONCE: usize = 8;
+/// Uploads that shared a slow link would all be given up together, so there is one at first.
+const MOST_AT_ONCE: usize = 8;
 
 /// The next [`Rows`] that the archive has taken.
 pub(super) struct Sent {
@@ -42,10 +44,16 @@ pub(super) fn send(uplink: Arc<Uplink>, base: &Base, first: u64) -> mpsc::Receiv
                 .then_some((number, rows, next))
         });
         let put = move |(number, rows, next_key): (u64, Rows, Option<Vec<u8>>)| {
+            let began = Instant::now();
             putter.put(Job::Rows, Name::Rows(putter.stream, number), &rows)?;
-            Some(Sent { index: rows.index, bytes: rows.chunk.len() as u64, next_key })
+            Some((Sent { index: rows.index, bytes: rows.chunk.len() as u64, next_key }, began.elapsed()))
         };
-        in_order(chunks, SENT_AT_ONCE, put).try_for_each(|sent| sender.send(sent?).ok());
+        let (width, quick) = (Cell::new(1), uplink.tenure.shared.tuning.quick);
+        in_order(chunks, || width.get(), put).try_for_each(|sent| {
+            let (sent, time) = sent?;
+            width.update(|width| if time <= quick { 2 * width } else { width - 1 }.clamp(1, MOST_AT_ONCE));
+            sender.send(sent).ok()
+        });
     });
     receiver
 }

@@ -29,6 +29,7 @@ const LOG_PER_BASE: u64 = 4;
 const REQUEST_BYTES: u64 = 32 << 10;
 const LISTED_TENURES: usize = 1000;
 const MOST_MOMENTS: usize = 4096;
+const MOST_PIECE_DOUBLINGS: u32 = 3;
 
 struct Stream {
     uplink: Arc<Uplink>,
@@ -38,6 +39,8 @@ struct Stream {
     /// The last entry that the archive has, or does not need.
     index: u64,
     head: Head,
+    /// Of the next piece's greatest length.
+    doublings: u32,
     /// While rows are being sent.
     rows: Option<mpsc::Receiver<Sent>>,
     uncounted: VecDeque<Sent>,
@@ -105,7 +108,16 @@ impl Stream {
         });
         let keeper = uplink.clone();
         spawn("archive-upkeep", move || keeper.keep_up());
-        Self { uplink, index: start.after, start, number: 0, head, rows: None, uncounted: VecDeque::new() }
+        Self {
+            uplink,
+            index: start.after,
+            start,
+            number: 0,
+            head,
+            doublings: 0,
+            rows: None,
+            uncounted: VecDeque::new(),
+        }
     }
 
     /// A stream is searched by its dates, so they never fall within one.
@@ -139,6 +151,8 @@ impl Stream {
             if has_news || self.number == 0 || sent_at.elapsed() >= tuning.heartbeat {
                 self.send(moments)?;
                 sent_at = began;
+                let is_quick = began.elapsed() <= tuning.quick;
+                self.doublings = if is_quick { MOST_PIECE_DOUBLINGS.min(self.doublings + 1) } else { 0 };
                 let is_behind = has_more || self.index < goal;
                 let gap = if self.head.base.is_some() { tuning.gap } else { tuning.tick };
                 tenure.pause(if is_behind { Duration::ZERO } else { gap.saturating_sub(began.elapsed()) });
@@ -195,7 +209,11 @@ impl Stream {
     fn read(&self, goal: u64) -> Option<Vec<Bytes>> {
         let tenure = &self.uplink.tenure;
         let read = || {
-            let entries = tenure.store.entries(self.index + 1, goal, tenure.shared.tuning.piece_bytes)?;
+            let entries = tenure.store.entries(
+                self.index + 1,
+                goal,
+                tenure.shared.tuning.piece_bytes << self.doublings,
+            )?;
             Some(entries.map(|entry| entry.map(record_of)).collect::<Result<Vec<_>, _>>())
         };
         let records = self.uplink.insist(Job::Log, |_| Ok(read().transpose()?))?;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::tenure::{Job, Tenure};
 use crate::{
     Archive, StreamId, Time,
-    bucket::Fault,
+    bucket::{Fault, Unanswered},
     layout::{Head, Name},
 };
 
@@ -59,7 +59,11 @@ impl Uplink {
     pub fn put(&self, job: Job, name: Name, contents: &impl Serialize) -> Option<()> {
         let archive = self.archive.lock().clone();
         let sealed = archive.seal(name, contents);
-        self.insist(job, |archive| archive.put(name, sealed.clone()))?;
+        let mut times_unanswered = 0;
+        self.insist(job, |archive| {
+            let put = archive.put(name, sealed.clone(), times_unanswered);
+            put.inspect_err(|error| times_unanswered += u32::from(error.is::<Unanswered>()))
+        })?;
         let report = &mut *self.tenure.shared.report.lock();
         *if job == Job::Rows { &mut report.rows_bytes } else { &mut report.log_bytes } += sealed.len() as u64;
         Some(())

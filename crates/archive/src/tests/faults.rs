@@ -106,7 +106,7 @@ fn a_listing_that_is_an_error_or_is_cut_short_or_has_an_entry_that_cannot_be_rea
 fn a_conflict_is_tried_again_and_is_no_loss() {
     let (site, name) = (Site::new(), Name::Start("1-1".parse().unwrap()));
     let archive = s3::serve(&site, |request| s3::error(409).filter(|_| request.starts_with("PUT")));
-    assert!(!archive.put(name, "sealed".into()).unwrap_err().is::<crate::bucket::Fault>());
+    assert!(!archive.put(name, "sealed".into(), 0).unwrap_err().is::<crate::bucket::Fault>());
 }
 
 #[test]
@@ -141,4 +141,49 @@ fn an_archive_that_has_lost_its_end_neither_verifies_nor_restores_unasked() {
         let advice = site.restore(Time::LATEST, None).err().unwrap();
         site.assert_has(Time::LATEST, advice.split_once("--stream ").unwrap().1.parse().ok(), &rows);
     }
+}
+
+#[test]
+#[should_panic(expected = "it was taken for whole")]
+fn known_issue_an_archive_that_has_lost_its_end_looks_whole_once_the_kernels_directory_is_lost_too() {
+    let site = Site::new();
+    site.boot(&SimDisk::new(1), 1).work(20).catch_up().work(5).stop();
+    let last = site.names().into_iter().rfind(|name| matches!(name, Name::Log(..))).unwrap();
+    [site.path(last), site.home.path().join("end")].iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(site.archive.verify(&|_, _| {}).is_err(), "it was taken for whole");
+}
+
+#[test]
+fn pieces_grow_while_there_is_a_backlog_and_the_store_takes_each_in_good_time() {
+    let mut site = Site::new();
+    (site.tuning.piece_bytes, site.tuning.quick) = (1024, NEVER);
+    let mut kernel = site.boot(&SimDisk::new(1), 1);
+    let before = (kernel.catch_up(), site.names().len()).1;
+    // About 50 KiB.
+    site.while_away(|| _ = kernel.work(250));
+    site.assert_has(Time::LATEST, None, &kernel.catch_up().stop());
+    assert!(site.names().len() < before + 20, "{}", site.names().len() - before);
+}
+
+#[test]
+fn rows_do_not_share_a_link_that_is_slow() {
+    let (mut site, disk) = (Site::new(), SimDisk::new(1));
+    site.while_away(|| site.boot(&disk, 1).work(300).stop());
+    site.tuning.quick = Duration::ZERO;
+    static OPEN: AtomicUsize = AtomicUsize::new(0);
+    static MOST: AtomicUsize = AtomicUsize::new(0);
+    let bucket = s3::serve(&site, |request| {
+        if request.starts_with("PUT") && request.contains("/rows/") {
+            MOST.fetch_max(OPEN.fetch_add(1, Relaxed) + 1, Relaxed);
+            std::thread::sleep(10 * MOMENT);
+            OPEN.fetch_sub(1, Relaxed);
+        }
+        None
+    });
+    site.assert_has(
+        Time::LATEST,
+        None,
+        &site.boot_with(&disk, 1, move || Ok(bucket.clone())).catch_up().stop(),
+    );
+    assert_eq!(MOST.load(Relaxed), 1);
 }
