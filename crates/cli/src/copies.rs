@@ -329,21 +329,30 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
 }
 
 async fn hand_over(operator: &Operator, to: Option<u64>) -> Result<()> {
-    let asked =
-        tokio::time::timeout(ANSWER_PATIENCE, operator.admin.node(NodeCommand::HandOver { to })).await;
+    let ask = async {
+        anyhow::Ok((info(operator).await?.leader, operator.admin.node(NodeCommand::HandOver { to }).await))
+    };
     let stuck = "this copy does not answer; run `vatkeep copies status` at another to see which leads";
-    let NodeAnswer::HandingOver { to } = asked.ok().context(stuck)?? else {
-        bail!("the node gave the wrong kind of answer");
+    let (before, answer) = tokio::time::timeout(ANSWER_PATIENCE, ask).await.ok().context(stuck)??;
+    let to = match answer {
+        Ok(NodeAnswer::HandingOver { to }) => Some(to),
+        Ok(_) => bail!("the node gave the wrong kind of answer"),
+        // The way to the leader closes as the lead passes.
+        Err(error) if error.code == vatkeep_client::Code::Interrupted => to,
+        Err(error) => return Err(error.into()),
     };
     let passed = async {
-        while info(operator).await?.leader != Some(to) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        loop {
+            match info(operator).await?.leader {
+                Some(leader) if to.map_or(Some(leader) != before, |to| to == leader) => {
+                    return anyhow::Ok(leader);
+                }
+                _ => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
         }
-        anyhow::Ok(())
     };
     let passed = tokio::time::timeout(HAND_OVER_PATIENCE, passed).await;
-    passed
-        .ok()
-        .with_context(|| format!("copy {to} has not taken the lead; see `vatkeep copies status`"))??;
+    let who = to.map_or("no other copy has".into(), |to| format!("copy {to} has not"));
+    let to = passed.ok().with_context(|| format!("{who} taken the lead; see `vatkeep copies status`"))??;
     operator.output.either(&json!({ "leader": to }), format_args!("Copy {to} leads."))
 }

@@ -21,25 +21,36 @@ use vatkeep_api::{
     admin::{AdminAnswer, AdminRequest, Socket},
 };
 use vatkeep_charter::Charter;
-use vatkeep_kernel::admin::Command;
+use vatkeep_kernel::admin::{Answer, Command, Mode::Fenced};
 use vatkeep_store::{Disk, Options, PacedFile, RealDisk, Store};
 
+pub(crate) use self::keys::recipient;
 use crate::{
-    Dir, History, Key,
+    Dir, History, Key, PublicKey,
     admin::send_part,
     boot, files,
     shared::{Shared, lock},
 };
 
 const PART_BYTES: usize = 256 << 10;
+const FENCED: &str =
+    "this store is fenced, so it lacks confirmed work; back up the newer one, or copy this one's files";
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A key that is about to replace the present one opens it too. So do earlier ones, since one of them may be all that was kept
 /// off the machine; but not once governors have replaced them, as they do after a theft.
-fn own_recipients(dir: &Dir, key: &Key, charter: Option<&Charter>) -> Result<Vec<Recipient>> {
+fn own_recipients(
+    dir: &Dir,
+    key: &Key,
+    own_keys: &[PublicKey],
+    charter: Option<&Charter>,
+) -> Result<Vec<Recipient>> {
     let mut earlier = dir.earlier_identities()?;
     earlier.retain(|(key, _)| charter.is_none_or(|charter| !charter.has_replaced(*key)));
     let earlier = earlier.into_iter().map(|(_, identity)| identity.to_public());
+    let mut copies = dir.recipients_of_copies()?;
+    copies.retain(|(key, _)| own_keys.contains(key));
+    let earlier = earlier.chain(copies.into_iter().map(|(_, recipient)| recipient));
     Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(earlier).collect())
 }
 
@@ -48,9 +59,22 @@ fn own_recipients(dir: &Dir, key: &Key, charter: Option<&Charter>) -> Result<Vec
 pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
     let (config, _stopped) = (dir.config()?, dir.lock()?);
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    // A roster with a mistake in it must not prevent a backup.
-    let charter = History::read_to_replace(dir, &config).and_then(|history| history.charter);
-    let keys = own_recipients(dir, &dir.key()?, charter.as_deref())?;
+    ensure!(
+        !crate::moving::is_granted(dir)?,
+        "this store has been moved elsewhere; back the kernel up there"
+    );
+    // A store that cannot boot, or a roster with a mistake in it, must not prevent a backup.
+    let store = Store::open(disk.clone(), Options::default())?;
+    if let Ok(Ok(Some(mode))) =
+        boot::unless_unreadable(|| boot::stored_kernel(&config, &store).map(|it| Some(it?.status().mode)))
+    {
+        ensure!(!matches!(mode, Fenced { .. }), FENCED);
+    }
+    drop(store);
+    let history = History::read_to_replace(dir, &config);
+    let own_keys = history.as_ref().and_then(|it| Some(it.in_force().member(config.id)?.keys.clone()));
+    let charter = history.and_then(|history| history.charter);
+    let keys = own_recipients(dir, &dir.key()?, &own_keys.unwrap_or_default(), charter.as_deref())?;
     write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
 }
 
@@ -71,13 +95,24 @@ impl Shared {
         keys::recipient(&self.members().key).to_string()
     }
 
+    pub fn save_recipient(&self, key: PublicKey, recipient: String) {
+        static SAVING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let dir = self.dir.clone();
+        self.side.spawn_blocking(move || {
+            let _one_at_a_time = lock(&SAVING);
+            dir.note_recipient(key, &recipient).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        });
+    }
+
     /// This blocks.
     pub fn back_up(self: &Arc<Self>, to: impl Write) -> Result<()> {
         let store = lock(&self.figures).store.clone().context("this copy is not running the kernel")?;
         let members = self.members();
-        let mut recipients = own_recipients(&self.dir, &members.key, self.roster.charter().as_deref())?;
-        // Copies share a key until it is rotated.
-        if members.roster().member(self.config.id).is_some_and(|own| own.keys.len() > 1) {
+        let own_keys = members.roster().member(self.config.id).map_or(&[][..], |own| &own.keys);
+        let mut recipients =
+            own_recipients(&self.dir, &members.key, own_keys, self.roster.charter().as_deref())?;
+        // Copies share a key until it is rotated. One of 0.6 tells of its own only when asked.
+        if own_keys.len() > 1 {
             for copy in self.other_copies() {
                 let asking = self.clone().ask_copy(copy, AdminRequest::BackupRecipient, COPY_PATIENCE);
                 if let Some(AdminAnswer::Line(text)) = self.side.block_on(asking) {
@@ -94,8 +129,12 @@ impl Shared {
         socket: &mut impl Socket,
     ) -> io::Result<Result<AdminAnswer, Error>> {
         // A backup does not pass the gate. A status does, so no other copy had been elected when this began.
-        if let Err(error) = self.console().command(by, Command::Status).await {
-            return Ok(Err(Error::refused(error.code, error.message)));
+        match self.console().command(by, Command::Status).await {
+            Err(error) => return Ok(Err(Error::refused(error.code, error.message))),
+            Ok(Answer::Status(status)) if matches!(status.mode, Fenced { .. }) => {
+                return Ok(Err(Error::refused(Code::AdminRefused, FENCED)));
+            }
+            Ok(_) => {}
         }
         self.note(by, "take a backup").await;
         let (shared, (sender, mut parts)) = (self.clone(), mpsc::channel(2));

@@ -23,9 +23,9 @@ use tokio::{
 use vatkeep_copies::Copies;
 
 use crate::{
-    CopyMember,
+    CopyMember, PublicKey,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
-    outlets::{MODULE, RAFT},
+    outlets::{MODULE, Outlet, RAFT},
     pipe::Pipe,
     relay,
     shared::{Shared, lock},
@@ -123,14 +123,25 @@ impl Drop for Carrier {
 impl Ends {
     async fn keep_dialling(self, to: u64) {
         let (mut attempts, kernel) = (JoinSet::new(), self.shared.config.id);
+        // One whose keys have been switched serves until the next is in use. Its end would be taken for this copy's.
+        let mut outdated = None;
         while let Some(address) = self.address_or_forget(to) {
             let connector = Connector { home: self.home.clone(), ..self.shared.connector() };
-            attempts.spawn(async move { connector.dial(kernel, &[address]).await });
-            let Ok(Some(Ok(dialled))) = timeout(DIAL_PATIENCE, attempts.join_next()).await else { continue };
+            let own_key = connector.members.key.public();
+            attempts.spawn(async move { (own_key, connector.dial(kernel, &[address]).await) });
+            let attempt = timeout(DIAL_PATIENCE, attempts.join_next()).await;
+            if let Some(outlet) = outdated.take() {
+                self.shared.outlets.close(to);
+                tokio::spawn(async { (sleep(Duration::from_millis(STALL_MS.into())).await, outlet) });
+            }
+            let Ok(Some(Ok((own_key, dialled)))) = attempt else { continue };
             lock(&self.shared.alarms).note_dial(to, dialled.as_ref().err().cloned());
             if let Ok(connection) = dialled {
                 attempts = JoinSet::new();
-                self.write_to(to, connection).await;
+                outdated = self.write_to(to, connection, own_key).await;
+                if outdated.is_some() {
+                    continue;
+                }
                 self.copies.lost(to);
             }
             sleep(REDIAL).await;
@@ -147,7 +158,13 @@ impl Ends {
         address
     }
 
-    async fn write_to(&self, to: u64, Connection { key, stream, .. }: Connection) {
+    /// Returns the connection, still open, if either end has switched its key.
+    async fn write_to(
+        &self,
+        to: u64,
+        Connection { key, stream, .. }: Connection,
+        own_key: PublicKey,
+    ) -> Option<Arc<Outlet>> {
         // Without it a dead connection is still replaced, only later.
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
@@ -158,13 +175,24 @@ impl Ends {
             sleep(Duration::from_millis(STALL_MS.into())).await;
             outlet.doubts.notified().await;
         };
+        let (mut members, mut keys) = (self.shared.members.subscribe(), self.shared.outlets.keys.subscribe());
+        // What it said before this connection was made may be out of date.
+        let said = keys.borrow().get(&to).copied();
+        let switched = async {
+            tokio::select! {
+                () = async { drop(members.wait_for(|members| members.key.public() != own_key).await) } => {}
+                () = async { drop(keys.wait_for(|keys| ![said, Some(key)].contains(&keys.get(&to).copied())).await) } => {}
+            }
+        };
         tokio::select! {
+            () = switched => return Some(outlet.clone()),
             () = poll_fn(|context| outlet.poll_ended(context)) => {}
             () = outlet.send_modules() => {}
             () = doubted => {}
             () = self.shared.own_key_withdrawn(key) => {}
         }
         self.shared.outlets.close(to);
+        None
     }
 
     /// A copy's new connection ends the reading of its last one.

@@ -10,6 +10,7 @@
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
 //! backup.keys       opens the backups from before each rotation
+//! backup.recipients seals backups for the other copies' keys
 //! operators.toml    the operators' [`Passes`](crate::Passes)
 //! *.unrecorded      actions that wait for the kernel's record
 //! archive.key       encrypts the archive; `archive.credentials` opens its bucket

@@ -15,6 +15,8 @@ use crate::files;
 
 /// What RFC 8410 puts before the 32 bytes of a private key.
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// Up to here, that differs in version 2 of PKCS #8.
+const VERSION_END: usize = 5;
 
 /// Bytes from the system's generator.
 pub fn random<const N: usize>() -> [u8; N] {
@@ -26,7 +28,10 @@ pub fn random<const N: usize>() -> [u8; N] {
 /// A private key.
 #[derive(Clone)]
 pub struct Key {
+    /// As it was read.
     pkcs8: Vec<u8>,
+    /// In the shortest of its encodings.
+    canonical: Vec<u8>,
     signer: Arc<dyn SigningKey>,
     public: PublicKey,
 }
@@ -44,7 +49,10 @@ impl Key {
     fn from_pkcs8(pkcs8: Vec<u8>) -> Option<Self> {
         let signer = any_eddsa_type(&PrivatePkcs8KeyDer::from(&pkcs8[..])).ok()?;
         let public = PublicKey::from_spki(&signer.public_key()?)?;
-        Some(Self { pkcs8, signer, public })
+        let before_seed = &PKCS8_PREFIX[VERSION_END..];
+        let place = pkcs8.windows(before_seed.len()).position(|it| it == before_seed)? + before_seed.len();
+        let canonical = [PKCS8_PREFIX, pkcs8[place..].first_chunk::<32>()?].concat();
+        Some(Self { pkcs8, canonical, signer, public })
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -65,12 +73,14 @@ impl Key {
 
     /// A secret that reveals nothing of the key, by which one incarnation of its kernel knows another.
     pub(crate) fn lasting_secret(&self) -> [u8; 32] {
-        blake3::derive_key("vatkeep incarnations", &self.pkcs8)
+        blake3::derive_key("vatkeep incarnations", &self.canonical)
     }
 
     /// Another, which opens the backups that are made while this is the key.
-    pub(crate) fn backup_secret(&self) -> [u8; 32] {
-        blake3::derive_key("vatkeep backups", &self.pkcs8)
+    /// If the file has another encoding, 0.6 used a second.
+    pub(crate) fn backup_secrets(&self) -> impl Iterator<Item = [u8; 32]> {
+        let former = (self.pkcs8 != self.canonical).then_some(&self.pkcs8);
+        [&self.canonical].into_iter().chain(former).map(|der| blake3::derive_key("vatkeep backups", der))
     }
 
     pub(crate) fn signer(&self) -> Arc<dyn SigningKey> {

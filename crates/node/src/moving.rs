@@ -114,10 +114,14 @@ pub(crate) fn check_none_is_open(dir: &Dir) -> Result<()> {
         "this store is the target of a move. Run `vatkeep move finish` with the source's grant, or `vatkeep move cancel`"
     );
     ensure!(
-        note(dir, GRANTED)?.is_none(),
+        !is_granted(dir)?,
         "this store has been moved elsewhere. If its target is lost, `vatkeep move cancel` lets it start as a backup"
     );
     Ok(())
+}
+
+pub(crate) fn is_granted(dir: &Dir) -> Result<bool> {
+    Ok(note(dir, GRANTED)?.is_some())
 }
 
 /// Differs after each move that brings the store here.

@@ -12,11 +12,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use vatkeep_copies::Packets;
 
 use self::modules::{Backlog, keep_newest};
-use crate::{pipe::Pipe, shared::lock};
+use crate::{PublicKey, pipe::Pipe, shared::lock};
 
 pub(crate) const RAFT: u8 = 0;
 /// A module to compile now. Followers run no vats, and a failover would otherwise wait for the compiler.
@@ -28,6 +28,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 pub(crate) struct Outlets {
     by_number: Arc<Mutex<BTreeMap<u64, Arc<Outlet>>>>,
     modules: Arc<Mutex<VecDeque<Bytes>>>,
+    /// The key that each copy last said that it has.
+    pub keys: watch::Sender<BTreeMap<u64, PublicKey>>,
 }
 
 /// One open connection.

@@ -209,7 +209,13 @@ impl Bank {
         let request = self.request(deal, &id, None)?;
         let reply = match busy {
             Busy::Retry => object.client.request(&request).await,
-            Busy::GiveUp => object.client.attempt(&request).await,
+            Busy::GiveUp => match object.client.attempt(&request).await {
+                // A leader that its machine holds up is rightly replaced, and the key makes a repeat safe.
+                Err(error) if !error.is_outcome() && !error.is_backpressure() => {
+                    object.client.request(&request).await
+                }
+                reply => reply,
+            },
         };
         let status: Status = match reply {
             Err(error) if error.is_backpressure() => return Ok(None),

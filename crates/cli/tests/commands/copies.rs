@@ -382,3 +382,37 @@ async fn a_hand_over_that_is_asked_of_a_follower_is_not_reported_as_interrupted(
         assert!(!ran.err.contains("Interrupted"), "{ran:#?}");
     }
 }
+
+#[tokio::test]
+async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_of_one_that_is_away() {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let copies = [0, 1, 2].map(|copy| At(network.dir(Slot { kernel: 0, copy })));
+    copies[0].ok("copies status --wait").await;
+    // The ports that the copies' open connections to each other come from.
+    let links = || {
+        let listeners =
+            network.slots().into_iter().map(|slot| format!(":{:04X}", network.addresses(slot).copies.port()));
+        let (listeners, table) =
+            (Vec::from_iter(listeners), std::fs::read_to_string("/proc/net/tcp").unwrap());
+        let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        let open = rows.filter(|row| row[3] == "01" && listeners.iter().any(|port| row[2].ends_with(port)));
+        std::collections::BTreeSet::from_iter(open.map(|row| row[1..3].concat()))
+    };
+    let (old, before) = (copies[0].ok("key show").await, links());
+    assert!(!before.is_empty());
+    for copy in &copies {
+        copy.ok("key prepare").await;
+        eventually("it switched", async || copy.run("key switch --yes").await.code == Some(0)).await;
+    }
+    eventually("no link had the old key", async || links().is_disjoint(&before)).await;
+    copies[0].ok(format_args!("member set k0 --withdraw-key {old}")).await;
+    let (third, known) = (copies[2].ok("key show").await, copies[0].0.join("backup.recipients"));
+    eventually("it was saved", async || std::fs::read_to_string(&known).is_ok_and(|it| it.contains(&third)))
+        .await;
+    network.slots().into_iter().for_each(|slot| network.kill(slot));
+    copies.iter().for_each(|copy| std::fs::remove_file(copy.0.join("backup.keys")).unwrap());
+    let file = network.root().join("saved");
+    copies[0].ok(format_args!("backup {file:?} --yes")).await;
+    copies[2].ok(format_args!("restore {file:?} --yes")).await;
+}

@@ -159,3 +159,31 @@ async fn a_grant_works_once_and_the_source_is_then_a_backup() {
     until(async || bank.network.status(1).await.unwrap().mode, |mode| matches!(mode, Mode::Fenced { .. }))
         .await;
 }
+
+#[tokio::test]
+async fn a_store_that_is_known_to_be_behind_is_not_backed_up() {
+    let bank = Bank::open().await;
+    let (image, file) = (bank.network.root().join("image"), bank.network.root().join("backup"));
+    let assert_refused = |dir: &Dir, why: &str| {
+        let mut command = Command::new(options(1).program.path);
+        let said = command.arg("-d").arg(dir.path()).arg("backup").arg(&file).output().unwrap().stderr;
+        assert!(String::from_utf8(said).unwrap().contains(why) && !file.exists());
+    };
+    let (source, target) = copied(&bank).await;
+    fs::copy(target.key_path(), source.key_path()).unwrap();
+    hand_over(&source, &target);
+    assert_refused(&source, "has been moved");
+
+    bank.network.start_all().await.unwrap();
+    bank.network.save_disk(1, &image).unwrap();
+    bank.pay().await;
+    bank.network.roll_back_disk(1, &image).unwrap();
+    bank.network.start(1).unwrap();
+    let admin = bank.network.admin(1);
+    until(async || admin.status().await.map(|it| it.mode), |mode| matches!(mode, Ok(Mode::Fenced { .. })))
+        .await
+        .unwrap();
+    assert_refused(&target, "is fenced");
+    bank.network.kill(1);
+    assert_refused(&target, "is fenced");
+}

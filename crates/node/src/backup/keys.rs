@@ -15,17 +15,20 @@ use crate::{Dir, Key, PublicKey, files};
 
 /// Has a line for each earlier key: its public half, and what opens its backups.
 const EARLIER_KEYS: &str = "backup.keys";
+/// Has a line for each key that another copy has had: its public half, and what seals backups for it.
+const RECIPIENTS: &str = "backup.recipients";
 const MAGIC: &[u8] = b"age-encryption.org/";
 
-fn identity(key: &Key) -> Identity {
-    // The library takes keys only as text.
-    let text =
-        bech32::encode_upper::<Bech32>(Hrp::parse_unchecked("AGE-SECRET-KEY-PQ-"), &key.backup_secret());
-    text.expect("it is short").parse().expect("any 32 bytes are one")
+fn identities(key: &Key) -> impl Iterator<Item = Identity> {
+    key.backup_secrets().map(|secret| {
+        // The library takes keys only as text.
+        let text = bech32::encode_upper::<Bech32>(Hrp::parse_unchecked("AGE-SECRET-KEY-PQ-"), &secret);
+        text.expect("it is short").parse().expect("any 32 bytes are one")
+    })
 }
 
-pub(super) fn recipient(key: &Key) -> Recipient {
-    identity(key).to_public()
+pub(crate) fn recipient(key: &Key) -> Recipient {
+    identities(key).next().expect("each key has one").to_public()
 }
 
 pub(super) fn seal(
@@ -38,6 +41,11 @@ pub(super) fn seal(
     Ok(sealed.finish()?.flush()?)
 }
 
+fn pairs<T: std::str::FromStr>(text: &str) -> Option<Vec<(PublicKey, T)>> {
+    let parse = |line: &[&str]| Some((line[0].parse().ok()?, line.get(1)?.parse().ok()?));
+    Vec::from_iter(text.split_whitespace()).chunks(2).map(parse).collect()
+}
+
 impl Dir {
     fn earlier_backup_keys(&self) -> Result<String> {
         let path = self.path().join(EARLIER_KEYS);
@@ -45,19 +53,34 @@ impl Dir {
     }
 
     pub(super) fn earlier_identities(&self) -> Result<Vec<(PublicKey, Identity)>> {
-        let text = self.earlier_backup_keys()?;
-        let parse = |line: &[&str]| Some((line[0].parse().ok()?, line.get(1)?.parse().ok()?));
-        let all: Option<_> = Vec::from_iter(text.split_whitespace()).chunks(2).map(parse).collect();
-        all.with_context(|| format!("{EARLIER_KEYS} is damaged"))
+        pairs(&self.earlier_backup_keys()?).with_context(|| format!("{EARLIER_KEYS} is damaged"))
+    }
+
+    pub(super) fn recipients_of_copies(&self) -> Result<Vec<(PublicKey, Recipient)>> {
+        let path = self.path().join(RECIPIENTS);
+        let text = if files::exists(&path)? { files::read_text(&path)? } else { String::new() };
+        pairs(&text).with_context(|| format!("{RECIPIENTS} is damaged; delete it, and restart this copy"))
+    }
+
+    /// Another copy has that key, and may be away when a backup is made.
+    pub(crate) fn note_recipient(&self, key: PublicKey, recipient: &str) -> Result<()> {
+        let known = self.recipients_of_copies()?;
+        if key == self.key()?.public() || known.iter().any(|(its, _)| *its == key) {
+            return Ok(());
+        }
+        let lines: String = known.iter().map(|(key, recipient)| format!("{key} {recipient}\n")).collect();
+        files::write_file(
+            &self.path().join(RECIPIENTS),
+            format!("{lines}{key} {recipient}\n").as_bytes(),
+            0o600,
+        )
     }
 
     /// Call it before the present key is replaced, or with the directory of a new copy.
     pub fn pass_on_backup_keys(&self, to: &Self) -> Result<()> {
-        let text = format!(
-            "{}\n{} {}\n",
-            self.earlier_backup_keys()?.trim_end(),
-            self.key()?.public(),
-            identity(&self.key()?).to_string().expose_secret()
+        let (mut text, key) = (format!("{}\n", self.earlier_backup_keys()?.trim_end()), self.key()?);
+        text.extend(
+            identities(&key).map(|it| format!("{} {}\n", key.public(), it.to_string().expose_secret())),
         );
         files::write_file(&to.path().join(EARLIER_KEYS), text.trim_start().as_bytes(), 0o600)
     }
@@ -71,8 +94,9 @@ impl Dir {
         if !file.fill_buf()?.starts_with(MAGIC) {
             return Ok(Box::new(file));
         }
-        let mut identities =
-            Vec::from_iter([Some(self.key()?), self.next_key()?, other_key].iter().flatten().map(identity));
+        let mut identities = Vec::from_iter(
+            [Some(self.key()?), self.next_key()?, other_key].iter().flatten().flat_map(identities),
+        );
         identities.extend(self.earlier_identities()?.into_iter().map(|(_, identity)| identity));
         match Decryptor::new_buffered(file).and_then(|it| it.decrypt(identities.iter().map(|it| it as _))) {
             Err(age::DecryptError::NoMatchingKeys) => bail!(

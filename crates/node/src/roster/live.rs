@@ -55,6 +55,8 @@ struct Notice {
     client_url: Option<(u64, String)>,
     /// The keys of this kernel that the sender would admit after a restart.
     saved_keys: Vec<PublicKey>,
+    /// Its own key, and what seals backups for that. A copy of 0.6 does not say.
+    key: Option<(PublicKey, String)>,
     amendments: Amendments,
 }
 
@@ -216,12 +218,17 @@ impl Shared {
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
-        let Ok(Notice { is_logged, client_url, saved_keys, amendments }) = toml::from_slice(bytes) else {
+        let Ok(Notice { is_logged, client_url, saved_keys, key, amendments }) = toml::from_slice(bytes)
+        else {
             return;
         };
         self.amend(amendments, is_logged);
         if let Some((copy, _)) = &client_url {
             lock(&self.roster.state).saved_keys.insert(*copy, saved_keys);
+            if let Some((key, recipient)) = key {
+                self.outlets.keys.send_modify(|keys| _ = keys.insert(*copy, key));
+                self.save_recipient(key, recipient);
+            }
         }
         if let Some((copy, url)) = client_url
             && lock(&self.roster.state).client_urls.insert(copy, url.clone()) != Some(url)
@@ -342,6 +349,7 @@ impl Shared {
                 is_logged: state.is_logged(),
                 client_url,
                 saved_keys: saved.member(id).map(|own| own.keys.clone()).unwrap_or_default(),
+                key: Some((key, crate::backup::recipient(&state.key).to_string())),
                 amendments: state.history.amendments.clone(),
             };
             copies.set_notice(encode(&notice).into());
