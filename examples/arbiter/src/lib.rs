@@ -141,8 +141,12 @@ impl Arbiter {
                 sleep(Duration::ZERO).await;
             }
         }
-        if this.read(|arbiter| arbiter.deals.get(&id).is_some_and(|it| it.is_refused())) {
+        if let Some(attempt) =
+            this.read(|arbiter| Some(arbiter.deals.get(&id).filter(Open::is_refused)?.attempt))
+        {
             check_is_dropped(this, &id).await?;
+            let is_same = this.read(|arbiter| arbiter.deals.get(&id).is_none_or(|it| it.attempt == attempt));
+            ensure!(is_same, "there is already a deal `{id}`");
         }
         let (open, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
         tail!(Self::finish_opening(this, id, open, status))
@@ -172,7 +176,7 @@ impl Arbiter {
         }
         open.resolver.reject("the deal could not be opened");
         this.update(|arbiter| {
-            if arbiter.check_party(&id, attempt).is_ok() {
+            if arbiter.find_attempt(&id, attempt).is_ok() {
                 arbiter.deals.remove(&id);
             }
         });
@@ -182,7 +186,9 @@ impl Arbiter {
 
     /// Also asks for the settlement's status, which is answered after the escrow has taken or refused it.
     fn submit(&mut self, id: &str, legs: &[Leg]) -> Result<(Open, Promise<Option<Status>>)> {
-        let mut settlement = Settlement::new(deal_id(id, random()), legs.to_vec());
+        let secret = [random(), random()].map(u64::to_le_bytes).concat();
+        let mut settlement = Settlement::new(deal_id(id, &secret), legs.to_vec());
+        settlement.note = Some(secret.into());
         ensure!(self.earlier == Earlier::Known, "{UNLISTED_ADVICE}");
         if let Some(lost) = self.excluded.get(id) {
             bail!("there has been a deal `{id}`, whose settlement is `{lost}`");
@@ -191,7 +197,9 @@ impl Arbiter {
             ensure!(earlier.is_refused(), "there is already a deal `{id}`");
             earlier.resolver.reject("the escrow refused the deal");
             // An earlier version's ID may have been refused because it was paid.
-            settlement.id = earlier.deal.settlement;
+            if earlier_deal_name(&earlier.deal.settlement).is_some() {
+                settlement.id = earlier.deal.settlement;
+            }
         }
         settlement.check()?;
         let expires = now() + TERM;
@@ -229,13 +237,16 @@ impl Arbiter {
         self.escrow = escrow;
     }
 
-    fn check_party(&self, id: &str, attempt: u64) -> Result<()> {
-        ensure!(self.find(id)?.attempt == attempt, "the deal `{id}` was refused, and has been opened again");
-        Ok(())
+    /// A call that has waited finds its deal by this, since another may have taken its place.
+    fn find_attempt(&self, id: &str, attempt: u64) -> Result<Open> {
+        let open = self.find(id)?;
+        ensure!(open.attempt == attempt, "the deal `{id}` was refused, and has been opened again");
+        Ok(open)
     }
 
     pub async fn rule(this: Ref<Self>, id: String, ruling: Ruling, reason: String) -> Result<()> {
-        carry_out(this, &id, ruling, "arbiter", &reason).await
+        let attempt = this.read(|arbiter| arbiter.find(&id).map(|open| open.attempt))?;
+        carry_out(this, &id, attempt, ruling, "arbiter", &reason).await
     }
 
     pub fn deal(&self, id: String) -> Result<Deal> {
@@ -244,8 +255,9 @@ impl Arbiter {
 
     /// Answers once the money has moved.
     pub async fn outcome(this: Ref<Self>, id: String) -> Result<Promise<Status>> {
-        let asked = ask_again(this, &id).await?;
-        asked.map_or_else(|| this.read(|arbiter| Ok(arbiter.find(&id)?.outcome)), Ok)
+        let attempt = this.read(|arbiter| arbiter.find(&id).map(|open| open.attempt))?;
+        let asked = ask_again(this, &id, attempt).await?;
+        asked.map_or_else(|| this.read(|arbiter| Ok(arbiter.find_attempt(&id, attempt)?.outcome)), Ok)
     }
 
     fn find(&self, id: &str) -> Result<Open> {
@@ -256,12 +268,13 @@ impl Arbiter {
     fn decide(
         &mut self,
         id: &str,
+        attempt: u64,
         ruling: Ruling,
         by: &str,
         reason: &str,
         is_funded: bool,
     ) -> Result<Promise<Status>> {
-        let mut open = self.find(id)?;
+        let mut open = self.find_attempt(id, attempt)?;
         if let Some(earlier) = &open.deal.verdict {
             ensure!(earlier.ruling == ruling, "the {} has already decided otherwise", earlier.by);
             return Ok(open.outcome);
@@ -297,9 +310,9 @@ async fn check_is_dropped(arbiter: Ref<Arbiter>, id: &str) -> Result<()> {
 
 /// The escrow's answer is not its last word if it left the settlement to its operator, or was lost on the way. Nor is a
 /// refusal, since a restored escrow may drop a deal's first try and then get back its second.
-async fn ask_again(arbiter: Ref<Arbiter>, id: &str) -> Result<Option<Promise<Status>>> {
+async fn ask_again(arbiter: Ref<Arbiter>, id: &str, attempt: u64) -> Result<Option<Promise<Status>>> {
     let question = arbiter.read(|arbiter| -> Result<_> {
-        let open = arbiter.find(id)?;
+        let open = arbiter.find_attempt(id, attempt)?;
         let is_unknown = open
             .outcome
             .settled()
@@ -317,29 +330,43 @@ async fn ask_again(arbiter: Ref<Arbiter>, id: &str) -> Result<Option<Promise<Sta
     Ok(Some(question.cast()))
 }
 
-async fn carry_out(arbiter: Ref<Arbiter>, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
-    if let Some(mut outcome) = ask_again(arbiter, id).await? {
+async fn carry_out(
+    arbiter: Ref<Arbiter>,
+    id: &str,
+    attempt: u64,
+    ruling: Ruling,
+    by: &str,
+    reason: &str,
+) -> Result<()> {
+    if let Some(mut outcome) = ask_again(arbiter, id, attempt).await? {
         // The escrow gets the verdict again by itself, but has no way left to answer.
         if outcome.await.is_ok_and(|status| status.funded) {
-            arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason, true))?;
+            arbiter.update(|arbiter| arbiter.decide(id, attempt, ruling, by, reason, true))?;
             for nth in 0..MOST_LOOKS {
                 sleep(Duration::from_millis(10 << nth)).await;
-                outcome = ask_again(arbiter, id)
-                    .await?
-                    .map_or_else(|| arbiter.read(|it| Ok::<_, Error>(it.find(id)?.outcome)), Ok)?;
+                outcome = ask_again(arbiter, id, attempt).await?.map_or_else(
+                    || arbiter.read(|it| Ok::<_, Error>(it.find_attempt(id, attempt)?.outcome)),
+                    Ok,
+                )?;
                 if !outcome.await.is_ok_and(|status| status.outcome == Outcome::Pending) {
                     break;
                 }
             }
         }
         check(ruling, outcome.await)?;
-        arbiter.update(|arbiter| _ = arbiter.deals.update(id, |open| open.outcome = outcome));
+        arbiter.update(|arbiter| {
+            arbiter.find_attempt(id, attempt).map(|open| arbiter.deals.insert(id, &Open { outcome, ..open }))
+        })?;
     }
-    check(ruling, arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason, false))?.await)
+    check(ruling, arbiter.update(|arbiter| arbiter.decide(id, attempt, ruling, by, reason, false))?.await)
 }
 
 fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
-    let status = answer.map_err(|error| format!("the escrow gave no outcome: {error}"))?;
+    let status = answer.map_err(|error| {
+        // Any client that knew the ID of a refused deal of version 0.6 could use it.
+        let parts = Vec::from_iter(error.message().split('`').map(|part| deal_name(part).unwrap_or(part)));
+        format!("the escrow gave no outcome: {}", parts.join("`"))
+    })?;
     let problem = match (ruling, status.outcome) {
         (Ruling::Release, Outcome::Committed) | (Ruling::Refund, Outcome::Refunded) => return Ok(()),
         (_, Outcome::Pending) => {
@@ -355,7 +382,7 @@ fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
 }
 
 /// Where an escrow gets a deal's verdict again, once a lost disk has broken that promise. Any member's vat can call it, but
-/// needs the settlement's secret, and gets no power.
+/// needs the settlement's ID, and gets no power.
 #[object(name = "Verdicts")]
 pub struct Verdicts {
     arbiter: Ref<Arbiter>,
@@ -383,8 +410,7 @@ pub struct Buyer {
 impl Buyer {
     pub async fn release(this: Ref<Self>) -> Result<()> {
         let (arbiter, id, attempt) = this.read(|buyer| (buyer.arbiter, buyer.id.clone(), buyer.attempt));
-        arbiter.read(|arbiter| arbiter.check_party(&id, attempt))?;
-        carry_out(arbiter, &id, Ruling::Release, "buyer", "").await
+        carry_out(arbiter, &id, attempt, Ruling::Release, "buyer", "").await
     }
 }
 
@@ -400,12 +426,12 @@ pub struct Seller {
 impl Seller {
     pub async fn refund(this: Ref<Self>) -> Result<()> {
         let (arbiter, id, attempt) = this.read(|seller| (seller.arbiter, seller.id.clone(), seller.attempt));
-        arbiter.read(|arbiter| arbiter.check_party(&id, attempt))?;
-        carry_out(arbiter, &id, Ruling::Refund, "seller", "").await
+        carry_out(arbiter, &id, attempt, Ruling::Refund, "seller", "").await
     }
 
     pub fn status(&self) -> Result<Promise<Option<Status>>> {
-        self.arbiter.read(|arbiter| arbiter.check_party(&self.id, self.attempt))?;
-        self.arbiter.read(|arbiter| Ok(arbiter.escrow.status(arbiter.find(&self.id)?.deal.settlement)))
+        self.arbiter.read(|arbiter| {
+            Ok(arbiter.escrow.status(arbiter.find_attempt(&self.id, self.attempt)?.deal.settlement))
+        })
     }
 }

@@ -402,3 +402,51 @@ fn large_legs(escrow: Remote<'_, Escrow>, banks: [Remote<'_, Ledger>; 2]) -> Vec
         Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
     }))
 }
+
+impl<'w> Sale<'w> {
+    /// Opens a deal that its ledger refuses once `open` has answered, and that could now be opened again.
+    fn refused_bell(&self, world: &'w World) -> (Parties, Vec<Leg>) {
+        let teller = |name| self.escrow.teller(name, Accounts::all()).wait().unwrap();
+        let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+        let allow = |debit| {
+            self.banks[0].mandate("escrow", Terms { debit, credit: None, limit: 500 }).wait().unwrap()
+        };
+        allow(Accounts::range(2, 2));
+        world.cut(self.kernels[1], self.kernels[2]);
+        let parties = self.arbiter.open("bell", &legs).wait().unwrap();
+        world.heal();
+        self.arbiter.outcome("bell").wait().unwrap_err();
+        allow(Accounts::all());
+        (parties, legs)
+    }
+}
+
+#[test]
+fn a_refused_deals_party_cannot_decide_the_one_that_is_being_opened_in_its_place() {
+    for is_buyer in [true, false] {
+        let world = World::new();
+        let sale = Sale::open(&world);
+        let (old, legs) = sale.refused_bell(&world);
+        world.cut(sale.kernels[0], sale.kernels[1]);
+        let opening = sale.arbiter.open("bell", legs);
+        let ruling =
+            if is_buyer { world.remote(old.buyer).release() } else { world.remote(old.seller).refund() };
+        world.run();
+        world.heal();
+        let seller = world.remote(opening.wait().unwrap().seller);
+        assert!(ruling.wait().unwrap_err().message().ends_with("opened again"));
+        world.run();
+        assert!(seller.status().wait().unwrap().unwrap().funded);
+    }
+}
+
+#[test]
+fn no_client_can_settle_under_a_refused_deals_id() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let (parties, legs) = sale.refused_bell(&world);
+    let id = sale.arbiter.deal("bell").wait().unwrap().settlement;
+    sale.escrow.settle(Settlement::new(&id, vec![Leg::new(legs[0].ledger, 1, 0); 2])).wait().unwrap_err();
+    assert_eq!(world.remote(parties.seller).status().wait(), Ok(None));
+    world.remote(parties.buyer).release().wait().unwrap_err();
+}

@@ -5,6 +5,7 @@
 
 use std::{fmt, hash::Hasher};
 
+use base64::prelude::*;
 use siphasher::sip128::{Hasher128, SipHasher13};
 use vatkeep_sdk::{
     prelude::*,
@@ -19,10 +20,19 @@ const MAX_BYTES: usize = 128;
 const DEAL: &str = "~deal~";
 const SECRET_DIGITS: usize = 11;
 
-/// A settlement ID that an escrow's other clients cannot guess, however plain the deal's `name`. A paying account's ledger
-/// leaves the secret out of its key, so that account pays a name once, with whatever secrets it comes.
-pub fn deal_id(name: &str, secret: u64) -> String {
-    format!("{name}{DEAL}{:0SECRET_DIGITS$x}", secret >> (64 - 4 * SECRET_DIGITS))
+/// In a [deal's ID](deal_id), a digest follows this.
+const LOCKED_DEAL: &str = "~deal~.";
+
+/// A settlement ID that an escrow takes only with this `secret` as its note, so that no other client can ever use it. A paying
+/// account's ledger leaves the digest out of its key, so that account pays a name once, with whatever secrets it comes.
+pub fn deal_id(name: &str, secret: &[u8]) -> String {
+    let digest = BASE64_URL_SAFE.encode(blake3::hash(&crate::packing::pack(&(name, secret))).as_bytes());
+    format!("{name}{LOCKED_DEAL}{}", &digest[..SECRET_DIGITS - 1])
+}
+
+/// The name in an ID of the form that [`deal_id`] gives.
+pub(crate) fn locked_deal_name(id: &str) -> Option<&str> {
+    id.get(..id.len().checked_sub(SECRET_DIGITS - 1)?)?.strip_suffix(LOCKED_DEAL)
 }
 
 /// The name in a deal's ID, of either form.
@@ -146,7 +156,7 @@ impl Id {
     /// An ID of the same deal, if this has the form that arbiters gave them before version 0.6.
     pub(crate) fn as_earlier_deal(&self) -> Option<Self> {
         let Self::Text(text) = self else { return None };
-        earlier_deal_name(text).map(|name| Self::Text(deal_id(name, 0)))
+        earlier_deal_name(text).map(|name| Self::Text(deal_id(name, &[])))
     }
 
     pub(crate) fn key(&self, salt: u64) -> IdKey {

@@ -136,6 +136,17 @@ fn check_note(note: &str) -> Result<()> {
     Ok(())
 }
 
+/// For the revocation of a reference that is no live `what`. That is a repeat only if nothing answers to it any more.
+async fn check_is_broken(given: Ref, what: &str) -> Result<()> {
+    let answer = timeout(PATIENCE, given.call::<()>("is_revoked", ())).await;
+    let code = answer.ok().and_then(|answer| answer.err()?.code());
+    ensure!(
+        matches!(code, Some(Code::Revoked | Code::NoSuchObject | Code::VatTerminated)),
+        "that is no {what}, so nothing was revoked"
+    );
+    Ok(())
+}
+
 /// How a reference differs from the call that gave it, as `vatkeep apply` asks.
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]

@@ -150,6 +150,13 @@ pub enum Objection {
     Screening,
 }
 
+impl Objection {
+    /// Whether other tries' holds may be all that is in the way.
+    pub(crate) fn is_for_room(&self) -> bool {
+        matches!(self, Self::Refused(Reason { code: crate::Cause::OverLimit | crate::Cause::Overflow, .. }))
+    }
+}
+
 /// Each with its item's place in the batch, in order.
 pub type Objections = Vec<(u32, Objection)>;
 
@@ -165,12 +172,15 @@ pub(crate) fn answer(objections: Option<Bytes>) -> Eventual<Option<Bytes>> {
 }
 
 /// An error is the failure of the whole batch.
-pub(crate) fn read_answer(answer: Result<Option<Bytes>>) -> Result<Objections> {
+pub(crate) fn read_answer(answer: Result<Option<Bytes>>, items: usize) -> Result<Objections> {
+    const MOST_BYTES_EACH: usize = 1024;
     let packed = match answer {
         Ok(None) => return Ok(Objections::new()),
         Ok(Some(packed)) => packed,
         Err(error) => error.data::<Bytes>().ok_or(error)?,
     };
+    let count = postcard::take_from_bytes(&packed).map_or(0, |(count, _): (usize, _)| count);
+    ensure!(count <= items && packed.len() <= items * MOST_BYTES_EACH, "the ledger's answer is too long");
     postcard::from_bytes(&packed)
         .map_err(|error| format!("the ledger's answer cannot be read: {error}").into())
 }

@@ -4,7 +4,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
+use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
 use crate::{Cursor, Page, Side, id::Id};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
@@ -22,6 +22,13 @@ pub(super) struct Kept {
     pub settled_by: Option<String>,
     pub reference: Option<String>,
     pub is_finished: bool,
+}
+
+/// For comparing legs in any order.
+pub(super) fn sorted(legs: Vec<Posting>) -> Vec<(i64, u64, Label)> {
+    let mut legs = Vec::from_iter(legs.into_iter().map(|leg| (leg.amount, leg.account, leg.ledger)));
+    legs.sort_unstable();
+    legs
 }
 
 /// What is left of an ID that has been used.
@@ -85,6 +92,20 @@ impl Escrow {
             payer: payer.cloned(),
             ..Status::pruned(text.to_owned(), outcome, applied)
         }))
+    }
+
+    /// Whether it only repeats a settlement here that has the same outcome, and differs in `id_per_payer`.
+    #[cold]
+    pub(super) fn has_twin(&self, number: u64, attempt: &Try) -> bool {
+        let legs = sorted(attempt.postings());
+        let Some((_, account, Label::Connected(ledger))) = legs.first().cloned() else { return false };
+        let payer = (!attempt.id_per_payer).then_some(Side { ledger, account });
+        let twin = self
+            .numbers
+            .get(&attempt.id.key_of(payer.as_ref(), self.counts.salt))
+            .filter(|twin| *twin != number);
+        twin.and_then(|twin| self.look_up(twin))
+            .is_some_and(|twin| twin.status.outcome == attempt.outcome && sorted(twin.legs) == legs)
     }
 
     pub(super) fn list_settlements(

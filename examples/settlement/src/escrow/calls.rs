@@ -5,10 +5,10 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow, EscrowReader, Filter, Status,
     courier::{Courier, Task},
-    flight::{Flight, cancelled},
+    flight::Flight,
     lone::Lone,
 };
-use crate::{Cursor, wire::End};
+use crate::{Cursor, Side, id::Id};
 
 impl Escrow {
     /// [`Vat::cancel`], also for a vat that has an escrow inside it. The call's undecided tries are refunded. Its messages
@@ -28,16 +28,20 @@ impl Escrow {
                 this.update(|escrow| escrow.cancel_flight(this, client, &flight))
             }
             "await_when" => {
-                let number: u64 = call.args.take("number")?;
-                this.update(|escrow| escrow.cancel_deal(this, number));
-                call.args.take("answer")?
+                let (number, answer) = (call.args.take("number")?, call.args.take("answer")?);
+                let (_, id, payer): (Promise, String, Option<Side>) =
+                    (call.args.take("when")?, call.args.take("id")?, call.args.take("payer")?);
+                this.update(|escrow| escrow.cancel_deal(this, number, answer, &id, payer.as_ref()));
+                Some(answer)
             }
             "run_errand" => {
                 match call.args.take("task")? {
                     Task::AwaitRepeat(vigil) => {
                         this.update(|escrow| escrow.refund_unless_repeated(this, vigil.number))
                     }
-                    Task::Watch(number, ..) => this.update(|escrow| escrow.cancel_deal(this, number)),
+                    Task::Watch(number, answer, _, id) => {
+                        this.update(|escrow| escrow.cancel_deal(this, number, answer, &id, None))
+                    }
                     task => Courier::spawn(this, task),
                 }
                 None
@@ -47,10 +51,26 @@ impl Escrow {
         Ok(answer.map_or_else(|| Reply::new(&()), |answer| Reply::new(&answer)))
     }
 
-    fn cancel_deal(&mut self, this: Ref<Self>, number: u64) {
+    fn cancel_deal(
+        &mut self,
+        this: Ref<Self>,
+        number: u64,
+        answer: Promise<Status>,
+        id: &str,
+        payer: Option<&Side>,
+    ) {
+        let when = self.conditions.get(&number).map(super::when::fingerprint);
         self.forget_condition(number);
+        // A firm try may have taken this one's place, with its ID, its client and its condition.
+        let is_heir = |heir: &u64| {
+            answer.settled().is_none()
+                && !self.tries.contains(&number)
+                && self.attempt(*heir).is_some_and(|it| it.has_when && (when.is_none() || it.when == when))
+        };
+        let number =
+            self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt)).filter(is_heir).unwrap_or(number);
         if self.may_decide(number) {
-            self.revise(this, number, |attempt| attempt.abort(End::Refunded, cancelled()));
+            self.revise(this, number, |attempt| attempt.cancel());
         }
     }
 
@@ -80,8 +100,13 @@ impl Escrow {
             "carry" => Restart::new("carry", (args.take::<Flight>("flight")?,)),
             "run_errand" => Restart::new("run_errand", (args.take::<Task>("task")?,)),
             "await_when" => {
-                let args: (u64, Promise, Promise, String) =
-                    (args.take("number")?, args.take("answer")?, args.take("when")?, args.take("id")?);
+                let args: (u64, Promise, Promise, String, Option<Side>) = (
+                    args.take("number")?,
+                    args.take("answer")?,
+                    args.take("when")?,
+                    args.take("id")?,
+                    args.take("payer")?,
+                );
                 Restart::new("await_when", args)
             }
             _ => return Self::take_over_earlier(this, call),

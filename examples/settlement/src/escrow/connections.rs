@@ -1,6 +1,9 @@
 //! The ledgers that an escrow has connected. It sends a reserve to no other.
 //!
 //! A mandate's reference is needed only to connect. From then on the two know each other by address.
+//!
+//! A ledger goes by the last mandate that it was shown under a name, whatever became of that `connect`. So only the latest may
+//! succeed, and if it fails, the name's tellers must not lead to its mandate.
 
 use vatkeep_sdk::{granted, prelude::*};
 
@@ -21,6 +24,28 @@ const NO_ROOM: &str = "the way to the ledger has no room; repeat it later";
 /// With their pauses, these take about half a minute.
 const MOST_RETRIES: u32 = 14;
 const DISCONNECTED: &str = "it has been disconnected";
+const RESTORED: &str = "the escrow was restored; `connect` again once it has heard from its directory";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asker {
+    Operator,
+    /// It never replaces a mandate.
+    Payee,
+    /// For a ledger that a version before 0.6 connected, unless that has been changed meanwhile.
+    Upgrade,
+}
+
+#[record(compact)]
+pub(super) struct Shown {
+    /// Its fingerprint.
+    mandate: u64,
+    /// The operator's call has yet to end.
+    is_awaited: bool,
+}
+
+fn fingerprint(mandate: Ref<Mandate>) -> u64 {
+    mandate.object().unwrap_or(mandate).fingerprint()
+}
 
 #[record(compact)]
 pub(super) struct Connected {
@@ -75,15 +100,17 @@ async fn join_ledgers(
     this: Ref<Escrow>,
     ledgers: &[(String, Ref<Mandate>)],
     patience: Option<Duration>,
+    asker: Asker,
 ) -> Vec<Met> {
     let addresses: Vec<_> = this.read(|_| ledgers.iter().map(|(_, mandate)| mandate.address()).collect());
     wait(&addresses, patience).await;
-    let joins: Vec<Result<(String, Promise<Welcome>), String>> = this.read(|escrow| {
+    let joins: Vec<Result<(String, Promise<Welcome>), String>> = this.update(|escrow| {
         let identity = escrow.party().read(Party::identity);
         let join = |((name, mandate), address): (&(String, _), &Promise<String>)| {
             let address = heard(*address)?;
             check_address(&address).map_err(|_| "that is no mandate")?;
             let has_met = escrow.check_address(name, &address)?;
+            escrow.note_shown(name, *mandate, asker)?;
             let welcome =
                 granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name, identity, has_met);
             Ok((address, welcome))
@@ -92,9 +119,17 @@ async fn join_ledgers(
     });
     wait(&Vec::from_iter(joins.iter().flatten().map(|(_, welcome)| *welcome)), patience).await;
     let met: Vec<Met> = this.read(|_| {
-        joins.iter().cloned().map(|join| join.and_then(|(address, it)| Ok((address, heard(it)?)))).collect()
+        joins
+            .iter()
+            .cloned()
+            .map(|join| join.and_then(|(address, it)| Ok((address, heard(it)?.checked()?))))
+            .collect()
     });
-    wait(&Vec::from_iter(met.iter().flatten().filter_map(|(_, welcome)| welcome.receipt)), None).await;
+    wait(
+        &Vec::from_iter(met.iter().flatten().filter_map(|(_, welcome)| welcome.receipt)),
+        patience.map(|it| it + crate::PATIENCE),
+    )
+    .await;
     let check = |met: Met| match met.as_ref().ok().and_then(|(_, welcome)| welcome.receipt?.settled()?.err())
     {
         Some(error) => Err(format!("the ledger's directory has not recorded this escrow: {error}")),
@@ -103,15 +138,13 @@ async fn join_ledgers(
     this.read(|_| met.iter().cloned().map(check).collect())
 }
 
-/// Keeps those that accept, and returns the rest. Each takes tries once the directories of both sides know of it. One that
-/// `is_kept` was connected by a version before 0.6, and is left alone if it has been disconnected meanwhile.
+/// Keeps those that accept, and returns the rest. Each takes tries once the directories of both sides know of it.
 pub(super) async fn connect(
     this: Ref<Escrow>,
     ledgers: &[(String, Ref<Mandate>)],
     patience: Option<Duration>,
-    is_kept: bool,
+    asker: Asker,
 ) -> Result<Vec<Unconnected>> {
-    const RESTORED: &str = "the escrow was restored; `connect` again once it has heard from its directory";
     ensure!(ledgers.len() <= MOST_AT_ONCE, "connect at most {MOST_AT_ONCE} ledgers in one call");
     this.read(|escrow| -> Result<()> {
         ensure!(escrow.party().read(Party::has_log), "{RESTORED}");
@@ -121,7 +154,7 @@ pub(super) async fn connect(
         })
     })?;
     let history = incarnation();
-    let mut met = join_ledgers(this, ledgers, patience).await;
+    let mut met = join_ledgers(this, ledgers, patience, asker).await;
     // Many escrows that connect at once fill their kernel's outbox.
     for failures in 0..patience.map_or(0, |_| MOST_RETRIES) {
         let refused =
@@ -130,47 +163,67 @@ pub(super) async fn connect(
             break;
         }
         crate::party::pause(failures).await;
-        let again =
-            join_ledgers(this, &Vec::from_iter(refused.iter().map(|&it| ledgers[it].clone())), patience)
-                .await;
+        let again = join_ledgers(
+            this,
+            &Vec::from_iter(refused.iter().map(|&it| ledgers[it].clone())),
+            patience,
+            asker,
+        )
+        .await;
         refused.into_iter().zip(again).for_each(|(place, again)| met[place] = again);
     }
     ensure!(incarnation() == history, "{RESTORED}");
-    let (added, failures) = this.update(|escrow| {
-        let (mut added, mut acts, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+    let (added, failures, words) = this.update(|escrow| {
+        let (mut added, mut acts, mut failures, mut words) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for ((name, mandate), met) in ledgers.iter().zip(&met) {
+            let is_latest = escrow.end_showing(name, *mandate);
             match met.clone().and_then(|met| escrow.check_address(name, &met.0).map(|_| met)) {
-                Ok((address, welcome)) if !is_kept || escrow.ledgers.contains(name) => {
+                Ok((address, welcome)) if is_latest => {
                     let tie = (address, name.clone());
                     escrow.add_ledger(&tie, *mandate, &welcome);
                     added.push(name.clone());
+if welcome.has_late_currency { words.push(escrow.link(name).door().knows_currency(name, escrow.counts.admitted)); }
                     acts.push((tie, welcome.currency, welcome.predates_keys));
                 }
-                met => failures.push(Unconnected {
-                    ledger: name.clone(),
-                    error: met.err().unwrap_or(DISCONNECTED.into()),
-                }),
+                met => {
+let mut error = met.err().unwrap_or("it has been disconnected, or connected anew, meanwhile".into());
+if is_latest && escrow.ledgers.get(name).is_some_and(|it| fingerprint(it.mandate) != fingerprint(*mandate)) && asker == Asker::Operator {
+escrow.end_connection(name);
+error += "; the ledger may have the new mandate, so it is disconnected until this is repeated";
+}
+failures.push(Unconnected { ledger: name.clone(), error });
+}
             }
         }
         if !acts.is_empty() {
             escrow.log(&Act::Connect(escrow.name.clone(), acts));
         }
-        (added, failures)
+        (added, failures, words)
     });
     if !added.is_empty() {
-        recorded(this).await.map_err(
-            |_| "the escrow's directory has not recorded this, so it takes no settlement; repeat it",
-        )?;
-        ensure!(incarnation() == history, "{RESTORED}");
-        this.update(|escrow| added.iter().for_each(|name| escrow.open_link(this, name)));
+        open_links(this, &added).await?;
+    }
+    if !words.is_empty() {
+        wait(&words, patience).await;
+        words.into_iter().try_for_each(heard)?;
     }
     Ok(failures)
+}
+
+pub(super) async fn open_links(this: Ref<Escrow>, names: &[String]) -> Result<()> {
+    let history = incarnation();
+    recorded(this)
+        .await
+        .map_err(|_| "the escrow's directory has not recorded this, so it takes no settlement; repeat it")?;
+    ensure!(incarnation() == history, "{RESTORED}");
+    this.update(|escrow| names.iter().for_each(|name| escrow.open_link(this, name)));
+    Ok(())
 }
 
 /// Joins a ledger that a version before 0.6 connected, for the settlements that wait for that.
 pub(super) async fn meet(this: Ref<Escrow>, ledger: &str) {
     let error = match this.read(|escrow| escrow.ledgers.get(ledger).map(|it| it.mandate)) {
-        Some(mandate) => match connect(this, &[(ledger.to_owned(), mandate)], None, true).await {
+        Some(mandate) => match connect(this, &[(ledger.to_owned(), mandate)], None, Asker::Upgrade).await {
             Ok(mut failures) => failures.pop().map(|failure| failure.error),
             Err(error) => Some(error.to_string()),
         },
@@ -186,6 +239,28 @@ pub(super) async fn meet(this: Ref<Escrow>, ledger: &str) {
 }
 
 impl Escrow {
+    fn note_shown(&mut self, name: &str, mandate: Ref<Mandate>, asker: Asker) -> Result<(), String> {
+        let is_awaited =
+            self.shown.get(name).is_some_and(|it| it.is_awaited && it.mandate != fingerprint(mandate));
+        let is_overtaken = match asker {
+            Asker::Operator => false,
+            Asker::Payee => is_awaited || self.can_pay(name, None) != Ok(false),
+            Asker::Upgrade => is_awaited || self.ledgers.get(name).is_none_or(|it| it.mandate != mandate),
+        };
+        if is_overtaken {
+            return Err("the escrow's operator is changing its connection".into());
+        }
+        self.shown
+            .insert(name, &Shown { mandate: fingerprint(mandate), is_awaited: asker == Asker::Operator });
+        Ok(())
+    }
+
+    /// Returns whether no other mandate has been shown since, and the name has not been disconnected.
+    fn end_showing(&mut self, name: &str, mandate: Ref<Mandate>) -> bool {
+        let latest = self.shown.get(name).filter(|it| it.mandate == fingerprint(mandate));
+        latest.map(|it| self.shown.insert(name, &Shown { is_awaited: false, ..it })).is_some()
+    }
+
     /// The link for a new try.
     pub(super) fn connected_link(&mut self, this: Ref<Self>, ledger: &str) -> Result<Link> {
         let link = match self.find_link(ledger) {
@@ -220,6 +295,7 @@ impl Escrow {
     /// Does what of a `connect` the log has, and returns the link. A new one is closed.
     fn note_connection(&mut self, (address, name): &Tie, currency: Option<&String>, is_old: bool) -> Link {
         self.has_old_ledger |= is_old;
+        self.barred.remove(name);
         let known = self.ledgers.get(name).unwrap_or(Connected {
             mandate: self.witness.cast(),
             currency: None,
@@ -264,8 +340,8 @@ impl Escrow {
     }
 
     /// Leaves the connection as a restore would give it back.
-    pub(super) fn drop_reference(&mut self, name: &str) {
-        let Some(known) = self.ledgers.get(name) else { return };
+    pub(super) fn drop_reference(&mut self, name: &str, mandate: Ref<Mandate>) {
+        let Some(known) = self.ledgers.get(name).filter(|it| it.mandate == mandate) else { return };
         self.unindex(name, known.mandate);
         self.ledgers.insert(name, &Connected { mandate: self.witness.cast(), ..known });
     }
@@ -281,13 +357,15 @@ impl Escrow {
     }
 
     pub(super) fn end_connection(&mut self, name: &str) {
-        if self.ledgers.contains(name) || !self.party().read(Party::has_log) {
+        if !self.barred.contains(name) || !self.party().read(Party::has_log) {
             self.remove_ledger(name);
             self.log(&Act::Disconnect(name.to_owned()));
         }
     }
 
     pub(super) fn remove_ledger(&mut self, name: &str) {
+        self.barred.insert(name, &());
+        self.shown.remove(name);
         if let Some(Connected { mandate, .. }) = self.ledgers.remove(name) {
             self.unindex(name, mandate);
         }

@@ -28,6 +28,9 @@ pub(super) enum Task {
     Pay(Step),
     /// Notes that this file is done.
     Shelve(String),
+    /// Frees this ledger's unbacked holds, from this try on.
+    #[serde(rename = "Sweep")]
+    Sweep(String, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -60,6 +63,7 @@ impl Task {
             Self::Meet(ledger) => return super::connections::meet(this, &ledger).await,
             Self::Pay(step) => return step.take(this).await,
             Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
+            Self::Sweep(ledger, from) => return this.update(|escrow| escrow.sweep(this, &ledger, from)),
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
                 let refusal =

@@ -8,7 +8,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow, Status,
-    attempt::Stage,
+    attempt::{Stage, Try},
     courier::{Courier, Task},
     lone::Lone,
     round::{Round, find},
@@ -195,7 +195,8 @@ impl Escrow {
             match answer.settled() {
                 Some(answer) => {
                     also.extend(message.parts.iter().map(|(number, _)| number));
-                    answered.push((message, wire::read_answer(answer)));
+                    let answer = wire::read_answer(answer, message.parts.len());
+                    answered.push((message, answer));
                 }
                 None => earlier.push((message, answer)),
             }
@@ -227,6 +228,9 @@ impl Escrow {
         answer: Result<Objections>,
         awaited: &mut Vec<Sent>,
     ) {
+        if answer.iter().flatten().any(|(_, it)| it.is_for_room()) {
+            self.begin_sweep(this, &message.ledger);
+        }
         let mut answer = answer.map(|objections| objections.into_iter().peekable());
         let (mut is_lost, mut is_refused, now) = (false, false, Moment::now());
         for (place, &(number, part)) in (0..).zip(&message.parts) {
@@ -353,7 +357,7 @@ impl Escrow {
         let all = sent.chain(timeouts.iter().map(|(number, _)| *number)).chain(client).collect();
         let (mut round, aloft) = self.read_answers(this, flight, all);
         for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
-            it.attempt.abort(End::Refunded, cancelled());
+            it.attempt.cancel();
         }
         self.advance(&mut round);
         self.gather(this, &round);
@@ -366,6 +370,17 @@ impl Escrow {
             .into_iter()
             .for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
         None
+    }
+}
+
+impl Try {
+    /// One that has been put off cannot be refunded any more, so it leaves that to the firm try.
+    pub fn cancel(&mut self) {
+        if self.is_deferred() {
+            self.reason = Some(cancelled().into())
+        } else {
+            self.abort(End::Refunded, cancelled())
+        }
     }
 }
 

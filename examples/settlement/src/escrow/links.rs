@@ -66,6 +66,11 @@ impl Link {
         }
     }
 
+    /// It was connected, but has not been opened, since the escrow's directory had yet to record that.
+    pub fn awaits_directory(&self) -> bool {
+        self.flow == Flow::Failing && !self.standing.has_session()
+    }
+
     pub fn door(&self) -> Ref<Door> {
         granted(&self.address, wire::GRANT)
     }

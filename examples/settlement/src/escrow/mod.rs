@@ -32,9 +32,10 @@ mod seal;
 mod settle;
 mod tellers;
 mod terms;
+mod unbacked;
 mod when;
 
-use connections::Connected;
+use connections::{Asker, Connected, Shown};
 pub use connections::{Connection, Unconnected};
 pub use courier::Courier;
 use courier::Task;
@@ -136,6 +137,15 @@ pub struct Escrow {
     /// The names under which each mandate is connected, in order.
     #[map(name = "connected_as")]
     connected_as: Map<Ref<Mandate>, Vec<String>>,
+    /// The latest `join` under each name, unless that has been disconnected since.
+    #[map(name = "shown")]
+    shown: Map<String, Shown>,
+    /// The names that have been disconnected, whether or not they were connected.
+    #[map(name = "barred")]
+    barred: Map<String, ()>,
+    /// When each crowded ledger's holds may next be looked through.
+    #[map(name = "sweeps")]
+    sweeps: Map<String, Moment>,
     /// What `payee` has given, by name.
     #[map(name = "payees")]
     payees: Map<String, Ref<Teller>>,
@@ -227,6 +237,9 @@ impl Escrow {
             names: Map::new(),
             connected_as: Map::new(),
             payees: Map::new(),
+            shown: Map::new(),
+            barred: Map::new(),
+            sweeps: Map::new(),
             records: Map::new(),
             progress: Map::new(),
             settlements: Map::new(),
@@ -296,13 +309,14 @@ impl Escrow {
         task.run(this).await
     }
 
-    /// It has the ID so that `vatkeep why` finds it.
+    /// It has the ID so that `vatkeep why` finds it, and so that a cancel finds a firm try that has taken its own try's place.
     async fn await_when(
         this: Ref<Self>,
         number: u64,
         answer: Promise<Status>,
         when: Promise,
         _id: String,
+        _payer: Option<Side>,
     ) -> Result<Eventual<Status>> {
         when::watch(this, number, answer, when).await;
         Ok(Eventual::Later(answer))
@@ -385,7 +399,7 @@ impl Escrow {
     /// name again makes all its tellers lead to the new mandate.
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         if let Some(failure) =
-            connections::connect(this, &[(ledger.clone(), mandate)], None, false).await?.pop()
+            connections::connect(this, &[(ledger.clone(), mandate)], None, Asker::Operator).await?.pop()
         {
             bail!("{}", failure.error);
         }
@@ -398,18 +412,18 @@ impl Escrow {
         this: Ref<Self>,
         ledgers: Vec<(String, Ref<Mandate>)>,
     ) -> Result<Vec<Unconnected>> {
-        connections::connect(this, &ledgers, Some(3 * PATIENCE), false).await
+        connections::connect(this, &ledgers, Some(3 * PATIENCE), Asker::Operator).await
     }
 
     /// As `connect`, with the mandate that a member's ledger has for this escrow.
     pub async fn connect_member(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
-        payees::connect(this, &member).await?;
+        payees::connect(this, &member, Asker::Operator).await?;
         this.update(|escrow| escrow.full_teller(this, &member))
     }
 
     /// A teller with which a leg can only pay into a member's ledger.
     pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
-        payees::payee(this, &member, true).await
+        payees::payee(this, &member, None).await
     }
 
     /// Says whether desks give payees.
@@ -428,7 +442,7 @@ impl Escrow {
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub async fn disconnect(this: Ref<Self>, ledger: String) -> Result<()> {
-        this.update(|escrow| escrow.end_connection(&ledger));
+        this.update(|escrow| escrow.end_connections(&ledger));
         recorded(this).await
     }
 
@@ -491,6 +505,9 @@ impl Escrow {
 
     /// Breaks a teller, wherever its reference is. It may be repeated.
     pub async fn revoke_teller(this: Ref<Self>, teller: Ref<Teller>) -> Result<()> {
+        if !teller.is_own() {
+            crate::check_is_broken(teller.cast(), "teller of this escrow").await?;
+        }
         this.update(|escrow| escrow.end_teller(this, teller));
         recorded(this).await
     }
@@ -525,6 +542,12 @@ impl Escrow {
 
     /// For `vatkeep apply`: revokes a desk, a reader or a teller. One that `connect` gave takes its connection with it.
     pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
+        if !(given.cast::<Teller>().is_own()
+            || given.cast::<Desk>().is_own()
+            || given.cast::<EscrowReader>().is_own())
+        {
+            crate::check_is_broken(given, "teller, desk or reader of this escrow").await?;
+        }
         this.update(|escrow| {
             escrow.connected_for(this, given.cast()).inspect(|ledger| escrow.end_connection(ledger));
             escrow.end_teller(this, given.cast());
@@ -613,8 +636,8 @@ impl Escrow {
 impl Vat for Escrow {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
-    /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
-    const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
+    /// An open settlement reads only its own record, which its own code wrote, and no ledger's. No suspended call reads a courier.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers", "Courier"];
     const DROPPED: &[&str] = &[
         "Desk.v1.tellers_only",
         "Escrow.maps.introductions",
@@ -671,9 +694,7 @@ impl Desk {
 
     /// As [`Escrow::payee`], if the escrow's operator allows it.
     pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
-        let escrow = this.read(|desk| desk.escrow);
-        escrow.read(|escrow| escrow.check_gift(this))?;
-        payees::payee(escrow, &member, false).await
+        payees::payee(this.read(|desk| desk.escrow), &member, Some(this)).await
     }
 
     /// As [`Escrow::evidence`], with no legs and no reference.
@@ -706,7 +727,9 @@ impl Desk {
     ) -> Result<Page<ItemOutcome, u32>> {
         let escrow = this.read(|desk| desk.escrow);
         escrow.read(|escrow| escrow.check_gift(this))?;
-        files::outcomes(escrow, &id, after, limit).await
+        let page = files::outcomes(escrow, &id, after, limit).await?;
+        ensure!(this.is_own(), "this reference has been revoked");
+        Ok(page)
     }
 
     /// Whether it can get no more settlements back from its ledgers, so that an ID which `status` does not know is unknown.

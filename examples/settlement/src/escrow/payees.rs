@@ -4,7 +4,10 @@
 
 use vatkeep_sdk::{granted, member, prelude::*};
 
-use super::{Escrow, Teller, connections, links::Flow};
+use super::{
+    Desk, Escrow, Teller,
+    connections::{self, Asker},
+};
 use crate::{
     Accounts, Cause, PATIENCE, check_name,
     ledger::{Door, DoorCalls},
@@ -25,7 +28,7 @@ fn address_of(name: &str) -> Result<String> {
 }
 
 /// Asks the member's ledger for this escrow's mandate, and connects that under the member's name.
-pub(super) async fn connect(this: Ref<Escrow>, name: &str) -> Result<()> {
+pub(super) async fn connect(this: Ref<Escrow>, name: &str, asker: Asker) -> Result<()> {
     let claim = this.read(|_| address_of(name).map(|it| granted::<Door>(&it, wire::GRANT).claim()))?;
     _ = timeout(3 * PATIENCE, claim).await;
     let unavailable =
@@ -36,16 +39,24 @@ pub(super) async fn connect(this: Ref<Escrow>, name: &str) -> Result<()> {
         Some(claimed) => claimed?,
     };
     let failures =
-        connections::connect(this, &[(name.to_owned(), mandate)], Some(3 * PATIENCE), false).await?;
+        connections::connect(this, &[(name.to_owned(), mandate)], Some(3 * PATIENCE), asker).await?;
     failures.first().map_or(Ok(()), |failure| Err(unavailable(&failure.error)))?;
-    this.update(|escrow| escrow.drop_reference(name));
+    this.update(|escrow| escrow.drop_reference(name, mandate));
     Ok(())
 }
 
 /// A teller that may debit nothing. The first for a name connects its ledger.
-pub(super) async fn payee(this: Ref<Escrow>, name: &str, is_operator: bool) -> Result<Ref<Teller>> {
-    if !this.read(|escrow| escrow.can_pay(name, is_operator))? {
-        connect(this, name).await?;
+pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>) -> Result<Ref<Teller>> {
+    let is_connected = || this.read(|escrow| escrow.can_pay(name, desk));
+    if !is_connected()? {
+        let connected = connect(this, name, Asker::Payee).await;
+        if !is_connected()? {
+            connected?;
+        }
+    }
+    if this.read(|escrow| escrow.link(name).awaits_directory()) {
+        connections::open_links(this, &[name.to_owned()]).await?;
+        is_connected()?;
     }
     this.update(|escrow| {
         let known = escrow.payees.get(name).filter(|teller| escrow.is_live(*teller));
@@ -64,24 +75,40 @@ impl Escrow {
     }
 
     /// Whether the member is connected already.
-    fn can_pay(&self, name: &str, is_operator: bool) -> Result<bool> {
+    pub(super) fn can_pay(&self, name: &str, desk: Option<Ref<Desk>>) -> Result<bool> {
         self.check_has_log()?;
         let refuse = |why: String| Err(Cause::NotAllowed.refusal(why));
-        if !is_operator && !self.pays_by_name {
+        if let Some(desk) = desk {
+            ensure!(desk.is_own(), "this reference has been revoked");
+            self.check_gift(desk)?;
+        }
+        if desk.is_some() && !self.pays_by_name {
             return refuse("this escrow's operator has not called `pay_by_name`".into());
         }
         let address = address_of(name)?;
         let member = name.split('/').next().unwrap_or(name);
-        if self.links.contains(member) && !self.ledgers.contains(member) {
-            return refuse(format!("`{member}` has been disconnected"));
+        // Version 0.6 left only the link.
+        let is_barred =
+            |it: &&str| self.barred.contains(*it) || self.links.contains(*it) && !self.ledgers.contains(*it);
+        if let Some(barred) = [member, name].into_iter().find(is_barred) {
+            return refuse(format!("`{barred}` has been disconnected"));
         }
         match self.find_link(name) {
-            None => Ok(false),
             Some(link) if link.address != address => {
                 refuse(format!("another ledger is connected as `{name}`"))
             }
-            Some(_) if !self.ledgers.contains(name) => refuse(format!("`{name}` has been disconnected")),
-            Some(link) => Ok(link.flow != Flow::Failing || self.payees.contains(name)),
+            link => Ok(link.is_some()),
         }
+    }
+
+    /// A member's name stands for all its ledgers.
+    pub(super) fn end_connections(&mut self, name: &str) {
+        let prefix = format!("{name}/");
+        let later =
+            self.ledgers.iter_from(&prefix).map(|(other, _)| other).take_while(|it| it.starts_with(&prefix));
+        let is_members =
+            |other: &String| self.find_link(other).is_some_and(|link| address_of(other) == Ok(link.address));
+        Vec::from_iter(later.filter(is_members)).iter().for_each(|other| self.end_connection(other));
+        self.end_connection(name);
     }
 }

@@ -74,6 +74,10 @@ impl Escrow {
             if attempt.outcome == Outcome::Pending && attempt.end.is_some() {
                 attempt.outcome = attempt.proven_outcome(*is_confirmed);
                 if attempt.outcome != Outcome::Pending && attempt.end != Some(End::Committed) {
+                    if self.has_twin(*number, attempt) {
+                        self.exported.insert(&(now(), *number), &());
+                        continue;
+                    }
                     self.list_once(*number, attempt, &listed);
                 }
                 if attempt.outcome != Outcome::Pending {
@@ -122,7 +126,8 @@ impl Escrow {
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
         let Try { when, due, may_wait, .. } = *deferred;
-        let fresh = Try::new(deferred.id.clone(), deferred.terms.clone(), deferred.begun);
+        let mut fresh = Try::new(deferred.id.clone(), deferred.terms.clone(), deferred.begun);
+        fresh.note = deferred.note.clone();
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
         let mut round = vec![self.enter(number, Try { when, due, may_wait, is_firm: true, ..fresh })];
@@ -131,6 +136,9 @@ impl Escrow {
         self.gather(this, &round);
         self.put_down(&mut round);
         match self.conditions.get(&first) {
+            _ if deferred.reason.as_ref().is_some_and(|it| it.code == crate::Cause::ByOperator) => {
+                _ = self.revise(this, number, Try::cancel)
+            }
             _ if due.is_some() => {}
             Some(when) => Courier::spawn(this, Task::Watch(number, answer, when, deferred.id.to_string())),
             None => self.lose_when(number),

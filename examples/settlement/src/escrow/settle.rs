@@ -12,7 +12,11 @@ use super::{
     routes::Routes,
     when::fingerprint,
 };
-use crate::{DEFAULT_TIMEOUT_MS, Refusal, id::Id, wire::Move};
+use crate::{
+    DEFAULT_TIMEOUT_MS, Refusal,
+    id::{Id, locked_deal_name},
+    wire::Move,
+};
 
 /// What a client's call does after a crank's work.
 #[record]
@@ -63,7 +67,8 @@ impl Next {
             Self::Alone(lone, answers) => tail!(Escrow::settling(this, lone, answers, id)),
             Self::Fly(number, flight) => tail!(Escrow::still_settling(this, number, flight, id)),
             Self::Watch(number, answer) => {
-                tail!(Escrow::await_when(this, number, answer, when.expect("it has a `when`"), id))
+                let payer = this.read(|escrow| escrow.attempt(number)?.payer());
+                tail!(Escrow::await_when(this, number, answer, when.expect("it has a `when`"), id, payer))
             }
             Self::Known(known) => known.answer(when).await.map(Eventual::Now),
         }
@@ -159,7 +164,8 @@ impl Escrow {
         );
         memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
         attempt.may_wait = settlement.may_wait;
-        attempt.note = note.clone().unwrap_or_default();
+        attempt.note =
+            note.clone().filter(|_| locked_deal_name(&settlement.id).is_none()).unwrap_or_default();
         attempt.when = when.map(fingerprint);
         attempt.due = (!has_when).then(|| Moment(attempt.begun.0.saturating_add(timeout_ms)));
         Ok((attempt, links))

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::Teller;
 use crate::{
     Cause, Decision, Side, check_name,
-    id::check_id,
+    id::{check_id, deal_id, locked_deal_name},
     wire::{MAX_LEGS, MAX_REFERENCE_BYTES},
 };
 
@@ -116,6 +116,10 @@ impl Settlement {
         }
         let note_bytes = self.note.as_ref().map_or(0, |note| note.len());
         ensure!(note_bytes <= MAX_NOTE_BYTES, "a note is at most {MAX_NOTE_BYTES} bytes");
+        if let Some(name) = locked_deal_name(&self.id) {
+            let is_own = self.note.as_ref().is_some_and(|secret| deal_id(name, secret) == self.id);
+            ensure!(is_own, "only the arbiter that made the ID `{}` can use it", self.id);
+        }
         let memo_bytes: usize = self.legs.iter().flat_map(|leg| &leg.memo).map(|memo| memo.len()).sum();
         ensure!(
             memo_bytes <= MAX_MEMO_BYTES,

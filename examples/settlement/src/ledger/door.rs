@@ -42,6 +42,9 @@ pub(super) struct Connection {
     /// The last try that its latest report has come to.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reported: u64,
+    /// If the ledger's currency came late: the last try that the escrow drafted without knowing it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knows_currency_after: Option<u64>,
 }
 
 /// An escrow's name in statements, its identity, and the mandate that it has shown.
@@ -57,6 +60,20 @@ pub struct Welcome {
     pub has_tries: bool,
     /// The escrow must send no try until the ledger's directory knows of it.
     pub receipt: Option<Promise<()>>,
+    /// The ledger holds nothing new for the escrow until that calls `knows_currency`.
+    #[serde(default, rename = "has_late_currency", skip_serializing_if = "is_default")]
+    pub has_late_currency: bool,
+}
+
+impl Welcome {
+    /// A ledger chooses the text, and every settlement there reads it.
+    pub(crate) fn checked(self) -> Result<Self, String> {
+        self.currency
+            .iter()
+            .try_for_each(|it| check_name(it, "a currency's"))
+            .map_err(|it| it.to_string())?;
+        Ok(self)
+    }
 }
 
 #[object(name = "Door", compact)]
@@ -87,6 +104,18 @@ impl Door {
                 .then(|| ledger.recognise(self.ledger, mandate))
                 .transpose()?;
             ledger.join(&tie, Joiner(escrow.clone(), identity, mandate), has_met)
+        })
+    }
+
+    /// The caller's word that its tries `after` this one balance in the currency of its last welcome.
+    pub fn knows_currency(&self, name: String, after: u64) -> Result<()> {
+        let tie = (caller().ok_or(BY_GRANT)?, name);
+        self.ledger.update(|ledger| {
+            ledger.check_has_log()?;
+            if ledger.note_currency_known(&tie, after) {
+                ledger.log(&Act::KnowsCurrency(tie.clone(), after));
+            }
+            Ok(())
         })
     }
 
@@ -160,6 +189,7 @@ impl Ledger {
             predates_keys: self.predates_keys(),
             has_tries,
             receipt: Role::receipt(self),
+            has_late_currency: self.has_late_currency,
         })
     }
 
@@ -189,6 +219,14 @@ impl Ledger {
         self.forget_aliases(escrow, |alias| alias == tie.1 || alias.is_empty());
         self.connections.insert(tie, &Connection { escrow, mandate, identity, lack, ..known });
         Ok(())
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn note_currency_known(&mut self, tie: &Tie, after: u64) -> bool {
+        let unaware = self.connections.get(tie).filter(|it| it.knows_currency_after.is_none());
+        unaware
+            .map(|it| self.connections.insert(tie, &Connection { knows_currency_after: Some(after), ..it }))
+            .is_some()
     }
 
     fn serves(&self, connection: &Connection) -> bool {

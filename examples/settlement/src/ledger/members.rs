@@ -61,7 +61,13 @@ impl Ledger {
     /// Unlike a revocation, this can be taken back without the member's doing anything.
     pub(super) fn refuse_member(&mut self, this: Ref<Self>, name: &str) -> Result<()> {
         check_name(name, "a member's")?;
-        self.give_mandate(this, mandate_name(name, "escrow")?, nothing()).map(drop)
+        let main = mandate_name(name, "escrow")?;
+        if !self.mandates.contains(&main) {
+            self.give_mandate(this, main.clone(), nothing())?;
+        }
+        let all = self.mandates.iter_from(&main).map(|(name, _)| name).take_while(|it| it.starts_with(&main));
+        let in_force = Vec::from_iter(all.filter(|name| self.terms_in_force(name, None).is_ok()));
+        in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, nothing()).map(drop))
     }
 
     /// The mandate of the vat at this address.

@@ -180,6 +180,9 @@ pub struct Ledger {
     /// It has ever had a hook.
     #[serde(default, skip_serializing_if = "is_default")]
     has_screened: bool,
+    /// An escrow may have connected it before it had its currency.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_late_currency: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -431,6 +434,9 @@ impl Ledger {
 
     /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
     pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
+        if !given.cast::<LedgerReader>().is_own() && !given.cast::<Mandate>().is_own() {
+            crate::check_is_broken(given, "mandate or reader of this ledger").await?;
+        }
         this.update(|ledger| {
             let reader = given.cast::<LedgerReader>();
             if reader.is_own() {

@@ -182,6 +182,11 @@ impl Ledger {
                 "the ledger already holds this try",
             )));
         }
+        if self.has_late_currency && session.connection.knows_currency_after.is_none_or(|last| number <= last)
+        {
+            let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
+            return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
+        }
         let checked = self.check_keys(session, number, &share, timeout_ms.is_none());
         let verdict = checked.and_then(|()| {
             let scope =

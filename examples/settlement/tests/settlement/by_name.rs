@@ -5,12 +5,12 @@ use super::*;
 /// A ledger, an escrow, and that one's teller for the ledger.
 type Member<'w> = (Remote<'w, Ledger>, Remote<'w, Escrow>, Ref<Teller>);
 
-fn members(world: &World) -> [Member<'_>; 3] {
+pub fn members(world: &World) -> [Member<'_>; 3] {
     members_at(world, world.kernels())
 }
 
 /// The kernels must be `k0`, `k1` and `k2`.
-fn members_at(world: &World, kernels: [Kernel; 3]) -> [Member<'_>; 3] {
+pub fn members_at(world: &World, kernels: [Kernel; 3]) -> [Member<'_>; 3] {
     [0, 1, 2].map(|number| {
         let ledger = world.deploy::<Ledger>(kernels[number], "ledger", ledger::run, ());
         let escrow = world.deploy::<Escrow>(kernels[number], "escrow", escrow::run, ());
@@ -20,7 +20,7 @@ fn members_at(world: &World, kernels: [Kernel; 3]) -> [Member<'_>; 3] {
     })
 }
 
-fn pay(
+pub fn pay(
     escrow: Remote<'_, Escrow>,
     id: &str,
     [from, to]: [Ref<Teller>; 2],
@@ -33,7 +33,7 @@ fn pay(
 }
 
 #[track_caller]
-fn assert_refused(teller: Pending<'_, Ref<Teller>>, why: &str) {
+pub fn assert_refused(teller: Pending<'_, Ref<Teller>>, why: &str) {
     let error = teller.wait().unwrap_err().to_string();
     assert!(error.contains(why), "{error}");
 }

@@ -31,7 +31,7 @@ impl Market<'_> {
         rows
     }
 
-    fn tally(&self) -> ([u32; 3], bool) {
+    pub fn tally(&self) -> ([u32; 3], bool) {
         let FileStatus { committed, refunded, refused, done, .. } =
             self.escrow.file("wages").wait().unwrap().unwrap();
         ([committed, refunded, refused], done)

@@ -103,6 +103,12 @@ pub struct File {
     pace: paying::Pace,
     /// All who follow wait on this one promise.
     news: Option<(Promise<()>, Resolver<()>)>,
+    /// The payees' tellers by place, as they were last submitted. Version 0.6 kept none.
+    #[map(name = "payees")]
+    payees: Map<u32, Ref<Teller>>,
+    /// One row, if its counts have the outcomes of earlier sendings. Version 0.6 counted those again, chunk by chunk.
+    #[map(name = "has_all_counts")]
+    has_all_counts: Map<u8, ()>,
 }
 
 #[methods]
@@ -140,7 +146,9 @@ impl File {
             (last + 1 - ends.len() as u32..).zip(ends)
         });
         let rows = rows.skip_while(move |(item, _)| *item < first).zip(first..);
-        rows.map_while(|((item, end), wanted)| Some(end.filter(|_| item == wanted)?.show(item)))
+        rows.map_while(|((item, end), wanted)| {
+            Some(end.filter(|end| item == wanted && self.pace.is_final(item, end))?.show(item))
+        })
     }
 }
 
@@ -216,6 +224,7 @@ impl Escrow {
             );
             it.receive(*first, items)?;
             it.teller = payer.ledger;
+            (0..).zip(ledgers).for_each(|(place, teller)| it.payees.insert(&place, teller));
             it.go_on(this, file, *first == 0);
             Ok(it.status.clone())
         })
@@ -230,8 +239,18 @@ impl Escrow {
             );
         }
         let status = FileStatus { id: id.to_owned(), count: header.count, ..FileStatus::default() };
-        let (items, ends, pace) = Default::default();
-        let file = Ref::new(File { items, ends, header: Map::new(), teller, status, pace, news: None });
+        let (items, ends, pace, payees) = Default::default();
+        let file = Ref::new(File {
+            items,
+            ends,
+            header: Map::new(),
+            teller,
+            status,
+            pace,
+            news: None,
+            payees,
+            has_all_counts: Map::new(),
+        });
         file.update(|file| file.header.insert(&0, header));
         self.files.insert(id, &file);
         Ok(file)

@@ -10,11 +10,11 @@ use vatkeep_sdk::prelude::*;
 
 use super::{File, FileStatus, Header, ItemOutcome, Payment};
 use crate::{
-    Cause, Escrow, Label, Leg, Outcome, Refusal, Status,
+    Cause, Escrow, Label, Leg, Outcome, Refusal, Side, Status, Teller,
     cause::Reason,
     escrow::{
         attempt::{Terms, Try},
-        book::Found,
+        book::{Found, sorted},
         courier::{Courier, Task},
         links::Flow,
         round::{InHand, Round},
@@ -45,6 +45,13 @@ pub(super) struct Pace {
     is_waiting: bool,
 }
 
+impl Pace {
+    /// An item that an earlier sending refused is yet to be tried again.
+    pub fn is_final(&self, item: u32, end: &Ending) -> bool {
+        item < self.begun || !matches!(end, Ending::Refused(_))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Ending {
     Committed,
@@ -61,6 +68,14 @@ impl Ending {
         };
         let (code, reason) = reason.map(|it| (it.code, it.text)).unzip();
         ItemOutcome { item, outcome, code, reason }
+    }
+
+    fn count_in<'a>(&self, status: &'a mut FileStatus) -> &'a mut u32 {
+        match self {
+            Self::Committed => &mut status.committed,
+            Self::Refunded(_) => &mut status.refunded,
+            Self::Refused(_) => &mut status.refused,
+        }
     }
 
     /// `None` if it is to be tried, or looked at, again. A refusal that may pass never stands, since the item may have been paid.
@@ -97,6 +112,9 @@ pub(in crate::escrow) struct Step {
     /// From then on, its items are tried less often.
     late_at: Moment,
     has_lane: bool,
+    /// How often its tries have been found unanswered.
+    #[serde(default, rename = "looks")]
+    looks: u32,
 }
 
 #[tails]
@@ -106,7 +124,12 @@ impl Step {
         match self.begin_at {
             Some(at) => sleep_until(at).await,
             None if self.has_lane && !answers.is_empty() => _ = timeout(PAUSE, first(&answers)).await,
-            None => _ = join_all(&answers).await,
+            None => {
+                let (now, timed_out) = (Moment::now(), self.late_at + PAUSE);
+                let next = now + PAUSE * (1 << self.looks.min(5));
+                _ = timeout_at(if now < timed_out { next.min(timed_out) } else { next }, join_all(&answers))
+                    .await
+            }
         }
         let next = match self.begin_at {
             Some(_) => Some(this.update(|escrow| escrow.begin_items(this, &self))),
@@ -133,7 +156,14 @@ impl Escrow {
             .read(|file| (file.status.id.clone(), file.teller, file.header.get(&0), file.items.get(&last)));
         let (header, row) = header.zip(row).expect("a file keeps its header and its items");
         let payments: Vec<Payment> = unpack(&row);
-        let may_pay = self.ledger_of(this, &Leg::new(teller, header.payer.1, -1), true).is_ok();
+        let works = |teller, amount| {
+            self.ledger_of(this, &Leg::new::<Teller>(teller, header.payer.1, amount), true).is_ok()
+        };
+        let payees: Vec<_> =
+            step.file.read(|file| payments.iter().map(|it| file.payees.get(&(it.0 as u32))).collect());
+        let has_payer = works(teller, -1);
+        let may_pay =
+            Vec::from_iter(payees.into_iter().map(|payee| has_payer && payee.is_none_or(|it| works(it, 1))));
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
         let (mut lasts, mut known) = (BTreeMap::new(), KnownLinks::new());
         for (item, _) in unpack::<Items>(&step.items) {
@@ -142,7 +172,7 @@ impl Escrow {
                 &format!("{id}/{item}"),
                 &header,
                 &payments[(item - first) as usize],
-                may_pay,
+                may_pay[(item - first) as usize],
                 &mut known,
             ) {
                 Ok(attempt) => {
@@ -178,7 +208,7 @@ impl Escrow {
                 file.go_on(this, step.file, false);
             }
         });
-        Step { items: pack(&items), answers, begin_at: None, ..*step }
+        Step { items: pack(&items), answers, begin_at: None, looks: 0, ..*step }
     }
 
     /// Notes how the step's tries have ended. It waits for any that have not, and then tries again those that came to nothing.
@@ -186,13 +216,24 @@ impl Escrow {
         let (mut items, mut answers, mut ends) = (Items::new(), Vec::new(), Vec::new());
         let mut pause = if Moment::now() > step.late_at { 30 * PAUSE } else { PAUSE };
         for (item, number) in unpack::<Items>(&step.items) {
-            let promised = step.answers.iter().find(|(its, _)| *its == item).and_then(|(_, it)| it.settled());
-            let answer = match (promised, number) {
+            let promised = step.answers.iter().find(|(its, _)| *its == item).map(|(_, it)| *it);
+            let answer = match (promised.and_then(Promise::settled), number) {
                 (None, Some(number)) => match self.attempt(number).map(|it| (it.answer(), it)) {
+                    // A ledger that is away may not apply it for days.
+                    Some((None, attempt))
+                        if attempt.outcome != Outcome::Pending
+                            && Moment::now() > attempt.begun + 3 * PAUSE =>
+                    {
+                        Some(Ok(attempt.status()))
+                    }
                     Some((None, attempt)) => {
-                        let mut round = vec![InHand { number, attempt, is_confirmed: false }];
-                        answers.push((item, self.promise_answer(number, &mut round[0].attempt)));
-                        self.put_down(&mut round);
+                        let answer = promised.unwrap_or_else(|| {
+                            let mut round = vec![InHand { number, attempt, is_confirmed: false }];
+                            let answer = self.promise_answer(number, &mut round[0].attempt);
+                            self.put_down(&mut round);
+                            answer
+                        });
+                        answers.push((item, answer));
                         items.push((item, Some(number)));
                         continue;
                     }
@@ -212,7 +253,13 @@ impl Escrow {
         }
         step.file.update(|file| file.note_ends(this, step.chunk, ends.clone()));
         let begin_at = answers.is_empty().then(|| Moment::now() + pause);
-        (!items.is_empty()).then(|| Step { items: pack(&items), answers, begin_at, ..*step })
+        (!items.is_empty()).then(|| Step {
+            items: pack(&items),
+            answers,
+            begin_at,
+            looks: step.looks + 1,
+            ..*step
+        })
     }
 
     /// A try that has no row was refused, unless its ID still leads to it.
@@ -234,23 +281,23 @@ impl Escrow {
         let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
         let legs =
             [(&header.payer.0, header.payer.1, -amount), (&header.ledgers[*ledger], *account, *amount)];
-        if let Some(found) = self.find_by(text, &id, None) {
-            let given =
-                legs.map(|(ledger, account, amount)| (Label::Connected(ledger.clone()), account, amount));
-            return Err(match found {
-                Found::Kept(kept)
-                    if kept.legs.iter().map(|it| (it.ledger.clone(), it.account, it.amount)).eq(given) =>
-                {
-                    Ok(kept.status)
-                }
-                _ => {
-                    Err(Cause::IdUsed
-                        .refusal(format!("the ID `{text}` was used for other legs, or is pruned")))
-                }
-            });
+        let payer = Side { ledger: header.payer.0.clone(), account: header.payer.1 };
+        let shared = self.find_by(text, &id, None);
+        // Another account's settlement may have the ID. If it was this account's after all, its ledger says so.
+        let id_per_payer = shared.is_some();
+        let given =
+            || legs.map(|(ledger, account, amount)| (amount, account, Label::Connected(ledger.clone())));
+        let is_item =
+            |found: &Found| matches!(found, Found::Kept(kept) if sorted(kept.legs.clone()) == given());
+        if let Some(found) =
+            shared.filter(is_item).or_else(|| id_per_payer.then(|| self.find_by(text, &id, Some(&payer)))?)
+        {
+            let used =
+                || Cause::IdUsed.refusal(format!("the ID `{text}` was used for other legs, or is pruned"));
+            return Err(Some(found).filter(is_item).map(Found::status).ok_or_else(used));
         }
         if !may_pay {
-            return Err(Err(Cause::NotAllowed.refusal("the payer's teller has been revoked")));
+            return Err(Err(Cause::NotAllowed.refusal("the payer's or the payee's teller has been revoked")));
         }
         self.retention.check(&id).map_err(|reason| Err(reason.into()))?;
         let mut routes = Routes::knowing(std::mem::take(known));
@@ -271,7 +318,7 @@ impl Escrow {
             has_when: false,
             is_early: false,
             when_from: None,
-            id_per_payer: false,
+            id_per_payer,
         };
         Ok(Try {
             due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))),
@@ -288,9 +335,8 @@ impl File {
     /// Gives a free lane the next chunk. A file that is sent `anew` once it is done tries its refused items again.
     pub(super) fn go_on(&mut self, escrow: Ref<Escrow>, this: Ref<Self>, anew: bool) {
         if anew && self.status.done && self.status.refused > 0 {
-            self.status =
-                FileStatus { committed: 0, refunded: 0, refused: 0, done: false, ..self.status.clone() };
-            self.pace.begun = 0;
+            (self.status.refused, self.status.done, self.pace.begun) = (0, false, 0);
+            self.has_all_counts.insert(&0, &());
         }
         if self.pace.lanes < LANES
             && !self.pace.is_waiting
@@ -307,7 +353,10 @@ impl File {
             for item in first..=last {
                 match earlier.next().flatten() {
                     None | Some(Ending::Refused(_)) => items.push((item, None)),
-                    Some(end) => ends.push((item, end)),
+                    Some(end) => {
+                        *end.count_in(&mut self.status) -= u32::from(self.has_all_counts.contains(&0));
+                        ends.push((item, end));
+                    }
                 }
             }
             self.note_ends(escrow, chunk, ends);
@@ -319,6 +368,7 @@ impl File {
                 begin_at: Some(at),
                 late_at: at + timeout,
                 has_lane: true,
+                looks: 0,
             };
             Courier::spawn(escrow, Task::Pay(step));
         }
@@ -332,11 +382,7 @@ impl File {
         let (mut ends, status) =
             (self.ends.get(&last).map_or_else(none, |row| unpack(&row)), &mut self.status);
         for (item, end) in new {
-            *match end {
-                Ending::Committed => &mut status.committed,
-                Ending::Refunded(_) => &mut status.refunded,
-                Ending::Refused(_) => &mut status.refused,
-            } += 1;
+            *end.count_in(status) += 1;
             ends[(item - first) as usize] = Some(end);
         }
         self.ends.insert(&last, &pack(&ends));

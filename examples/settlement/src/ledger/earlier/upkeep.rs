@@ -36,6 +36,13 @@ impl Ledger {
         this.update(|ledger| {
             if let Some(currency) = currency {
                 check_name(currency, "a currency's")?;
+                if ledger.currency.is_none()
+                    && ledger.keeps_keys
+                    && (ledger.connected > 0 || !ledger.is_whole())
+                {
+                    ledger.has_late_currency = true;
+                    ledger.log(&Act::LateCurrency);
+                }
                 let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
                 ensure!(own == currency, "this ledger's currency is {own}");
             }

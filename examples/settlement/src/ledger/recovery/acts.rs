@@ -42,6 +42,9 @@ pub(crate) enum Act {
     Note(Note),
     Control(u64, Control),
     Screen(Option<Screening>),
+    LateCurrency,
+    /// With the last try that its escrow drafted before that.
+    KnowsCurrency(Tie, u64),
 }
 
 impl From<Note> for Act {
@@ -74,6 +77,8 @@ impl Ledger {
             ),
             Act::Screen(screening) => self.set_screening(screening.as_ref()),
             Act::Currency(currency) => self.currency = Some(currency),
+            Act::LateCurrency => self.has_late_currency = true,
+            Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
             Act::Open(first, count, balance, unlimited) => {
                 self.open_range(first..first + count, balance, unlimited);
