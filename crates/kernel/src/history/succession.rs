@@ -77,13 +77,9 @@ impl HistoryStep<'_> {
 
     /// A member lets in our earlier incarnation until it has had a link with this one. A probe tells it nothing.
     pub(super) fn greet_if_unknown_to(&mut self, peer: KernelId, knows: Incarnation) {
-        if knows < self.own.identity.incarnation && (knows > Incarnation(0) || !self.began_as_the_first()) {
+        if knows < self.own.identity.incarnation && (knows > Incarnation(0) || !self.own.is_first()) {
             self.own.succession.ungreeted.insert(peer);
         }
-    }
-
-    fn began_as_the_first(&mut self) -> bool {
-        self.own.db.history.get(&0).is_some_and(|history| history & LATER_HISTORY == 0)
     }
 
     /// A peer says that our incarnation has ended. We stop for good if it shows a mark that the later one made with
@@ -117,7 +113,7 @@ impl HistoryStep<'_> {
         earlier: Incarnation,
         mark: Mark,
     ) -> MarkCheck {
-        let is_proved = self.began_as_the_first()
+        let is_proved = self.own.is_first()
             && self.own.succession.has_spoken.insert(peer)
             && mark.branch == self.secrets.vouched(mark.branch, self.own.identity.id, earlier);
         if is_proved { MarkCheck::OutsideHistory } else { MarkCheck::InHistory }
