@@ -98,7 +98,10 @@ def test_the_class_of_an_error_says_what_is_known(kernel, language):
     made = client.call(probe, "make")
     for operation in ["pin", "revoke", "revoke"]:
         client.do(operation, made)
-    with fails("Refused UrlRevoked did_not_run"):
+    # Only Python calls over HTTP, where a proxy may have repeated a request that was open at the revocation.
+    with fails(
+        "OutcomeUnknown UrlRevoked in_doubt" if language == "python" else "Refused UrlRevoked did_not_run"
+    ):
         client.call(made, "add", 1)
     with fails("OutcomeUnknown UrlRevoked in_doubt"):
         client.call(made, "add", 1, key="saved")

@@ -62,9 +62,17 @@ def test_a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it(
 ) -> None:
     away = failure(503, "Unavailable", effect)
     assert isinstance(call_until_it_fails(monkeypatch, repeat(away), "saved")[0], OutcomeUnknown)
-    assert isinstance(call_until_it_fails(monkeypatch, repeat(away))[0], Refused)
+    assert call_until_it_fails(monkeypatch, repeat(away))[0].effect is effect
     busy = chain([away], repeat(failure(429, "OutboxFull")))
     assert isinstance(call_until_it_fails(monkeypatch, busy, "saved")[0], Refused)
+
+
+@pytest.mark.parametrize(("status", "code"), [(307, "NotLeader"), (503, "Unavailable"), (410, "UrlRevoked")])
+def test_a_refusal_that_may_answer_a_proxys_repeat_leaves_the_call_in_doubt(
+    monkeypatch: pytest.MonkeyPatch, status: int, code: str
+) -> None:
+    answers = chain([failure(status, code, Effect.IN_DOUBT)], repeat(failure(503, "Unavailable")))
+    assert isinstance(call_until_it_fails(monkeypatch, answers)[0], OutcomeUnknown)
 
 
 def test_a_request_that_is_given_up_is_not_left_for_the_system_to_deliver() -> None:

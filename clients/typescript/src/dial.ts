@@ -45,11 +45,13 @@ export function dial(
   const url = new URL(address);
   const [host, isTls] = [url.hostname.replace(/^\[|\]$/g, ""), url.protocol === "https:"];
   const port = Number(url.port || (isTls ? 443 : 80));
+  // Options that are no good must throw here, and not in an event.
+  const secureContext = isTls ? (trust?.secureContext ?? tls.createSecureContext(trust)) : undefined;
   // A standby writes nothing while it waits, so only a probe draws a reset from a machine that has rebooted.
   const tcp = connect({ host, port, noDelay: true, keepAlive: true, keepAliveInitialDelay: 1000 }).unref();
   const servername = isIP(host) ? undefined : host;
-  const secure = isTls ? tls.connect({ host, servername, ...trust, socket: tcp }) : undefined;
-  const socket = secure ?? tcp;
+  let secure: tls.TLSSocket | undefined;
+  let socket = tcp;
   const reset = (): void => {
     if (!tcp.connecting && tcp.writable && socket.writable) tcp.resetAndDestroy();
     socket.destroy();
@@ -62,7 +64,8 @@ export function dial(
       isOver = true;
       clearTimeout(timer);
       signal.removeEventListener("abort", giveUp);
-      if ("code" in result) reset();
+      // Within the request's own event, that would have Node.js free its parser twice.
+      if ("code" in result) queueMicrotask(reset);
       resolve(result);
     };
     const fail = (why: string): void =>
@@ -76,7 +79,6 @@ export function dial(
     const timer = setTimeout(giveUp, CONNECT_MS + (after === undefined ? 0 : STANDBY_MS)).unref();
     signal.addEventListener("abort", giveUp);
     tcp.on("error", onError);
-    secure?.on("error", onError);
 
     const headers = {
       host: url.host,
@@ -84,19 +86,27 @@ export function dial(
       upgrade: "vatkeep-stream/1",
       "vatkeep-order": "method",
     };
-    request({
-      createConnection: () => socket,
-      path: after === undefined ? "/v1/stream" : `/v1/stream?after=${after}`,
-      headers: isRelayed ? { ...headers, "vatkeep-relay": "1" } : headers,
-    })
-      .on("upgrade", ({ headers }) => {
-        end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, socket, reset });
+    // Each of a name's addresses is tried with a new handle, which neither TLS nor `unref` would follow.
+    tcp.once("connect", () => {
+      tcp.unref();
+      if (isTls)
+        socket = secure = tls
+          .connect({ host, servername, ...trust, secureContext, socket: tcp })
+          .on("error", onError);
+      request({
+        createConnection: () => socket,
+        path: after === undefined ? "/v1/stream" : `/v1/stream?after=${after}`,
+        headers: isRelayed ? { ...headers, "vatkeep-relay": "1" } : headers,
       })
-      .on("response", (response) => {
-        readRefusal(response).then(end, () => fail(`it is not a kernel: HTTP ${response.statusCode}`));
-      })
-      .on("error", onError)
-      .end();
+        .on("upgrade", ({ headers }) => {
+          end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, socket, reset });
+        })
+        .on("response", (response) => {
+          readRefusal(response).then(end, () => fail(`it is not a kernel: HTTP ${response.statusCode}`));
+        })
+        .on("error", onError)
+        .end();
+    });
   });
 }
 

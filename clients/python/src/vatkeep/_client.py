@@ -29,17 +29,10 @@ _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
 _LAST_BUSY_BACKOFF_S = 5.0
 _MAX_REQUEST_BYTES = 4 << 20
-# A try that fails with one of these changed nothing, but an earlier one may have.
-_TURNED_AWAY: Final = (
-    "NotLeader",
-    "Unavailable",
-    "UnknownUrl",
-    "UrlRevoked",
-    "BadRequest",
-    "TooLarge",
-    "TooDeep",
-    "NoSuchRoute",
-)
+# A delivery that fails with one of these changed nothing, but a proxy may have made an earlier one.
+_TURNED_AWAY_NOW: Final = ("NotLeader", "Unavailable", "UrlRevoked")
+# A try that fails with one of the rest changed nothing, but an earlier one may have.
+_TURNED_AWAY: Final = (*_TURNED_AWAY_NOW, "UnknownUrl", "BadRequest", "TooLarge", "TooDeep", "NoSuchRoute")
 
 
 class Pending(Enum):
@@ -150,7 +143,7 @@ class Client:
         # The kernel ignores one that is malformed, and HTTP could not carry it.
         parent = parent if parent and parent.isascii() and parent.isprintable() else None
         doubted = verb == "GET"
-        may_be_forgotten = False
+        may_be_forgotten = may_be_repeat = False
         backoff_s = _FIRST_BACKOFF_S
         while True:
             began = time.monotonic()
@@ -184,8 +177,12 @@ class Client:
                 raise Refused(code, effect, message, key)
             doubted |= effect is not Effect.DID_NOT_RUN and code not in _TURNED_AWAY
             may_be_forgotten = doubted and verb == "POST"
+            # A kernel that has read the key speaks for every delivery.
+            may_be_repeat &= code in _TURNED_AWAY
+            may_be_repeat |= verb == "POST" and effect is not Effect.DID_NOT_RUN and code in _TURNED_AWAY_NOW
             if not error["retry"] or time.monotonic() >= deadline:
-                raise _unanswered(code, message, key, doubted or (is_given and code in _TURNED_AWAY))
+                doubted |= may_be_repeat or (is_given and code in _TURNED_AWAY)
+                raise _unanswered(code, message, key, doubted)
             backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
             pause = time.sleep if status == 429 else self._transport.await_leader
             pause(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
