@@ -269,11 +269,18 @@ pub struct Controls {
 }
 
 /// The ledger asks the vat at the address `hook` about legs that credit or debit these ranges of accounts.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Screening {
     pub hook: String,
     pub credits: Vec<(u64, u64)>,
     pub debits: Vec<(u64, u64)>,
+}
+
+/// Every credit, and no debit.
+impl Default for Screening {
+    fn default() -> Self {
+        Self { hook: String::new(), credits: vec![(0, u64::MAX)], debits: Vec::new() }
+    }
 }
 
 /// The methods by which an escrow's or a ledger's root recovers.
@@ -422,5 +429,16 @@ impl Ledger {
 
     pub async fn mandate(&self, name: &str, terms: &MandateTerms) -> Result<Ref, Error> {
         self.0.call(self.1, "mandate", &(name, terms)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_screening_covers_every_credit_and_no_debit() {
+        let Screening { credits, debits, .. } = Screening::default();
+        assert_eq!((credits, debits), (vec![(0, u64::MAX)], vec![]));
     }
 }
