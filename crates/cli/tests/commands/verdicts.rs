@@ -110,3 +110,15 @@ async fn the_oldest_promise_is_found_behind_thousands_that_have_settled() {
     let paging = vatkeep_kernel::admin::Paging { from: 0, limit: 1 };
     assert_eq!(network.admin(0).promises(paging).await.unwrap().rows.len(), 1, "the search is not repeated");
 }
+
+#[tokio::test]
+async fn a_call_that_its_vat_says_to_repeat_is_unfinished_and_not_failed() {
+    let world = World::new().await;
+    let mut terms = world.terms("too-much", 1 << 50);
+    terms["may_wait"] = json!(true);
+
+    let ran = world.at(0).run(format_args!("call escrow settle '{terms}' --json")).await;
+
+    assert!(ran.out.contains(r#""repeat":true"#) && ran.code == Some(3), "{ran:?}");
+    assert_eq!(world.at(0).run("call escrow settle {}").await.code, Some(1));
+}
