@@ -7,7 +7,8 @@
 //! 2. Mail is not refused and does not wait. Its sender has asked the [policy](crate::policy), and has probed its rows.
 //! 3. A reference in the mail holds nothing, so nothing is collected while any is on its way.
 //! 4. A pair passes a promise as it is when the mail arrives, with the values of all the settled ones that it leads to. So
-//!    such mail is *urgent*: the vats settle nothing and send nothing until it has been delivered.
+//!    such mail is *urgent*: the vats settle nothing and send nothing until it has been delivered. So is a call by name, whose
+//!    result has no stream for pipelined calls to join until then.
 //! 5. What a pair then tells the vats of that promise is a [`FollowUp`], which they take before anything else.
 //! 6. A pair cannot probe the vats' rows for its mail, so its probe posts each [`Need`], and the vats' probe follows.
 
@@ -261,7 +262,10 @@ impl Mail {
     pub fn post(&mut self, mail: ToPairs) {
         match &mail {
             ToPairs::Call(call) => self.weigh(Ok(&call.args)),
-            ToPairs::CallGrant(call) => self.weigh(Ok(&call.args)),
+            ToPairs::CallGrant(call) => {
+                self.is_urgent = true;
+                self.weigh(Ok(&call.args))
+            }
             ToPairs::Resolve { outcome, .. } => self.weigh((**outcome).as_ref()),
             ToPairs::Return { outcome, .. } => self.weigh(outcome.as_ref()),
             _ => {}

@@ -106,3 +106,25 @@ fn a_call_that_waits_at_a_slow_vat_keeps_its_caller_across_a_restart() {
 
     assert_eq!(world.deliveries(desk).len(), 200);
 }
+
+#[test]
+fn calls_that_are_pipelined_on_a_call_by_name_keep_their_order_and_their_expiry() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = grant_new(&mut world, b);
+    let open = world.script(|vat| Finish::with(vat.this));
+    world.cut(a.kernel, b.kernel);
+    let late = world.crank(a, move |vat| {
+        let desk = vat.granted(b, "desk", object);
+        let account = vat.call(desk, "open", &[], open);
+        vat.call(account, "put", &[], Task::Nothing);
+        let late = vat.call_expiring(account, "late", &[], Task::Nothing, 1000);
+        vat.call(desk, "total", &[], Task::Nothing);
+        vat.follow(late)
+    });
+    world.run_for_ms(5000);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(object), ["open", "put", "total"]);
+    assert_eq!(world.outcome(late), rejected(Code::Overdue, Effect::DidNotRun));
+}
