@@ -37,11 +37,22 @@ impl VatStep<'_> {
         while !self.mail.is_urgent()
             && let Some(consequence) = self.agenda.consequences.pop_front()
         {
-            if self.has_put_off() || self.is_step_full() {
-                self.put_off(consequence)
-            } else {
-                self.carry_out(consequence)
-            }
+            self.carry_out_or_put_off(consequence);
+        }
+    }
+
+    /// A crank has resolved a promise, and none of its later acts may overtake what follows from that.
+    pub(crate) fn settle_followers(&mut self) {
+        while let Some(consequence) = self.agenda.consequences.pop_front() {
+            self.carry_out_or_put_off(consequence);
+        }
+    }
+
+    fn carry_out_or_put_off(&mut self, consequence: Consequence) {
+        if self.has_put_off() || self.is_step_full() {
+            self.put_off(consequence)
+        } else {
+            self.carry_out(consequence)
         }
     }
 

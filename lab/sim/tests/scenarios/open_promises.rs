@@ -312,3 +312,32 @@ fn a_call_that_only_returns_the_promise_that_it_opened_has_one_row_and_is_still_
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+fn a_call_does_not_overtake_the_resolution_of_a_returned_promise() {
+    let (mut world, [a, b]) = World::of(1);
+    let (price, feed, listener) =
+        (open(&mut world, b, Some(DAY_S)), world.introduce(b, a), world.introduce(a, b));
+    let next_price = world.script(move |vat| Finish::with(vat.get(price)));
+    let asked = world.crank(a, move |vat| {
+        let feed = vat.get(feed);
+        let call = vat.call(feed, "next_price", &[], next_price);
+        vat.keep(call)
+    });
+    world.run_for_ms(100);
+    let check = world.script(move |vat| {
+        let asked = vat.get(asked);
+        assert!(vat.has_settled(asked), "the call came first");
+        Finish::DONE
+    });
+
+    let closed = world.crank(b, move |vat| {
+        let (resolver, listener) = (vat.resolver(price), vat.get(listener));
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        let call = vat.call(listener, "closed", &[], check);
+        vat.follow(call)
+    });
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(closed), FULFILLED);
+}

@@ -260,7 +260,10 @@ impl VatStep<'_> {
             }
             Act::Revoke(id) => self.carry_out_in_turn(Consequence::Revoke(id)),
             Act::Finish(finish) => self.finish(*finish),
-            Act::Resolve(promise, outcome) => self.resolve(promise, outcome),
+            Act::Resolve(promise, outcome) => {
+                self.resolve(promise, outcome);
+                self.settle_followers();
+            }
             Act::Watch { target, watcher } => self.watch(target, watcher),
             Act::WakeAtGroupEnd(vat, object) => self.ask_to_wake(vat, object),
             Act::Alarm(key, when) => self.set_alarm(key, when),
