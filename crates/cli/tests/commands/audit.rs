@@ -131,3 +131,27 @@ async fn known_issue_whoever_can_read_the_live_store_has_its_urls() {
         assert!(!bytes.windows(16).any(|window| window == root.0.0), "the store has the token");
     }
 }
+
+#[tokio::test]
+async fn a_peers_call_by_name_on_a_root_is_recorded() {
+    let world = crate::harness::World::new().await;
+    for kernel in 0..2 {
+        world.network.deploy(kernel, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+    }
+    let address = world.at(0).call(r#"probe grant '"root"'"#).await;
+
+    world.at(1).call(format_args!(r#"probe call_grant '{address}' '"root"'"#)).await;
+
+    let record = world.at(0).ok("action export").await;
+    assert!(record.contains("call: probe.caller"), "{record}");
+}
+
+#[tokio::test]
+async fn a_url_that_is_typed_for_a_method_stays_out_of_the_record() {
+    let (world, token) = (crate::harness::World::new().await, "5e".repeat(16));
+
+    world.at(0).run(format_args!("call escrow url-{token}")).await;
+
+    let record = world.at(0).ok("action export").await;
+    assert!(record.contains("escrow.url-5e5e5e") && !record.contains(&token), "{record}");
+}

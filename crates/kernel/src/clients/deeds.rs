@@ -9,7 +9,7 @@ use crate::{
     admin::UrlId,
     graph::Way,
     mail::ToKernel,
-    operate::{Deed, describe_arguments},
+    operate::{Deed, describe_call},
     state::{Call, PromiseId},
     without_secrets,
 };
@@ -90,7 +90,7 @@ impl ClientStep<'_> {
             }
             _ => (UrlId::of(url).to_string(), None),
         };
-        let what = format!("call {}: {target}.{} {}", result.0, call.method, describe_arguments(&call.args));
+        let what = format!("call {}: {target}.{}", result.0, describe_call(call));
         let counted = root.filter(|_| operator.is_none()).map(|root| (root, call.method.clone()));
         let (by, watched) = (operator.unwrap_or_else(|| holder_of(url)), &mut self.clients.deeds.watched);
         if watched.len() == MOST_WATCHED {

@@ -54,7 +54,12 @@ fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<Target>, Op
         _ => (None, None, None),
     };
     (
-        OutboxEntry { number, kind, method: method.map(str::to_owned), bytes: bytes.len() as u64 },
+        OutboxEntry {
+            number,
+            kind,
+            method: method.map(|it| crate::without_secrets(it, "")),
+            bytes: bytes.len() as u64,
+        },
         target,
         value,
     )

@@ -18,7 +18,7 @@ mod walk;
 
 pub(crate) use audit::{AuditStep, Audits};
 pub(crate) use old_code::STOPPED_ADVICE;
-pub(crate) use record::{Deed, describe_arguments};
+pub(crate) use record::{Deed, describe_arguments, describe_call};
 pub(crate) use routine::Routines;
 use std::rc::Rc;
 

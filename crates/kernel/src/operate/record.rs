@@ -5,7 +5,7 @@ use smol_str::SmolStr;
 
 use super::{Operator, routine::RECORDED_CALLS};
 use crate::{
-    state::{EarlierAction, Message, ObjectId},
+    state::{Call, EarlierAction, Message, ObjectId},
     without_secrets,
 };
 
@@ -55,6 +55,10 @@ pub(crate) fn describe_arguments(args: &Message) -> String {
     }
 }
 
+pub(crate) fn describe_call(call: &Call) -> String {
+    format!("{} {}", without_secrets(&call.method, ""), describe_arguments(&call.args))
+}
+
 impl Operator {
     pub(super) fn load_record(&mut self) {
         self.db.head.keep_resident(&0);
@@ -76,6 +80,7 @@ impl Operator {
         if let Some((root, method)) = call
             && self.routines.count(root, &method)
         {
+            let method = without_secrets(&method, "");
             let what = format!(
                 "take {method} at object {} for routine after {RECORDED_CALLS} calls, until the next start",
                 root.0

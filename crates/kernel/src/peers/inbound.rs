@@ -352,9 +352,6 @@ impl PairStep<'_> {
         } else {
             self.message(pair, args)
         };
-        if let (Callee::Slot(target), false) = (&callee, method.is_empty()) {
-            self.note_call(pair, *target, method, &args);
-        }
         let reply = match reply {
             wire::ReplyTo::Result(number) => ReplyTo::Asker(pair, number),
             wire::ReplyTo::OneWay(wire::Receipt { vat, label, proof }) => {

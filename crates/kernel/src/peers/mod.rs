@@ -5,7 +5,6 @@
 
 mod account;
 mod canvass;
-mod deeds;
 mod doubt;
 mod drainable;
 mod ending;
@@ -326,7 +325,6 @@ step! {
         vats: &'a VatPart = &kernel.vats,
         history: &'a History = &kernel.history,
         cycles: &'a Cycles = &kernel.cycles,
-        routines: &'a crate::operate::Routines = &kernel.operator.routines,
         meta: &'a Meta = &kernel.meta,
         pacers: &'a mut Pacers = &mut kernel.scheduler.pacers,
     }

@@ -6,6 +6,7 @@
 mod alarms;
 mod consequences;
 mod crank;
+mod deeds;
 mod from_peers;
 mod garbage;
 mod grants;
@@ -149,6 +150,7 @@ step! {
         peers: &'a Peers = &kernel.peers,
         pair_rows: PairRows<'a> = kernel.peers.rows(),
         clients: &'a ClientPart = &kernel.clients,
+        routines: &'a crate::operate::Routines = &kernel.operator.routines,
         stopwatch: &'a mut Stopwatch = &mut kernel.stopwatch,
     }
 }
