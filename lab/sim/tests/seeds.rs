@@ -127,5 +127,5 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
 #[test]
 #[should_panic = "never answered"]
 fn known_issue_a_seed_with_the_slowest_disk_settles_late() {
-    assert_eq!(run_seeds(2_000_001_273..2_000_001_274, 3, 1, 1).failures, []);
+    assert_eq!(run_seeds(2_000_005_425..2_000_005_426, 3, 1, 1).failures, []);
 }
