@@ -56,9 +56,20 @@ struct Open {
     /// What `resolver` settles, unless a version before 0.6 opened it.
     #[serde(default, rename = "when")]
     when: Option<Promise<()>>,
+    /// Its `open` failed, but the escrow may have it.
+    #[serde(default, rename = "is_interrupted")]
+    is_interrupted: bool,
+    /// What its settlement's ID was made from.
+    #[serde(default, rename = "secret")]
+    secret: Option<Bytes>,
 }
 
 impl Open {
+    fn may_have_run(&self) -> bool {
+        let did_not_run = |error: Error| error.effect() == Some(Effect::DidNotRun);
+        !self.is_refused() && !self.outcome.settled().is_some_and(|it| it.is_err_and(did_not_run))
+    }
+
     /// The escrow may do that after `open` has answered, as when a ledger turns out to be closed.
     fn is_refused(&self) -> bool {
         matches!(self.outcome.settled(), Some(Err(error)) if error.code() == Some(Code::Threw) || error.is_backpressure())
@@ -141,9 +152,9 @@ impl Arbiter {
                 sleep(Duration::ZERO).await;
             }
         }
-        if let Some(attempt) =
-            this.read(|arbiter| Some(arbiter.deals.get(&id).filter(Open::is_refused)?.attempt))
-        {
+        if let Some(attempt) = this.read(|arbiter| {
+            Some(arbiter.deals.get(&id).filter(|it| it.is_refused() && !it.is_interrupted)?.attempt)
+        }) {
             check_is_dropped(this, &id).await?;
             let is_same = this.read(|arbiter| arbiter.deals.get(&id).is_none_or(|it| it.attempt == attempt));
             ensure!(is_same, "there is already a deal `{id}`");
@@ -174,11 +185,14 @@ impl Arbiter {
             resolver.fulfil(Parties { buyer, seller, expires: open.deal.expires });
             return Ok(parties);
         }
-        open.resolver.reject("the deal could not be opened");
-        this.update(|arbiter| {
-            if arbiter.find_attempt(&id, attempt).is_ok() {
-                arbiter.deals.remove(&id);
-            }
+        let may_be_taken = open.is_interrupted || taken.is_err() && open.may_have_run();
+        if !may_be_taken {
+            open.resolver.reject("the deal could not be opened");
+        }
+        this.update(|arbiter| match arbiter.find_attempt(&id, attempt) {
+            Ok(_) if may_be_taken => _ = arbiter.deals.update(&id, |open| open.is_interrupted = true),
+            Ok(_) => _ = arbiter.deals.remove(&id),
+            Err(_) => {}
         });
         // Passing a rejected promise on keeps its code, so that backpressure is still backpressure.
         Ok(if taken.is_err() && !is_refused() { status.cast() } else { outcome.cast() })
@@ -193,26 +207,44 @@ impl Arbiter {
         if let Some(lost) = self.excluded.get(id) {
             bail!("there has been a deal `{id}`, whose settlement is `{lost}`");
         }
-        if let Some(earlier) = self.deals.get(id) {
-            ensure!(earlier.is_refused(), "there is already a deal `{id}`");
-            earlier.resolver.reject("the escrow refused the deal");
+        let earlier = self.deals.get(id);
+        if let Some(earlier) = &earlier {
+            if !earlier.is_interrupted {
+                ensure!(earlier.is_refused(), "there is already a deal `{id}`");
+                earlier.resolver.reject("the escrow refused the deal");
+            }
             // An earlier version's ID may have been refused because it was paid.
             if earlier_deal_name(&earlier.deal.settlement).is_some() {
-                settlement.id = earlier.deal.settlement;
+                settlement.id = earlier.deal.settlement.clone();
             }
         }
         settlement.check()?;
-        let expires = now() + TERM;
-        let (verdict, resolver) = Promise::open_for(TERM);
+        let ((verdict, resolver), deal, is_interrupted) = match earlier {
+            Some(Open { is_interrupted: true, when: Some(when), resolver, deal, secret, .. }) => {
+                (settlement.id, settlement.note) = (deal.settlement.clone(), secret);
+                ((when, resolver), deal, true)
+            }
+            _ => {
+                let deal = Deal { settlement: settlement.id.clone(), expires: now() + TERM, verdict: None };
+                (Promise::open_for(TERM), deal, false)
+            }
+        };
         (settlement.when, settlement.when_from) = (Some(verdict.cast()), Some(vatkeep_sdk::address()));
         let (outcome, status) = (self.escrow.settle(&settlement), self.escrow.status(&settlement.id));
         if let Some(Err(refusal)) = outcome.cast().settled().or(status.settled()) {
             return Err(refusal);
         }
-        let deal = Deal { settlement: settlement.id, expires, verdict: None };
-        let open = Open { deal, resolver, outcome, attempt: random(), when: Some(verdict) };
+        let open = Open {
+            deal,
+            resolver,
+            outcome,
+            attempt: random(),
+            when: Some(verdict),
+            is_interrupted: false,
+            secret: settlement.note,
+        };
         self.deals.insert(id, &open);
-        Ok((open, status))
+        Ok((Open { is_interrupted, ..open }, status))
     }
 
     fn note_earlier_deals(&mut self, may_be_lost: bool) {

@@ -394,6 +394,42 @@ fn a_funded_deal_whose_first_try_was_dropped_is_not_opened_again_while_its_escro
     assert!(ruled > 6, "{ruled}");
 }
 
+#[test]
+fn an_opening_that_a_restore_interrupts_is_finished_by_its_repeat() {
+    let mut interrupted = 0;
+    for steps in 0..8 {
+        let world = World::new();
+        let Sale { banks, kernels: [court, ..], .. } = Sale::open(&world);
+        let [hub] = world.kernels();
+        let escrow = world.deploy::<Escrow>(hub, "escrow", escrow::run, ());
+        let arbiter = world.deploy::<Arbiter>(court, "second", run, (escrow.desk().wait().unwrap(),));
+        arbiter.exclude(Vec::new(), None).wait().unwrap();
+        let (legs, backup) = (large_legs(escrow, banks), world.backup(hub));
+        let opening = arbiter.open("bell", legs);
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(hub, court);
+        world.run();
+        world.restore(hub, &backup);
+        world.heal();
+        world.advance(Duration::from_secs(20));
+        escrow.open_without("directory").wait().unwrap();
+        arbiter.connect(escrow.desk().wait().unwrap()).wait().unwrap();
+        if opening.wait().is_err() {
+            let mut legs = large_legs(escrow, banks);
+            if banks[0].balance(1).wait().unwrap().held == 250 {
+                legs.iter_mut().for_each(|it| it.amount /= 2);
+                assert!(arbiter.open("bell", &legs).wait().is_err());
+                legs.iter_mut().for_each(|it| it.amount *= 2);
+                interrupted += 1;
+            }
+            arbiter.open("bell", legs).wait().unwrap();
+        }
+        world.run();
+        assert_eq!(arbiter.rule("bell", Ruling::Release, "-").wait(), Ok(()), "{steps}");
+    }
+    assert!(interrupted > 0);
+}
+
 /// They take all of their mandates' limits, so the first try is put off.
 fn large_legs(escrow: Remote<'_, Escrow>, banks: [Remote<'_, Ledger>; 2]) -> Vec<Leg> {
     Vec::from([(0, "east", -50), (1, "west", 50)].map(|(side, name, amount)| {

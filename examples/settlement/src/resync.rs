@@ -27,6 +27,9 @@ pub struct Greeting {
     pub lacks_earlier: bool,
     /// The ledgers without whose reports its operator will take a book.
     pub excused: Vec<String>,
+    /// Another escrow's book may yet show that the money or the key of a hold has been taken.
+    #[serde(default, rename = "is_closed")]
+    pub is_closed: bool,
 }
 
 /// What a ledger has of a try.

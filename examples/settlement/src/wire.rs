@@ -59,7 +59,7 @@ pub struct Share {
     /// The only one that receives, if one here pays.
     pub payee: Option<Side>,
     pub reference: Option<String>,
-    /// The whole terms, which only the escrow can read. Of many ledgers, only two get them.
+    /// The whole terms, which only the escrow can read. Of very many ledgers, only some get them.
     pub sealed: Bytes,
 }
 
@@ -92,7 +92,8 @@ impl Owner {
 #[derive(Serialize, Deserialize)]
 pub enum Item<'a> {
     /// Holds all of the share's legs, or none. The timeout only sets an alarm. It `is_firm` if no other ledger is likely to
-    /// decline the try, and only then may it take most of what a limit has left.
+    /// decline the try, and only then may it take most of what a limit has left. For a deal that the ledger holds already, it
+    /// asks whether that hold stands.
     Reserve {
         number: u64,
         share: Share,

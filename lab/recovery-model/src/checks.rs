@@ -28,6 +28,10 @@ impl Model<'_> {
             };
             let is_apart = |ledger: usize| !self.scenario.kernels.contains(&(escrow, ledger));
             let is_refund_safe = ledgers.iter().any(|it| is_apart(it) && has(it, Refunded));
+            let has_mark =
+                |it: usize| w.slots[it].store.marks.has(t) || !self.keeps(Rule::FundedIsMarkedElsewhere);
+            let is_marked =
+                request.mode == Mode::When && ledgers.iter().any(|it| is_apart(it) && has_mark(it));
             for (slot, me) in w.slots.iter().enumerate().filter(|(_, it)| it.open) {
                 let (party, record) = (me.name as usize, me.store.records[t]);
                 if record > Held && !ghost.ends[t].has(record as usize) {
@@ -67,7 +71,8 @@ impl Model<'_> {
                     (true, Refunded) if self.is_too_old(me.store, t) => {}
                     (true, Refunded)
                         if self.lacks_payer(t, party) && self.keeps(Rule::RefundNeedsTheAccount) => {}
-                    (false, Committed) if !ledgers.iter().all(is_apart) => {}
+                    (false, Committed)
+                        if !ledgers.iter().all(is_apart) && self.keeps(Rule::DecidedIsSaidElsewhere) => {}
                     (true, Committed) if self.scenario.denier != Some(party) => ghost.said_committed.add(t),
                     (true, Refunded) if self.amount(t, party) < 0 && is_alone() && is_heard() => {
                         ghost.said_refunded.add(t)
@@ -81,7 +86,7 @@ impl Model<'_> {
                     (false, Refunded) if !self.keeps(Rule::RefundIsSaidByThePayer) => {
                         ghost.said_refunded.add(t)
                     }
-                    (false, Held) if me.yes[t] == ledgers && ledgers.iter().all(is_apart) => {
+                    (false, Held) if me.yes[t] == ledgers && (ledgers.iter().all(is_apart) || is_marked) => {
                         ghost.said_funded.add(t)
                     }
                     _ => {}
@@ -164,8 +169,17 @@ impl Model<'_> {
                     && (self.is_excused(w, t) || !is_whole(ledger, t))
             };
             let owed: i8 = tries.clone().filter(|&t| lacks_credit(t)).map(|t| self.amount(t, ledger)).sum();
+            // A deal's hold from before a loss spends nothing while no escrow counts it.
+            let is_idle = |&t: &usize| {
+                let counts = |it: &Process| it.yes[t].has(ledger) || it.store.records[t] == Committed;
+                self.scenario.requests[t].mode == Mode::When
+                    && me.store.records[t] == Held
+                    && self.is_hit_on_both_sides(w, t)
+                    && !w.slots[..PARTIES].iter().any(counts)
+            };
+            let idle: i8 = tries.clone().filter(is_idle).map(|t| self.amount(t, ledger).min(0)).sum();
             require(
-                !me.open || self.is_hasty(w, ledger) || self.spendable(me) + owed >= 0,
+                !me.open || self.is_hasty(w, ledger) || self.spendable(me) + owed - idle >= 0,
                 "money is spent twice",
             )?;
         }

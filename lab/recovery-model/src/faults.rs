@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use crate::{
+    beside::Errand,
     protocol::{Model, Rule},
     scenarios::Mode,
     state::{Record::*, *},
@@ -19,6 +20,12 @@ pub enum Action {
         slot: usize,
         t: usize,
         end: Record,
+    },
+    Errand {
+        slot: usize,
+        t: usize,
+        ledger: usize,
+        errand: Errand,
     },
     Greet {
         slot: usize,
@@ -144,6 +151,12 @@ impl Model<'_> {
             {
                 out.push(Action::Submit { slot, t });
             }
+            for t in 0..TRIES {
+                let due = |ledger| {
+                    Some(Action::Errand { slot, t, ledger, errand: self.errand(w, slot, t, ledger)? })
+                };
+                out.extend(self.ledgers(t).iter().filter_map(due));
+            }
             for t in (0..TRIES).filter(|&t| me.store.records[t] == Held && !me.doubts.has(t)) {
                 out.push(Action::Decide { slot, t, end: Refunded });
                 if me.yes[t] == self.ledgers(t) {
@@ -171,7 +184,9 @@ impl Model<'_> {
             let is_up = |party: usize| !self.scenario.absent.contains(&party);
             let can_be = |action: &Action| match *action {
                 Action::Submit { slot, .. } | Action::Decide { slot, .. } => is_up(slot),
-                Action::Greet { slot, to } => is_up(slot) && is_up(to),
+                Action::Greet { slot, to } | Action::Errand { slot, ledger: to, .. } => {
+                    is_up(slot) && is_up(to)
+                }
                 Action::Deliver((from, to, _)) => is_up(from[0] as usize) && is_up(to[0] as usize),
                 _ => true,
             };
@@ -218,6 +233,7 @@ impl Model<'_> {
         match action {
             Action::Submit { slot, t } => self.begin(&mut w, slot, t),
             Action::Decide { slot, t, end } => self.end(&mut w, slot, t, end),
+            Action::Errand { slot, t, ledger, errand } => self.run_errand(&mut w, slot, t, ledger, errand),
             Action::Greet { slot, to } => self.greet(&mut w, slot, to),
             Action::Deliver(stream @ (_, to, _)) => {
                 let message = w.take(w.messages().iter().position(|it| it.stream() == stream).unwrap());
@@ -329,6 +345,9 @@ impl Model<'_> {
                 format!("{} begins try {t}: ID {}, legs {:?}{mode}", who(slot), request.id, request.legs)
             }
             Action::Decide { slot, t, end } => format!("{} ends try {t}: {end:?}", who(slot)),
+            Action::Errand { slot, t, ledger, errand } => {
+                format!("{} and {}: {errand:?} try {t}", who(slot), who(ledger))
+            }
             Action::Greet { slot, to } => format!("{} greets {}", who(slot), who(to)),
             Action::Age(t) => format!("a window passes since try {t} ended"),
             Action::Prune { slot, t } => format!("{} prunes try {t}", who(slot)),

@@ -5,6 +5,7 @@
 //!     cargo run --release -- remove [RULE...]           takes out each rule, and tells how it then fails
 //!     cargo run --release -- limits                     shows what no rule prevents
 
+mod beside;
 mod checks;
 mod directory;
 mod faults;

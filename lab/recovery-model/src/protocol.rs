@@ -16,6 +16,11 @@ pub enum Rule {
     RefundIsSaidByThePayer,
     RefundNeedsTheAccount,
     RefundIsKeptElsewhere,
+    DecidedIsSaidElsewhere,
+    CreditBesideCommitsLast,
+    FundedIsMarkedElsewhere,
+    DealIsRevived,
+    RevivedHoldIsChecked,
     LossBeginsAnEpoch,
     Fence,
     DirectoryHasEpochs,
@@ -26,6 +31,7 @@ pub enum Rule {
     RollCallHasOthersEpochs,
     CallerJoinsRollCall,
     GapIsStored,
+    GapLastsUntilWhole,
     EveryReport,
     AnyEndStands,
     LastingTryGoesOn,
@@ -189,15 +195,17 @@ impl Model<'_> {
     pub fn end(&self, w: &mut World, slot: usize, t: usize, end: Record) {
         w.slots[slot].store.records[t] = end;
         w.slots[slot].yes[t] = Set::default();
+        w.slots[slot].revived[t] = Set::default();
+        let is_unconfirmed = end == Committed && w.slots[slot].reports.iter().all(|it| it[t] != Committed);
         for ledger in self.ledgers(t).iter() {
-            if w.slots[slot].gave.has(ledger) {
+            if w.slots[slot].gave.has(ledger) && !(is_unconfirmed && self.commits_last(w, t, ledger)) {
                 send(w, slot, ledger, about(Kind::End, t, end));
             }
         }
     }
 
     /// Rule 4.
-    fn count_vote(&self, w: &mut World, slot: usize, t: usize, ledger: usize, vote: Record) {
+    pub fn count_vote(&self, w: &mut World, slot: usize, t: usize, ledger: usize, vote: Record) {
         if w.slots[slot].store.records[t] != Held {
             return;
         }
@@ -222,6 +230,7 @@ impl Model<'_> {
         let payers = Set::of(ledgers.filter(|&it| self.amount(t, it) < 0));
         let are_whole = me.were_whole.covers(payers) || !self.keeps(Rule::GoingOnNeedsWholePayers);
         match self.scenario.requests[t].mode {
+            _ if !self.to_revive(me, t).is_empty() => Held,
             _ if !(all_hold && are_whole && self.keeps(Rule::LastingTryGoesOn)) => Dropped,
             Mode::Plain => Dropped,
             Mode::Early => Committed,
@@ -278,6 +287,7 @@ impl Model<'_> {
                 }
                 let me = &mut w.slots[slot];
                 me.got.add(from);
+                message.marks.iter().for_each(|t| me.store.marks.add(t));
                 if !me.missing[from].is_empty() {
                     me.missing[from] =
                         if self.keeps(Rule::BookNamesAbsentees) { message.missing } else { Set::default() };
@@ -299,9 +309,14 @@ impl Model<'_> {
     fn take_first_report(&self, w: &mut World, slot: usize, from: usize, mut report: Message) {
         let me = &mut w.slots[slot];
         (0..TRIES).filter(|&t| !me.store.asks_for(t, from)).for_each(|t| report.records[t] = Nothing);
-        me.store.lacks_from[from] = 0;
         me.awaits.remove(from);
+        if me.awaits.is_empty() {
+            me.store.lacks_from = [0; PARTIES];
+        } else if !self.keeps(Rule::GapLastsUntilWhole) {
+            me.store.lacks_from[from] = 0;
+        }
         me.reports[from] = report.records;
+        report.marks.iter().for_each(|t| me.store.marks.add(t));
         if report.number == 1 {
             me.were_whole.add(from);
         }
@@ -315,14 +330,23 @@ impl Model<'_> {
             if me.doubts.has(t) && !(me.awaits.meets(self.ledgers(t)) && self.keeps(Rule::EveryReport)) {
                 me.doubts.remove(t);
                 match self.verdict(me, t) {
-                    Held => me.yes[t] = self.ledgers(t),
+                    Held => {
+                        me.revived[t] = self.to_revive(me, t);
+                        me.yes[t] = Set::of(self.ledgers(t).iter().filter(|&it| !me.revived[t].has(it)));
+                    }
                     end => self.end(w, slot, t, end),
                 }
             }
         }
         let me = w.slots[slot];
         for ledger in me.listeners.iter().filter(|&it| me.gave.has(it)) {
-            send(w, slot, ledger, Message { kind: Kind::Heard, missing: me.awaits, ..Message::default() });
+            let records = std::array::from_fn(|t| if me.revived[t].has(ledger) { Held } else { Nothing });
+            send(
+                w,
+                slot,
+                ledger,
+                Message { kind: Kind::Heard, records, missing: me.awaits, ..Message::default() },
+            );
         }
     }
 
@@ -341,7 +365,8 @@ impl Model<'_> {
             let me = w.slots[slot];
             if !me.gave.has(ledger) {
                 for t in (0..TRIES).filter(|&t| self.amount(t, ledger) != 0) {
-                    if me.store.records[t] == Held && !me.doubts.has(t) && !me.yes[t].has(ledger) {
+                    let has_voted = me.yes[t].has(ledger) || me.revived[t].has(ledger);
+                    if me.store.records[t] == Held && !me.doubts.has(t) && !has_voted {
                         self.end(w, slot, t, Dropped);
                     }
                 }
@@ -351,7 +376,13 @@ impl Model<'_> {
                     w,
                     slot,
                     ledger,
-                    Message { kind: Kind::Book, records, missing: me.awaits, ..Message::default() },
+                    Message {
+                        kind: Kind::Book,
+                        records,
+                        missing: me.awaits,
+                        marks: me.store.marks,
+                        ..Message::default()
+                    },
                 );
             }
         }
@@ -372,7 +403,13 @@ impl Model<'_> {
                 let records =
                     std::array::from_fn(|t| if tries.has(t) && !denies { me.store.get(t) } else { Nothing });
                 let number = me.missing[escrow].is_empty() as u8;
-                send(w, slot, escrow, Message { kind: Kind::Report, number, records, ..Message::default() });
+                let marks = Set::of(me.store.marks.iter().filter(|&t| tries.has(t)));
+                send(
+                    w,
+                    slot,
+                    escrow,
+                    Message { kind: Kind::Report, number, records, marks, ..Message::default() },
+                );
             }
         }
         let me = &mut w.slots[slot];

@@ -5,7 +5,7 @@ use crate::{protocol::Rule, state::*};
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Mode {
     Plain,
-    /// Answered at the decision.
+    /// Answered at the decision, as version 0.6 did. Its stored tries are still judged so.
     Early,
     /// It waits for a condition.
     When,
@@ -97,6 +97,8 @@ const ONWARD: Request = Request { id: 'z', legs: [0, -2, 2], ..REPEAT };
 const BACK: Request = Request { id: 'w', legs: [2, -2, 0], at: &[F], ..PAY };
 const AGAIN: Request = Request { id: 'v', legs: [-3, 3, 0], ..PAY };
 const ASIDE: Request = Request { id: 'u', legs: [-2, 0, 2], ..PAY };
+const PULL: Request = Request { legs: [1, -1, 0], ..PAY };
+const PASS_ON: Request = Request { id: 't', legs: [-3, 0, 3], ..PAY };
 const JOINT: Request = Request { legs: [-1, -1, 2], ..REPEAT };
 const ASTRAY: Request = Request { legs: [0, 1, -1], astray_from: Some(PAY.legs), at: &[F], ..PAY };
 
@@ -207,6 +209,10 @@ pub fn exhaustive() -> Vec<Scenario> {
         // A mesh.
         in_turn(mesh(new("mesh-2", TWO, &[PAY, BACK], &[BOTH; 2]))),
         in_turn(mesh(new("mesh-when", HUB, &[WHEN, ASIDE], &[&[E]]))),
+        in_turn(mesh(new("mesh-early", HUB, &[EARLY, ASIDE], &[&[E]]))),
+        in_turn(mesh(new("mesh-credit", HUB, &[PULL, PASS_ON], &[&[E]]))),
+        in_turn(mesh(new("mesh-deal-3", ONE, &[WHEN], &[&[E], &[B], &[E]]))),
+        in_turn(mesh(new("mesh-deal-repeat", TWO, &[WHEN, REPEAT], &[&[E]]))),
         Scenario { absent: &[F, B], ..hasty(in_turn(mesh(new("mesh-down", TWO, &[PAY, BACK], &[&[E]])))) },
         Scenario {
             absent: &[B],
@@ -279,12 +285,13 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::RollCallHasOthersEpochs, "amendment 1", "directory-run-on"),
     (Rule::CallerJoinsRollCall, "amendment 1", "directory-late"),
     (Rule::GapIsStored, "amendment 2", "repeats-6"),
+    (Rule::GapLastsUntilWhole, "amendment 2", "full-8"),
     (Rule::EndsAreFinal, "amendment 2", "false-book"),
     (Rule::EveryReport, "amendment 3", "repeat-1"),
     (Rule::AnyEndStands, "amendment 3", "repeat-1"),
     (Rule::LastingTryGoesOn, "amendment 3", "early-1"),
     (Rule::GoingOnNeedsEveryHold, "amendment 3", "lasting-6"),
-    (Rule::GoingOnNeedsWholePayers, "amendment 3", "mesh-when"),
+    (Rule::GoingOnNeedsWholePayers, "amendment 3", "mesh-early"),
     (Rule::EveryBook, "amendment 4", "repeat-1"),
     (Rule::BookNamesAbsentees, "amendment 4", "mesh-when"),
     (Rule::BookHasHolds, "amendment 4", "when-1"),
@@ -292,6 +299,11 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::UnsureConfirmsNoRefund, "amendment 5", "mesh-down-repeat"),
     (Rule::CommitIsSaidElsewhere, "amendment 6", "one-kernel"),
     (Rule::RefundIsKeptElsewhere, "amendment 6", "one-kernel"),
+    (Rule::DecidedIsSaidElsewhere, "amendment 6", "mesh-early"),
+    (Rule::CreditBesideCommitsLast, "amendment 6", "mesh-credit"),
+    (Rule::FundedIsMarkedElsewhere, "amendment 6", "mesh-when"),
+    (Rule::DealIsRevived, "amendment 6", "mesh-when"),
+    (Rule::RevivedHoldIsChecked, "amendment 6", "mesh-when"),
     (Rule::OldIdIsRefused, "amendment 7", "prune-repeat-1"),
     (Rule::FloorCoversTheEscrow, "amendment 7", "prune-2"),
     (Rule::RecoveryStopsPruning, "amendment 7", "prune-repeat-1"),

@@ -73,6 +73,8 @@ pub struct Store {
     /// Those of pruned tries stay here for the checker, and for the balance.
     pub records: Records,
     pub pruned: Set,
+    /// The deals to which it knows that the ledger beside their escrow has agreed.
+    pub marks: Set,
     /// For each counterparty whose records it has yet to get, one more than the first try that it may lack.
     pub lacks_from: [u8; PARTIES],
 }
@@ -90,6 +92,7 @@ impl Store {
     /// A record only ever goes from nothing, to held, to one end. So this orders the stores of one history.
     pub fn precedes(self, later: Store) -> bool {
         later.pruned.covers(self.pruned)
+            && later.marks.covers(self.marks)
             && self
                 .records
                 .iter()
@@ -120,6 +123,8 @@ pub struct Process {
     pub reports: [Records; PARTIES],
     pub were_whole: Set,
     pub yes: [Set; TRIES],
+    /// An escrow's: the restored ledgers that have yet to say whether each deal's hold stands.
+    pub revived: [Set; TRIES],
     /// An escrow's: the ledgers that are told whenever `awaits` shrinks.
     pub listeners: Set,
     /// A ledger's, for each escrow: whose records it may still lack. It is whole for that escrow if there is no one.
@@ -152,6 +157,7 @@ pub struct Message {
     pub number: u8,
     pub records: Records,
     pub missing: Set,
+    pub marks: Set,
 }
 
 impl Message {

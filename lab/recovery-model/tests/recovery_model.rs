@@ -14,6 +14,8 @@ fn the_small_scenarios_have_no_violation() {
         "forgotten-successor",
         "false-book",
         "mesh-when",
+        "mesh-credit",
+        "mesh-deal-3",
         "directory-2",
     ]);
 }
@@ -32,4 +34,17 @@ fn each_rule_about_ids_is_needed() {
 #[test]
 fn each_rule_for_a_lost_directory_is_needed() {
     holds(&["remove", "RestoredDirectoryIsClosed", "RollCallFollowsTies", "RollCallHasOthersEpochs"]);
+}
+
+#[test]
+fn each_rule_for_parties_that_share_a_kernel_is_needed() {
+    holds(&[
+        "remove",
+        "RefundIsKeptElsewhere",
+        "DecidedIsSaidElsewhere",
+        "CreditBesideCommitsLast",
+        "FundedIsMarkedElsewhere",
+        "DealIsRevived",
+        "RevivedHoldIsChecked",
+    ]);
 }

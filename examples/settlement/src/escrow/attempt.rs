@@ -4,15 +4,15 @@
 //! and dropped if one cannot say whether the ID was paid. That frees every hold at once.
 //!
 //! Its *outcome* is only what ledgers have confirmed, since any ID may have been paid through another escrow, and this one
-//! may yet lose its disk. A commit needs a ledger at another kernel, and a refund needs every payer's. A try that comes to
-//! no outcome is forgotten, and its client gets an error.
+//! may yet lose its disk. Either needs a ledger at [another kernel](super::beside), and a refund also needs every payer's. A try
+//! that comes to no outcome is forgotten, and its client gets an error.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{Label, Outcome, Posting, Status, evidence::Delay};
+use super::{Label, Outcome, Posting, Status, beside::Duties, evidence::Delay};
 use crate::{
     Cause, Refusal, Side,
     cause::Reason,
@@ -29,7 +29,7 @@ pub(super) struct Terms {
     pub reference: Option<String>,
     pub timeout_ms: u64,
     pub has_when: bool,
-    /// Its client is answered at the decision.
+    /// Version 0.6 began it, and may have told its client of a commit that no ledger has.
     pub is_early: bool,
     pub when_from: Option<String>,
     pub id_per_payer: bool,
@@ -45,6 +45,9 @@ pub(super) struct Part {
     /// Parts in one currency have the same number.
     pub currency: usize,
     pub keeps_terms: bool,
+    /// Its ledger is at the escrow's kernel. Only [`Try::new`] reads this.
+    #[serde(skip)]
+    pub is_beside: bool,
 }
 
 impl Part {
@@ -71,6 +74,10 @@ pub(super) enum Stage {
     /// It has yet to say whether the try that paid the ID had these legs.
     Recalled,
     Done,
+    /// It holds a deal, and has yet to confirm its mark.
+    Unmarked,
+    /// It had agreed to a deal, and was restored. It has yet to say whether its hold still has the money and the key.
+    Revived,
 }
 
 #[derive(Default)]
@@ -78,6 +85,7 @@ pub(super) struct Progress {
     pub stage: Stage,
     /// A message awaits the ledger's answer.
     pub is_sent: bool,
+    pub duties: Duties,
     /// Until the reserve has left.
     pub memo: Bytes,
     /// Where the try's `row` has the ledger's name, if it does.
@@ -101,9 +109,10 @@ pub(super) enum Bar {
 pub(super) struct Try {
     pub id: Id,
     pub terms: Fixed<Terms>,
-    /// These four repeat the terms, which few cranks unpack.
-    pub leg_count: u32,
+    /// Its client is answered as soon as it has an outcome.
     pub is_early: bool,
+    /// These three repeat the terms, which few cranks unpack.
+    pub leg_count: u32,
     pub has_when: bool,
     pub id_per_payer: bool,
     /// One for each part.
@@ -138,6 +147,7 @@ pub(super) struct Try {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Owed {
     Reserve,
+    Mark,
     End(End),
     Recall,
 }
@@ -153,7 +163,7 @@ fn is_lost(error: &Error) -> bool {
 impl Try {
     pub fn new(id: Id, terms: Terms, begun: Moment) -> Self {
         let (note, when, due, end, reason, bar, outcome, has_reply, is_refused) = Default::default();
-        let progress = terms.parts.iter().map(|_| Progress::default()).collect();
+        let progress = terms.first_progress();
         Self {
             id,
             is_firm: terms.parts.len() == 1,
@@ -196,6 +206,9 @@ impl Try {
             (Progress { is_sent: true, .. } | Progress { stage: Stage::Done, .. }, _) => None,
             (Progress { stage: Stage::Recalled, .. }, _) => self.owner().map(|_| Owed::Recall),
             (Progress { stage: Stage::Asked, .. }, None) => Some(Owed::Reserve),
+            (Progress { stage: Stage::Revived, .. }, None | Some(End::Refunded)) => Some(Owed::Reserve),
+            (Progress { stage: Stage::Unmarked, .. }, None) => Some(Owed::Mark),
+            _ if self.waits_to_commit(part) => None,
             (_, end) => end.map(Owed::End),
         }
     }
@@ -212,9 +225,24 @@ impl Try {
         self.all(Stage::Done)
     }
 
+    pub fn is_funded(&self) -> bool {
+        self.end.is_none() && self.due.is_none() && self.all(Stage::Held)
+    }
+
+    /// Whether its client may be answered at any one ledger's confirmation.
+    pub fn needs_one_answer(&self) -> bool {
+        self.is_early && self.end == Some(End::Committed) && self.outcome == Outcome::Pending
+    }
+
+    pub fn is_revived(&self) -> bool {
+        self.progress.iter().any(|it| it.stage == Stage::Revived)
+    }
+
     /// Whether it waits for no ledger but those that are lost.
     fn is_over(&self) -> bool {
-        self.progress.iter().all(|it| matches!(it.stage, Stage::Done | Stage::Unknown))
+        (0..)
+            .zip(&self.progress)
+            .all(|(part, it)| matches!(it.stage, Stage::Done | Stage::Unknown) || self.waits_to_commit(part))
     }
 
     /// Ends it without a commit. The first end stands.
@@ -260,8 +288,9 @@ impl Try {
                 progress.stage = Stage::Done;
             }
             if matches!(progress.stage, Stage::Asked | Stage::Absent) && !progress.is_sent {
-                let stage = if needs_payers && part.pays() { Stage::Absent } else { Stage::Done };
-                *progress = Progress { stage, ..Progress::default() };
+                let is_needed = needs_payers && (part.pays() || progress.duties.keeps_refund);
+                let stage = if is_needed { Stage::Absent } else { Stage::Done };
+                *progress = Progress { stage, duties: progress.duties, ..Progress::default() };
             }
         }
         if self.is_over()
@@ -282,11 +311,13 @@ impl Try {
         let stage = progress.stage;
         progress.is_sent = false;
         progress.stage = match (stage, &objection) {
-            (Stage::Asked, None) => Stage::Held,
+            (Stage::Asked | Stage::Revived | Stage::Unmarked, None) => Stage::Held,
             _ => Stage::Done,
         };
         if let Some(objection) = objection {
             self.hear_objection(part, stage, objection);
+        } else if matches!(stage, Stage::Asked | Stage::Revived) {
+            self.note_agreement(part);
         }
     }
 
@@ -298,7 +329,22 @@ impl Try {
             (Stage::Recalled, _) => {
                 self.doubt_repeat(Reason::new(Cause::UnderWay, "and has not said how it ended"))
             }
-            (Stage::Asked, Objection::Declined(reason)) => self.abort(End::Refunded, trimmed(reason)),
+            (Stage::Asked | Stage::Revived, Objection::Declined(reason)) => {
+                // A revoked mandate stores nothing.
+                if reason.code == Cause::NotAllowed && self.progress[part].duties.keeps_refund {
+                    self.progress[part].stage = Stage::Absent;
+                }
+                self.abort(End::Refunded, trimmed(reason))
+            }
+            // It is closed, and is asked again.
+            (Stage::Unmarked, Objection::Lost)
+            | (Stage::Revived, Objection::Refused(Reason { code: Cause::LedgerUnavailable, .. })) => {
+                self.progress[part].stage = stage
+            }
+            (Stage::Unmarked | Stage::Revived, Objection::Refused(reason)) => {
+                self.progress[part].stage = Stage::Held;
+                self.refuse(part, trimmed(reason));
+            }
             (Stage::Asked, Objection::Deferred) if !self.is_firm => self.progress[part].stage = Stage::Absent,
             _ if self.end == Some(End::Committed) => self.progress[part].stage = Stage::Unknown,
             (_, Objection::Refused(reason)) => self.refuse(part, trimmed(reason)),
@@ -327,10 +373,10 @@ impl Try {
         self.refuse(part, Reason::new(Cause::LedgerUnavailable, error.to_string()));
     }
 
-    /// A payee's refusal takes nothing from a refund.
+    /// The refusal of a ledger that need not keep a refund takes nothing from that.
     fn refuse(&mut self, part: usize, reason: Reason) {
         self.abort(End::Dropped, reason.clone());
-        if self.end == Some(End::Dropped) || self.terms.parts[part].pays() {
+        if self.end == Some(End::Dropped) || self.keeps_refund(part) {
             self.bar.get_or_insert_with(|| Bar::Refused(reason).into());
         }
     }
@@ -355,18 +401,19 @@ impl Try {
             _ => Cause::Declined,
         };
         let reason = Reason::new(code, error.to_string()).at(self.terms.parts[part].moves[0].leg);
-        let pays = self.terms.parts[part].pays();
+        let keeps_refund = self.keeps_refund(part);
         self.progress[part].is_sent = false;
         self.progress[part].stage = match self.progress[part].stage {
             Stage::Asked => {
-                // Neither is a reason to use up an ID, and a refund would need room at the payer's ledger.
-                if is_lost || is_busy && pays {
+                // Neither is a reason to use up an ID, and a refund would need room at that ledger.
+                if is_lost || is_busy && keeps_refund {
                     self.refuse(part, reason);
                 } else {
                     self.abort(End::Refunded, reason);
                 }
                 if may_have_run { Stage::Unknown } else { Stage::Absent }
             }
+            stage @ (Stage::Unmarked | Stage::Revived) => stage,
             stage if is_busy => stage,
             Stage::Recalled => {
                 self.doubt_repeat(Reason::new(
@@ -383,21 +430,12 @@ impl Try {
         };
     }
 
-    /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it. Every ledger's hold
-    /// shows a restored escrow that an early one committed, but not that a `when` was fulfilled.
+    /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it.
     pub fn proven_outcome(&self, is_confirmed: bool) -> Outcome {
-        let parts = || self.terms.parts.iter().zip(&self.progress);
+        let has_refund = |part: usize| self.progress[part].stage == Stage::Done || !self.keeps_refund(part);
         match (self.end, self.bar.as_deref()) {
-            (Some(End::Committed), _)
-                if is_confirmed || self.is_early && !self.has_when || self.is_finished() =>
-            {
-                Outcome::Committed
-            }
-            (Some(End::Refunded), None)
-                if parts().all(|(part, it)| it.stage == Stage::Done || !part.pays()) =>
-            {
-                Outcome::Refunded
-            }
+            (Some(End::Committed), _) if is_confirmed || self.is_finished() => Outcome::Committed,
+            (Some(End::Refunded), None) if (0..self.progress.len()).all(has_refund) => Outcome::Refunded,
             (_, Some(Bar::Paid { .. })) if self.is_finished() && !self.has_when => Outcome::Committed,
             _ => Outcome::Pending,
         }
@@ -442,7 +480,7 @@ impl Try {
         let reason = self.reason.as_ref().filter(|_| outcome == Outcome::Refunded);
         let (code, reason) = reason.map(|it| (it.code, it.text.clone())).unzip();
         let applied = outcome != Outcome::Pending && self.is_finished();
-        let funded = self.end.is_none() && self.due.is_none() && self.all(Stage::Held);
+        let funded = self.is_funded();
         let (id, payer) = (self.id.clone().into(), self.payer());
         Status { id, outcome, applied, funded, code, reason, in_doubt, pruned: false, payer }
     }
@@ -476,7 +514,14 @@ mod tests {
     fn no_ledger_is_asked_about_a_repeat_once_another_cannot_say() {
         let part = |amount| {
             let moves = vec![Move { leg: 0, account: 1, amount }];
-            Part { ledger: "bank".into(), named: None, moves, currency: 0, keeps_terms: true }
+            Part {
+                ledger: "bank".into(),
+                named: None,
+                moves,
+                currency: 0,
+                keeps_terms: true,
+                is_beside: false,
+            }
         };
         let (submitted, reference, timeout_ms, has_when, is_early, when_from) = Default::default();
         let terms = Terms {

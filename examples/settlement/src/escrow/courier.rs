@@ -31,6 +31,9 @@ pub(super) enum Task {
     /// Frees this ledger's unbacked holds, from this try on.
     #[serde(rename = "Sweep")]
     Sweep(String, u64),
+    /// Takes up the `when` of a deal whose restored ledgers have confirmed their holds.
+    #[serde(rename = "GoOnFunded")]
+    GoOnFunded(u64),
 }
 
 /// Only the kernel ever holds it.
@@ -64,6 +67,7 @@ impl Task {
             Self::Pay(step) => return step.take(this).await,
             Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
             Self::Sweep(ledger, from) => return this.update(|escrow| escrow.sweep(this, &ledger, from)),
+            Self::GoOnFunded(number) => return this.update(|escrow| escrow.go_on_funded(number)),
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
                 let refusal =

@@ -165,7 +165,8 @@ impl Aloft {
     }
 
     pub fn into_flight(mut self, this: Ref<Escrow>, round: &Round) -> Option<Flight> {
-        let (is_joint, is_split) = (self.is_joint(), self.needs_splitting());
+        let is_joint = self.is_joint() && !round.iter().any(|it| it.attempt.needs_one_answer());
+        let is_split = self.needs_splitting();
         let is_wide = self.wakes_often() && !is_split;
         self.sent.append(&mut self.earlier);
         while is_split && self.sent.len() > MOST_WAKES {
@@ -239,9 +240,10 @@ impl Escrow {
                 continue;
             };
             it.attempt.time_answer(part, now);
+            let before = it.attempt.progress[part].stage;
             match said {
                 Ok(Some((_, Objection::Screening)))
-                    if !message.is_vote && it.attempt.progress[part].stage == Stage::Asked =>
+                    if !message.is_vote && matches!(before, Stage::Asked | Stage::Revived) =>
                 {
                     awaited.push(self.ask_for_vote(message, number, part));
                 }
@@ -253,8 +255,17 @@ impl Escrow {
                 }
             }
             let stage = it.attempt.progress[part].stage;
-            it.is_confirmed |= stage == Stage::Done && message.is_remote;
-            is_lost |= stage == Stage::Unknown;
+            if stage == Stage::Done && message.is_remote {
+                it.is_confirmed = true;
+                it.attempt.let_all_commit();
+            }
+            if before == Stage::Revived && !it.attempt.is_revived() {
+                Courier::spawn(this, Task::GoOnFunded(number));
+            }
+            is_lost |= stage == Stage::Unknown
+                || stage == before
+                    && matches!(stage, Stage::Unmarked | Stage::Revived)
+                    && !it.attempt.progress[part].is_sent;
         }
         if is_refused {
             self.stall(this, &message.ledger);
@@ -328,7 +339,11 @@ impl Escrow {
             None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,
             None => Some(Next::Later(self.promise_answer(number, attempt))),
         };
-        if next.is_none() && aloft.earlier.is_empty() && count == attempt.progress.len() {
+        if next.is_none()
+            && aloft.earlier.is_empty()
+            && count == attempt.progress.len()
+            && !attempt.needs_one_answer()
+        {
             let lone = Lone::new(number, attempt);
             self.put_down(&mut round);
             return Next::Alone(lone, aloft.sent.iter().map(|(_, answer)| answer.cast()).collect());

@@ -5,6 +5,7 @@
 //! repeats the end until each ledger has confirmed it.
 
 mod attempt;
+mod beside;
 mod book;
 mod calls;
 mod connections;

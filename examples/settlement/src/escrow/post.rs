@@ -199,12 +199,17 @@ impl Escrow {
                             number,
                             share: share(),
                             timeout_ms,
-                            is_firm: attempt.is_firm,
+                            is_firm: attempt.is_firm || progress.stage == Stage::Revived,
                             memo: &progress.memo,
                         }
                     }
+                    Owed::Mark => {
+                        batch.late_refund.get_or_insert(number);
+                        let (tag, share) = (secret.mark(number), Some(attempt.mark()));
+                        Item::End { number: number + 1, end: End::Refunded, tag, share, note: &[] }
+                    }
                     Owed::End(end) => {
-                        let may_lack_keys = progress.stage != Stage::Held && attempt.terms.parts[part].pays();
+                        let may_lack_keys = progress.stage != Stage::Held && attempt.keeps_refund(part);
                         let share = (end == End::Refunded && may_lack_keys).then(share);
                         batch.late_refund = batch.late_refund.or(share.as_ref().map(|_| number));
                         let tag = *tag.get_or_insert_with(|| secret.tag(number, end));

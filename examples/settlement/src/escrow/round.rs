@@ -2,7 +2,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Courier, Escrow, Outcome, Status, Task, attempt::Try};
+use super::{
+    Courier, Escrow, Outcome, Status, Task,
+    attempt::{Terms, Try},
+};
 use crate::wire::End;
 
 pub(super) struct InHand {
@@ -38,10 +41,19 @@ impl Escrow {
         Some(InHand { number, attempt, is_confirmed: false })
     }
 
+    /// For terms that have been stored.
+    pub(super) fn located(&self, mut terms: Terms) -> Terms {
+        for part in &mut terms.parts {
+            part.is_beside = self.find_link(&part.ledger).is_some_and(|link| !link.is_remote);
+        }
+        terms
+    }
+
     /// For a try that has no row yet. Its round writes that.
     pub(super) fn enter(&mut self, number: u64, attempt: Try) -> InHand {
         self.numbers.insert(&attempt.key(self.counts.salt), &number);
         self.note_open(number);
+        self.counts.admitted += u64::from(attempt.has_mark());
         InHand { number, attempt, is_confirmed: false }
     }
 
@@ -125,12 +137,13 @@ impl Escrow {
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
-        let Try { when, due, may_wait, .. } = *deferred;
-        let mut fresh = Try::new(deferred.id.clone(), deferred.terms.clone(), deferred.begun);
+        let Try { when, due, may_wait, is_early, .. } = *deferred;
+        let mut fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), deferred.begun);
         fresh.note = deferred.note.clone();
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
-        let mut round = vec![self.enter(number, Try { when, due, may_wait, is_firm: true, ..fresh })];
+        let mut round =
+            vec![self.enter(number, Try { when, due, may_wait, is_early, is_firm: true, ..fresh })];
         let answer = self.promise_answer(number, &mut round[0].attempt);
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);

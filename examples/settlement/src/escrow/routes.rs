@@ -1,7 +1,7 @@
 //! Sorting a settlement's legs into a part for each ledger. A ledger may be *split*: some ranges of its accounts are then
 //! kept by other ledgers, which clients and statements know by its name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
@@ -10,10 +10,11 @@ use super::{
     attempt::Part,
     links::{Link, unavailable},
 };
-use crate::wire::Move;
+use crate::wire::{MAX_LEGS, Move};
 
-/// Up to this many ledgers each keep a try's sealed terms.
-const MOST_KEEPERS: usize = 4;
+/// So many ledgers keep a try's sealed terms, unless their copies would have more legs than this in all.
+const MOST_KEEPERS: usize = 16;
+const MOST_KEPT_LEGS: usize = 4 * MAX_LEGS;
 /// Any more parts than this have an index.
 const SEARCHED: usize = 8;
 const MOST_RANGES: usize = 64;
@@ -64,7 +65,14 @@ impl Routes {
         if place >= SEARCHED {
             self.places.insert(ledger.clone(), place);
         }
-        self.parts.push(Part { ledger, named, moves: Vec::with_capacity(1), currency, keeps_terms: true });
+        self.parts.push(Part {
+            ledger,
+            named,
+            moves: Vec::with_capacity(1),
+            currency,
+            keeps_terms: true,
+            is_beside: !link.is_remote,
+        });
         self.links.push(link);
         place
     }
@@ -79,16 +87,20 @@ impl Routes {
             self.sums.iter().all(|(_, sum)| *sum == 0),
             "the legs' amounts must add up to zero in each currency"
         );
-        // Of many ledgers, those that keep the terms are a payer's, and one at a third kernel if there is one.
-        if self.parts.len() > MOST_KEEPERS {
-            let kernel = |part: usize| self.links[part].address.split('/').next();
-            let payer = self.parts.iter().position(Part::pays).unwrap_or(0);
-            let rank =
-                |&part: &usize| (kernel(part) != kernel(payer), self.links[part].is_remote, part != payer);
-            let other = (0..self.parts.len()).max_by_key(rank);
-            (0..)
-                .zip(&mut self.parts)
-                .for_each(|(place, part)| part.keeps_terms = place == payer || Some(place) == other);
+        let legs: usize = self.parts.iter().map(|part| part.moves.len()).sum();
+        let keepers = MOST_KEEPERS.min(MOST_KEPT_LEGS / legs);
+        if self.parts.len() > keepers {
+            // As many other kernels as can have a copy.
+            let mut kernels = BTreeSet::new();
+            let ranks = self
+                .links
+                .iter()
+                .map(|link| (!link.is_remote, !kernels.insert(link.address.split('/').next())));
+            let mut ranked = Vec::from_iter(ranks.zip(0..));
+            ranked.sort_unstable();
+            ranked[keepers..]
+                .iter()
+                .for_each(|&(_, place): &(_, usize)| self.parts[place].keeps_terms = false);
         }
         Ok((self.parts, self.links))
     }

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [rare]
-//! unfinished  begun, due, (stage, ledger, memo) for each part, note, sealed terms
+//! unfinished  begun, due, (stage and duties, ledger, memo) for each part, note, sealed terms
 //! rare        when, reason, bar and timeline, packed, if it has any
 //! ```
 //!
@@ -16,6 +16,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Outcome,
     attempt::{Progress, Stage, Try},
+    beside::Duties,
 };
 use crate::{
     id::Id,
@@ -26,8 +27,16 @@ use crate::{
 /// A value is stored as its place in one of these.
 const ENDS: [Option<End>; 4] = [None, Some(End::Committed), Some(End::Refunded), Some(End::Dropped)];
 const OUTCOMES: [Outcome; 3] = [Outcome::Pending, Outcome::Committed, Outcome::Refunded];
-const STAGES: [Stage; 6] =
-    [Stage::Asked, Stage::Held, Stage::Absent, Stage::Unknown, Stage::Recalled, Stage::Done];
+const STAGES: [Stage; 8] = [
+    Stage::Asked,
+    Stage::Held,
+    Stage::Absent,
+    Stage::Unknown,
+    Stage::Recalled,
+    Stage::Done,
+    Stage::Unmarked,
+    Stage::Revived,
+];
 
 const _: () =
     assert!(End::Dropped as usize == 2 && Outcome::Refunded as usize == 2 && Stage::Done as usize == 5);
@@ -127,7 +136,7 @@ impl Try {
             row.extend_from_slice(&self.begun.0.to_le_bytes());
             row.extend_from_slice(&self.due.unwrap_or_default().0.to_le_bytes());
             for (part, it) in self.progress.iter().enumerate() {
-                row.push(it.stage as u8 | bit(it.is_sent, SENT));
+                row.push(it.stage as u8 | bit(it.is_sent, SENT) | it.duties.to_bits());
                 put_bytes(&mut row, self.ledger(part).as_bytes());
                 put_bytes(&mut row, &it.memo);
             }
@@ -159,8 +168,14 @@ impl Try {
             (begun, due) = (from.moment(), Some(from.moment()).filter(|_| state & DUE != 0));
             for _ in 0..parts {
                 let [byte] = from.array();
-                let (stage, is_sent) = (STAGES[usize::from(byte & !SENT)], byte & SENT != 0);
-                progress.push(Progress { stage, is_sent, name: from.range(), memo: from.bytes() });
+                let (stage, is_sent) = (STAGES[usize::from(byte % SENT)], byte & SENT != 0);
+                progress.push(Progress {
+                    stage,
+                    is_sent,
+                    duties: Duties::from_bits(byte),
+                    name: from.range(),
+                    memo: from.bytes(),
+                });
             }
             (note, sealed) = (from.bytes(), from.bytes());
         }

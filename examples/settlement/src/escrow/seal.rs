@@ -50,7 +50,16 @@ impl Secret {
     }
 
     pub fn tag(&self, number: u64, end: End) -> [u8; 8] {
-        let mut message = [end as u8; 9];
+        self.sign(number, end as u8)
+    }
+
+    /// For a deal's [mark](super::beside).
+    pub fn mark(&self, number: u64) -> [u8; 8] {
+        self.sign(number, u8::MAX)
+    }
+
+    fn sign(&self, number: u64, kind: u8) -> [u8; 8] {
+        let mut message = [kind; 9];
         message[..8].copy_from_slice(&number.to_le_bytes());
         SipHasher24::new_with_key(self.0.last_chunk().expect("it has 48 bytes")).hash(&message).to_le_bytes()
     }
@@ -75,8 +84,14 @@ mod tests {
     #[test]
     fn terms_open_only_as_they_were_sealed() {
         let moves = vec![Move { leg: 0, account: 1, amount: -5 }];
-        let parts =
-            vec![Part { ledger: "a secret bank".into(), named: None, moves, currency: 0, keeps_terms: true }];
+        let parts = vec![Part {
+            ledger: "a secret bank".into(),
+            named: None,
+            moves,
+            currency: 0,
+            keeps_terms: true,
+            is_beside: false,
+        }];
         let terms = Terms {
             submitted: Time(9),
             parts,

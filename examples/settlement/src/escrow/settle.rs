@@ -156,14 +156,14 @@ impl Escrow {
                 reference,
                 timeout_ms,
                 has_when,
-                is_early,
+                is_early: false,
                 when_from: settlement.when_from.clone(),
                 id_per_payer: settlement.id_per_payer,
             },
             Moment::now(),
         );
         memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
-        attempt.may_wait = settlement.may_wait;
+        (attempt.may_wait, attempt.is_early) = (settlement.may_wait, is_early);
         attempt.note =
             note.clone().filter(|_| locked_deal_name(&settlement.id).is_none()).unwrap_or_default();
         attempt.when = when.map(fingerprint);

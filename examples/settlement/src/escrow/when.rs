@@ -54,7 +54,7 @@ impl Escrow {
     /// Acts on a condition that has settled. Returns when the try is due, if it still lacks a vote.
     pub(super) fn heed(&mut self, this: Ref<Self>, number: u64, when: Promise) -> Option<Moment> {
         let verdict = verdict(when);
-        if verdict.is_some() && !self.may_decide(number) {
+        if verdict.is_some() && (!self.may_decide(number) || self.is_revived(number)) {
             return None;
         }
         self.forget_condition(number);

@@ -112,6 +112,10 @@ impl Ledger {
         }
     }
 
+    pub(super) fn is_refunded_later(&self, id: &Id, account: u64) -> bool {
+        self.refunded_later.contains(&self.key_name(id, account))
+    }
+
     pub(super) fn free_key(&mut self, id: &Id, account: u64) {
         let name = self.key_name(id, account);
         match self.refunded_later.remove(&name) {

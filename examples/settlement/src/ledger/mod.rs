@@ -107,6 +107,9 @@ pub struct Ledger {
     /// Keys that a book has refunded while a hold from the backup had them.
     #[map(name = "refunded_later")]
     refunded_later: Map<KeyName, ()>,
+    /// The hold that had a deal's key when a book put the deal back.
+    #[map(name = "rivals")]
+    rivals: Map<TryName, TryName>,
     /// The mandate that a connection had up to a try.
     #[map(name = "former_mandates")]
     former_mandates: Map<TryName, Option<(String, u32)>>,

@@ -5,16 +5,13 @@
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::{
-    Act, Connection, Ledger, TryName,
-    tries::{Ended, Held},
-};
+use super::{Act, Connection, Ledger, TryName, tries::Held};
 use crate::{
     Accounts, Cause, DEFAULT_TIMEOUT_MS, Side,
     cause::Reason,
-    packing::{pack, unpack},
+    packing::unpack,
     party::{Role, Tie, check_address, recorded},
-    wire::{End, Move, Objection},
+    wire::{Move, Objection},
 };
 
 /// The name under which a hook grants an object that has the method `screen(Proposal) -> Verdict`.
@@ -177,10 +174,8 @@ impl Ledger {
         let name = (connection.number, number);
         self.unscreened.remove(&name);
         if !accepts {
-            let (mut session, end) = (self.begin_session(connection), End::Refunded);
-            self.held.remove(&name);
-            self.end_held(&mut session, number, &held, end);
-            self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
+            let mut session = self.begin_session(connection);
+            self.decline_hold(&mut session, number, held);
             self.end_session(&session);
         }
         Ok(())

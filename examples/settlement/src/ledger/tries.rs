@@ -177,6 +177,9 @@ impl Ledger {
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
         if self.held.contains(&name) {
+            if timeout_ms.is_none() {
+                return self.confirm_hold(session, number);
+            }
             return Err(Objection::Refused(Reason::new(
                 Cause::UnderWay,
                 "the ledger already holds this try",
@@ -336,9 +339,8 @@ impl Ledger {
             (None, End::Refunded, Some(share)) => match self.check_keys(session, number, &share, false) {
                 Ok(()) | Err(Objection::Declined(_)) => {
                     self.check_payers(&share)?;
-                    if session.scope().is_ok() {
-                        self.keep_refund(name, share, Some(tag));
-                    }
+                    session.scope().map_err(Objection::Refused)?;
+                    self.keep_refund(name, share, Some(tag));
                     Ok(())
                 }
                 refusal => refusal,
@@ -350,6 +352,14 @@ impl Ledger {
             }
             _ => Ok(()),
         }
+    }
+
+    /// For a hold on which the ledger has yet to vote.
+    pub(super) fn decline_hold(&mut self, session: &mut Session, number: u64, held: Held) {
+        let (name, end) = ((session.connection.number, number), End::Refunded);
+        self.held.remove(&name);
+        self.end_held(session, number, &held, end);
+        self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
     }
 
     pub(super) fn end_held(

@@ -107,7 +107,7 @@ fn an_operator_finds_the_call_that_waits_for_a_settlement_by_its_id() {
 }
 
 #[test]
-fn a_try_at_many_ledgers_that_each_decline_ends_and_only_two_keep_its_terms() {
+fn a_try_at_many_ledgers_that_each_decline_ends_and_only_some_keep_its_terms() {
     let world = World::new();
     let market = Market::native(&world);
     let mut legs = vec![Leg::new(market.tellers[0], 1, -60)];

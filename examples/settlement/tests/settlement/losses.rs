@@ -47,7 +47,6 @@ impl<'w> Run<'w> {
     fn new(world: &'w World, seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let losses = [Losses::InTurn, Losses::SparingOne, Losses::Any][seed as usize % 3];
-        // Only two of so many keep the terms.
         let count = if losses == Losses::InTurn && rng.bool() { 5 } else { 3 };
         let mut kernels = Vec::from_iter((0..=count).map(|_| world.kernels::<1>()[0]));
         let directory =
@@ -106,7 +105,7 @@ impl<'w> Run<'w> {
         let legs = self.terms[id].iter().map(|&(ledger, amount)| Leg::new(tellers[ledger], 1, amount));
         let mut settlement = Settlement::new(id.to_string(), legs.collect());
         settlement.timeout_ms = Some(if self.rng.bool() { 100 } else { 5000 });
-        if self.rng.u8(..3) == 0 && *place > self.ledgers.len() {
+        if self.rng.u8(..3) == 0 {
             settlement.wait_until = WaitUntil::Decided;
         }
         settlement.when =
@@ -255,6 +254,12 @@ fn run(seed: u64) {
     (0..200).for_each(|_| run.act());
     run.come_to_rest();
     world.advance(Duration::from_secs(25 * 3600));
+    // Only deals that have lost their `when` may be left, each with its alarm.
+    for kernel in run.escrows.iter().map(|it| run.kernels[it.1]) {
+        let lost = world.status(kernel).alarms.into_iter().find(|it| it.name == "lost_when");
+        assert_eq!(lost.map_or(0, |it| it.count), world.suspended_calls(kernel).len() as u64);
+        cancel_calls(&world, kernel);
+    }
     let losses = run.losses;
     run.check_answers(|answer| losses == Losses::InTurn || losses == Losses::SparingOne && answer.applied);
 

@@ -2,6 +2,7 @@ mod alarms;
 mod authority;
 mod back_office;
 mod batches;
+mod beside;
 mod by_name;
 mod codes;
 mod conditions;
@@ -47,7 +48,7 @@ fn any_terms() -> Terms {
 }
 
 /// An escrow on one kernel, and a ledger on each of two others, with accounts 1 to 3.
-struct Market<'w> {
+pub struct Market<'w> {
     world: &'w World,
     hub: Kernel,
     banks: [Kernel; 2],

@@ -10,10 +10,10 @@ use crate::*;
 pub const A_WHILE: Duration = Duration::from_secs(20);
 
 /// A market whose parties are enrolled at a directory, which has a kernel of its own.
-struct Enrolled<'w> {
-    market: Market<'w>,
-    home: Kernel,
-    directory: Remote<'w, Directory>,
+pub struct Enrolled<'w> {
+    pub market: Market<'w>,
+    pub home: Kernel,
+    pub directory: Remote<'w, Directory>,
 }
 
 impl<'w> std::ops::Deref for Enrolled<'w> {
@@ -25,11 +25,11 @@ impl<'w> std::ops::Deref for Enrolled<'w> {
 }
 
 impl<'w> Enrolled<'w> {
-    fn new(world: &'w World) -> Self {
+    pub fn new(world: &'w World) -> Self {
         Self::of(Market::native(world))
     }
 
-    fn of(market: Market<'w>) -> Self {
+    pub fn of(market: Market<'w>) -> Self {
         let [home] = market.world.kernels();
         let directory = market.world.deploy(home, "directory", directory::run, ());
         let this = Self { market, home, directory };
@@ -38,11 +38,11 @@ impl<'w> Enrolled<'w> {
         this
     }
 
-    fn enrol<T>(&self, party: Remote<'w, T>, key: Option<&str>) {
+    pub fn enrol<T>(&self, party: Remote<'w, T>, key: Option<&str>) {
         party.call::<()>("enrol", (self.home.address_of("directory"), key)).wait().unwrap();
     }
 
-    fn spare(&self) -> Market<'w> {
+    pub fn spare(&self) -> Market<'w> {
         let [hub] = self.world.kernels();
         let escrow = self.world.deploy(hub, "escrow", escrow::run, ());
         self.enrol(escrow, None);
@@ -52,24 +52,31 @@ impl<'w> Enrolled<'w> {
 
 impl Market<'_> {
     #[track_caller]
-    fn pay(&self, id: &str, amount: i64) {
+    pub fn pay(&self, id: &str, amount: i64) {
         assert_eq!(self.settle(id, amount).wait().map(|it| it.outcome), Ok(Outcome::Committed));
     }
 
     #[track_caller]
-    fn refuses(&self, id: &str, code: Cause) {
+    pub fn refuses(&self, id: &str, code: Cause) {
         let refusal = self.settle(id, 10).wait().unwrap_err();
         assert_eq!(refusal.data::<Refusal>().map(|it| it.code), Some(code), "{refusal}");
     }
 }
 
-fn back_up(world: &World, kernels: &[Kernel]) -> Vec<(Kernel, Backup)> {
+pub fn back_up(world: &World, kernels: &[Kernel]) -> Vec<(Kernel, Backup)> {
     kernels.iter().map(|&kernel| (kernel, world.backup(kernel))).collect()
 }
 
-fn restore(world: &World, backups: &[(Kernel, Backup)]) {
+pub fn restore(world: &World, backups: &[(Kernel, Backup)]) {
     backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
     world.advance(A_WHILE);
+}
+
+pub fn cancel_calls(world: &World, kernel: Kernel) {
+    for call in world.suspended_calls(kernel) {
+        world.admin(kernel, vatkeep_testkit::admin::Command::CancelCall { id: call.id }).unwrap();
+    }
+    world.run();
 }
 
 pub fn recovery<T>(party: Remote<'_, T>) -> Recovery {
@@ -77,7 +84,7 @@ pub fn recovery<T>(party: Remote<'_, T>) -> Recovery {
 }
 
 #[track_caller]
-fn assert_waits<T>(party: Remote<'_, T>, whom: &str, why: &str) {
+pub fn assert_waits<T>(party: Remote<'_, T>, whom: &str, why: &str) {
     let recovery = recovery(party);
     assert!(recovery.waits_for.iter().any(|it| it.party == whom && it.why.contains(why)), "{recovery:?}");
 }
@@ -381,7 +388,10 @@ fn a_funded_deal_outlasts_the_loss_of_a_ledger_and_then_of_its_escrow() {
             keeper.call::<Any>("fulfil", ([0u8; 0],)).wait().unwrap();
             assert_eq!(repeat.wait().unwrap().outcome, Outcome::Committed);
         } else {
-            world.advance(Duration::from_secs(24 * 3600));
+            world.advance(Duration::from_secs(49 * 3600));
+            assert!(market.escrow.status("deal").wait().unwrap().unwrap().funded);
+            assert_eq!(market.alarms(market.hub), [("lost_when".to_owned(), 1)]);
+            cancel_calls(&world, market.hub);
             assert_eq!(market.escrow.status("deal").wait().unwrap().unwrap().outcome, Outcome::Refunded);
         }
         market.assert_nothing_frozen();
@@ -398,7 +408,6 @@ fn an_answer_at_the_decision_outlasts_the_loss_of_the_escrow() {
         assert!(world.step());
     }
     market.banks.iter().for_each(|bank| world.cut(market.hub, *bank));
-    assert_eq!([market.open_holds(0), market.open_holds(1)], [1, 1]);
     restore(&world, &backups);
     world.heal();
     world.advance(A_WHILE);

@@ -40,7 +40,8 @@ impl Try {
     /// Whether the part's ledger is known to have held it, or used up its keys, and is not to free them.
     fn is_booked(&self, part: usize) -> bool {
         match (self.end, self.progress[part].stage) {
-            (Some(End::Committed), _) | (None | Some(End::Refunded), Stage::Held) => true,
+            (Some(End::Committed), _)
+            | (None | Some(End::Refunded), Stage::Held | Stage::Unmarked | Stage::Revived) => true,
             (Some(End::Refunded), Stage::Done) => self.bar.is_none(),
             _ => false,
         }
@@ -158,6 +159,10 @@ impl Escrow {
                     let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
                     let end = attempt.end.map(|end| (end, secret.tag(number, end)));
                     entries.push(Booked::Try { number, share, timeout_ms, end });
+                    if end.is_none() && attempt.progress[part].duties.keeps_mark && !attempt.may_disagree() {
+                        let (share, end) = (attempt.mark(), Some((End::Refunded, secret.mark(number))));
+                        entries.push(Booked::Try { number: number + 1, share, timeout_ms, end });
+                    }
                 }
                 Some(part) if attempt.end.is_none() && attempt.progress[part].is_sent => unread.push(number),
                 Some(part) if attempt.end == Some(End::Refunded) && attempt.bar.is_none() => {

@@ -1,15 +1,15 @@
 //! A funded deal that has lost its `when`. That is a promise, which no ledger can give back, and which breaks if its kernel
-//! or the escrow's loses state. No one has refused the deal then, so it stays funded for a day. Meanwhile it takes the `when`
-//! of a repeat, or of the vat that it names.
+//! or the escrow's loses state. No one has refused the deal then, and it may have been approved, so it stays funded. It
+//! takes the `when` of a repeat, or of the vat that it names, and only its operator can refund it meanwhile.
 
 use vatkeep_sdk::{granted, prelude::*};
 
 use crate::{
     Cause,
-    cause::Reason,
     escrow::{
         Courier, Escrow, Outcome, Settlement, Status, Task,
         book::Found,
+        flight::cancelled,
         settle::Next,
         when::{Unread, fingerprint},
     },
@@ -18,14 +18,27 @@ use crate::{
 
 /// In place of its fingerprint.
 pub(super) const LOST_WHEN: u64 = 0;
-const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+/// With their pauses, so many questions to a `when_from` take about a minute.
+const QUIET_FAILURES: u32 = 6;
+
+const LOST: Alarm = Alarm::new(
+    "lost_when",
+    "A lost disk broke this funded deal's `when`, so its money stays on hold. Have its client repeat `settle` with the `when`. \
+     To refund it, `vatkeep vat cancel` the call that `vatkeep why` finds by its ID.",
+);
 
 /// The grant of a settlement's `when_from`. Its method `when(id)` gives the promise again, in a list.
 pub const CONDITIONS_GRANT: &str = "conditions";
 
 impl Escrow {
-    pub(super) fn go_on_funded(&mut self, number: u64) {
+    pub(in crate::escrow) fn is_revived(&self, number: u64) -> bool {
+        number <= self.epoch.after && self.attempt(number).is_some_and(|it| it.is_revived())
+    }
+
+    pub(in crate::escrow) fn go_on_funded(&mut self, number: u64) {
+        let goes_on = self.attempt(number).is_some_and(|it| it.end.is_none() && !it.is_revived());
         match self.conditions.get(&number) {
+            _ if !goes_on || !self.may_decide(number) => {}
             Some(_) if self.has_open_when(number) => {}
             Some(when) => _ = self.heed(self.this(), number, when),
             None => self.lose_when(number),
@@ -42,8 +55,9 @@ impl Escrow {
     }
 
     pub(in crate::escrow) fn lose_when(&mut self, number: u64) {
-        let (answer, until) = (self.answer_anew(number, LOST_WHEN), Moment::now() + PATIENCE);
-        Courier::spawn(self.this(), Task::AwaitRepeat(Vigil { number, answer, until, failures: 0 }));
+        let (answer, id) = (self.answer_anew(number, LOST_WHEN), self.attempt(number).map(|it| it.id.into()));
+        let vigil = Vigil { number, answer, until: Moment::now(), failures: 0, id };
+        Courier::spawn(self.this(), Task::AwaitRepeat(vigil));
     }
 
     /// Whoever waited for the answer so far is told that the deal is pending.
@@ -87,38 +101,52 @@ impl Escrow {
 pub(in crate::escrow) struct Vigil {
     pub number: u64,
     answer: Promise<Status>,
+    /// Only version 0.6 read it, and it is kept for its place.
     until: Moment,
     failures: u32,
+    /// So that `vatkeep why` finds the call.
+    #[serde(default, rename = "id")]
+    id: Option<String>,
 }
 
 impl Vigil {
     /// Returns what is left to do.
-    pub async fn step(self, this: Ref<Escrow>) -> Option<Task> {
-        let Self { number, answer, mut until, failures } = self;
-        let asked: Option<(String, Promise<(Promise,)>)> = this.read(|escrow| {
-            let attempt = escrow.attempt(number)?;
-            let (keeper, id) =
-                (granted::<Any>(attempt.terms.when_from.as_ref()?, CONDITIONS_GRANT), attempt.id.to_string());
-            Some((id.clone(), keeper.call("when", (id,))))
-        });
-        if let Some((id, asked)) = asked {
-            _ = timeout_at(until, first(&[asked.cast::<Unread>(), answer.cast()])).await;
+    pub async fn step(mut self, this: Ref<Escrow>) -> Option<Task> {
+        let Self { number, answer, failures, .. } = self;
+        let (id, keeper) = this.read(|escrow| {
+            let attempt = escrow.attempt(number).filter(|_| answer.settled().is_none())?;
+            if attempt.terms.when_from.is_none() || failures >= QUIET_FAILURES {
+                LOST.raise(&attempt.id);
+            }
+            Some((attempt.id.to_string(), attempt.terms.when_from.clone()))
+        })?;
+        self.id = Some(id.clone());
+        let mut next = None;
+        if let Some(keeper) = keeper {
+            let asked: Promise<(Promise,)> = granted::<Any>(&keeper, CONDITIONS_GRANT).call("when", (&id,));
+            let either = [asked.cast::<Unread>(), answer.cast()];
+            if timeout(Duration::from_secs(1 << QUIET_FAILURES), first(&either)).await.is_err() {
+                LOST.raise(&id);
+                _ = first(&either).await;
+            }
             // A keeper may go on giving promises that are lost already.
             _ = timeout(Duration::from_millis(100), answer).await;
             if let (Some(Ok((when,))), None) = (asked.settled(), answer.settled()) {
                 let answer = this.update(|escrow| escrow.answer_anew(number, fingerprint(when)));
-                return Some(Task::Watch(number, answer, when, id));
+                next = Some(Task::Watch(number, answer, when, id.clone()));
+            } else if timeout(Duration::from_secs(1 << failures.min(8)), answer).await.is_err() {
+                return Some(Task::AwaitRepeat(Self { failures: failures + 1, ..self }));
             }
-            until = until.min(Moment::now() + Duration::from_secs(1 << failures.min(8)));
+        } else {
+            _ = answer.await;
         }
-        timeout_at(until, answer).await.err()?;
-        if until < self.until {
-            return Some(Task::AwaitRepeat(Self { failures: failures + 1, ..self }));
+        // Another vigil may have taken this one's place.
+        if !this.read(|escrow| {
+            escrow.attempt(number).is_some_and(|it| it.when == Some(LOST_WHEN) && it.end.is_none())
+        }) {
+            LOST.clear(&id);
         }
-        if answer.settled().is_none() {
-            this.update(|escrow| escrow.refund_unless_repeated(this, number));
-        }
-        None
+        next
     }
 }
 
@@ -127,8 +155,8 @@ impl Escrow {
         if self.may_decide(number) {
             self.revise(this, number, |attempt| {
                 if attempt.when == Some(LOST_WHEN) {
-                    let why = "the escrow was restored, and no repeat gave it the deal's `when` again";
-                    attempt.abort(End::Refunded, Reason::new(Cause::ConditionFailed, why));
+                    LOST.clear(&attempt.id);
+                    attempt.abort(End::Refunded, cancelled());
                 }
             });
         }

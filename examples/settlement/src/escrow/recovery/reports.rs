@@ -10,7 +10,7 @@ use crate::{
     cause::Reason,
     escrow::{
         Courier, Escrow, Outcome, Task,
-        attempt::{Bar, Stage, Try},
+        attempt::{Bar, Part, Stage, Try},
         gather::Load,
         round::{InHand, Round},
         seal::Secret,
@@ -24,7 +24,7 @@ use crate::{
 
 const INCOMPLETE: Alarm = Alarm::new(
     "lost_terms",
-    "A ledger has committed a settlement whose terms were lost, with this escrow and both ledgers that kept them. Only its \
+    "A ledger has committed a settlement whose terms were lost, with this escrow and every ledger that kept them. Only its \
      client knows its other legs.",
 );
 
@@ -51,10 +51,11 @@ impl Try {
 
     fn abandon(&mut self, part: usize) {
         self.end_as(End::Dropped);
+        self.let_all_commit();
         if self.progress[part].stage != Stage::Done {
             let stage = if self.end == Some(End::Committed) { Stage::Unknown } else { Stage::Done };
             (self.progress[part].stage, self.progress[part].is_sent) = (stage, false);
-            if self.terms.parts[part].pays() {
+            if self.keeps_refund(part) {
                 self.bar_refund();
             }
         }
@@ -79,6 +80,7 @@ impl InHand {
         attempt.progress[part].stage = match said {
             _ if attempt.progress[part].stage == Stage::Recalled => return,
             Said::Held if is_whole || !attempt.terms.parts[part].pays() => Stage::Held,
+            Said::Held if attempt.has_when => Stage::Revived,
             Said::Ended(end, tag)
                 if tag == secret.tag(self.number, end) && attempt.end.is_none_or(|it| it == end) =>
             {
@@ -105,12 +107,15 @@ impl Escrow {
         owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
     }
 
-    /// A page of the undecided tries before the ledger's gap, and the last number that was looked at.
+    /// A page of the undecided tries before the ledger's gap, with the marks that they need, and the last number that was looked at.
     pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Option<u64>) {
         let (gap, mut load) = (self.link(ledger).standing.gap, Load::default());
         let before_gap = self.owed_after(ledger, after).take_while(|number| Some(*number) <= gap);
-        let last = before_gap.take(PAGE_LEGS).take_while(|number| load.add(self.in_hand(*number))).last();
-        (load.round.iter().filter(|it| it.attempt.end.is_none()).map(|it| it.number).collect(), last)
+        let last = before_gap.take(PAGE_LEGS / 2).take_while(|number| load.add(self.in_hand(*number))).last();
+        let numbers = |it: &InHand| {
+            it.number..=it.number + u64::from(it.attempt.has_mark() && it.attempt.may_disagree())
+        };
+        (load.round.iter().filter(|it| it.attempt.end.is_none()).flat_map(numbers).collect(), last)
     }
 
     /// Returns the page's last number.
@@ -120,7 +125,8 @@ impl Escrow {
         ensure!(is_sound, "its report is too long, or out of order");
         let (link, secret, last) = (self.link(ledger), self.secret(), rows.last().map(|it| it.number));
         if let Some(refund) = rows.iter().find(|it| matches!(it.said, Said::Ended(End::Refunded, _))) {
-            self.note_late_refund(ledger, refund.number.max(1));
+            // It may be a mark, which is booked with the try before it.
+            self.note_late_refund(ledger, refund.number.max(2) - 1);
         }
         let (mut round, mut fetched) = (Round::new(), 0);
         for row in rows {
@@ -168,9 +174,12 @@ impl Escrow {
         if self.forgotten.get(ledger) >= Some(number) {
             return None;
         }
-        let mut it = InHand { number, attempt: Try::new(id, terms, Moment::now()), is_confirmed: false };
+        let mut it =
+            InHand { number, attempt: Try::new(id, self.located(terms), Moment::now()), is_confirmed: false };
         it.attempt.part_at(ledger)?;
-        it.attempt.progress.iter_mut().for_each(|progress| progress.stage = Stage::Unknown);
+        for progress in &mut it.attempt.progress {
+            (progress.stage, progress.duties.keeps_mark) = (Stage::Unknown, false);
+        }
         it.attempt.when = it.attempt.has_when.then_some(super::deals::LOST_WHEN);
         if number > self.epoch.after {
             self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
@@ -228,21 +237,52 @@ impl Escrow {
         }
     }
 
+    /// A deal's mark shows that the ledgers beside the escrow had agreed, whatever they have now.
+    fn take_mark(&mut self, InHand { number, attempt, .. }: &mut InHand) {
+        let mark = self.secret().mark(*number);
+        let has_mark = |part: &Part| {
+            let stray = self.strays.remove(&(*number + 1, part.ledger.clone()));
+            stray.is_some_and(|row| matches!(unpack::<Stray>(&row).0, Said::Ended(_, tag) if tag == mark))
+        };
+        let Some(keeper) = attempt.terms.parts.iter().position(has_mark) else { return };
+        attempt.progress[keeper].duties.keeps_mark = true;
+        attempt.progress.iter_mut().for_each(|it| it.duties.may_disagree = false);
+    }
+
     /// For a try of which every ledger has reported. An end stands. With none, only a try whose client may have been
-    /// answered goes on, and only if every ledger holds it.
+    /// answered goes on, and only if every ledger had agreed to it.
     fn judge(&mut self, it: &mut InHand) {
         self.unjudged.remove(&it.number);
+        if it.attempt.has_when {
+            self.take_mark(it);
+        }
+        let had_agreed = it.attempt.has_mark() && !it.attempt.may_disagree();
+        for part in 0..it.attempt.progress.len() {
+            match (it.attempt.progress[part].stage, self.link(it.attempt.ledger(part)).is_remote) {
+                (Stage::Done, true) => {
+                    it.is_confirmed = true;
+                    it.attempt.let_all_commit();
+                }
+                (Stage::Unknown, false) if had_agreed => it.attempt.progress[part].stage = Stage::Revived,
+                _ => {}
+            }
+        }
         let stages = || it.attempt.progress.iter().map(|progress| progress.stage);
         let (is_held, is_declined) =
             (stages().all(|it| it == Stage::Held), stages().any(|it| it == Stage::Absent));
+        let may_be_funded =
+            it.attempt.due.is_none() && stages().all(|it| matches!(it, Stage::Held | Stage::Revived));
         match &it.attempt.terms {
             _ if is_declined => it.attempt.end_as(End::Refunded),
-            terms if is_held && terms.has_when => {}
+            terms if (is_held || may_be_funded) && terms.has_when => {}
             terms if is_held && terms.is_early => it.attempt.end_as(End::Committed),
             _ => it.attempt.end_as(End::Dropped),
         }
-        let declined = it.attempt.progress.iter_mut().filter(|progress| progress.stage == Stage::Absent);
-        declined.for_each(|progress| progress.stage = Stage::Unknown);
+        for progress in it.attempt.progress.iter_mut().filter(|_| it.attempt.end.is_some()) {
+            if matches!(progress.stage, Stage::Absent | Stage::Revived) {
+                progress.stage = Stage::Unknown;
+            }
+        }
         if it.attempt.outcome == Outcome::Pending {
             self.claim_id(it);
             if self.numbers.get(&it.attempt.key(self.counts.salt)) != Some(it.number) {
@@ -310,36 +350,40 @@ impl Escrow {
 /// What a ledger said, and the history in which it did if it was whole.
 type Stray = (Said, Option<u64>);
 
-/// Frees a hold whose terms no ledger has, as when the escrow was lost between its reserves. Returns whether to go on.
+/// Ends the holds of a try whose terms no ledger has, as when the escrow was lost between its reserves. They end as any other
+/// ledger has ended it, and are otherwise freed. Returns whether to go on.
 pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
     let next = this.read(|escrow| {
-        let ((number, ledger), row) =
+        let ((number, _), _) =
             escrow.strays.iter().next().filter(|_| escrow.party().read(Party::is_whole))?;
-        let (link, secret) = (escrow.link(&ledger), escrow.secret());
-        let sent = match unpack::<Stray>(&row).0 {
-            Said::Held | Said::Unscreened if !link.standing.is_gone && escrow.attempt(number).is_none() => {
-                let (end, tag) = (End::Dropped, secret.tag(number, End::Dropped));
-                Some(
-                    link.door()
-                        .exchange(&ledger, pack(&Item::End { number, end, tag, share: None, note: &[] })),
-                )
-            }
-            Said::Ended(End::Committed, tag) if tag == secret.tag(number, End::Committed) => {
-                escrow.attempt(number).is_none().then(|| INCOMPLETE.raise(&ledger)).and(None)
-            }
+        let rows = escrow.strays.iter().take_while(|(key, _)| key.0 == number);
+        let rows = Vec::from_iter(rows.map(|((_, ledger), row)| (ledger, unpack::<Stray>(&row).0)));
+        let (secret, is_lost) = (escrow.secret(), escrow.attempt(number).is_none());
+        let tagged = |(_, said): &(String, Said)| match *said {
+            Said::Ended(end, tag) if tag == secret.tag(number, end) => Some(end),
             _ => None,
         };
-        Some(((number, ledger), sent))
-    });
-    let Some((key, sent)) = next else { return false };
-    let history = incarnation();
-    match sent {
-        Some(sent) if sent.await.is_err() => pause(u32::BITS).await,
-        _ if history != incarnation() => {}
-        _ => {
-            this.update(|escrow| _ = escrow.strays.remove(&key));
-            sleep(Duration::ZERO).await;
+        let end = rows.iter().find_map(tagged).unwrap_or(End::Dropped);
+        let batch = pack(&Item::End { number, end, tag: secret.tag(number, end), share: None, note: &[] });
+        let mut sent = Vec::new();
+        for (ledger, said) in rows.iter().filter(|_| is_lost) {
+            let link = escrow.link(ledger);
+            if matches!(said, Said::Held | Said::Unscreened) && !link.standing.is_gone {
+                sent.push(link.door().exchange(ledger, &batch));
+            }
+            if end == End::Committed {
+                INCOMPLETE.raise(ledger);
+            }
         }
+        Some((Vec::from_iter(rows.into_iter().map(|(ledger, _)| (number, ledger))), sent))
+    });
+    let Some((keys, sent)) = next else { return false };
+    let history = incarnation();
+    if join_all(&sent).await.iter().any(Result::is_err) {
+        pause(u32::BITS).await;
+    } else if history == incarnation() {
+        this.update(|escrow| keys.iter().for_each(|key| _ = escrow.strays.remove(key)));
+        sleep(Duration::ZERO).await;
     }
     true
 }

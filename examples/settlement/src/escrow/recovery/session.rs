@@ -33,6 +33,8 @@ pub(in crate::escrow) struct Session {
     gap: Option<u64>,
     lacks_earlier: bool,
     step: Step,
+    #[serde(default, rename = "is_closed")]
+    is_closed: bool,
 }
 
 /// Each number is the last try that has been dealt with.
@@ -91,6 +93,7 @@ impl Escrow {
                 epoch: 0,
                 gap: None,
                 lacks_earlier: false,
+                is_closed: false,
                 step,
             };
             Courier::spawn(self.this(), Task::Resync(session));
@@ -182,13 +185,14 @@ impl Session {
     }
 
     async fn take(&mut self, this: Ref<Escrow>, ledger: Ref<LedgerAgent>) -> Result<Option<Step>> {
-        let (name, epoch, is_whole) = (&self.ledger.clone(), self.epoch, self.gap.is_none());
+        let (name, epoch, is_whole) =
+            (&self.ledger.clone(), self.epoch, self.gap.is_none() && !self.is_closed);
         let own_epoch = this.read(|escrow| escrow.party().read(Party::epoch_if_listening))?;
         Ok(Some(match self.step.clone() {
             Step::Greet => {
                 let greeting = ledger.greet(name, own_epoch).await?;
-                (self.epoch, self.gap, self.lacks_earlier) =
-                    (greeting.epoch, greeting.gap, greeting.lacks_earlier);
+                (self.epoch, self.gap, self.lacks_earlier, self.is_closed) =
+                    (greeting.epoch, greeting.gap, greeting.lacks_earlier, greeting.is_closed);
                 return self.act(this, |escrow| escrow.after_greeting(name, &greeting));
             }
             Step::Ask(after) => {

@@ -189,6 +189,7 @@ impl Ledger {
             gap,
             lacks_earlier,
             excused: party.excused(),
+            is_closed: !self.is_open(),
         }))
     }
 }

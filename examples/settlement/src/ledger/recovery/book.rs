@@ -178,8 +178,19 @@ impl Ledger {
         let (name, moves) = (name(number), share.moves.clone());
         let Some((end, tag)) = end else {
             self.force_aside(session, &moves)?;
+            let before =
+                Vec::from_iter(share.debits().map(|it| (it.account, self.key_of(&share.id, it.account))));
             let (id, used) = (share.id.clone(), self.claim_keys(name, &share, false));
             self.keep_hold(session, number, share, timeout_ms);
+            for (account, key) in before.into_iter().filter(|_| timeout_ms.is_none()) {
+                match key {
+                    Some(Key::Refunded) => self.refund_once_free(&id, account),
+                    Some(Key::Try(other)) if !self.are_one_try(other, name) => {
+                        self.rivals.insert(&name, &other)
+                    }
+                    _ => {}
+                }
+            }
             used.into_iter().for_each(|(account, key)| self.take_key(&id, account, key, false));
             self.review_funds(&moves);
             return Ok(true);

@@ -1,16 +1,72 @@
 //! A deal's hold has no time after which it is overdue. So a ledger watches each escrow that has made one, and raises an
-//! alarm while that is lost or retired.
+//! alarm while that is lost or retired. If both were restored, the hold may have been freed in the history that they lost,
+//! so the escrow has it confirmed.
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::LedgerAgent;
+use super::{IS_CLOSED, LedgerAgent};
 use crate::{
+    Cause,
+    cause::Reason,
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{ConnectionNo, Ledger, overdue::OVERDUE},
+    ledger::{
+        ConnectionNo, Ledger, TryName,
+        keys::Key,
+        overdue::OVERDUE,
+        tries::{Ended, Held, Session},
+    },
+    packing::unpack,
     party::{GRANT, Role},
+    wire::{End, Move, Objection},
 };
 
 impl Ledger {
+    fn hold_named(&self, name: TryName) -> Held {
+        unpack(&self.held.get(&name).expect("the ledger holds it"))
+    }
+
+    pub(super) fn has_lost_key(&self, name: TryName) -> bool {
+        let share = self.hold_named(name).share;
+        let is_own = |it: &Move| matches!(self.key_of(&share.id, it.account), Some(Key::Try(holder)) if holder == name || self.are_one_try(holder, name));
+        let stands = |rival: TryName| {
+            self.held.contains(&rival)
+                || self.ended.get(&rival).is_some_and(|row| unpack::<Ended>(&row).end != End::Dropped)
+        };
+        !share.debits().all(is_own) || self.rivals.get(&name).is_some_and(stands)
+    }
+
+    /// Deals are asked about oldest first, so the one that gives way is the one whose money a later one took.
+    #[cold]
+    pub(in crate::ledger) fn confirm_hold(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+    ) -> Result<(), Objection> {
+        let name = (session.connection.number, number);
+        if !self.is_open() {
+            return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, IS_CLOSED)));
+        }
+        if self.has_lost_key(name) {
+            return Err(Objection::Refused(Reason::new(Cause::UnderWay, "another try has taken its ID")));
+        }
+        let held = self.hold_named(name);
+        let was_freed = |it: &Move| {
+            self.is_refunded_later(&held.share.id, it.account)
+                || self.accounts.get(&it.account).is_some_and(|funds| funds.is_overdrawn())
+        };
+        if !held.share.debits().any(was_freed) {
+            self.unscreened.remove(&name);
+            return Ok(());
+        }
+        let moves = held.share.moves.clone();
+        self.decline_hold(session, number, held);
+        self.review_funds(&moves);
+        Err(Objection::Declined(Reason::new(
+            Cause::HoldLost,
+            "its hold had been freed before the ledger was restored",
+        )))
+    }
+
     pub(in crate::ledger) fn watch_escrow(&mut self, connection: ConnectionNo) {
         if !self.watched.contains(&connection) {
             self.watched.insert(&connection, &());

@@ -85,7 +85,12 @@ impl Ledger {
 
     fn pack_report(&self, connection: ConnectionNo, mut page: Vec<Reported>) -> Bytes {
         let is_unscreened = |number| self.has_screened && self.unscreened.contains(&(connection, number));
-        page.iter_mut().filter(|it| is_unscreened(it.number)).for_each(|it| it.said = Said::Unscreened);
+        let has_lapsed = |it: &Reported| {
+            matches!(it.said, Said::Held) && self.is_open() && self.has_lost_key((connection, it.number))
+        };
+        page.iter_mut()
+            .filter(|it| is_unscreened(it.number) || has_lapsed(it))
+            .for_each(|it| it.said = Said::Unscreened);
         pack(&page)
     }
 }

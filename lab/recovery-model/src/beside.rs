@@ -1,0 +1,87 @@
+//! Amendment 6: a try that has a ledger beside its escrow, which one loss takes together with it.
+//! Each exchange here is one step, between processes that have met.
+
+use crate::{
+    protocol::{Model, Rule},
+    scenarios::Mode,
+    state::{Record::*, *},
+};
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Errand {
+    /// Tells a ledger elsewhere that the one beside the escrow has agreed to a deal.
+    Mark,
+    /// Asks a restored ledger whether a deal's hold stands.
+    Confirm,
+    /// Commits a credit beside the escrow.
+    Credit,
+}
+
+impl Model<'_> {
+    fn is_beside(&self, escrow: u8, ledger: usize) -> bool {
+        self.scenario.kernels.contains(&(escrow as usize, ledger))
+    }
+
+    pub fn commits_last(&self, w: &World, t: usize, ledger: usize) -> bool {
+        self.keeps(Rule::CreditBesideCommitsLast)
+            && self.is_beside(w.tries[t].escrow, ledger)
+            && self.amount(t, ledger) > 0
+    }
+
+    /// The ledgers that must confirm a deal of which none has an end. There are none if it cannot go on, or needs none.
+    pub fn to_revive(&self, me: &Process, t: usize) -> Set {
+        let holds = |it: usize| me.reports[it][t] == Held;
+        let had_agreed = |it: usize| holds(it) || me.store.marks.has(t) && self.is_beside(me.name, it);
+        let goes_on = self.scenario.requests[t].mode == Mode::When
+            && self.keeps(Rule::DealIsRevived)
+            && self.ledgers(t).iter().all(had_agreed);
+        let is_sure = |it: usize| holds(it) && (self.amount(t, it) > 0 || me.were_whole.has(it));
+        Set::of(self.ledgers(t).iter().filter(|&it| goes_on && !is_sure(it)))
+    }
+
+    pub fn errand(&self, w: &World, slot: usize, t: usize, ledger: usize) -> Option<Errand> {
+        let (me, other, ledgers) = (&w.slots[slot], &w.slots[ledger], self.ledgers(t));
+        let have_met = me.gave.has(ledger)
+            && other.got.has(me.name as usize)
+            && (me.known[ledger], other.known[me.name as usize]) == (other.epoch, me.epoch);
+        let needs_mark = || {
+            self.scenario.requests[t].mode == Mode::When
+                && ledgers.iter().any(|it| it != ledger && self.is_beside(me.name, it))
+        };
+        match me.store.records[t] {
+            _ if !have_met => None,
+            Held if me.revived[t].has(ledger) && other.open && other.is_whole_for(me.name as usize) => {
+                Some(Errand::Confirm)
+            }
+            Held if me.yes[t] == ledgers && !other.store.marks.has(t) && needs_mark() => Some(Errand::Mark),
+            Committed if self.commits_last(w, t, ledger) && other.store.records[t] == Held => {
+                ledgers.iter().any(|it| w.slots[it].store.records[t] == Committed).then_some(Errand::Credit)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn run_errand(&self, w: &mut World, slot: usize, t: usize, ledger: usize, errand: Errand) {
+        match errand {
+            Errand::Mark => [slot, ledger].into_iter().for_each(|it| w.slots[it].store.marks.add(t)),
+            Errand::Credit => w.slots[ledger].store.records[t] = Committed,
+            Errand::Confirm => {
+                let me = &w.slots[ledger];
+                // A ledger's record of a refund uses up the key only if it confirmed that.
+                let has_key = |u: usize| {
+                    matches!(me.store.records[u], Held | Committed) || w.ghost.said_refunded.has(u)
+                };
+                let is_taken = self.rivals(w, t, ledger).iter().any(has_key);
+                let vote = match me.store.records[t] {
+                    Held if !self.keeps(Rule::RevivedHoldIsChecked) => Held,
+                    Held if is_taken => Dropped,
+                    Held if self.amount(t, ledger) < 0 && self.spendable(me) < 0 => Refunded,
+                    Held => Held,
+                    _ => Dropped,
+                };
+                w.slots[slot].revived[t].remove(ledger);
+                self.count_vote(w, slot, t, ledger, vote);
+            }
+        }
+    }
+}
