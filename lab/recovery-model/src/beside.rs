@@ -67,14 +67,13 @@ impl Model<'_> {
             Errand::Credit => w.slots[ledger].store.records[t] = Committed,
             Errand::Confirm => {
                 let me = &w.slots[ledger];
-                // A ledger's record of a refund uses up the key only if it confirmed that.
-                let has_key = |u: usize| {
-                    matches!(me.store.records[u], Held | Committed) || w.ghost.said_refunded.has(u)
-                };
-                let is_taken = self.rivals(w, t, ledger).iter().any(has_key);
+                let rivals = self.rivals(w, t, ledger);
+                let is_taken = rivals.iter().any(|u| matches!(me.store.records[u], Held | Committed));
                 let vote = match me.store.records[t] {
                     Held if !self.keeps(Rule::RevivedHoldIsChecked) => Held,
                     Held if is_taken => Dropped,
+                    // A ledger's record of a refund uses up the key only if it confirmed that.
+                    Held if rivals.meets(w.ghost.said_refunded) => Refunded,
                     Held if self.amount(t, ledger) < 0 && self.spendable(me) < 0 => Refunded,
                     Held => Held,
                     _ => Dropped,
