@@ -11,6 +11,8 @@ const LARGEST_ROUNDED_BLOCK: usize = 64 << 20;
 
 /// Addresses are exposed pointers, and 0 is none.
 struct Heap {
+    /// What the module's constructors allocated is below this. A seal counts that among the statics, so it is never used again.
+    base: usize,
     top: usize,
     end: usize,
     /// By the logarithm of the size. A free block's first word is the next one's address.
@@ -28,7 +30,16 @@ fn block_bytes(size: usize) -> usize {
 }
 
 impl Heap {
-    const EMPTY: Self = Self { top: 0, end: 0, free: [0; _] };
+    const EMPTY: Self = Self { base: 0, top: 0, end: 0, free: [0; _] };
+
+    /// Keeps every block so far where it is.
+    #[inline]
+    fn begin(&mut self, start: usize) {
+        if self.top != start {
+            self.free = [0; _];
+        }
+        self.base = self.top;
+    }
 
     /// Returns 0 if `top..end` has no room.
     #[inline]
@@ -54,6 +65,9 @@ impl Heap {
     /// `block` came from `take` with a size of this class, and is no longer in use.
     #[inline]
     unsafe fn give(&mut self, block: usize, size: usize) {
+        if block < self.base {
+            return;
+        }
         if size > LARGEST_ROUNDED_BLOCK && block.wrapping_add(block_bytes(size)) == self.top {
             self.top = block;
             return;
@@ -68,7 +82,7 @@ impl Heap {
     #[inline]
     fn resize(&mut self, block: usize, old_size: usize, new_size: usize) -> bool {
         let (old, new) = (block_bytes(old_size), block_bytes(new_size));
-        if block.wrapping_add(old) == self.top && new <= self.end.wrapping_sub(block) {
+        if block.wrapping_add(old) == self.top && block >= self.base && new <= self.end.wrapping_sub(block) {
             self.top = block.wrapping_add(new);
             return true;
         }
@@ -102,6 +116,14 @@ mod wasm {
 
     pub static HEAP: Shared = Shared(UnsafeCell::new(Heap::EMPTY));
 
+    impl Shared {
+        #[inline(always)]
+        pub fn base(&self) -> usize {
+            // SAFETY: there are no threads, and the allocator does not call this.
+            unsafe { (*self.0.get()).base }
+        }
+    }
+
     /// The global allocator that [`crate::entry`] installs.
     pub struct Allocator;
 
@@ -110,7 +132,9 @@ mod wasm {
         #[inline(always)]
         pub fn start(&self) {
             // SAFETY: there are no threads, and no other method is running.
-            find(unsafe { &mut *HEAP.0.get() });
+            let heap = unsafe { &mut *HEAP.0.get() };
+            find(heap);
+            heap.begin(&raw const __heap_base as usize);
         }
     }
 
@@ -211,6 +235,21 @@ mod tests {
                 unsafe { heap.give(block, size) };
             }
         }
+    }
+
+    #[test]
+    fn a_constructors_blocks_neither_grow_nor_are_used_again() {
+        let mut arena = vec![0; 1000];
+        let (mut heap, layout) = (heap_in(&mut arena), Layout::new::<u64>());
+        let (start, early, late) = (heap.top, heap.take(layout), heap.take(layout));
+        // SAFETY: both were live.
+        unsafe {
+            heap.give(early, 8);
+            heap.begin(start);
+            assert!(!heap.resize(late, 8, 100));
+            heap.give(late, 8);
+        }
+        assert!(heap.take(layout) > late);
     }
 
     #[test]

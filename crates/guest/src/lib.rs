@@ -5,6 +5,7 @@
 //! module `vatkeep`. Arguments go to the sandbox as pointers into the vat's memory; deliveries and replies come
 //! back in the form that [`layout`] describes. The sandbox resets memory and globals after every crank.
 //! An export named `vatkeep_alarms_on_restore` says that the code raises its own alarm if a restore stops it.
+//! One named `vatkeep_sdk_0_7` says that it was built with that SDK or a later one.
 
 #[cfg(any(target_arch = "wasm32", test))]
 mod heap;
@@ -111,6 +112,9 @@ macro_rules! entry {
             /// Only its name matters.
             #[unsafe(no_mangle)]
             extern "C" fn vatkeep_alarms_on_restore() {}
+
+            #[unsafe(no_mangle)]
+            extern "C" fn vatkeep_sdk_0_7() {}
 
             #[unsafe(no_mangle)]
             extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {

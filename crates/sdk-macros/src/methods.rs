@@ -185,11 +185,13 @@ impl<'a> Method<'a> {
         let judge = judge(&quote!(#returns::Reply));
         let check = quote_spanned!(self.output.span()=> #judge.assert_arrives(#value));
         let invoked = quote!(#invoked.inspect(|#value| #check));
-        let reply = |lend: TokenStream| quote!(Ok(::vatkeep_sdk::__private::reply(&#call.#lend(|#object| #invoked)?)));
+        let reply = |lend: TokenStream| quote!(Ok(::vatkeep_sdk::__private::reply::<{ #returns::IS_FOLLOWED }, _>(&#call.#lend(|#object| #invoked)?)));
         let body = match self.kind {
             Kind::Read => reply(quote!(read)),
             Kind::Update => reply(quote!(update)),
-            Kind::Async => quote!(::vatkeep_sdk::__private::drive(async move { #invoked })),
+            Kind::Async => {
+                quote!(::vatkeep_sdk::__private::drive::<{ #returns::IS_FOLLOWED }, _>(async move { #invoked }))
+            }
         };
         let read_args = if matches!(self.kind, Kind::Async) { quote!(begin) } else { quote!(args) };
         let entry = format_ident!("__enter_{}", self.text());

@@ -467,14 +467,22 @@ pub(crate) fn value_step<'a>(
 
 #[inline(never)]
 fn record_sealed(at: &'static Location<'static>, act: &mut dyn FnMut() -> ValueBuf) -> ValueBuf {
+    let saved = sealed(at, act);
+    end_with_value(&saved.body, &saved.refs);
+    saved
+}
+
+/// Every step that runs the vat's code, even through serde, must use this. Otherwise a static could be left with a block that
+/// is not the method's, and a later seal would put back a pointer to it after it was freed.
+#[inline(always)]
+pub(crate) fn sealed<R>(at: &'static Location<'static>, act: &mut dyn FnMut() -> R) -> R {
     let has_leaked = with(|history| history.leak.is_some());
-    let (saved, is_unchanged) =
+    let (result, is_unchanged) =
         if has_leaked { (act(), true) } else { seal::sealed(crank::with(Extent::of), act) };
     if !is_unchanged {
         with(|history| history.leak = Some(at));
     }
-    end_with_value(&saved.body, &saved.refs);
-    saved
+    result
 }
 
 /// A step whose result is of the SDK's own types, which need no reading back.

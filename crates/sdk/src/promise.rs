@@ -3,7 +3,7 @@
 use std::{borrow::Borrow, time::Duration};
 
 use serde::de::DeserializeOwned;
-use vatkeep_abi::{Deadline, Handle, Settled};
+use vatkeep_abi::{Deadline, Handle, Settled, ValueBuf};
 
 use crate::{
     Error, Moment, Ref, Result,
@@ -13,6 +13,7 @@ use crate::{
     data::{AsData, Data},
     history,
     reference::{handle_type, trace_use},
+    returns::Unfollowed,
 };
 
 handle_type!(
@@ -132,7 +133,10 @@ impl<T> Resolver<T> {
         T: Data,
     {
         AsData.assert_arrives::<T>(value.borrow());
-        let value = cbor::encode(value.borrow());
+        self.resolve(&cbor::encode(&Unfollowed::<T>(value.borrow())))
+    }
+
+    fn resolve(self, value: &ValueBuf) -> bool {
         history::trace(|trail| _ = trail.handles(&[self.0]).value(value.as_value()));
         let fulfilled =
             history::number_step(|| crank::host(|host| host.fulfil(self.handle(), value.as_value())).into());
@@ -141,7 +145,7 @@ impl<T> Resolver<T> {
 
     /// Settles the promise as `other` does. Returns false if it is too late.
     pub fn follow(self, other: Promise<T>) -> bool {
-        self.cast::<Promise<T>>().fulfil(other)
+        self.resolve(&cbor::encode(&other))
     }
 
     /// Rejects the promise as `Threw`. Returns false if it is too late.

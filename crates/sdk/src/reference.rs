@@ -133,8 +133,11 @@ impl<T: Object> Ref<T> {
         history::trace(|trail| {
             cbor::with_encoded(Form::Plain, &&state, |state| _ = trail.number(T::CLASS.into()).value(state));
         });
+        let (at, is_step) = (Location::caller(), crank::with(|crank| crank.is_recording()));
+        let create: &mut dyn FnMut() -> Handle =
+            &mut || stored::store(&state, None, |record| crank::host(|host| host.create(T::CLASS, record)));
         Self::from_handle(history::reference_step(|| {
-            stored::store(&state, None, |record| crank::host(|host| host.create(T::CLASS, record)))
+            if is_step { history::sealed(at, create) } else { create() }
         }))
     }
 
@@ -180,16 +183,16 @@ impl<T: Object> Ref<T> {
     /// it [is a `T` of this vat](Self::is_own).
     #[track_caller]
     pub fn revoke(self) {
-        let at = Location::caller();
+        let (at, is_step) = (Location::caller(), crank::with(|crank| crank.is_recording()));
         trace_use(self.0, T::CLASS);
         history::unit_step(|| {
             if !stored::is_own(self.0, T::CLASS) {
                 stored::not_own(T::NAME, at);
             }
             if stored::is_old_code() {
-                stored::note_removal::<T>(
-                    crank::host(|host| host.read(self.0).map(Value::to_buf)).as_value(),
-                );
+                let record = crank::host(|host| host.read(self.0).map(Value::to_buf));
+                let note = &mut || stored::note_removal::<T>(record.as_value());
+                if is_step { history::sealed(at, note) } else { note() }
             }
             lending::cancel_writes(self.0);
             crank::host(|host| host.revoke(self.0));
@@ -269,7 +272,17 @@ impl<T> Target<T> for Promise<Ref<T>> {
     }
 }
 
-/// What [`Target::with_expiry`] gives.
+/// What [`Target::with_expiry`] gives. A one-way call can have none:
+///
+/// ```compile_fail,E0080
+/// # use vatkeep_sdk::prelude::*;
+/// std::hint::black_box::<fn(Ref)>(|to| _ = to.with_expiry(Duration::ZERO).notify());
+/// ```
+///
+/// ```compile_fail,E0080
+/// # use vatkeep_sdk::prelude::*;
+/// std::hint::black_box::<fn(Ref)>(|to| _ = to.notify().with_expiry(Duration::ZERO));
+/// ```
 pub struct Expiring<T> {
     target: Ref<T>,
     span_ms: u64,
@@ -300,6 +313,10 @@ impl<T> Target<T> for Expiring<T> {
     fn __reference(self) -> Ref<T> {
         self.target
     }
+
+    fn notify_as(self, _: u64) -> OneWay<T> {
+        OneWay::WITH_EXPIRY
+    }
 }
 
 /// What [`Target::notify`] gives.
@@ -307,6 +324,17 @@ pub struct OneWay<T> {
     target: Handle,
     label: u64,
     object: PhantomData<fn() -> T>,
+}
+
+impl<T> OneWay<T> {
+    /// Code that reaches this does not build. It mentions `T`, or it would be evaluated even if none did.
+    const WITH_EXPIRY: Self = {
+        assert!(
+            size_of::<T>() == usize::MAX,
+            "a one-way call cannot have an expiry; notify a method of this vat that returns the call with one"
+        );
+        Self { target: Handle(0), label: 0, object: PhantomData }
+    };
 }
 
 impl<T> Clone for OneWay<T> {
@@ -334,5 +362,9 @@ impl<T> Target<T> for OneWay<T> {
 
     fn __reference(self) -> Ref<T> {
         Ref::from_handle(self.target)
+    }
+
+    fn with_expiry(self, span: Duration) -> Expiring<T> {
+        Self::WITH_EXPIRY.__reference().with_expiry(span)
     }
 }

@@ -23,6 +23,10 @@ impl<T: Sendable> Sendable for Eventual<T> {
     }
 }
 
+/// Is written as its value is, but is never followed, even if that is written as a bare promise.
+#[derive(serde::Serialize)]
+pub(crate) struct Unfollowed<'a, T>(pub &'a T);
+
 pub struct Kind<T>(PhantomData<T>);
 
 /// The answers for every other type.
@@ -58,6 +62,7 @@ pub trait Returns<const FAILS: bool, const FOLLOWS: bool> {
     type Reply;
     /// What its caller gets. The kernel makes a call's result follow a promise that its method returns.
     type Value;
+    const IS_FOLLOWED: bool = FOLLOWS;
 
     fn into_result(self) -> Result<Self::Reply>;
 }

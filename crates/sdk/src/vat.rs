@@ -19,6 +19,7 @@ use crate::{
     Args, Arguments, Error, Object, Ref, Result, Sendable, cbor, crank,
     data::Claim,
     history::{self, Head, History, Stop},
+    returns::Unfollowed,
     schema::{self, MapField, Type},
     stored,
 };
@@ -221,19 +222,19 @@ pub const fn distinct(mut classes: &[Class]) -> bool {
     true
 }
 
-pub fn reply<T: Serialize>(value: &T) -> Flow {
-    Flow::Returned(cbor::encode(value))
+pub fn reply<const FOLLOWS: bool, T: Serialize>(value: &T) -> Flow {
+    Flow::Returned(if FOLLOWS { cbor::encode(value) } else { cbor::encode(&Unfollowed(value)) })
 }
 
 /// Runs an `async` method up to its first wait that is not in the history.
-pub fn drive<T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
+pub fn drive<const FOLLOWS: bool, T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
     let mut polled = Poll::Pending;
     seal::run_method(pin!(method), |method| polled = method.poll(&mut Context::from_waker(Waker::noop())));
     crank::with(|crank| crank.set_recording(false));
     match polled {
         Poll::Ready(result) => {
             assert!(history::with(|history| history.timed_out.is_none()), "{}", history::DIVERGED);
-            Ok(reply(&result?))
+            Ok(reply::<FOLLOWS, T>(&result?))
         }
         Poll::Pending => Ok(Flow::Stopped),
     }

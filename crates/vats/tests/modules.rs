@@ -69,3 +69,8 @@ fn the_calls_of_a_commit_group_share_one_message() {
     }
     assert_eq!(far.call("add", (0,)).wait(), Ok(21));
 }
+
+#[test]
+fn making_an_object_leaves_nothing_in_a_static() {
+    assert_eq!(replays(&world()).call("after_making", ()).wait(), Ok(Vec::<u64>::new()));
+}

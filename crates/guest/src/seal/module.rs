@@ -8,10 +8,8 @@ use crate::{
 };
 
 unsafe extern "C" {
-    // The linker puts the statics between the first two, and the heap after the third.
+    // The linker puts the statics here, and the heap after them.
     static __global_base: u8;
-    static __data_end: u8;
-    static __heap_base: u8;
 }
 
 pub struct Blocks {
@@ -24,7 +22,7 @@ pub struct Blocks {
 /// The first grain, and how many there are.
 #[inline(always)]
 fn grains(Extent(at, bytes): Extent) -> (usize, usize) {
-    (at.wrapping_sub(&raw const __heap_base as usize) / GRAIN_BYTES, bytes.div_ceil(GRAIN_BYTES))
+    (at.wrapping_sub(heap::HEAP.base()) / GRAIN_BYTES, bytes.div_ceil(GRAIN_BYTES))
 }
 
 impl Blocks {
@@ -85,8 +83,8 @@ pub fn remove(block: Extent) -> bool {
 }
 
 fn seal(frames: &[Extent; 3], bits: &[u64]) {
-    let (start, end) = (&raw const __global_base as usize, &raw const __data_end as usize);
-    imports::seal(&Extent(start, end - start), frames, &raw const __heap_base as usize, &span(bits));
+    let (start, end) = (&raw const __global_base as usize, heap::HEAP.base());
+    imports::seal(&Extent(start, end - start), frames, end, &span(bits));
 }
 
 fn unseal(kept: Extent) -> bool {

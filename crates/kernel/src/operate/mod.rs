@@ -289,7 +289,9 @@ impl Kernel {
         self.with_vats(|vats| vats.try_task(vat, &crate::state::Task::Resume(id)))?;
         self.record_action(format!("retry call {}", id.0));
         match self.vats.rows().suspended.get(&id).map(|call| &call.stage) {
-            Some(Stage::Trapped { error, .. }) => refuse(format!("the call trapped again: {error}")),
+            Some(Stage::Trapped { error, .. }) => {
+                refuse(format!("the call failed again, and is kept: {error}"))
+            }
             _ => Ok(Answer::Done),
         }
     }
@@ -301,9 +303,9 @@ impl Kernel {
             return refuse(format!("no suspended call has ID {}", id.0));
         };
         let code = self.vats[call.vat].row.code;
-        match self
-            .with_vats(|vats| vats.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply))?
-        {
+        match self.with_vats(|vats| {
+            vats.crank(call.vat, code, Cause::Cancel { state: &call.state, label: &call.label }, call.reply)
+        })? {
             Ok(()) => {}
             // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
             Err(error) if error.code == vatkeep_abi::Code::Threw => {

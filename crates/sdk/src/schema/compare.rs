@@ -1,6 +1,7 @@
 //! Whether one code can read all that another may store.
 
 use super::{
+    is_within,
     places::{Place, Role, parts_of},
     probe::Inside,
     sdk4,
@@ -144,9 +145,15 @@ pub(super) fn unreadable(
 
 /// Each object type, map and field whose data the new code would leave behind, whether it is renamed, moved or removed.
 pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let is_of_newest_version = |place: &Place| {
+        new.places().any(|it| it.role == Role::Version && it.is_written && is_within(&place.path, &it.path))
+    };
     let complain = |place: &Place| {
         let what = match (new.get(&place.path), place.role) {
             (Some(read), _) if read.kind == "Any" && !matches!(&*place.kind, "Any" | "") => "makes `Any` of",
+            (Some(read), _) if read.is_only_read && place.is_written && is_of_newest_version(read) => {
+                "no longer writes the field"
+            }
             (None, Role::Class) => "lacks the object type",
             (None, Role::Map) => "lacks the map",
             (None, Role::Field) => "lacks the field",

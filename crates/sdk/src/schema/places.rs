@@ -54,6 +54,8 @@ pub(super) struct Place {
     pub is_required: bool,
     /// The code writes it, and does not only read it as it does an alias or an earlier version.
     pub is_written: bool,
+    /// A field that the code reads, but writes under none of its names. This is not stored.
+    pub is_only_read: bool,
     pub may_be_skipped: bool,
     /// This code or an earlier one may have left it out of a record.
     pub may_be_missing: bool,
@@ -334,6 +336,7 @@ impl Lister {
                     is_written: whole.is_written && (role == Role::Item || name == part.written_as),
                     is_copied: is_copied || matches!(part.usage, Usage::Flattened),
                     is_stated: part.is_stated,
+                    is_only_read: role == Role::Field && !part.names.contains(&part.written_as),
                     ..Place::new(&whole.path, name, role)
                 };
                 let number = nth.to_string();

@@ -7,6 +7,7 @@ mod fingerprints;
 mod grants;
 mod group_end;
 mod histories;
+mod kept;
 mod maps;
 mod mistakes;
 mod native;

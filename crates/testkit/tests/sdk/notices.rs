@@ -19,6 +19,10 @@ impl Vat for Sender {
         this.update(|sender| sender.failed.push(failure.method.clone()));
         Ok(())
     }
+
+    fn cancel(_: Ref<Self>, _: Cancelled) -> Result<Reply> {
+        Ok(Reply::new(&Promise::<()>::rejected("cancelled")))
+    }
 }
 
 #[methods]
@@ -34,6 +38,10 @@ impl Sender {
     pub async fn fail_later(_this: Ref<Self>) -> Result<()> {
         sleep(Duration::ZERO).await;
         bail!("too late")
+    }
+
+    pub async fn hold(_this: Ref<Self>) {
+        sleep(Duration::from_secs(3600)).await;
     }
 
     pub async fn hand_on(this: Ref<Self>) -> Result<()> {
@@ -76,4 +84,17 @@ fn an_import_stays_broken_after_a_restore_and_a_repeated_deploy_gives_a_fresh_on
     world.advance(Duration::from_secs(10));
     assert!(fails(far.reference()));
     assert!(!fails(deploy(kernels[1]).reference()));
+}
+
+#[test]
+fn a_cancelled_call_is_reported_under_its_name() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let sender = world.deploy::<Sender>(kernel, "sender", run, ());
+    sender.send(sender.reference(), "hold").wait().unwrap();
+    world.run();
+    let id = world.suspended_calls(kernel)[0].id;
+    world.admin(kernel, vatkeep_testkit::admin::Command::CancelCall { id }).unwrap();
+    world.run();
+    assert_eq!(sender.take_failed().wait().unwrap(), ["hold"]);
 }

@@ -382,6 +382,16 @@ impl Safe {
         Some(job)
     }
 
+    pub fn boxed_job(&self, job: Promise<()>) -> Box<Promise<()>> {
+        Box::new(job)
+    }
+
+    pub async fn find_boxed_jobs(this: Ref<Self>) -> Result<bool> {
+        let ((job, _kept), (opened, resolver)) = (Promise::open(), Promise::<Box<Promise<()>>>::open());
+        resolver.fulfil(Box::new(job));
+        Ok(*this.boxed_job(Box::new(job)).await? == job && *opened.await? == job)
+    }
+
     pub fn job(&self, job: Promise<()>) -> Job {
         Job(job)
     }
@@ -609,4 +619,5 @@ fn a_default_may_use_the_host_wherever_a_value_is_read() {
 fn a_promise_within_a_result_is_not_followed() {
     let world = World::new();
     assert_eq!(safe(&world).find_jobs().wait(), Ok(true));
+    assert_eq!(safe(&World::new()).find_boxed_jobs().wait(), Ok(true));
 }

@@ -487,7 +487,15 @@ impl Oracle {
         deadline: Option<Due>,
     ) -> u32 {
         let wait = self.waits.len() as u32;
-        self.waits.push(Wait { call, vat, promises, until, deadline, state: WaitState::Waiting });
+        self.waits.push(Wait {
+            call,
+            vat,
+            promises,
+            until,
+            deadline,
+            state: WaitState::Waiting,
+            is_kept: false,
+        });
         self.call_mut(call).waits.push(wait);
         self.note(vat.kernel, Fact::Waiting(wait));
         wait
@@ -511,6 +519,14 @@ impl Oracle {
             Until::First => found.iter().any(Option::is_some),
         };
         assert!(due, "waiting: {wait:?} woke early (timed out: {timed_out}), and found {found:?}");
+    }
+
+    /// Whether a call whose crank failed is kept: after a trap, or a retry.
+    pub fn keeps(&mut self, wait: u32, is_trap: bool) -> bool {
+        if is_trap && !std::mem::replace(&mut self.waits[wait as usize].is_kept, true) {
+            self.note(self.waits[wait as usize].vat.kernel, Fact::Trapped(wait));
+        }
+        self.waits[wait as usize].is_kept
     }
 
     pub fn end_wait(&mut self, wait: u32) {

@@ -190,6 +190,8 @@ pub struct Wait {
     pub until: Until,
     pub deadline: Option<Due>,
     pub state: WaitState,
+    /// It has trapped, and only an operator resumes it.
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]

@@ -288,7 +288,11 @@ impl Crank<'_> {
         });
         if let Finish::Fail(code) = finish {
             self.stage.oracle.abort(self.kernel, savepoint);
-            if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {
+            if self
+                .stage
+                .oracle
+                .keeps(number, matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory))
+            {
                 self.stage.count("suspended calls that trapped");
                 return self.end(call, finish);
             }

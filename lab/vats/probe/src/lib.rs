@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-vat!(Probe, replays::Replays, batches::Batcher);
+vat!(Probe, replays::Replays, replays::Noted, batches::Batcher);
 export!(run);
 
 const TROUBLE: Alarm = Alarm::new("trouble", "The probe was asked to raise this.");

@@ -5,7 +5,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{
+    prelude::*,
+    serde::{Deserialize, Deserializer},
+};
 
 static COUNT: AtomicU64 = AtomicU64::new(7);
 static TABLE: LazyLock<Vec<u64>> = LazyLock::new(|| (0..100).collect());
@@ -15,6 +18,20 @@ static NOTES: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 pub struct Replays {
     pub sum: u64,
 }
+
+/// Reading one leaves its items in a static.
+#[object]
+pub struct Noted {
+    #[serde(deserialize_with = "note")]
+    items: Vec<u64>,
+}
+
+fn note<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u64>, D::Error> {
+    Vec::deserialize(from).inspect(|items| NOTES.lock().unwrap().clone_from(items))
+}
+
+#[methods]
+impl Noted {}
 
 fn in_a_step(this: Ref<Replays>, act: impl Fn() + Sync) {
     this.update(|_| act());
@@ -51,6 +68,13 @@ impl Replays {
         let first_seen = this.read(|_| seen + TABLE[0]);
         sleep(Duration::ZERO).await;
         (first_seen, seen)
+    }
+
+    /// What the method finds in a static, once making and changing an object have used it.
+    pub async fn after_making(_this: Ref<Self>) -> Vec<u64> {
+        let noted = Ref::new(Noted { items: vec![500, 1] });
+        noted.update(|noted| noted.items.resize(50, 0));
+        NOTES.lock().unwrap().clone()
     }
 
     /// The method and its closures share two caches, as they would those of regular expressions.

@@ -120,7 +120,7 @@ pub(crate) enum Cause<'a> {
     SendFailed { label: u64, method: &'a str, error: &'a Rejection },
     Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
     Upgrade { args: &'a Message },
-    Cancel { state: &'a Message },
+    Cancel { state: &'a Message, label: &'a str },
     TakeOver { state: &'a Message, label: &'a str },
     GroupEnd { target: ObjectId },
 }
@@ -129,7 +129,9 @@ impl<'a> Cause<'a> {
     fn message(self) -> Option<&'a Message> {
         match self {
             Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
-            Self::Resume { state, .. } | Self::Cancel { state } | Self::TakeOver { state, .. } => Some(state),
+            Self::Resume { state, .. } | Self::Cancel { state, .. } | Self::TakeOver { state, .. } => {
+                Some(state)
+            }
             Self::SendFailed { .. } | Self::Broken { .. } | Self::GroupEnd { .. } => None,
         }
     }
@@ -147,7 +149,7 @@ impl<'a> Cause<'a> {
 
     /// What the sender calls it, if the crank is part of a one-way call.
     fn sent_method(self) -> &'a str {
-        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } = self {
+        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } | Self::Cancel { label, .. } = self {
             sent_method(label)
         } else {
             self.method()
@@ -254,6 +256,7 @@ impl VatStep<'_> {
             unreachable!("only a call that has woken is resumed")
         };
         let Suspended { vat, code, reply, .. } = *call;
+        let is_retry = matches!(call.stage, Stage::Trapped { .. });
         let (state, label) = (call.state.clone(), call.label.clone());
         let taken_over = if code == self.vats[vat].row.code { None } else { self.offer_to_resume(id, vat)? };
         let ran = match taken_over {
@@ -264,8 +267,15 @@ impl VatStep<'_> {
         };
         let call = self.take_suspended(id);
         let Err(error) = ran else { return Ok(()) };
-        let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
-            .then(|| error.message.clone());
+        let is_trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory);
+        if !is_trap && matches!(reply, ReplyTo::Nobody) {
+            self.log_line(
+                vat,
+                Level::Error,
+                &format!("{label} failed, and has no caller to tell: {}", error.message),
+            );
+        }
+        let trap = (is_trap || is_retry).then(|| error.message.clone());
         self.fail(reply, sent_method(&label), Rejection { effect: Effect::Ran, ..error });
         if let Some(trap) = trap {
             self.keep_trapped(id, call.expect("a crank that trapped changed nothing"), timed_out, trap);

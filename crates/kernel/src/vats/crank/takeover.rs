@@ -3,11 +3,11 @@
 //! A call is offered before it resumes, so old code runs only what the new has declined. After an upgrade every call is
 //! also offered in turn, since one may wait for days.
 
-use vatkeep_abi::{Code, Rejection, TAKE_OVER_KEY};
+use vatkeep_abi::{Code, Level, Rejection, TAKE_OVER_KEY};
 
 use super::{Cause, Obstacle};
 use crate::{
-    Lookup,
+    Lookup, clipped,
     state::{CallId, CodeNo, Stage, Suspended, Task, VatId},
     vats::VatStep,
     waits::Probing,
@@ -75,8 +75,17 @@ impl VatStep<'_> {
         }
         let Suspended { state, label, reply, .. } = self.db.suspended.get(&id).expect("it was found").clone();
         let cause = Cause::TakeOver { state: &state, label: &label };
-        let ran = self.crank(vat, self.vats[vat].row.code, cause, reply)?;
-        Ok(Some(ran).filter(|ran| !ran.as_ref().is_err_and(|error| error.code == Code::NoSuchMethod)))
+        Ok(match self.crank(vat, self.vats[vat].row.code, cause, reply)? {
+            Err(error) if error.code == Code::NoSuchMethod && error.message.is_empty() => None,
+            // The new code has named a call that it cannot run.
+            Err(error) if matches!(error.code, Code::NoSuchMethod | Code::BadArguments) => {
+                let message =
+                    clipped(&format!("`{label}` could not be taken over: {}", error.message)).to_owned();
+                self.log_line(vat, Level::Error, &message);
+                Some(Err(Rejection { code: Code::Trapped, message, ..error }))
+            }
+            ran => Some(ran),
+        })
     }
 
     fn unless_cold<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> Result<T, Obstacle> {

@@ -555,3 +555,15 @@ fn a_key_that_a_function_reads_outlasts_the_upgrade_from_sdk_4() {
     assert_refused(&[old, short_rows::run], false, "`Drawer.maps.things` (");
     assert_refused(&[short_rows::run, named_rows::run], false, "has keys of");
 }
+
+vat_defaulting!(unwritten, [skip_serializing] Option<u64> = None);
+vat_beside!(
+    unwritten_as_stated, { #[serde(skip_serializing)] overdraft: Option<u64> };
+    const DROPPED: &[&str] = &["Drawer.maps.things.v1.overdraft"];
+);
+
+#[test]
+fn a_field_that_is_no_longer_written_counts_as_dropped() {
+    assert_refused(&[always::run, unwritten::run], false, "no longer writes the field");
+    assert_eq!(refusal(&[always::run, unwritten_as_stated::run, unwritten::run], false), None);
+}
