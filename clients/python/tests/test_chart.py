@@ -87,7 +87,7 @@ def test_three_pods_outlast_a_rolling_restart_and_a_lost_volume(tmp_path: Path) 
         deploy = "vatkeep vat deploy asker example:questions"
         eventually(lambda: any(pod.exec(deploy).returncode == 0 for pod in pods))
 
-        # A real pod's settings are read-only, so there the command is refused. Either way it must not be undone.
+        # A real pod's settings are read-only, so there it is refused. Either way it must not be undone.
         vault = tmp_path / "vault"
         for pod in pods:
             assert pod.exec(f"vatkeep archive set {vault}").returncode == 0
