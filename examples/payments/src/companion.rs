@@ -210,9 +210,17 @@ pub(crate) fn write<C: Companion>(this: Ref<C>, id: u64, note: &C::Note) -> Prom
     this.read(|it| it.place().party).call("note", (id, note))
 }
 
-/// Gives a reader its vat's root, unless it was revoked in a history that was lost.
-pub(crate) async fn admit<C: Companion>((this, reader): (Ref<C>, u64)) -> Result<Ref<C>> {
-    be_informed(this).await?;
-    ensure!(!this.read(|it| it.has_revoked(reader)), "this reader has been revoked");
-    Ok(this)
+/// Serves a reader with its vat's root, unless it is revoked meanwhile, or was in a history that was lost.
+pub(crate) async fn admit<C: Companion, T>(
+    (this, reader): (Ref<C>, u64),
+    serve: impl AsyncFnOnce(Ref<C>) -> Result<T>,
+) -> Result<T> {
+    let check = async || -> Result<()> {
+        be_informed(this).await?;
+        ensure!(!this.read(|it| it.has_revoked(reader)), "this reader has been revoked");
+        Ok(())
+    };
+    check().await?;
+    let answer = serve(this).await;
+    check().await.and(answer)
 }

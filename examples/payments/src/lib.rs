@@ -64,6 +64,19 @@ fn for_now(code: &str, message: impl std::fmt::Display) -> Error {
         .with_data(&Refusal { code: code.to_owned(), repeat: true })
 }
 
+fn under_way(id: &str) -> Error {
+    for_now("under_way", format_args!("`{id}` has yet to end"))
+}
+
+fn has_code(error: &Error, codes: &[&str]) -> bool {
+    error.data::<Refusal>().is_some_and(|it| codes.contains(&&it.code[..]))
+}
+
+/// Whether a repeat would fare no better.
+fn is_lasting(error: &Error) -> bool {
+    error.data::<Refusal>().is_none_or(|it| !it.repeat)
+}
+
 /// Another vat's answer. Unless that vat itself has refused, the call may or may not have run, and is to be repeated.
 async fn answer<T: DeserializeOwned>(whom: &str, within: Duration, call: Promise<T>) -> Result<T> {
     match timeout(within, call).await {

@@ -18,6 +18,7 @@ pub enum Outcome {
     /// It waits for its payer to accept it.
     Requested,
     Queued,
+    /// It has left, and may be paid or not.
     Pending,
     Committed,
     Refunded,
@@ -58,6 +59,10 @@ pub enum Mode {
 
 /// The code of a refund by [`Mode::Void`].
 pub const VOIDED: &str = "voided";
+pub const EXPIRED: &str = "expired";
+pub const TIME_IS_UP: &str = "its time is up";
+pub const PAID_BEFORE: &str = "paid_before";
+pub const REFUNDED_BEFORE: &str = "refunded_before";
 
 /// As much of an escrow's status as a bank needs.
 #[record]

@@ -6,12 +6,15 @@
 
 use vatkeep_sdk::{address, caller, prelude::*};
 
-use crate::{MAX_ID_BYTES, SLICE_ROWS, check_text, messages::Side};
+use crate::{MAX_ID_BYTES, SLICE_ROWS, check_address, check_text, messages::Side};
 
 vat!(Screen, Hook);
 
 const GRANT: &str = "screen";
+const USERS_GRANT: &str = "screen-users";
 const ACCEPT: &str = "accept";
+
+type Ranges = Vec<(u64, u64)>;
 
 /// As the ledger has it.
 #[record]
@@ -50,6 +53,9 @@ struct Asked {
 #[derive(Clone, PartialEq, Eq, Debug)]
 #[serde(deny_unknown_fields)]
 pub struct Agreed {
+    /// Its address. It is needed if the hook screens this account at several ledgers of the currency.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "ledger")]
+    pub ledger: Option<String>,
     #[serde(default)]
     pub currency: Option<String>,
     pub account: u64,
@@ -61,6 +67,9 @@ struct Agreement {
     legs: Vec<Agreed>,
     until: Time,
     latest: Option<Attempt>,
+    /// Earlier attempts that still wait for legs.
+    #[serde(default, rename = "others")]
+    others: Vec<Attempt>,
 }
 
 #[record]
@@ -76,15 +85,24 @@ pub struct Screen {
     asker: Option<Ref>,
     agreements: Map<String, Agreement>,
     by_end: Map<(Time, String), ()>,
+    /// By address, the currency of each ledger that has used it, and the ranges of accounts that it has had screened.
+    #[map(name = "ledgers")]
+    ledgers: Map<String, (Option<String>, Ranges)>,
 }
 
 impl Vat for Screen {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let asker = args.take("asker")?;
         args.finish()?;
-        let this = Ref::new(Self { asker, agreements: Map::new(), by_end: Map::new() });
+        let this = Ref::new(Self { asker, agreements: Map::new(), by_end: Map::new(), ledgers: Map::new() });
         Ref::new(Hook { screen: this }).grant_as(GRANT);
+        Ref::new(Hook { screen: this }).grant_as(USERS_GRANT);
         Ok(this)
+    }
+
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        Ref::new(Hook { screen: this }).grant_as(USERS_GRANT);
+        args.finish()
     }
 }
 
@@ -100,6 +118,11 @@ impl Screen {
         check_text("an ID", &id, MAX_ID_BYTES)?;
         ensure!((1..=SLICE_ROWS).contains(&legs.len()), "agree to 1 to {SLICE_ROWS} legs");
         ensure!(until > now(), "give a time that has yet to come, in milliseconds since 1970");
+        ensure!(
+            legs.iter().all(|leg| leg.ledger.is_some() || self.ledgers_of(leg).next().is_some()),
+            "no ledger is known to screen one of these legs here; call its `screen`, or give the leg's `ledger`"
+        );
+        legs.iter().filter_map(|leg| leg.ledger.as_deref()).try_for_each(check_address)?;
         for (key, ()) in
             Vec::from_iter(self.by_end.iter().take_while(|(key, ())| key.0 <= now()).take(SLICE_ROWS))
         {
@@ -114,28 +137,51 @@ impl Screen {
             return Ok(());
         }
         self.by_end.insert(&(until, id.clone()), &());
-        self.agreements.insert(&id, &Agreement { legs, until, latest: None });
+        self.agreements.insert(&id, &Agreement { legs, until, latest: None, others: Vec::new() });
         Ok(())
     }
 
-    /// `None` if nothing has been agreed.
-    fn compare(&mut self, proposal: &Proposal) -> Option<Promise<()>> {
-        self.agreements.update(&proposal.id, |Agreement { legs, until, latest }| {
-            latest.take_if(|it| it.name != proposal.attempt);
-            let Attempt { unseen, is_whole, .. } = latest.get_or_insert_with(|| Attempt {
+    /// The ledgers that a leg with no `ledger` could mean.
+    fn ledgers_of(&self, leg: &Agreed) -> impl Iterator<Item = String> {
+        self.ledgers.iter().filter_map(|(address, (currency, accounts))| {
+            let has_account = accounts.iter().any(|&(first, last)| (first..=last).contains(&leg.account));
+            (currency == leg.currency && has_account).then_some(address)
+        })
+    }
+
+    /// `None` if nothing has been agreed for these accounts.
+    fn compare(&mut self, ledger: &str, proposal: &Proposal) -> Option<Promise<()>> {
+        let mut legs = self.agreements.get(&proposal.id)?.legs;
+        let is_proposed = |it: &Agreed| {
+            it.currency == proposal.currency && proposal.legs.iter().any(|leg| leg.account == it.account)
+        };
+        if !legs.iter().any(is_proposed) {
+            return None;
+        }
+        for leg in legs.iter_mut().filter(|leg| leg.ledger.is_none()) {
+            leg.ledger = Vec::from_iter(self.ledgers_of(leg)).try_into().ok().map(|[only]: [String; 1]| only);
+        }
+        self.agreements.update(&proposal.id, |Agreement { until, latest, others, .. }| {
+            others.extend(latest.take());
+            let known = others.extract_if(.., |it| it.name == proposal.attempt).next();
+            others.retain(|it| it.is_whole.0.settled().is_none());
+            let Attempt { unseen, is_whole, .. } = latest.insert(known.unwrap_or_else(|| Attempt {
                 name: proposal.attempt.clone(),
                 unseen: legs.clone(),
                 is_whole: Promise::open_for(Duration::from_millis(proposal.timeout_ms)),
-            });
+            }));
             let is_agreed = proposal.legs.iter().all(|&Leg { account, amount }| {
-                let leg = Agreed { currency: proposal.currency.clone(), account, amount };
+                let (ledger, currency) = (Some(ledger.to_owned()), proposal.currency.clone());
+                let leg = Agreed { ledger, currency, account, amount };
                 unseen.iter().position(|it| *it == leg).map(|place| unseen.swap_remove(place)).is_some()
             });
             if !is_agreed || *until <= now() {
-                let why = if is_agreed {
-                    "the agreement has run out"
-                } else {
-                    "these are not the terms that were agreed"
+                let why = match () {
+                    () if is_agreed => "the agreement has run out",
+                    () if legs.iter().all(|it| it.ledger.is_some()) => {
+                        "these are not the terms that were agreed"
+                    }
+                    () => "the agreement must give each leg's `ledger`",
                 };
                 is_whole.1.reject(why);
                 return Promise::rejected(why);
@@ -154,16 +200,30 @@ pub struct Hook {
     screen: Ref<Screen>,
 }
 
+fn calling_ledger() -> Result<String> {
+    let is_beside = |it: &String| it.split('/').next() == address().split('/').next();
+    caller().filter(is_beside).ok_or_else(|| "it serves only the ledgers of its own kernel".into())
+}
+
 #[methods]
 impl Hook {
+    /// Nothing is ever taken out, since an agreement would then come to mean another ledger.
+    pub fn add_ledger(&self, currency: Option<String>, accounts: Ranges) -> Result<()> {
+        let ledger = calling_ledger()?;
+        self.screen.update(|screen| {
+            let mut all = screen.ledgers.get(&ledger).unwrap_or_default().1;
+            all.extend(&accounts);
+            all.sort_unstable();
+            all.dedup();
+            screen.ledgers.insert(&ledger, &(currency.clone(), all));
+        });
+        Ok(())
+    }
+
     pub async fn screen(this: Ref<Self>, proposal: Proposal) -> Result<Verdict> {
-        let kernel = |address: String| address.split('/').next().map(str::to_owned);
-        ensure!(
-            caller().and_then(kernel) == kernel(address()),
-            "it serves only the ledgers of its own kernel"
-        );
+        let ledger = calling_ledger()?;
         let screen = this.read(|hook| hook.screen);
-        let verdict = match screen.update(|screen| screen.compare(&proposal)) {
+        let verdict = match screen.update(|screen| screen.compare(&ledger, &proposal)) {
             Some(is_whole) => is_whole.await,
             None => ask(screen, &proposal).await,
         };

@@ -97,6 +97,21 @@ impl Holder {
 }
 
 impl Bank {
+    /// With no holder, it is removed.
+    pub(super) fn set_alias(&mut self, key: &str, holder: Option<&Holder>) {
+        if let Some(former) =
+            self.aliases.remove(key).filter(|it| holder.is_none_or(|holder| holder.0 != it.0))
+        {
+            self.former_holders.insert(&(key.to_owned(), former.0), &());
+        }
+        holder.inspect(|holder| self.aliases.insert(key, holder));
+    }
+
+    pub(super) fn has_had(&self, account: u64, alias: &str) -> Result<bool> {
+        Ok(self.holder(alias).is_ok_and(|it| it.0 == account)
+            || self.former_holders.contains(&(key(alias)?, account)))
+    }
+
     pub(super) fn holder(&self, alias: &str) -> Result<Holder> {
         self.aliases
             .get(&key(alias)?)

@@ -24,6 +24,30 @@ pub struct Line {
     pub reference: Option<String>,
 }
 
+/// A line as the ledger gives it.
+#[record]
+#[derive(Clone)]
+pub(crate) struct Entry {
+    number: u64,
+    at: Option<Time>,
+    account: u64,
+    amount: i64,
+    balance: i64,
+    id: Option<String>,
+    escrow: Option<String>,
+    payer: Option<Side>,
+    payee: Option<Side>,
+    reference: Option<String>,
+}
+
+impl Entry {
+    /// The line, and the escrow whose names for ledgers it has.
+    pub(super) fn split(&self) -> (Line, Option<&String>) {
+        let Self { number, at, account, amount, balance, id, payer, payee, reference, .. } = self.clone();
+        (Line { number, at, account, amount, balance, id, payer, payee, reference }, self.escrow.as_ref())
+    }
+}
+
 #[record]
 #[derive(Clone, Copy, Default, Debug)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +77,9 @@ pub struct History {
     lines: Map<(u64, Time, u64), Line>,
     by_id: Map<(String, u64, u64), Time>,
     by_number: Map<u64, (u64, Time)>,
+    /// The escrow of each credit, unless version 0.6 read it.
+    #[map(name = "escrows")]
+    pub(super) escrows: Map<u64, String>,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
@@ -63,7 +90,8 @@ pub struct History {
 impl History {}
 
 impl History {
-    pub(super) fn add(&mut self, line: &Line) {
+    pub(super) fn add(&mut self, line: &Line, escrow: Option<&String>) {
+        escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
         self.latest = self.latest.max(line.at.unwrap_or_default());
         if std::mem::take(&mut self.is_after_gap) {
             self.whole_since = Some(Time(self.latest.0 + 1));
@@ -102,6 +130,10 @@ impl History {
     ) -> Result<Statement> {
         period.since.map(|since| self.check_kept(since)).transpose()?;
         let (time, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
+        let first_kept = self.by_number.iter().next().map_or(u64::MAX, |(first, _)| first);
+        if after.is_some() && number.saturating_add(1) < first_kept {
+            self.check_kept(Time(time))?;
+        }
         let (time, number) =
             (Time(time), number.saturating_add(1)).max((period.since.unwrap_or_default(), 0));
         let lines = self
@@ -110,6 +142,11 @@ impl History {
         let Page { rows, next, more } =
             Page::of(lines.map(|(time, line)| (format!("{}-{}", time.0, line.number), line)), limit);
         Ok(Statement { rows, next, more, whole_since: self.whole_since })
+    }
+
+    pub(super) fn slice_after(&self, number: u64) -> Vec<Line> {
+        let keys = self.by_number.iter_after(Some(&number)).take(SLICE_ROWS);
+        keys.filter_map(|(number, (account, time))| self.lines.get(&(account, time, number))).collect()
     }
 
     /// The lines of a settlement's ID, at one account or at any.
@@ -126,6 +163,7 @@ impl History {
         );
         for &(number, (account, time)) in &old {
             self.by_number.remove(&number);
+            self.escrows.remove(&number);
             if let Some(id) = self.lines.remove(&(account, time, number)).and_then(|line| line.id) {
                 self.by_id.remove(&(id, account, number));
             }

@@ -3,12 +3,15 @@
 mod aliases;
 mod errand;
 mod history;
+mod intake;
 mod notices;
 mod orders;
+mod payrolls;
 mod queue;
 mod reader;
 mod requests;
 mod returns;
+mod sendings;
 
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
@@ -37,6 +40,7 @@ vat!(Bank, BankReader, Counter, Errand, History, Notices);
 
 pub(crate) const GRANT: &str = "bank";
 const THE_HUB: &str = "the hub";
+const NO_HUB: &str = "the bank has no hub; call `join` first";
 const THE_LEDGER: &str = "the ledger";
 /// For an answer that the hub itself waits for.
 const RELAYED: Duration = Duration::from_secs(PATIENCE.as_secs() + 5);
@@ -66,7 +70,38 @@ pub struct Bank {
     sent: Map<String, RequestStatus>,
     /// The orders that have ended, and with no account the requests.
     ended: Map<(Time, u64), (Option<u64>, String)>,
+    /// How many calls are taking an order, and until when the last may store it.
+    #[map(name = "arriving")]
+    arriving: Map<OrderKey, (u32, Moment)>,
+    /// Those of each order that has yet to end, newest first.
+    #[map(name = "sendings")]
+    sendings: Map<OrderKey, Vec<sendings::Sending>>,
+    /// The address of each ledger that has paid this one, by an escrow's name and its name there.
+    #[map(name = "addresses")]
+    addresses: Map<(String, String), Promise<String>>,
+    /// The requests that no payer's bank is known to have had.
+    #[map(name = "unpresented")]
+    unpresented: Map<String, ()>,
+    /// These five are kept for ever too. The terms and the end of each request that has been pruned.
+    #[map(name = "pruned_requests")]
+    pruned_requests: Map<String, RequestStatus>,
+    /// The bank that paid each request.
+    #[map(name = "paying_banks")]
+    paying_banks: Map<String, String>,
+    /// Each alias with each account that it has left.
+    #[map(name = "former_holders")]
+    former_holders: Map<(String, u64), ()>,
+    #[map(name = "paid_rows")]
+    paid_rows: Map<OrderKey, Payment>,
+    /// The row that has paid each payee of a payroll, or was last sent to.
+    #[map(name = "claims")]
+    claims: Map<payrolls::Claim, OrderKey>,
     serial: u64,
+    /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
+    #[serde(default, rename = "has_indexed")]
+    has_indexed: bool,
+    #[serde(default, rename = "indexed")]
+    indexed: u64,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -81,7 +116,7 @@ pub(crate) enum Note {
 
 impl Companion for Bank {
     type Note = Note;
-    type Row = Line;
+    type Row = history::Entry;
     const LISTING: &str = "statement";
 
     fn place(&self) -> &Place {
@@ -95,10 +130,9 @@ impl Companion for Bank {
     fn take_note(&mut self, note: Note) {
         match note {
             Note::Join(hub) => self.hub = Some(hub),
-            Note::Aliases(changes) => changes.iter().for_each(|(alias, holder)| match holder {
-                Some(holder) => self.aliases.insert(alias, holder),
-                None => _ = self.aliases.remove(alias),
-            }),
+            Note::Aliases(changes) => {
+                changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
+            }
             Note::Void(key) => {
                 self.voided.insert(&key, &());
                 self.nudge(key.0);
@@ -107,12 +141,18 @@ impl Companion for Bank {
         }
     }
 
-    fn take_rows(&mut self, lines: &[Line]) {
-        self.history.update(|history| lines.iter().for_each(|line| history.add(line)));
-        for line in lines {
+    fn take_rows(&mut self, entries: &[history::Entry]) {
+        let lines = Vec::from_iter(entries.iter().map(history::Entry::split));
+        self.history.update(|history| lines.iter().for_each(|(line, escrow)| history.add(line, *escrow)));
+        for (line, escrow) in &lines {
             self.see_request_paid(line);
-            if self.nudge(line.account) {
+            self.nudge(line.account);
+            if line.amount < 0 {
                 self.see_order_paid(line);
+                self.see_row_paid(line);
+            } else if let Some(payer) = line.payer.as_ref().filter(|_| escrow.is_some()) {
+                // The escrow may be gone by the time of a return.
+                _ = self.locate(&payer.ledger, *escrow, line.number);
             }
         }
     }
@@ -150,7 +190,18 @@ impl Vat for Bank {
             voided,
             sent,
             ended,
+            arriving: Map::new(),
+            sendings: Map::new(),
+            addresses: Map::new(),
+            unpresented: Map::new(),
+            pruned_requests: Map::new(),
+            paying_banks: Map::new(),
+            former_holders: Map::new(),
+            paid_rows: Map::new(),
+            claims: Map::new(),
             serial,
+            has_indexed: true,
+            indexed: 0,
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();
@@ -186,7 +237,17 @@ impl Bank {
 
     /// Answers with the outcome, or at once if the order is for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        orders::pay(this, order).await
+        intake::receive(this, &order, async |arrival| intake::pay(this, &order, arrival).await).await
+    }
+
+    /// As `pay`, for a row of a payroll. If that has paid the payee before, on any terms, this gives that payment.
+    pub async fn pay_row(this: Ref<Self>, order: Order) -> Result<Payment> {
+        intake::receive(this, &order, async |arrival| payrolls::pay(this, &order, arrival).await).await
+    }
+
+    /// The payment of each of these rows that has been paid.
+    pub async fn paid_rows(this: Ref<Self>, account: u64, ids: Vec<String>) -> Result<Vec<Option<Payment>>> {
+        payrolls::paid(this, account, &ids).await
     }
 
     /// If it is open and `wait` is true, this waits a while for its end.
@@ -307,12 +368,15 @@ impl Bank {
     /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
     pub fn prune(&mut self, before: Time) -> Result<bool> {
         ensure!(before <= now(), "that time has yet to come");
+        if !self.index_rows() {
+            return Ok(false);
+        }
         let old = Vec::from_iter(self.ended.iter().take_while(|(key, _)| key.0 < before).take(SLICE_ROWS));
         for (key, (account, id)) in &old {
             self.ended.remove(key);
             match account {
                 Some(account) => self.forget_order(&(*account, id.clone())),
-                None => _ = self.sent.remove(id),
+                None => self.prune_request(id),
             }
         }
         Ok(old.is_empty()
@@ -335,7 +399,10 @@ impl Bank {
     /// Each round is a new call, so an upgrade's code takes over at the next.
     #[on_group_end]
     async fn work(this: Ref<Self>) {
-        companion::rest(this, companion::read(this).await).await;
+        let reading = companion::read(this).await;
+        if this.update(Self::index_rows) {
+            companion::rest(this, reading).await;
+        }
         this.wake_at_group_end();
     }
 
@@ -368,7 +435,7 @@ async fn funds(bank: Ref<Bank>, account: u64) -> Result<Funds> {
 
 async fn switch(bank: Ref<Bank>) -> Result<Ref<Switch>> {
     be_informed(bank).await?;
-    let address = bank.read(|bank| bank.hub.clone()).ok_or("the bank has no hub; call `join` first")?;
+    let address = bank.read(|bank| bank.hub.clone()).ok_or(NO_HUB)?;
     Ok(granted(&address, hub::GRANT))
 }
 

@@ -52,7 +52,15 @@ impl Notices {
             self.ends.insert(&incarnation(), &self.last);
         }
         let (history, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
-        Ok(number.min(self.ends.get(&history).unwrap_or(0)))
+        let start = self.ends.get(&history).filter(|_| after.is_some()).map(|end| number.min(end));
+        let pruned = self.rows.iter().next().map_or(self.last, |(first, _)| first - 1);
+        match start {
+            Some(start) if start < pruned => Err(crate::refusal(
+                "too_old",
+                format!("the notices after {start}, up to {pruned}, have been pruned"),
+            )),
+            _ => Ok(start.unwrap_or(pruned)),
+        }
     }
 
     /// Returns whether there was nothing to delete.

@@ -1,15 +1,22 @@
 //! A payment from one of the bank's accounts. Its outcome is only ever the escrow's or the statement's word, so a record that
-//! a restore has lost or left open is put right by sending the payment again.
+//! a restore has lost or left open is put right by sending the payment again. It is stored before it leaves.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Bank, Line, THE_HUB, aliases, requests, returns, switch};
+use super::{
+    Bank, Line, NO_HUB, THE_HUB,
+    sendings::{IdState, id_state, prospect},
+};
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, answer, check_text,
-    companion::catch_up,
-    hub::SwitchCalls,
-    messages::{Likeness, Mode, Outcome, Side, Status, Transfer, VOIDED},
-    refusal,
+    companion::{be_informed, catch_up},
+    has_code,
+    hub::{self, Switch, SwitchCalls},
+    is_lasting,
+    messages::{
+        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, VOIDED,
+    },
+    refusal, under_way,
 };
 
 /// Longer than the hub gives a settlement.
@@ -141,21 +148,11 @@ pub(super) fn other_terms(id: &str) -> Error {
     refusal("id_used", format!("the ID `{id}` was used with other terms"))
 }
 
-impl Bank {
-    /// An order that was refused may be given anew.
-    fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
-        let Kept { payment, alias, .. } = self.orders.get(&(order.account, order.id.clone()))?;
-        let is_same = match &order.to {
-            Payee::Alias(given) => alias.is_some_and(|alias| aliases::are_same(&alias, given)),
-            Payee::Account { ledger, account } => {
-                (ledger, *account) == (&payment.payee.ledger, payment.payee.account)
-            }
-        };
-        (payment.outcome != Outcome::Refused).then(|| {
-            if is_same && payment.amount == order.amount { Ok(payment) } else { Err(other_terms(&order.id)) }
-        })
-    }
+pub(super) fn paid_and_pruned(id: &str) -> Error {
+    refusal(PAID_BEFORE, format!("`{id}` has been paid, on terms that have since been pruned"))
+}
 
+impl Bank {
     /// Records what has become of a payment. The first final outcome stands.
     pub(super) fn end_order(
         &mut self,
@@ -163,7 +160,9 @@ impl Bank {
         Status { outcome, mut code, mut reason }: Status,
     ) -> Payment {
         let (key, terms) = (sent.payment.key(), |it: &Kept| (it.payment.payee.clone(), it.payment.amount));
-        let earlier = self.orders.get(&key).filter(|it| it.payment.outcome != Outcome::Refused);
+        let earlier =
+            self.orders.get(&key).filter(|it| it.payment.is_open() || it.payment.outcome.is_final());
+        self.sendings.remove(&key);
         // Another order under this ID learns its own fate from the escrow.
         let is_another = earlier.as_ref().is_some_and(|it| terms(it) != terms(sent));
         let mut kept = earlier.filter(|_| !is_another).unwrap_or_else(|| sent.clone());
@@ -172,9 +171,7 @@ impl Bank {
         }
         if code.as_deref() == Some(VOIDED) {
             let (its, why) = match &kept.payment {
-                Payment { deadline: Some(deadline), .. } if *deadline <= now() => {
-                    (requests::EXPIRED, "its time is up")
-                }
+                Payment { deadline: Some(deadline), .. } if *deadline <= now() => (EXPIRED, TIME_IS_UP),
                 Payment { outcome: Outcome::Requested, .. } => ("request_declined", "its payer declined it"),
                 _ => ("cancelled", "it was cancelled"),
             };
@@ -194,9 +191,10 @@ impl Bank {
         kept.payment
     }
 
-    /// Ends an open order whose answer was lost, as in a restore.
+    /// Ends an order whose answer was lost, as in a restore.
     pub(super) fn see_order_paid(&mut self, line: &Line) {
         if let Some(kept) = line.id.clone().and_then(|id| self.orders.get(&(line.account, id)))
+            && !kept.payment.outcome.is_final()
             && (Some(&kept.payment.payee), -kept.payment.amount) == (line.payee.as_ref(), line.amount)
         {
             self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
@@ -204,137 +202,167 @@ impl Bank {
     }
 
     pub(super) fn forget_order(&mut self, key: &OrderKey) {
-        if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) {
+        if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) && !self.is_in_doubt(key) {
             self.orders.remove(key);
+            self.sendings.remove(key);
         }
+    }
+
+    /// A pending one is forgotten once each of its sendings is known to have done nothing.
+    pub(super) fn order(&self, key: &OrderKey) -> Option<Kept> {
+        self.orders.get(key).filter(|it| it.payment.outcome != Outcome::Pending || self.is_in_doubt(key))
+    }
+
+    fn dispatch(&mut self, kept: &Kept, mode: Mode) -> Result<Promise<Status>> {
+        let Payment { id, account, payee, amount, reference, deadline, outcome, .. } = kept.payment.clone();
+        let (key, hub) = (kept.payment.key(), self.hub.clone().ok_or(NO_HUB)?);
+        let is_over = self.voided.contains(&key) || deadline.is_some_and(|deadline| deadline <= now());
+        let mode = if is_over { Mode::Void } else { mode };
+        let stored = self.order(&key).filter(|it| it.payment.outcome != Outcome::Refused);
+        if outcome == Outcome::Pending && stored.is_none() {
+            self.orders.insert(&key, kept);
+        } else if kept.payment.is_open() && stored.is_none_or(|it| it.serial != kept.serial) {
+            // It has been refused since it was read.
+            return Err(under_way(&id));
+        }
+        let transfer = Transfer { id, account, payee, amount, reference, deadline, mode };
+        let answer = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).transfer(transfer);
+        self.note_sending(&key, hub, answer);
+        Ok(answer)
     }
 }
 
-/// Returns only a final outcome.
+/// Returns only a final outcome. A lasting error means that the payment can no longer be made, unless it is sent again.
 pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Payment> {
-    let Payment { id, account, payee, amount, reference, deadline, .. } = kept.payment.clone();
-    let hub = switch(bank).await?.with_expiry(PATIENCE);
-    let is_cancelled = bank.read(|bank| bank.voided.contains(&kept.payment.key()));
-    let mode =
-        if is_cancelled || deadline.is_some_and(|deadline| deadline <= now()) { Mode::Void } else { mode };
-    let transfer = Transfer { id, account, payee, amount, reference, deadline, mode };
-    let status = answer(THE_HUB, SETTLING, hub.transfer(transfer)).await?;
+    be_informed(bank).await?;
+    let key = &kept.payment.key();
+    let status = match answer(THE_HUB, SETTLING, bank.update(|bank| bank.dispatch(kept, mode))?).await {
+        Ok(status) => status,
+        Err(error) => {
+            if kept.payment.outcome == Outcome::Pending {
+                bank.update(|bank| {
+                    if bank.order(key).is_none() {
+                        bank.forget_order(key);
+                    }
+                });
+                // An error takes back its own crank.
+                sleep(Duration::ZERO).await;
+            }
+            if !is_lasting(&error) {
+                return Err(error);
+            }
+            match prospect(bank, key).await? {
+                IdState::Unused if !has_code(&error, &[PAID_BEFORE]) => return Err(error),
+                IdState::TooOld => return Err(error),
+                IdState::Unused | IdState::Held => return Err(under_way(&key.1)),
+                IdState::Refunded if !kept.payment.is_open() && has_code(&error, &["id_used"]) => {
+                    return Err(error);
+                }
+                IdState::Refunded => refund(REFUNDED_BEFORE),
+                IdState::Paid => {
+                    let paid =
+                        bank.read(|bank| bank.known_outcome(key)).ok_or_else(|| paid_and_pruned(&key.1))?;
+                    if (&paid.payee, paid.amount) != (&kept.payment.payee, kept.payment.amount) {
+                        return Err(paid_before(&paid));
+                    }
+                    Status { outcome: paid.outcome, code: None, reason: None }
+                }
+            }
+        }
+    };
     Ok(bank.update(|bank| bank.end_order(kept, status.clone())))
 }
 
-async fn resolve(bank: Ref<Bank>, Order { to, name, .. }: &Order) -> Result<Side> {
-    let to = match to {
-        Payee::Alias(to) => to,
-        Payee::Account { ledger, account } => {
-            ensure!(name.is_none(), "only an alias has a name that can be checked");
-            return Ok(Side { ledger: ledger.clone(), account: *account });
-        }
-    };
-    let (payee, checked) = aliases::look_up(bank, to, name.as_deref()).await?;
-    let Some(name) = name.as_ref().filter(|_| checked.result != Likeness::Match) else { return Ok(payee) };
-    Err(match (checked.result, checked.name) {
-        (Likeness::Unchecked, _) => {
-            refusal("name_unchecked", format!("the bank of `{to}` does not check its name"))
-        }
-        (_, Some(held)) => {
-            refusal("name_mismatch", format!("`{to}` is in the name of `{held}`, not `{name}`"))
-        }
-        (_, None) => refusal("name_mismatch", format!("`{to}` is not in the name of `{name}`")),
-    })
+fn refund(code: &str) -> Status {
+    Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason: None }
 }
 
-pub(super) async fn pay(this: Ref<Bank>, order: Order) -> Result<Payment> {
-    check_text("an ID", &order.id, MAX_ID_BYTES)?;
-    for prefix in [requests::PREFIX, returns::PREFIX] {
-        ensure!(!order.id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
-    }
-    let key = (order.account, order.id.clone());
-    if order.queue.is_some() || this.read(|bank| bank.orders.get(&key).is_some_and(|it| it.payment.is_open()))
-    {
-        catch_up(this).await?;
-    }
-    let answer = match this.read(|bank| bank.repeat_of(&order)) {
-        Some(repeat) => repeat,
-        None => take(this, &order).await,
-    };
-    let is_refused = answer.as_ref().is_err_and(|error| error.data::<Refusal>().is_some_and(|it| !it.repeat));
-    if is_refused {
-        // This may repeat a payment whose record was lost, and whose alias has changed since.
-        catch_up(this).await?;
-        if let Some(Payment { outcome: Outcome::Committed, id, amount, payee, .. }) =
-            this.read(|bank| bank.known_outcome(&key))
-        {
-            let Side { ledger, account } = payee;
-            return Err(refusal(
-                "paid_before",
-                format!("`{id}` has already paid {amount} to account {account} at {ledger}"),
-            ));
-        }
-    }
-    answer
+pub(super) fn paid_before(Payment { id, amount, payee: Side { ledger, account }, .. }: &Payment) -> Error {
+    refusal(PAID_BEFORE, format!("`{id}` has already paid {amount} to account {account} at {ledger}"))
 }
 
-async fn take(this: Ref<Bank>, order: &Order) -> Result<Payment> {
-    let payee = resolve(this, order).await?;
-    let payment =
-        Payment::new((order.account, order.id.clone()), payee, order.amount, order.reference.clone())?;
-    let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
-    let mut kept = Kept { alias, ..Payment { name: order.name.clone(), ..payment }.into() };
-    let Some(Queueing { deadline, priority }) = order.queue else {
-        return send(this, &kept, if order.may_wait { Mode::Offer } else { Mode::Pay }).await;
-    };
-    super::queue::check_deadline(deadline)?;
-    if this.read(|bank| bank.known_outcome(&kept.payment.key()).is_some()) {
-        return send(this, &kept, Mode::Offer).await;
-    }
-    kept.payment = Payment {
-        outcome: Outcome::Queued,
-        deadline: Some(deadline),
-        priority: Some(priority),
-        ..kept.payment
-    };
-    this.update(|bank| bank.repeat_of(order).unwrap_or_else(|| Ok(bank.open_order(this, kept.clone()))))
+/// Ends an open order after a lasting error of `send`.
+pub(super) fn refuse(bank: Ref<Bank>, kept: &Kept, error: &Error) {
+    let (code, reason) = (error.data::<Refusal>().map(|it| it.code), Some(error.message().to_owned()));
+    let status = Status { outcome: Outcome::Refused, code, reason };
+    bank.update(|bank| bank.end_order(kept, status.clone()));
 }
 
-/// Pays or voids an open order, out of its turn.
+/// Pays or voids an order, out of its turn. Returns only a final outcome.
 pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Result<Payment> {
-    check_text("an ID", &key.1, MAX_ID_BYTES)?;
-    let unknown =
-        || refusal("no_payment", format!("account {} has no payment or request `{}`", key.0, key.1));
-    let Some(kept) = bank.read(|bank| bank.orders.get(key)) else {
-        return show(bank, key, false).await?.ok_or_else(unknown);
-    };
-    if kept.payment.outcome.is_final() {
-        return Ok(kept.payment);
-    }
     // The account's errand may be offering it just now.
     for tries in 0..10 {
-        match send(bank, &kept, mode).await {
-            Err(error) if error.data::<Refusal>().is_some_and(|it| it.code == "under_way") => {
-                sleep(Duration::from_millis(5 << tries)).await
-            }
+        match try_to_conclude(bank, key, mode).await {
+            Err(error) if has_code(&error, &["under_way"]) => sleep(Duration::from_millis(5 << tries)).await,
             answer => return answer,
         }
     }
-    send(bank, &kept, mode).await
+    try_to_conclude(bank, key, mode).await
+}
+
+async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: Mode) -> Result<Payment> {
+    let (payment, state) = look_up(bank, key).await?;
+    if let Some(payment) = payment.filter(|it| it.outcome.is_final()) {
+        return Ok(payment);
+    }
+    let kept = bank.read(|bank| bank.order(key)).ok_or_else(|| match state {
+        IdState::Paid => paid_and_pruned(id),
+        _ => refusal("no_payment", format!("account {account} has no payment or request `{id}`")),
+    })?;
+    match send(bank, &kept, mode).await {
+        // No hub takes it, so it ends here.
+        Err(error) if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE]) => {
+            Ok(bank.update(|bank| bank.end_order(&kept, refund(VOIDED))))
+        }
+        answer => answer,
+    }
+}
+
+/// The ledger is asked only if the bank has no record that is open or final.
+async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, IdState)> {
+    check_text("an ID", &key.1, MAX_ID_BYTES)?;
+    let find = || bank.read(|bank| bank.known_outcome(key).or_else(|| Some(bank.order(key)?.payment)));
+    let mut state = IdState::Unused;
+    if find().is_none_or(|it| !it.outcome.is_final()) {
+        catch_up(bank).await?;
+    }
+    if find().is_none_or(|it| it.outcome == Outcome::Pending) {
+        state = id_state(bank, key).await?;
+    }
+    let payment = find();
+    let is_unseen = state == IdState::Held || bank.read(|bank| bank.is_arriving(key));
+    match is_unseen && payment.as_ref().is_none_or(|it| it.outcome == Outcome::Refused) {
+        true => Err(under_way(&key.1)),
+        false => Ok((payment, state)),
+    }
 }
 
 pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Result<Option<Payment>> {
     check_text("an ID", &key.1, MAX_ID_BYTES)?;
-    let (find, until) =
-        (|| bank.read(|bank| bank.orders.get(key).map(|kept| kept.payment)), Moment::now() + PATIENCE);
-    let must_wait = || may_wait && Moment::now() < until && find().is_some_and(|it| it.is_open());
+    let until = Moment::now() + PATIENCE;
+    let outcome = || bank.read(|bank| bank.order(key).map(|kept| kept.payment.outcome));
+    let must_wait = || {
+        Moment::now() < until
+            && match outcome() {
+                None | Some(Outcome::Refused) => bank.read(|bank| bank.is_arriving(key)),
+                Some(outcome) => may_wait && !outcome.is_final(),
+            }
+    };
     while must_wait() {
-        _ = timeout_at(until, bank.read(|bank| bank.notices).update(|notices| notices.listen())).await;
+        if matches!(outcome(), Some(Outcome::Queued | Outcome::Requested)) {
+            _ = timeout_at(until, bank.read(|bank| bank.notices).update(|notices| notices.listen())).await;
+        }
         if must_wait() {
             sleep(WAKE_GAP).await;
         }
     }
-    if let Some(payment) = find().filter(|it| it.outcome.is_final()) {
-        return Ok(Some(payment));
+    match (look_up(bank, key).await?, bank.read(|bank| bank.order(key))) {
+        // Its answer was lost. To ask again cannot pay it.
+        ((_, IdState::Refunded), Some(kept)) if !bank.read(|bank| bank.awaits_answer(key)) => {
+            send(bank, &kept, Mode::Offer).await.map(Some)
+        }
+        ((payment, _), _) => Ok(payment),
     }
-    catch_up(bank).await?;
-    Ok(bank.read(|bank| bank.known_outcome(key)).or_else(find))
 }
 
 impl Bank {

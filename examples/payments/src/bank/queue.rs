@@ -10,11 +10,7 @@ use super::{
     errand::{Errand, Task},
     funds, orders, parse_cursor,
 };
-use crate::{
-    Page, Refusal,
-    companion::catch_up,
-    messages::{Mode, Outcome, Status},
-};
+use crate::{Page, Refusal, messages::Mode};
 
 const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The start of 2020. A smaller number is a span, or in seconds.
@@ -185,13 +181,7 @@ impl Service {
                 }
                 self.passed = kept.turn();
             }
-            // An earlier offer may have paid it, with an answer that was lost.
-            _ if catch_up(bank).await.is_err() => return Some(true),
-            refusal => {
-                let (code, reason) = (refusal.map(|it| it.code), Some(error.message().to_owned()));
-                let status = Status { outcome: Outcome::Refused, code, reason };
-                bank.update(|bank| bank.end_order(kept, status.clone()));
-            }
+            _ => orders::refuse(bank, kept, &error),
         }
         None
     }

@@ -11,10 +11,6 @@ pub struct BankReader {
     pub(super) of: (Ref<Bank>, u64),
 }
 
-async fn bank(reader: Ref<BankReader>) -> Result<Ref<Bank>> {
-    admit(reader.read(|reader| reader.of)).await
-}
-
 #[methods]
 impl BankReader {
     pub async fn statement(
@@ -24,15 +20,16 @@ impl BankReader {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Statement> {
-        Bank::statement(bank(this).await?, account, period, after, limit).await
+        admit(this.read(|it| it.of), async |bank| Bank::statement(bank, account, period, after, limit).await)
+            .await
     }
 
     pub async fn balance_at(this: Ref<Self>, account: u64, time: Time) -> Result<i64> {
-        Bank::balance_at(bank(this).await?, account, time).await
+        admit(this.read(|it| it.of), async |bank| Bank::balance_at(bank, account, time).await).await
     }
 
     pub async fn currency(this: Ref<Self>) -> Result<Option<String>> {
-        Bank::currency(bank(this).await?).await
+        admit(this.read(|it| it.of), async |bank| Bank::currency(bank).await).await
     }
 
     pub async fn payment(
@@ -41,7 +38,7 @@ impl BankReader {
         id: String,
         wait: Option<bool>,
     ) -> Result<Option<Payment>> {
-        Bank::payment(bank(this).await?, account, id, wait).await
+        admit(this.read(|it| it.of), async |bank| Bank::payment(bank, account, id, wait).await).await
     }
 
     pub async fn queued(
@@ -50,7 +47,7 @@ impl BankReader {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
-        Bank::queued(bank(this).await?, account, after, limit).await
+        admit(this.read(|it| it.of), async |bank| Bank::queued(bank, account, after, limit).await).await
     }
 
     pub async fn requests(
@@ -59,7 +56,7 @@ impl BankReader {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
-        Bank::requests(bank(this).await?, account, after, limit).await
+        admit(this.read(|it| it.of), async |bank| Bank::requests(bank, account, after, limit).await).await
     }
 
     pub async fn follow(
@@ -67,11 +64,11 @@ impl BankReader {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Notice, String>> {
-        Bank::follow(bank(this).await?, after, limit).await
+        admit(this.read(|it| it.of), async |bank| Bank::follow(bank, after, limit).await).await
     }
 
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        Bank::window(bank(this).await?, number).await
+        admit(this.read(|it| it.of), async |bank| Bank::window(bank, number).await).await
     }
 
     pub async fn window_payments(
@@ -80,6 +77,7 @@ impl BankReader {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        Bank::window_payments(bank(this).await?, number, after, limit).await
+        admit(this.read(|it| it.of), async |bank| Bank::window_payments(bank, number, after, limit).await)
+            .await
     }
 }

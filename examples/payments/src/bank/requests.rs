@@ -9,18 +9,19 @@ use super::{
     funds,
     orders::{check_terms, other_terms},
     queue::check_deadline,
+    sendings::{IdState, id_state},
     switch,
 };
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, Refusal, answer, check_text,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
     companion::catch_up,
-    for_now,
+    for_now, has_code,
     hub::{self, Switch, SwitchCalls},
-    messages::{Demand, Outcome, RequestState, Side},
+    is_lasting,
+    messages::{Demand, EXPIRED, Outcome, RequestState, Side},
 };
 
 pub(super) const PREFIX: &str = "request~";
-pub(super) const EXPIRED: &str = "expired";
 const MAX_OWN_ID_BYTES: usize = 80;
 /// From one bank to one account.
 const MOST_OPEN: usize = 1000;
@@ -66,41 +67,44 @@ fn state(payment: &Payment) -> RequestState {
     match payment.outcome {
         Outcome::Committed => RequestState::Paid,
         Outcome::Refunded if payment.code.as_deref() != Some(EXPIRED) => RequestState::Declined,
-        Outcome::Refunded => RequestState::Expired,
+        // Only its expiry or its decline is ever refused.
+        Outcome::Refunded | Outcome::Refused => RequestState::Expired,
         _ => RequestState::Open,
     }
 }
 
 pub(super) async fn send(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
-    let Request { id, account, payer, amount, expires, reference, name } = request.clone();
-    check_text("a request's ID", &id, MAX_OWN_ID_BYTES)?;
-    check_terms(amount, reference.as_deref())?;
-    check_deadline(expires)?;
-    let (alias, bank) = aliases::split(&payer)?;
+    check_text("a request's ID", &request.id, MAX_OWN_ID_BYTES)?;
+    check_terms(request.amount, request.reference.as_deref())?;
+    check_deadline(request.expires)?;
+    aliases::split(&request.payer)?;
+    funds(this, request.account).await?;
     catch_up(this).await?;
-    funds(this, account).await?;
     // It is stored before it leaves, so that no other payer is asked under its ID.
-    let is_new = this.read(|bank| !bank.sent.contains(&id));
-    let status = this.update(|bank| bank.keep_request(this, request, RequestState::Open))?;
-    if status.state != RequestState::Open {
-        return Ok(status);
-    }
+    let status = this.update(|bank| bank.keep_request(this, request))?;
+    if status.state == RequestState::Open { present(this, &status.terms).await } else { Ok(status) }
+}
+
+async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
+    let Request { id, account, payer, amount, expires, reference, name } = request.clone();
+    let (alias, bank) = aliases::split(&payer)?;
     let demand = Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires };
-    let state =
-        answer(THE_HUB, RELAYED, switch(this).await?.with_expiry(PATIENCE).present(bank, demand)).await;
-    if is_new && state.as_ref().is_err_and(|error| error.data::<Refusal>().is_none_or(|it| !it.repeat)) {
-        this.update(|bank| _ = bank.sent.remove(&request.id));
+    let state = match switch(this).await {
+        Ok(hub) => answer(THE_HUB, RELAYED, hub.with_expiry(PATIENCE).present(bank, demand)).await,
+        Err(error) => Err(error),
+    };
+    let status = this.update(|bank| bank.hear_of_request(this, request, &state));
+    if status.is_err() {
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
     }
-    let state = state?;
-    this.update(|bank| bank.keep_request(this, request, state))
+    status
 }
 
 /// Returns whether the request is still open.
 pub(super) async fn chase(bank: Ref<Bank>, id: &str) -> bool {
     let Some(RequestStatus { terms, .. }) = bank.read(|bank| bank.sent.get(id)) else { return false };
-    if send(bank, &terms).await.is_ok_and(|status| status.state != RequestState::Open) {
+    if present(bank, &terms).await.is_ok_and(|status| status.state != RequestState::Open) {
         return false;
     }
     // The payer's bank may be gone. This bank's own statement would show a payment.
@@ -118,6 +122,21 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
     check_deadline(demand.expires)?;
     catch_up(this).await?;
     let payee = Side { ledger: from.to_owned(), account: demand.account };
+    // A request stays with the account that it first came to, or that has paid it, though its alias moves.
+    let known = this.read(|bank| match bank.payers.get(&id) {
+        Some(account) if !bank.has_had(account, &demand.alias)? => Err(other_terms(&demand.id)),
+        account => Ok(account.map(|account| (account, id.clone()))),
+    });
+    if let Some(key) = known?
+        && this.read(|bank| !bank.orders.contains(&key) && bank.known_outcome(&key).is_none())
+    {
+        // It has ended, and been pruned.
+        return Ok(match id_state(this, &key).await? {
+            IdState::Paid => RequestState::Paid,
+            _ if this.read(|bank| bank.voided.contains(&key)) => RequestState::Declined,
+            _ => RequestState::Expired,
+        });
+    }
     let payment = this.update(|bank| bank.take_request(this, &id, &payee, demand))?;
     match (&payment.payee, payment.amount) == (&payee, demand.amount) {
         true => Ok(state(&payment)),
@@ -128,7 +147,7 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
 impl Bank {
     fn sent_before(&self, request: &Request) -> Result<Option<RequestStatus>> {
         let terms = |it: &Request| (it.account, it.amount);
-        match self.sent.get(&request.id) {
+        match self.sent.get(&request.id).or_else(|| self.pruned_requests.get(&request.id)) {
             Some(it)
                 if terms(&it.terms) != terms(request)
                     || !aliases::are_same(&it.terms.payer, &request.payer) =>
@@ -139,20 +158,65 @@ impl Bank {
         }
     }
 
-    fn keep_request(
+    fn keep_request(&mut self, this: Ref<Self>, request: &Request) -> Result<RequestStatus> {
+        if let Some(earlier) = self.sent_before(request)? {
+            return Ok(earlier);
+        }
+        // Only a line may be left of it. That shows the payer's bank, which knows the rest.
+        let (id, (_, bank)) = (&request.id, aliases::split(&request.payer)?);
+        if self
+            .paid_requests
+            .iter_from(&(id.clone(), 0, i64::MIN))
+            .next()
+            .is_some_and(|(key, ())| key.0 == *id)
+            && !(self.is_paid(request) && self.paying_banks.get(id).is_some_and(|it| it == bank))
+        {
+            return Err(other_terms(id));
+        }
+        let status = RequestStatus { state: RequestState::Open, terms: request.clone() };
+        self.sent.insert(id, &status);
+        self.unpresented.insert(id, &());
+        Errand::begin(this, Task::Chase(id.clone(), 0));
+        Ok(status)
+    }
+
+    fn is_paid(&self, request: &Request) -> bool {
+        self.paid_requests.contains(&(request.id.clone(), request.account, request.amount))
+    }
+
+    /// Takes the answer to a presenting.
+    fn hear_of_request(
         &mut self,
         this: Ref<Self>,
         request: &Request,
-        state: RequestState,
+        answer: &Result<RequestState>,
     ) -> Result<RequestStatus> {
-        if self.sent_before(request)?.is_none() {
-            self.sent
-                .insert(&request.id, &RequestStatus { state: RequestState::Open, terms: request.clone() });
-            Errand::begin(this, Task::Chase(request.id.clone(), 0));
+        let id = &request.id;
+        match answer {
+            Ok(state) => {
+                self.keep_request(this, request)?;
+                self.unpresented.remove(id);
+                self.end_request(id, if self.is_paid(request) { RequestState::Paid } else { *state });
+            }
+            Err(error) if !is_lasting(error) || self.sent_before(request)?.is_none() => {
+                return Err(error.clone());
+            }
+            Err(error) if self.unpresented.remove(id).is_some() => {
+                self.sent.remove(id);
+                return Err(error.clone());
+            }
+            // These would say that the ID is unused.
+            Err(error) if has_code(error, &["no_alias", "no_bank"]) => {}
+            Err(error) => return Err(error.clone()),
         }
-        let is_paid = self.paid_requests.contains(&(request.id.clone(), request.account, request.amount));
-        self.end_request(&request.id, if is_paid { RequestState::Paid } else { state });
-        Ok(self.sent.get(&request.id).expect("it has been stored"))
+        self.keep_request(this, request)
+    }
+
+    pub(super) fn prune_request(&mut self, id: &str) {
+        if let Some(RequestStatus { state, terms }) = self.sent.remove(id) {
+            let terms = Request { reference: None, name: None, ..terms };
+            self.pruned_requests.insert(id, &RequestStatus { state, terms });
+        }
     }
 
     /// A line that shows it paid counts for more than anything that was said before.
@@ -163,12 +227,12 @@ impl Bank {
         if let Some(status) = self.sent.get(id).filter(may_change) {
             let status = RequestStatus { state, ..status };
             self.sent.insert(id, &status);
+            self.unpresented.remove(id);
             self.note_end(None, id);
             self.notices.update(|notices| notices.add(None, Some(&status)));
         }
     }
 
-    /// A request stays with the account that it first came to, or that has paid it, though its alias moves.
     fn take_request(&mut self, this: Ref<Self>, id: &str, payee: &Side, demand: &Demand) -> Result<Payment> {
         let known = self.payers.get(id);
         let key =
@@ -227,6 +291,7 @@ impl Bank {
             return;
         }
         self.paid_requests.insert(&(own.to_owned(), line.account, line.amount), &());
+        line.payer.as_ref().inspect(|payer| self.paying_banks.insert(own, &payer.ledger));
         if self
             .sent
             .get(own)

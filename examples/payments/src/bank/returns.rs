@@ -3,15 +3,18 @@
 //! A part's settlement ID is made of the first payment and the part's number, so the ledger lets each be paid once. A part is sent
 //! only when each earlier one is known to have ended, and only for what those have left. So the parts never exceed the payment,
 //! whatever this vat has forgotten.
+//!
+//! A line names its payer's ledger as its own escrow does. The hub may call that otherwise, so a return goes by its address.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, OrderKey, Payment, orders};
+use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, orders, switch};
 use crate::{
-    MAX_ID_BYTES, check_text,
+    MAX_ID_BYTES, PATIENCE, answer, check_text,
     companion::{catch_up, note},
-    digest,
-    messages::{Mode, Outcome, Side},
+    digest, for_now,
+    hub::SwitchCalls,
+    messages::{Mode, Outcome, REFUNDED_BEFORE, Side},
     refusal,
 };
 
@@ -41,12 +44,36 @@ pub struct Return {
 }
 
 impl Bank {
+    /// The address of a ledger that a line names. An escrow's name for a ledger never changes its meaning.
+    pub(super) fn locate(&mut self, name: &str, escrow: Option<&String>, line: u64) -> Promise<String> {
+        let key = escrow.map(|escrow| (escrow.clone(), name.to_owned()));
+        let known = key.as_ref().and_then(|key| self.addresses.get(key));
+        known.filter(|it| !matches!(it.settled(), Some(Err(_)))).unwrap_or_else(|| {
+            let address = self.place.party.call("locate", (name, escrow, line));
+            key.inspect(|key| self.addresses.insert(key, &address));
+            address
+        })
+    }
+
+    fn credits(&self, Return { payment, account, payer, .. }: &Return) -> Vec<super::Line> {
+        let mut lines = self.history.read(|history| history.lines_of(payment, Some(*account)));
+        lines.retain(|line| line.amount > 0 && (payer.is_none() || line.payer == *payer));
+        lines
+    }
+
+    /// The payer's ledger, according to each of the payment's lines.
+    fn locate_payer(&mut self, terms: &Return, name: &str) -> Vec<Promise<String>> {
+        Vec::from_iter(self.credits(terms).into_iter().map(|line| {
+            let escrow = self.history.read(|history| history.escrows.get(&line.number));
+            self.locate(name, escrow.as_ref(), line.number)
+        }))
+    }
+
     /// Also returns the earlier refunds that this part relies on, and that are not yet in the log.
     fn draft_return(&self, terms: &Return) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
         ensure!((1..=MOST_PARTS).contains(&part), "a return's parts are numbered from 1 to {MOST_PARTS}");
-        let mut lines = self.history.read(|history| history.lines_of(id, Some(*account)));
-        lines.retain(|line| line.amount > 0 && (terms.payer.is_none() || line.payer == terms.payer));
+        let lines = self.credits(terms);
         let unknown =
             || refusal("no_payment", format!("account {account} has no line of a payment `{id}` to it"));
         let first = lines.first().ok_or_else(unknown)?;
@@ -86,7 +113,7 @@ impl Bank {
         let reference = terms.reference.clone().unwrap_or_else(|| format!("Return of {id}"));
         let draft = |amount| Payment::new(key(part), payer.clone(), amount, Some(reference));
         if self.voided.contains(&key(part)) {
-            let (outcome, code) = (Outcome::Refunded, Some("refunded_before".to_owned()));
+            let (outcome, code) = (Outcome::Refunded, Some(REFUNDED_BEFORE.to_owned()));
             return Ok((
                 Payment { outcome, code, ..draft(terms.amount.unwrap_or(first.amount))? },
                 Vec::new(),
@@ -109,14 +136,36 @@ impl Bank {
 
 pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     check_text("an ID", &terms.payment, MAX_ID_BYTES)?;
+    let history = incarnation();
     catch_up(bank).await?;
     let (payment, refunded) = bank.read(|bank| bank.draft_return(terms))?;
+    if payment.outcome.is_final() {
+        return Ok(payment);
+    }
+    let addresses = bank.update(|bank| bank.locate_payer(terms, &payment.payee.ledger));
+    let address = answer(THE_LEDGER, PATIENCE, addresses[0]).await?;
+    for other in join_all(&addresses).await {
+        ensure!(
+            other? == address,
+            "payers at two ledgers of one name have paid under that ID; pay each back by `pay`"
+        );
+    }
     for earlier in refunded {
         note(bank, &Note::Void(earlier)).await?;
     }
-    if payment.outcome.is_final() {
-        Ok(payment)
-    } else {
-        orders::send(bank, &payment.into(), Mode::Pay).await
+    let naming = switch(bank).await?.with_expiry(PATIENCE).name_at(address, &payment.payee.ledger);
+    let hub = bank.read(|bank| bank.hub.clone());
+    let ledger = answer(THE_HUB, RELAYED, naming).await?;
+    let (present, _) = bank.read(|bank| bank.draft_return(terms))?;
+    if present.outcome.is_final() {
+        return Ok(present);
     }
+    if (history, hub, &present) != (incarnation(), bank.read(|bank| bank.hub.clone()), &payment) {
+        return Err(for_now(
+            "unavailable",
+            "the payment, the hub or the kernel's history has changed meanwhile",
+        ));
+    }
+    let payee = Side { ledger, account: payment.payee.account };
+    orders::send(bank, &Payment { payee, ..payment }.into(), Mode::Pay).await
 }

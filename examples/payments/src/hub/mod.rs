@@ -34,6 +34,9 @@ pub struct Hub {
     names: Map<String, String>,
     tellers: Map<String, Ref>,
     revoked: Map<u64, ()>,
+    /// The name that each expelled bank had.
+    #[map(name = "former")]
+    former: Map<String, String>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -60,7 +63,10 @@ impl Companion for Hub {
     fn take_note(&mut self, note: Note) {
         match note {
             Note::Member(name, address) => {
-                self.banks.remove(&name).inspect(|former| _ = self.names.remove(former));
+                if let Some(former) = self.banks.remove(&name) {
+                    self.names.remove(&former);
+                    self.former.insert(&former, &name);
+                }
                 if let Some(address) = address {
                     self.names.get(&address).inspect(|former| _ = self.banks.remove(former));
                     self.banks.insert(&name, &address);
@@ -89,8 +95,9 @@ impl Vat for Hub {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let place = Place::new(args.take("escrow")?);
         args.finish()?;
-        let (banks, names, tellers, revoked) = Default::default();
-        let this = Ref::new(Self { place, windows: Windows::create(), banks, names, tellers, revoked });
+        let (banks, names, tellers, revoked, former) = Default::default();
+        let this =
+            Ref::new(Self { place, windows: Windows::create(), banks, names, tellers, revoked, former });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
         this.wake_at_group_end();
         Ok(this)
@@ -195,11 +202,11 @@ pub struct HubReader {
 #[methods]
 impl HubReader {
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.show(number, None))
+        admit(this.read(|it| it.of), async |hub| Hub::window(hub, number).await).await
     }
 
     pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
-        current(admit(this.read(|it| it.of)).await?).await?.read(|windows| windows.find(&id, payer.as_ref()))
+        admit(this.read(|it| it.of), async |hub| Hub::window_of(hub, id, payer).await).await
     }
 }
 
@@ -209,12 +216,34 @@ pub struct Switch {
     hub: Ref<Hub>,
 }
 
-/// The hub, and the name of the bank that calls.
-async fn member(switch: Ref<Switch>) -> Result<(Ref<Hub>, String)> {
+fn not_admitted(address: &str) -> Error {
+    refusal("not_allowed", format!("the hub has not admitted {address}"))
+}
+
+fn check_member(hub: Ref<Hub>, address: &str, name: &str) -> Result<()> {
+    hub.read(|hub| hub.names.get(address))
+        .filter(|it| it == name)
+        .map(drop)
+        .ok_or_else(|| not_admitted(address))
+}
+
+/// The hub, and the address of the bank that calls.
+async fn called(switch: Ref<Switch>) -> Result<(Ref<Hub>, String)> {
     let (hub, address) = (switch.read(|switch| switch.hub), caller().ok_or("call this by its grant")?);
-    be_informed(hub).await?;
-    let name = hub.read(|hub| hub.names.get(&address));
-    Ok((hub, name.ok_or_else(|| refusal("not_allowed", format!("the hub has not admitted {address}")))?))
+    be_informed(hub).await.map(|()| (hub, address))
+}
+
+/// Answers a bank that is a member both before and afterwards. `serve` gets its name.
+async fn for_member<T>(
+    switch: Ref<Switch>,
+    serve: impl AsyncFnOnce(Ref<Hub>, &str) -> Result<T>,
+) -> Result<T> {
+    let (hub, address) = called(switch).await?;
+    let name = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
+    let answer = serve(hub, &name).await;
+    check_member(hub, &address, &name)
+        .map_err(|error| crate::for_now("unavailable", error.message()))
+        .and(answer)
 }
 
 fn counter(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
@@ -226,8 +255,19 @@ fn counter(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
 #[methods]
 impl Switch {
     pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
-        let (hub, own) = member(this).await?;
-        transfers::make(hub, &own, &transfer).await
+        let (hub, bank) = called(this).await?;
+        transfers::make(hub, &bank, &transfer).await
+    }
+
+    /// This hub's name for the ledger at an address.
+    pub async fn name_at(this: Ref<Self>, address: String, preferred: String) -> Result<String> {
+        let name = for_member(this, async |hub, _| {
+            let escrow = hub.read(|hub| hub.place.party);
+            answer("the escrow", PATIENCE, escrow.call::<Option<String>>("name_at", (&address, preferred)))
+                .await
+        });
+        name.await?
+            .ok_or_else(|| refusal("no_bank", format!("the hub has not connected the ledger {address}")))
     }
 
     pub async fn find(
@@ -236,25 +276,31 @@ impl Switch {
         alias: String,
         name: Option<String>,
     ) -> Result<(u64, Checked)> {
-        let (hub, _) = member(this).await?;
-        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name)).await
+        for_member(this, async |hub, _| {
+            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name)).await
+        })
+        .await
     }
 
     pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
-        let (hub, own) = member(this).await?;
-        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).present(own, demand)).await
+        for_member(this, async |hub, own| {
+            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).present(own, demand)).await
+        })
+        .await
     }
 
     /// Tells a payee's bank that one of its requests has ended.
     pub async fn prompt(this: Ref<Self>, bank: String, id: String) -> Result<()> {
-        let (hub, _) = member(this).await?;
-        answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).prompt(id)).await
+        for_member(this, async |hub, _| {
+            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).prompt(id)).await
+        })
+        .await
     }
 
     /// It shows only the caller's position.
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        let (hub, own) = member(this).await?;
-        current(hub).await?.read(|windows| windows.show(number, Some(&own)))
+        for_member(this, async |hub, own| current(hub).await?.read(|windows| windows.show(number, Some(own))))
+            .await
     }
 
     pub async fn window_payments(
@@ -263,7 +309,9 @@ impl Switch {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        let (hub, own) = member(this).await?;
-        current(hub).await?.read(|windows| windows.payments(number, &own, after, limit))
+        for_member(this, async |hub, own| {
+            current(hub).await?.read(|windows| windows.payments(number, own, after, limit))
+        })
+        .await
     }
 }

@@ -5,11 +5,13 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Hub;
+use super::{Hub, check_member, not_admitted};
 use crate::{
-    PATIENCE, Refusal, answer, check_text, for_now,
-    messages::{Mode, Outcome, Side, Status, Transfer, VOIDED},
-    refusal,
+    PATIENCE, Refusal, answer, check_text, has_code,
+    messages::{
+        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, VOIDED,
+    },
+    refusal, under_way,
 };
 
 const TIMEOUT_MS: u64 = 60_000;
@@ -33,6 +35,14 @@ struct Leg {
     amount: i64,
 }
 
+/// The status of a settlement that has the ID, and is not known to have the same terms.
+#[record]
+struct Other {
+    outcome: Outcome,
+    #[serde(default)]
+    pruned: bool,
+}
+
 async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     check_text("a ledger's name", ledger, 64)?;
     if let Some(teller) = hub.read(|hub| hub.tellers.get(ledger)) {
@@ -48,18 +58,57 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     Ok(teller)
 }
 
-pub(super) async fn make(hub: Ref<Hub>, own: &str, transfer: &Transfer) -> Result<Status> {
+/// What the escrow has under the ID, on whatever terms.
+async fn status_of(
+    escrow: Ref,
+    own: &str,
+    Transfer { id, account, .. }: &Transfer,
+) -> Result<Option<Status>> {
+    let payer = Side { ledger: own.to_owned(), account: *account };
+    answer("the escrow", PATIENCE, escrow.call("status_of", (id, payer))).await
+}
+
+/// A bank takes a lasting error to mean that this hub is not paying the ID.
+pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
-    let escrow = hub.read(|hub| hub.place.party);
-    let tellers = [teller(hub, escrow, own).await?, teller(hub, escrow, &transfer.payee.ledger).await?];
-    let left_ms = transfer.deadline.map_or(TIMEOUT_MS, |it| it.0.saturating_sub(now().0).min(TIMEOUT_MS));
-    let is_void = transfer.mode == Mode::Void || left_ms == 0;
+    let (escrow, name) =
+        hub.read(|hub| (hub.place.party, hub.names.get(bank).or_else(|| hub.former.get(bank))));
+    let own = &name.ok_or_else(|| not_admitted(bank))?;
+    let (tellers, left_ms) = match prepare(hub, escrow, bank, own, transfer).await {
+        Ok(prepared) => prepared,
+        Err(error) => {
+            let is_open = status_of(escrow, own, transfer).await?.is_some_and(|it| !it.outcome.is_final());
+            return Err(if is_open { under_way(&transfer.id) } else { error });
+        }
+    };
+    let is_void = left_ms == 0;
     let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms)).await;
     // An ID that has ended cannot pay again, so it is safe to ask whether it ended in the other form.
-    if answer.as_ref().is_err_and(|error| error.data::<Refusal>().is_some_and(|it| it.code == "id_used")) {
+    if answer.as_ref().is_err_and(|error| has_code(error, &["id_used", PAID_BEFORE])) {
+        let tellers = [tellers[0], teller(hub, escrow, &transfer.payee.ledger).await?];
         answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
     }
     answer
+}
+
+/// Returns both tellers, and how long there is to pay. A void needs nothing of its payee.
+async fn prepare(
+    hub: Ref<Hub>,
+    escrow: Ref,
+    bank: &str,
+    own: &str,
+    transfer: &Transfer,
+) -> Result<([Ref; 2], u64)> {
+    let left_ms = || match transfer.mode {
+        Mode::Void => 0,
+        _ => transfer.deadline.map_or(TIMEOUT_MS, |it| it.0.saturating_sub(now().0).min(TIMEOUT_MS)),
+    };
+    let payer = teller(hub, escrow, own).await?;
+    let prepared = match left_ms() {
+        0 => ([payer; 2], 0),
+        _ => ([payer, teller(hub, escrow, &transfer.payee.ledger).await?], left_ms()),
+    };
+    check_member(hub, bank, own).map(|()| prepared)
 }
 
 /// With no time to pay in, it voids the ID.
@@ -81,22 +130,34 @@ async fn settle(
     let reference = if is_void { Some(VOIDED.to_owned()) } else { transfer.reference.clone() };
     let timeout_ms = pay_within_ms.unwrap_or(TIMEOUT_MS);
     let settlement = Settlement { id: id.clone(), legs, timeout_ms, reference, may_wait, id_per_payer: true };
-    let settling = escrow.call::<Status>("settle", (settlement,));
-    // A refund's answer waits for a payee's ledger that is cut off, and its status does not.
-    let status = match timeout(Duration::from_millis(timeout_ms + 2000), settling).await {
-        Ok(_) => settling.cast::<Option<Status>>(),
-        Err(_) => escrow.call("status_of", (id, Side { ledger: own.to_owned(), account: transfer.account })),
-    };
-    let under_way = || for_now("under_way", format_args!("`{id}` has yet to end"));
-    match answer("the escrow", PATIENCE, status).await {
-        Ok(Some(Status { outcome: outcome @ Outcome::Refunded, .. })) if is_void => {
-            Ok(Status { outcome, code: Some(VOIDED.to_owned()), reason: None })
+    let mut settling = escrow.call::<Status>("settle", (&settlement,));
+    // A refund's answer waits for a payee's ledger that is cut off. A repeat's does not, and unlike a status it compares the terms.
+    if timeout(Duration::from_millis(timeout_ms + 2000), settling).await.is_err() {
+        status_of(escrow, own, transfer)
+            .await?
+            .filter(|it| it.outcome.is_final())
+            .ok_or_else(|| under_way(id))?;
+        settling = escrow.call("settle", (&settlement,));
+    }
+    let refund =
+        |code: &str, reason| Ok(Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason });
+    match answer("the escrow", PATIENCE, settling).await {
+        Ok(Status { outcome: Outcome::Refunded, .. }) if is_void && transfer.mode == Mode::Void => {
+            refund(VOIDED, None)
         }
-        Ok(status) => status.filter(|it| it.outcome.is_final()).ok_or_else(under_way),
-        Err(error) => Err(match error.data::<Status>() {
-            Some(other) if other.outcome.is_final() => refusal("id_used", error.message()),
-            Some(_) => under_way(),
-            None => error,
-        }),
+        Ok(Status { outcome: Outcome::Refunded, .. }) if is_void => match transfer.deadline {
+            Some(deadline) if deadline <= now() => refund(EXPIRED, Some(TIME_IS_UP.to_owned())),
+            _ => refund(VOIDED, None),
+        },
+        Ok(status) => Some(status).filter(|it| it.outcome.is_final()).ok_or_else(|| under_way(id)),
+        Err(error) => match error.data::<Other>() {
+            Some(Other { outcome: Outcome::Committed, .. }) => Err(refusal(PAID_BEFORE, error.message())),
+            Some(Other { outcome: Outcome::Refunded, pruned: true }) => {
+                refund(REFUNDED_BEFORE, Some(error.message().to_owned()))
+            }
+            Some(Other { outcome: Outcome::Refunded, .. }) => Err(refusal("id_used", error.message())),
+            Some(_) => Err(under_way(id)),
+            None => Err(error),
+        },
     }
 }

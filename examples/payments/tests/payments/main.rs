@@ -1,5 +1,6 @@
 mod accounts;
 mod aliases;
+mod answers;
 mod queues;
 mod requests;
 mod returns;
@@ -135,6 +136,19 @@ impl<'w> Scheme<'w> {
         self.world.advance(A_WHILE);
     }
 
+    fn prune_bank(&self, bank: usize) {
+        self.world.advance(A_WHILE);
+        while !self.banks[bank].prune(self.world.now()).wait().unwrap() {}
+    }
+
+    fn prune_escrow(&self) {
+        let escrow = self.centre.escrow;
+        escrow.keep_for(0).wait().unwrap();
+        self.world.advance(A_WHILE);
+        let through = escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+        while !escrow.prune(&through).wait().unwrap().done {}
+    }
+
     fn in_an_hour(&self) -> Time {
         self.world.now() + HOUR
     }
@@ -157,6 +171,10 @@ fn order(id: &str, to: &str, amount: i64) -> Order {
         queue: None,
         may_wait: false,
     }
+}
+
+fn order_to(id: &str, ledger: &str, account: u64, amount: i64) -> Order {
+    Order { to: Payee::Account { ledger: ledger.into(), account }, ..order(id, "", amount) }
 }
 
 fn code(error: Error) -> String {

@@ -1,12 +1,12 @@
 use crate::*;
 
 impl Scheme<'_> {
-    fn queue(&self, id: &str, to: &str, amount: i64, priority: u8) -> String {
+    pub fn queue(&self, id: &str, to: &str, amount: i64, priority: u8) -> String {
         let queue = Some(Queueing { deadline: self.in_an_hour(), priority });
         fate(self.banks[0].pay(Order { queue, ..order(id, to, amount) }).wait())
     }
 
-    fn fates<const N: usize>(&self, ids: [&str; N]) -> [String; N] {
+    pub fn fates<const N: usize>(&self, ids: [&str; N]) -> [String; N] {
         self.world.advance(A_WHILE);
         ids.map(|id| fate(self.banks[0].payment(1, id, None).wait().map(Option::unwrap)))
     }

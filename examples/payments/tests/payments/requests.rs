@@ -125,3 +125,73 @@ fn one_id_reaches_only_one_payer() {
     );
     assert_eq!(taken[0] + taken[1], 1);
 }
+
+#[test]
+fn a_requests_id_keeps_its_terms_and_its_end_through_a_prune_or_a_restore() {
+    for is_restored in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let ([payer, payee, _], backups) = (scheme.banks, scheme.back_up(SOUTH));
+        payer.set_aliases(vec![alias("acme", 2, "Acme")]).wait().unwrap();
+        let ask = |id, payer: &str, amount| {
+            let asking =
+                payee.request(Request { payer: payer.into(), ..request(id, amount, scheme.in_an_hour()) });
+            asking.wait().map_or_else(code, |it| format!("{:?}", it.state))
+        };
+        assert_eq!(["paid", "late"].map(|id| ask(id, "ann@north", 10)), ["Open"; 2]);
+        payer.accept(1, full("paid")).wait().unwrap();
+        world.advance(HOUR + A_WHILE);
+        scheme.prune_bank(0);
+        if is_restored {
+            scheme.restore(&backups)
+        } else {
+            scheme.prune_bank(1)
+        }
+        for (id, payer, amount) in [
+            ("paid", "cy@west", 10),
+            ("paid", "acme@north", 10),
+            ("paid", "ann@north", 11),
+            ("late", "acme@north", 10),
+        ] {
+            assert_eq!(ask(id, payer, amount), "error: id_used", "{is_restored} {id} {payer}");
+        }
+        assert_eq!(["paid", "late"].map(|id| ask(id, "ANN@north", 10)), ["Paid", "Expired"]);
+        assert_eq!(payer.requests(1, None, None).wait().unwrap().rows, []);
+    }
+}
+
+#[test]
+fn a_request_that_no_payer_has_had_leaves_its_id_unused() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let right = request("a", 10, scheme.in_an_hour());
+    let mistyped = || {
+        code(
+            scheme.banks[1]
+                .request(Request { payer: "al@north".into(), ..right.clone() })
+                .wait()
+                .unwrap_err(),
+        )
+    };
+    world.cut(scheme.centre.kernel, scheme.kernels[0]);
+    assert_eq!(mistyped(), "later: unavailable");
+    world.heal();
+    assert_eq!(mistyped(), "error: no_alias");
+    assert_eq!(scheme.banks[1].request(&right).wait().unwrap().state, RequestState::Open);
+    scheme.centre.hub.expel("north").wait().unwrap();
+    assert_eq!(scheme.banks[1].request(&right).wait().unwrap().state, RequestState::Open);
+}
+
+#[test]
+fn a_request_to_an_account_outside_the_mandate_is_declined_or_expires() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([payer, payee, _], expires) = (scheme.banks, scheme.in_an_hour());
+    let terms = Terms { debit: Accounts::range(2, 3), credit: None, limit: u64::MAX };
+    scheme.ledgers[0].mandate("hub", terms).wait().unwrap();
+    let states = || ["a", "b"].map(|id| payee.request(request(id, 10, expires)).wait().unwrap().state);
+    assert_eq!(states(), [RequestState::Open; 2]);
+    assert_eq!(fate(payer.decline(1, full("a")).wait()), "refunded request_declined");
+    world.advance(HOUR + A_WHILE);
+    assert_eq!(states(), [RequestState::Declined, RequestState::Expired]);
+}

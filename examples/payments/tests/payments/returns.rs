@@ -68,3 +68,25 @@ fn a_refunded_part_stays_refunded_when_the_only_parties_that_knew_are_lost() {
     assert_eq!([give(2), give(1)], ["committed", "refunded refunded_before"]);
     assert_eq!(scheme.balances(), [OPENING; 3]);
 }
+
+#[test]
+fn a_return_goes_to_the_ledger_that_paid_whatever_its_escrow_called_that() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let [kernel, outside] = world.kernels();
+    let market = world.deploy::<Escrow>(kernel, "escrow", settlement::escrow::run, ());
+    market.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
+    let south = connect(market, "south", scheme.ledgers[1]);
+    for (name, ledger) in
+        [("north", scheme.ledgers[2]), ("west", open_ledger(&world, scheme.directory, outside, "EUR"))]
+    {
+        let legs = vec![Leg::new(connect(market, name, ledger), 1, -400), Leg::new(south, 1, 400)];
+        market.settle(Settlement::new(name, legs)).wait().unwrap();
+    }
+    world.advance(A_WHILE);
+    world.crash(kernel);
+    let give =
+        |id: &str| fate(scheme.banks[1].return_payment(Return { payment: id.into(), ..part(1, 0) }).wait());
+    assert_eq!([give("north"), give("west")], ["committed", "error: no_bank"]);
+    assert_eq!(scheme.balances(), [1000, 1400, 1000]);
+}

@@ -107,6 +107,7 @@ fn an_exchange_commits_only_on_the_agreed_terms() {
         ledger.screen(scheme.screening(Accounts::range(1, 1))).wait().unwrap();
     }
     let legs = [("EUR", 100), ("USD", -110)].map(|(it, amount)| Agreed {
+        ledger: None,
         currency: Some(it.into()),
         account: 1,
         amount,
@@ -130,4 +131,70 @@ fn an_exchange_commits_only_on_the_agreed_terms() {
         );
     }
     assert_eq!((scheme.balances(), dollars[1].balance(1).wait().unwrap().balance), ([900, 1100, 1000], 890));
+}
+
+/// The second bank's own money is in ledgers of its own, which one hook screens.
+fn exchange<'w>(
+    scheme: &Scheme<'w>,
+    screened: &[Remote<'w, Ledger>],
+    ledger: Option<String>,
+) -> Result<(), Error> {
+    let screen = scheme.world.deploy::<Screen>(scheme.kernels[1], "screen", screen::run, ());
+    screened.iter().for_each(|it| it.screen(scheme.screening(Accounts::range(1, 1))).wait().unwrap());
+    let leg = |ledger: Option<String>, currency: &str, amount| Agreed {
+        ledger,
+        currency: Some(currency.into()),
+        account: 1,
+        amount,
+    };
+    screen.agree("x", vec![leg(ledger, "EUR", 500), leg(None, "USD", -550)], scheme.in_an_hour()).wait()
+}
+
+#[test]
+fn an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency() {
+    for (is_named, is_honest) in [(false, false), (true, false), (true, true)] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let own = world.deploy::<Ledger>(scheme.kernels[1], "own", settlement::ledger::run, ("EUR",));
+        own.open_accounts(1, 1, 0, None).wait().unwrap();
+        let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
+        let [euros, usd] =
+            [("own", own), ("usd", dollars)].map(|(name, it)| connect(scheme.centre.escrow, name, it));
+        let (south, address) = (scheme.centre.tellers[1], scheme.kernels[1].address_of("own"));
+        exchange(&scheme, &[own, dollars, scheme.ledgers[1]], is_named.then_some(address)).unwrap();
+        let legs = [
+            (south, 2, -500),
+            (if is_honest { euros } else { south }, 1, 500),
+            (usd, 1, -550),
+            (usd, 2, 550),
+        ];
+        let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
+        let status = scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
+        assert_eq!(status.code, (!is_honest).then_some(Cause::Screened));
+    }
+}
+
+#[test]
+fn a_repeat_at_a_second_escrow_does_not_refund_an_agreed_exchange() {
+    for steps in 0..12 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let spare = Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
+        let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
+        exchange(&scheme, &[dollars, scheme.ledgers[1]], None).unwrap();
+        let both =
+            [scheme.centre, spare].map(|it| (it, connect(it.escrow, "usd", dollars))).map(|(centre, usd)| {
+                let legs = [
+                    (centre.tellers[0], 2, -500),
+                    (centre.tellers[1], 1, 500),
+                    (usd, 1, -550),
+                    (usd, 2, 550),
+                ];
+                let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
+                let settling = centre.escrow.settle(Settlement::new("x", legs));
+                (0..steps).for_each(|_| _ = world.step());
+                settling
+            });
+        assert_eq!(both.map(|it| it.wait())[0].as_ref().unwrap().code, None, "{steps}");
+    }
 }

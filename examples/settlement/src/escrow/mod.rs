@@ -383,6 +383,14 @@ impl Escrow {
         recorded(this).await
     }
 
+    /// For the vat beside it. The name under which the ledger at an address is connected: if it has several, `preferred`.
+    pub fn name_at(&self, address: String, preferred: String) -> Result<Option<String>> {
+        let is_there =
+            |name: &String| self.find_link(name).is_some_and(|it| it.is_connected && it.address == address);
+        self.check_has_log()?;
+        Ok(std::iter::once(preferred).chain(self.ledgers.iter().map(|(name, _)| name)).find(is_there))
+    }
+
     /// What ledgers' statements call this escrow.
     pub fn name(&self) -> String {
         self.name.clone()

@@ -9,6 +9,7 @@ mod door;
 mod earlier;
 mod forget;
 mod holds;
+mod inquiries;
 mod keys;
 mod mandate;
 mod members;
@@ -28,6 +29,7 @@ pub use door::{Door, DoorCalls, Welcome};
 use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Request, Reserved};
 pub use earlier::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
 pub use holds::OpenHold;
+pub use inquiries::IdState;
 use keys::KeyName;
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
@@ -503,6 +505,16 @@ impl Ledger {
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
         let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
         Ok(Notes { notes, more, whole: self.is_open(), pruned: self.feed.pruned() })
+    }
+
+    /// For that vat. It outlasts the ID's line.
+    pub fn id_state(&self, account: u64, id: String) -> Result<IdState> {
+        self.state_of_id(account, &id)
+    }
+
+    /// For that vat. The address of the ledger that a line names, which only the line's escrow knows.
+    pub async fn locate(this: Ref<Self>, name: String, escrow: Option<String>, line: u64) -> Result<String> {
+        inquiries::locate(this, &name, escrow.as_deref(), line).await
     }
 
     /// Forgets that vat, which is gone for good.

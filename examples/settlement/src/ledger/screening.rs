@@ -16,6 +16,8 @@ use crate::{
 
 /// The name under which a hook grants an object that has the method `screen(Proposal) -> Verdict`.
 pub const SCREEN_GRANT: &str = "screen";
+/// A hook that must know which ledgers use it grants this too.
+const USERS_GRANT: &str = "screen-users";
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -121,6 +123,11 @@ pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<
 impl Ledger {
     pub(super) fn set_screening(&mut self, screening: Option<&Screening>) {
         self.has_screened |= screening.is_some();
+        if let Some(Screening { hook, credits, debits }) = screening {
+            let (hook, accounts) =
+                (granted::<Any>(hook, USERS_GRANT), [&credits.0[..], &debits.0[..]].concat());
+            _ = hook.with_expiry(crate::PATIENCE).call::<()>("add_ledger", (&self.currency, accounts));
+        }
         match screening {
             Some(screening) => self.screening.insert(&0, screening),
             None => _ = self.screening.remove(&0),

@@ -25,6 +25,19 @@ impl EscrowAgent {
         party::roll(self.escrow, after.as_ref())
     }
 
+    /// Tells the ledger that is connected as `own_name` which ledger has another name.
+    pub fn address_of(&self, name: String, own_name: String, identity: u64) -> Result<Option<String>> {
+        let ledger = caller();
+        self.escrow.read(|escrow| {
+            let address =
+                |name: &str| escrow.find_link(name).map(|it| it.address).filter(|it| !it.is_empty());
+            escrow.check_has_log()?;
+            escrow.check_identity(identity)?;
+            ensure!(ledger.is_some() && address(&own_name) == ledger, "it does not know this ledger");
+            Ok(address(&name))
+        })
+    }
+
     /// An object that can do nothing, for a ledger to watch.
     pub fn witness(&self, identity: u64) -> Result<Ref> {
         self.escrow.read(|escrow| escrow.check_identity(identity).map(|()| escrow.witness.cast()))

@@ -1,0 +1,169 @@
+//! Taking an order from one of the bank's own applications.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases,
+    orders::{other_terms, paid_and_pruned, paid_before, send},
+    requests, returns,
+    sendings::{IdState, id_state, prospect},
+};
+use crate::{
+    MAX_ID_BYTES, Refusal, check_text,
+    companion::{be_informed, catch_up},
+    has_code,
+    messages::{Likeness, Mode, Outcome, PAID_BEFORE, Side},
+    refusal, under_way,
+};
+
+/// An order that has not been stored this long after it came is given up.
+const ARRIVAL: Duration = Duration::from_secs(120);
+
+impl Bank {
+    /// Whether a call may be about to store an order under this key.
+    pub(super) fn is_arriving(&self, key: &OrderKey) -> bool {
+        self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until)
+    }
+
+    /// An order that was refused may be given anew, and one that is pending is sent again.
+    fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
+        let kept = self
+            .orders
+            .get(&order.key())
+            .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())?;
+        Some(if order.repeats(&kept) { Ok(kept.payment) } else { Err(other_terms(&order.id)) })
+    }
+}
+
+impl Order {
+    pub(super) fn key(&self) -> OrderKey {
+        (self.account, self.id.clone())
+    }
+
+    pub(super) fn mode(&self) -> Mode {
+        if self.may_wait { Mode::Offer } else { Mode::Pay }
+    }
+
+    fn repeats(&self, Kept { payment, alias, .. }: &Kept) -> bool {
+        let is_same_payee = match &self.to {
+            Payee::Alias(given) => alias.as_ref().is_some_and(|alias| aliases::are_same(alias, given)),
+            Payee::Account { ledger, account } => {
+                (ledger, *account) == (&payment.payee.ledger, payment.payee.account)
+            }
+        };
+        is_same_payee && (payment.amount, &payment.reference) == (self.amount, &self.reference)
+    }
+}
+
+async fn resolve(bank: Ref<Bank>, Order { to, name, .. }: &Order) -> Result<Side> {
+    let to = match to {
+        Payee::Alias(to) => to,
+        Payee::Account { ledger, account } => {
+            ensure!(name.is_none(), "only an alias has a name that can be checked");
+            return Ok(Side { ledger: ledger.clone(), account: *account });
+        }
+    };
+    let (payee, checked) = aliases::look_up(bank, to, name.as_deref()).await?;
+    let Some(name) = name.as_ref().filter(|_| checked.result != Likeness::Match) else { return Ok(payee) };
+    Err(match (checked.result, checked.name) {
+        (Likeness::Unchecked, _) => {
+            refusal("name_unchecked", format!("the bank of `{to}` does not check its name"))
+        }
+        (_, Some(held)) => {
+            refusal("name_mismatch", format!("`{to}` is in the name of `{held}`, not `{name}`"))
+        }
+        (_, None) => refusal("name_mismatch", format!("`{to}` is not in the name of `{name}`")),
+    })
+}
+
+/// The payment that an order asks for. A repeat of a pending one keeps its payee, though the alias may have moved.
+pub(super) async fn draft(this: Ref<Bank>, order: &Order) -> Result<Kept> {
+    let is_pending = |it: &Kept| it.payment.outcome == Outcome::Pending && it.payment.name == order.name;
+    if let Some(kept) =
+        this.read(|bank| bank.order(&order.key()).filter(|it| is_pending(it) && order.repeats(it)))
+    {
+        return Ok(kept);
+    }
+    let payment =
+        Payment::new(order.key(), resolve(this, order).await?, order.amount, order.reference.clone())?;
+    check_text("a ledger's name", &payment.payee.ledger, 64)?;
+    let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
+    Ok(Kept { alias, ..Payment { name: order.name.clone(), ..payment }.into() })
+}
+
+/// The span in which an order counts as arriving.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival(Moment);
+
+impl Arrival {
+    /// For the crank that stores the order.
+    pub fn check(self) -> Result<()> {
+        let late = || crate::for_now("unavailable", "the bank was held up");
+        (Moment::now() < self.0).then_some(()).ok_or_else(late)
+    }
+}
+
+/// No other call says that there is no such payment while `take` runs, and no lasting error hides that it may be paid.
+pub(super) async fn receive(
+    this: Ref<Bank>,
+    order: &Order,
+    take: impl AsyncFnOnce(Arrival) -> Result<Payment>,
+) -> Result<Payment> {
+    check_text("an ID", &order.id, MAX_ID_BYTES)?;
+    for prefix in [requests::PREFIX, returns::PREFIX] {
+        ensure!(!order.id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
+    }
+    let (key, until) = (&order.key(), Moment::now() + ARRIVAL);
+    this.update(|bank| bank.arriving.insert(key, &(bank.arriving.get(key).map_or(1, |it| it.0 + 1), until)));
+    let answer = take(Arrival(until)).await;
+    this.update(|bank| {
+        if let Some((calls @ 2.., until)) = bank.arriving.remove(key) {
+            bank.arriving.insert(key, &(calls - 1, until));
+        }
+    });
+    let Err(error) = answer else { return answer };
+    // An error takes back its own crank.
+    sleep(Duration::ZERO).await;
+    if error.data::<Refusal>().is_none_or(|it| it.repeat || it.code == PAID_BEFORE) {
+        return Err(error);
+    }
+    // This may repeat a payment whose record was lost, and whose alias has changed since.
+    let state = prospect(this, key).await?;
+    Err(match (this.read(|bank| bank.known_outcome(key)), state) {
+        (Some(paid @ Payment { outcome: Outcome::Committed, .. }), _) => paid_before(&paid),
+        (_, IdState::Paid) => paid_and_pruned(&order.id),
+        (_, IdState::Held) if !has_code(&error, &["id_used"]) => under_way(&order.id),
+        _ => error,
+    })
+}
+
+pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+    let key = &order.key();
+    be_informed(this).await?;
+    if order.queue.is_some() || this.read(|bank| bank.orders.get(key).is_some_and(|it| it.payment.is_open()))
+    {
+        catch_up(this).await?;
+    }
+    if let Some(repeat) = this.read(|bank| bank.repeat_of(order)) {
+        return repeat;
+    }
+    let mut kept = draft(this, order).await?;
+    order.queue.map(|it| super::queue::check_deadline(it.deadline)).transpose()?;
+    let may_queue =
+        order.queue.is_some() && matches!(id_state(this, key).await?, IdState::Unused | IdState::Held);
+    arrival.check()?;
+    let (repeat, ended, is_voided) =
+        this.read(|bank| (bank.repeat_of(order), bank.known_outcome(key), bank.voided.contains(key)));
+    match (repeat, ended, order.queue) {
+        (Some(repeat), ..) => repeat,
+        // An escrow compares no references.
+        (_, Some(paid), _) if paid.reference != order.reference => Err(paid_before(&paid)),
+        (.., None) => send(this, &kept, order.mode()).await,
+        (_, None, Some(Queueing { deadline, priority })) if may_queue && !is_voided => {
+            let (deadline, priority) = (Some(deadline), Some(priority));
+            kept.payment = Payment { outcome: Outcome::Queued, deadline, priority, ..kept.payment };
+            Ok(this.update(|bank| bank.open_order(this, kept.clone())))
+        }
+        _ => send(this, &kept, Mode::Offer).await,
+    }
+}
