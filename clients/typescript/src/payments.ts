@@ -33,7 +33,7 @@ export interface Order {
 
 export interface Payment {
   id: string;
-  outcome: "requested" | "queued" | "committed" | "refunded" | "refused";
+  outcome: "requested" | "queued" | "pending" | "committed" | "refunded" | "refused";
   account: bigint;
   payee: Party;
   amount: bigint;
@@ -210,7 +210,7 @@ export class Screen extends Typed {
   /** `legs` are all that the settlement has at screened accounts. */
   agree(
     id: string,
-    legs: { currency?: string; account: Integer; amount: Integer }[],
+    legs: { ledger?: string; currency?: string; account: Integer; amount: Integer }[],
     until: number,
   ): Promise<null> {
     return this.call("agree", id, legs, until);

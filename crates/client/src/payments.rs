@@ -84,6 +84,8 @@ impl Order {
 pub enum PaymentOutcome {
     Requested,
     Queued,
+    /// It has left, and may be paid or not.
+    Pending,
     Committed,
     Refunded,
     Refused,
@@ -202,6 +204,9 @@ pub struct Netted {
 /// A leg of an exchange, at a screened account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Agreed {
+    /// Its address, if the hook screens this account at several ledgers of the currency.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ledger: Option<String>,
     pub currency: Option<String>,
     pub account: u64,
     pub amount: i64,

@@ -57,7 +57,7 @@ class Order(_Order, total=False):
 
 
 class _Payment(_Terms):
-    outcome: Literal["requested", "queued", "committed", "refunded", "refused"]
+    outcome: Literal["requested", "queued", "pending", "committed", "refunded", "refused"]
     payee: Party
 
 
@@ -164,7 +164,11 @@ class WindowPayments(TypedDict):
     next: int | None
 
 
-class Agreed(TypedDict):
+class _Placed(TypedDict, total=False):
+    ledger: str
+
+
+class Agreed(_Placed):
     """A leg of an exchange, at a screened account."""
 
     currency: str | None

@@ -13,6 +13,7 @@ pub struct Notation {
     decimal_mark: Option<String>,
 }
 
+#[derive(Clone)]
 pub struct Money {
     currency: Option<String>,
     decimals: usize,
@@ -47,8 +48,7 @@ fn digits(text: &str, mark: char) -> Option<(String, &str)> {
         _ => true,
     };
     let whole = groups.concat();
-    let has_digits = whole.len() + fraction.len() > 0
-        && whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
+    let has_digits = !whole.is_empty() && whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
     (is_grouped && has_digits).then_some((whole, fraction.trim_end_matches('0')))
 }
 
@@ -63,6 +63,8 @@ impl Money {
             str::strip_prefix(text, sign).or(str::strip_suffix(text, sign)).unwrap_or(text).trim()
         };
         let text = bare(bare(cell.trim(), self.currency()), &symbol[..]);
+        // After a symbol, a mark with no digit before it may end an abbreviation, as in `kr.500`.
+        let text = &if cell.trim().starts_with(['.', ',']) { format!("0{text}") } else { text.to_owned() };
         let reading = |mark: char| digits(text, mark).filter(|_| self.mark.is_none_or(|own| own == mark));
         let (whole, fraction) = match (reading('.'), reading(',')) {
             (Some(one), Some(other)) if one != other => {
@@ -81,6 +83,13 @@ impl Money {
         );
         let amount = format!("0{whole}{fraction:0<width$}", width = self.decimals).parse().ok();
         amount.filter(|it| *it > 0).with_context(|| format!("the amount `{cell}` is zero, or too large"))
+    }
+
+    /// Whether either decimal mark that is allowed makes it an amount.
+    pub fn may_read(&self, cell: &str) -> bool {
+        ['.', ',']
+            .into_iter()
+            .any(|mark| Self { mark: self.mark.or(Some(mark)), ..self.clone() }.parse(cell).is_ok())
     }
 
     pub fn show(&self, amount: i128) -> String {
@@ -129,6 +138,11 @@ pub(super) mod tests {
         ] {
             assert!(euros.parse(text).is_err(), "{text}");
         }
+        for (currency, text) in [("PEN", "S/.930"), ("DKK", "kr.500"), ("KES", "Ksh.500"), ("EUR", "EUR .50")]
+        {
+            assert!(money(currency, None).parse(text).is_err(), "{text}");
+        }
+        assert_eq!(euros.parse(".5").unwrap(), 50);
         assert_eq!(euros.parse("12,34,567").unwrap(), 123_456_700);
         assert_eq!(money("EUR", Some(",")).parse("1.234").unwrap(), 123_400);
         assert_eq!(money("KWD", Some(".")).parse("1.234").unwrap(), 1234);

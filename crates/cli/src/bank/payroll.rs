@@ -1,6 +1,7 @@
 //! `payroll`: one account pays each row of a file.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -9,16 +10,23 @@ use serde::Serialize;
 use serde_json::json;
 use vatkeep_client::{
     Error,
-    payments::{Bank, Order, Payment, PaymentOutcome},
+    payments::{Bank, Order, Payee, Payment, PaymentOutcome},
 };
 
-use super::{Refusal, amount::Notation, insist, sheet::Sheet};
+use super::{
+    Refusal,
+    amount::{Money, Notation},
+    insist,
+    sheet::{Reading, Sheet},
+};
 use crate::call::Target;
 use crate::operator::Global;
 use crate::output::{Consent, count, printable, with_progress};
 use crate::{Exit, files};
 
 const AT_ONCE: usize = 256;
+/// After this many rows in a row have had no outcome, no more are sent to their bank; and after this many, to any.
+const MOST_UNFINISHED: [usize; 2] = [AT_ONCE, 8 * AT_ONCE];
 const MAX_ID_BYTES: usize = 100;
 
 #[derive(clap::Args)]
@@ -33,6 +41,9 @@ pub struct Payroll {
     /// Names this payroll, such as wages-2027-03. To send it again under this name pays no one twice
     #[arg(long)]
     id: String,
+    /// Pay rows that have an account's number and a `name`, which only an alias can be checked against
+    #[arg(long)]
+    unchecked_names: bool,
     #[command(flatten)]
     notation: Notation,
     #[command(flatten)]
@@ -49,21 +60,78 @@ struct Problem {
 }
 
 impl Problem {
-    fn of(line: u64, answer: Result<Payment, Error>) -> Option<Self> {
-        let (unfinished, code, reason) = match answer {
-            Ok(payment) if payment.outcome == PaymentOutcome::Committed => return None,
-            Ok(payment) => (
-                payment.outcome != PaymentOutcome::Refunded,
-                payment.code,
-                payment.reason.unwrap_or_default(),
+    fn new(line: u64, code: Option<&str>, reason: String) -> Self {
+        Self { line, unfinished: false, code: code.map(str::to_owned), reason }
+    }
+}
+
+struct Row {
+    line: u64,
+    order: Order,
+    /// `None` until it is sent, or found to have been paid.
+    answer: Option<Result<Payment, Error>>,
+    was_paid: bool,
+}
+
+impl Row {
+    /// Returns the ID under which it has been paid.
+    fn judge(&self, money: &Money) -> Result<&str, Problem> {
+        let (line, order) = (self.line, &self.order);
+        let (unfinished, code, reason) = match &self.answer {
+            None => (true, None, "it was not sent this time".to_owned()),
+            Some(Ok(paid)) if paid.outcome == PaymentOutcome::Committed => {
+                if (paid.account, paid.amount, &paid.reference)
+                    == (order.account, order.amount, &order.reference)
+                {
+                    return Ok(&paid.id);
+                }
+                let reason = format!(
+                    "under this --id, account {} has already paid this payee {}, with {}; another payment needs another --id",
+                    paid.account,
+                    money.label(paid.amount.into()),
+                    paid.reference
+                        .as_ref()
+                        .map_or("no reference".to_owned(), |it| format!("the reference `{it}`"))
+                );
+                (false, Some("paid_before".to_owned()), reason)
+            }
+            Some(Ok(Payment { outcome, code, reason, .. })) => (
+                *outcome != PaymentOutcome::Refunded,
+                code.clone(),
+                reason.clone().or(code.clone()).unwrap_or_default(),
             ),
-            Err(error) => match Refusal::of(&error) {
-                Some(Refusal { code, repeat }) => (repeat, Some(code), error.message),
-                None => (!error.is_outcome(), None, error.message),
+            Some(Err(error)) => match Refusal::of(error) {
+                Some(Refusal { code, repeat }) => {
+                    (repeat || code == "too_old", Some(code), error.message.clone())
+                }
+                None => (!error.is_outcome(), None, error.message.clone()),
             },
         };
-        Some(Self { line, unfinished, code, reason })
+        Err(Problem { line, unfinished, code, reason })
     }
+}
+
+/// How many rows there are, and their sum.
+fn tally<'a>(rows: impl Iterator<Item = &'a Row>) -> (u64, i128) {
+    rows.fold((0, 0), |(count, sum), row| (count + 1, sum + i128::from(row.order.amount)))
+}
+
+/// Returns the rows that have been paid. A payment counts for only one, which is its own if the file has that.
+fn sort_out<'a>(rows: &'a [Row], money: &Money, problems: &mut Vec<Problem>) -> Vec<&'a Row> {
+    let (mut paid, mut lines) =
+        (Vec::new(), HashMap::<_, _>::from_iter(rows.iter().map(|it| (&it.order.id[..], it.line))));
+    for row in rows {
+        match row.judge(money).map(|id| *lines.entry(id).or_insert(row.line)) {
+            Ok(line) if line == row.line => paid.push(row),
+            Ok(line) => {
+                let reason =
+                    format!("line {line} has paid the same account; put this in a file with another --id");
+                problems.push(Problem::new(row.line, Some("paid_before"), reason));
+            }
+            Err(problem) => problems.push(problem),
+        }
+    }
+    paid
 }
 
 impl Payroll {
@@ -75,41 +143,50 @@ impl Payroll {
         let money = self.notation.of(insist(async || bank.currency().await).await?)?;
         let address: String = bank.0.read(bank.1, "address", &()).await?;
         let kernel = address.split('/').next().unwrap_or_default();
-        let sheet = Sheet { id: &self.id, kernel, payer: self.account, money: &money };
-        let (mut orders, mut problems) = (Vec::new(), Vec::new());
-        for (line, order) in sheet.read(&text).with_context(|| self.file.display().to_string())? {
+        let allows_unchecked_names = self.unchecked_names;
+        let sheet =
+            Sheet { id: &self.id, kernel, payer: self.account, money: &money, allows_unchecked_names };
+        let Reading { rows: read, ignored } =
+            sheet.read(&text).with_context(|| self.file.display().to_string())?;
+        let (all, mut rows, mut problems) = (read.len(), Vec::new(), Vec::new());
+        ensure!(all > 0, "{} has no payments", self.file.display());
+        if !ignored.is_empty() {
+            eprintln!("These columns are ignored: {}.", printable(&ignored.join(", ")));
+        }
+        for (line, order) in read {
             match order {
-                Ok(order) => orders.push((line, order)),
-                Err(error) => {
-                    problems.push(Problem { line, unfinished: false, code: None, reason: error.to_string() })
-                }
+                Ok(order) => rows.push(Row { line, order, answer: None, was_paid: false }),
+                Err(error) => problems.push(Problem::new(line, None, error.to_string())),
             }
         }
-        let (rows, sum) = (orders.len() + problems.len(), |orders: &[(u64, Order)]| {
-            orders.iter().map(|it| i128::from(it.1.amount)).sum::<i128>()
-        });
-        ensure!(rows > 0, "{} has no payments", self.file.display());
+        let mut paid = Vec::new();
         if problems.is_empty() {
-            let payments = count(rows as u64, "payment");
-            self.consent.ask(format_args!(
-                "Account {} makes {payments}, of {} in all.",
-                self.account,
-                money.label(sum(&orders))
-            ))?;
-            problems = pay(&bank, &orders).await;
-            orders.retain(|(line, _)| problems.binary_search_by_key(line, |it| it.line).is_err());
-        } else {
-            orders.clear();
+            look_up(&bank, self.account, &mut rows).await?;
+            let (new, sum) = tally(rows.iter().filter(|it| !it.was_paid));
+            let others = match all as u64 - new {
+                0 => String::new(),
+                old => format!(" Under this --id it has already paid {}.", count(old, "row")),
+            };
+            let (payments, sum) = (count(new, "payment"), money.label(sum));
+            self.consent
+                .ask(format_args!("Account {} makes {payments}, of {sum} in all.{others}", self.account))?;
+            pay(&bank, &mut rows).await;
+            paid = sort_out(&rows, &money, &mut problems);
         }
 
+        let (before, sum_before) = tally(paid.iter().copied().filter(|it| it.was_paid));
+        let (paid, sum) = tally(paid.into_iter());
         let lines = problems.iter().map(|it| format!("line {}: {}\n", it.line, printable(&it.reason)));
-        let summary = format!(
-            "{}Paid {} of {rows}: {}.",
-            String::from_iter(lines),
-            orders.len(),
-            money.label(sum(&orders))
-        );
-        global.output().either(&json!({ "rows": rows, "paid": orders.len(), "total": money.show(sum(&orders)), "problems": problems }), summary)?;
+        let mut summary = String::from_iter(lines);
+        summary += &format!("Paid {} of {all}: {}.", paid - before, money.label(sum - sum_before));
+        if before > 0 {
+            summary += &format!(" An earlier sending had paid {before}: {}.", money.label(sum_before));
+        }
+        let report = json!({
+            "rows": all, "paid": paid, "total": money.show(sum),
+            "paid_now": paid - before, "total_now": money.show(sum - sum_before), "problems": problems,
+        });
+        global.output().either(&report, summary)?;
         Ok(if problems.iter().any(|it| it.unfinished) {
             eprintln!(
                 "Some rows have no outcome yet, or were short of funds. Send the file again with the same --id."
@@ -123,39 +200,46 @@ impl Payroll {
     }
 }
 
-/// The ID is made of the payee, so a row is paid if its ID is, wherever its alias leads now.
-async fn pay_row(bank: &Bank, order: &Order) -> Result<Payment, Error> {
-    match bank.pay(order).await {
-        Err(error) if Refusal::of(&error).is_some_and(|it| it.code == "paid_before") => bank
-            .payment(order.account, &order.id, false)
-            .await?
-            .filter(|it| it.amount == order.amount)
-            .ok_or(error),
-        answer => answer,
+/// Finds the rows that earlier sendings paid. That needs no hub.
+async fn look_up(bank: &Bank, account: u64, rows: &mut [Row]) -> Result<()> {
+    for rows in rows.chunks_mut(AT_ONCE) {
+        let ids = Vec::from_iter(rows.iter().map(|it| &it.order.id));
+        let paid: Vec<Option<Payment>> = insist(async || bank.0.read(bank.1, "paid_rows", &(account, &ids)).await)
+            .await
+            .context("nothing was sent, since the bank does not say which rows it has paid; it must be of version 0.7 or later")?;
+        for (row, paid) in rows.iter_mut().zip(paid) {
+            (row.was_paid, row.answer) = (paid.is_some(), paid.map(Ok));
+        }
+    }
+    Ok(())
+}
+
+fn payees_bank(order: &Order) -> &str {
+    match &order.to {
+        Payee::Alias(to) => to.rsplit('@').next().unwrap_or_default().trim(),
+        Payee::Account(payee) => &payee.ledger,
     }
 }
 
-/// Returns the rows that are not known to be paid, in order.
-async fn pay(bank: &Bank, orders: &[(u64, Order)]) -> Vec<Problem> {
-    let (done, unfinished_in_a_row) = (Cell::new(0), Cell::new(0));
-    let pay = async |(line, order): &(u64, Order)| {
-        if unfinished_in_a_row.get() >= AT_ONCE {
-            return Some(Problem {
-                line: *line,
-                unfinished: true,
-                code: None,
-                reason: "it was not sent this time".into(),
-            });
+async fn pay(bank: &Bank, rows: &mut [Row]) {
+    let (all, done, overall) = (rows.len(), Cell::new(0), Cell::new(0));
+    let by_bank =
+        HashMap::<_, _>::from_iter(rows.iter().map(|it| (payees_bank(&it.order).to_owned(), Cell::new(0))));
+    let pay = async |row: &mut Row| {
+        let unfinished = [&by_bank[payees_bank(&row.order)], &overall];
+        if row.answer.is_none()
+            && unfinished.iter().zip(MOST_UNFINISHED).all(|(count, most)| count.get() < most)
+        {
+            let answer: Result<Payment, _> =
+                insist(async || bank.0.call(bank.1, "pay_row", &(&row.order,)).await).await;
+            let is_unfinished =
+                answer.as_ref().is_err_and(|it| Refusal::of(it).map_or(!it.is_outcome(), |it| it.repeat));
+            unfinished.iter().for_each(|it| it.update(|count| if is_unfinished { count + 1 } else { 0 }));
+            row.was_paid = answer.as_ref().is_ok_and(|it| it.id != row.order.id);
+            row.answer = Some(answer);
         }
-        let problem = Problem::of(*line, insist(async || pay_row(bank, order).await).await);
-        unfinished_in_a_row
-            .update(|count| if problem.as_ref().is_some_and(|it| it.unfinished) { count + 1 } else { 0 });
         done.update(|done| done + 1);
-        problem
     };
-    let all = futures::stream::iter(orders).map(pay).buffer_unordered(AT_ONCE).filter_map(std::future::ready);
-    let mut problems: Vec<_> =
-        with_progress(all.collect(), async || format!("{} of {} rows", done.get(), orders.len())).await;
-    problems.sort_unstable_by_key(|it: &Problem| it.line);
-    problems
+    let paying = futures::stream::iter(rows).map(pay).buffer_unordered(AT_ONCE).collect::<()>();
+    with_progress(paying, async || format!("{} of {all} rows", done.get())).await;
 }

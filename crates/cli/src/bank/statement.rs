@@ -49,7 +49,14 @@ fn as_text(text: &str) -> String {
     };
     let is_plain =
         text.starts_with(char::is_alphanumeric) && text.split(|it: char| !it.is_alphabetic()).any(is_word);
-    if is_plain || text.is_empty() { text.to_owned() } else { format!("'{text}") }
+    // A spreadsheet that splits at another separator than the file's heeds no quotes, so a cell may begin after each.
+    let may_be_formula = |part: &str| {
+        part.trim_start_matches(|it: char| it.is_whitespace() || it == '"').starts_with(['=', '+', '-', '@'])
+    };
+    let parts = text.split_inclusive([',', ';', '\t', '|', '\r', '\n']).enumerate();
+    String::from_iter(parts.flat_map(|(place, part)| {
+        [if place == 0 && !is_plain || may_be_formula(part) { "'" } else { "" }, part]
+    }))
 }
 
 fn as_number(text: String) -> String {
@@ -78,7 +85,7 @@ impl Statement {
         let mut sheet = None;
         if !is_json {
             let money = self.notation.of(insist(async || bank.currency().await).await?)?;
-            // Without the mark, Excel does not read UTF-8. With every cell quoted, no other separator can split one.
+            // Without the mark, Excel does not read UTF-8.
             std::io::stdout().write_all("\u{feff}".as_bytes())?;
             let mut builder = csv::WriterBuilder::new();
             builder
@@ -128,6 +135,7 @@ mod tests {
         for text in ["Rent, March", "invoice-17", "0190d2f3-7a1b", "Müller", "家賃", ""] {
             assert_eq!(as_text(text), text);
         }
+        assert_eq!(as_text("Rent;=1,\" @x\t+1\n-2"), "Rent;'=1,'\" @x\t'+1\n'-2");
         assert_eq!(
             ["-12.50", "1234567890123456"].map(|it| as_number(it.into())),
             ["-12.50", "'1234567890123456"]

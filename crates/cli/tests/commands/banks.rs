@@ -119,8 +119,8 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
     assert_eq!([&refused, &unanswered.body], [&taken; 2]);
     assert_eq!(taken["data"][10]["amount"], 1250);
 
-    north.put("wages.csv", "to,bank,account,amount\nBO@south,,,12.5\n,south,3,1\n");
-    assert_eq!(north.ok(payroll).await, "Paid 2 of 2: 13.50 EUR.");
+    north.put("wages.csv", "to,bank,account,amount,reference\nBO@south,,,12.5,=1+1\n,south,3,1,\n");
+    assert_eq!(north.ok(payroll).await, "Paid 1 of 2: 1.00 EUR. An earlier sending had paid 1: 12.50 EUR.");
     let told = Post::next(&receiver).await.answer(200, "").await;
     assert_eq!([&told["data"][0]["number"], &told["data"][0]["amount"]], [12, 100]);
     assert_eq!(north.call("ledger balance 2").await["balance"], 1_000_000 - 1350);
@@ -136,4 +136,42 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
         line.contains(r#""12.50","10012.50","EUR","may/"#) && line.ends_with(r#""north","2","'=1+1""#),
         "{sheet}"
     );
+
+    a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(&north).await;
+    a_half_paid_payroll_counts_the_rows_that_it_does_not_send(&north, &south).await;
+}
+
+async fn a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(north: &At) {
+    let send = async |account: u64, rows: &str| {
+        north.put("wages.csv", format!("to,bank,account,amount,reference\n{rows}\n"));
+        let ran = north
+            .run(format_args!("payroll bank wages.csv --account {account} --id june --yes --json"))
+            .await;
+        let report: Value = serde_json::from_str(&ran.out).unwrap();
+        json!([ran.code, report["paid"], report["paid_now"], report["problems"][0]["code"]])
+    };
+    assert_eq!(send(3, "bo@south,,,5,June\n,south,1,5,June").await, json!([1, 1, 1, "paid_before"]));
+    for _ in 0..2 {
+        for row in ["bo@south,,,5", ",south,1,5"] {
+            assert_eq!(send(3, &format!("{row},June")).await, json!([0, 1, 0, null]));
+            assert_eq!(send(3, &format!("{row},July")).await, json!([1, 0, 0, "paid_before"]));
+            assert_eq!(send(4, &format!("{row},June")).await, json!([1, 0, 0, "paid_before"]));
+        }
+        let prune = format!("bank prune {}", jiff::Timestamp::now().as_millisecond() - 1);
+        while north.call(&prune).await != true {}
+    }
+    assert_eq!(north.call("ledger balance 3").await["balance"], 1_000_000 - 500);
+}
+
+async fn a_half_paid_payroll_counts_the_rows_that_it_does_not_send(north: &At, south: &At) {
+    north.ok("call ledger open_accounts 20 1 500").await;
+    south.ok("call ledger open_accounts 1000 700 0").await;
+    let mut rows = Vec::from_iter((1000..1700).map(|account| format!("south,{account},1\n")));
+    for (count, code) in [(5, 0), (700, 3)] {
+        rows[..count].reverse();
+        north.put("wages.csv", format!("bank,account,amount\n{}", rows[..count].concat()));
+        let ran = north.run("payroll bank wages.csv --account 20 --id july --yes --json").await;
+        let report: Value = serde_json::from_str(&ran.out).unwrap();
+        assert_eq!(json!([ran.code, report["paid"]]), json!([code, 5]));
+    }
 }

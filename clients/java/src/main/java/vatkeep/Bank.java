@@ -80,6 +80,8 @@ public record Bank(Client client, Ref ref) {
     REQUESTED,
     @JsonProperty("queued")
     QUEUED,
+    @JsonProperty("pending")
+    PENDING,
     @JsonProperty("committed")
     COMMITTED,
     @JsonProperty("refunded")
