@@ -202,7 +202,7 @@ impl Layout<'_> {
             "it alone has {width} cells under {heads} headings; was the file cut short?"
         );
         let may_go_on = |more: &str| {
-            money.may_read(&format!("{}{more}", cells[amount])) && !more.contains(self.delimiter)
+            money.parse(&format!("{}{more}", cells[amount])).is_ok() && !more.contains(self.delimiter)
         };
         let ends_in_number = is_unended && last_number + 1 == width && !line.ends_with('"');
         ensure!(

@@ -127,14 +127,15 @@ mod tests {
     #[test]
     fn text_stays_text_in_a_spreadsheet() {
         for text in [
-            "=1+1", "+44 20", "-cmd", "@SUM(A1)", " =x", "\t=x", "007", "1E5", "1/2", "MARCH1", "Sept 2",
-            "true", "5 PM", "'a", "EUR 5", "#N/A",
+            "=1+1", "+44 20", "-cmd", "@SUM(A1)", " =x", "007", "1E5", "1/2", "MARCH1", "Sept 2", "true",
+            "5 PM", "'a", "EUR 5", "#N/A",
         ] {
             assert_eq!(as_text(text), format!("'{text}"));
         }
         for text in ["Rent, March", "invoice-17", "0190d2f3-7a1b", "Müller", "家賃", ""] {
             assert_eq!(as_text(text), text);
         }
+        assert_eq!(as_text("\t=x"), "'\t'=x");
         assert_eq!(as_text("Rent;=1,\" @x\t+1\n-2"), "Rent;'=1,'\" @x\t'+1\n'-2");
         assert_eq!(
             ["-12.50", "1234567890123456"].map(|it| as_number(it.into())),
