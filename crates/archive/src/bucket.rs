@@ -38,7 +38,9 @@ pub(crate) const READ_AT_ONCE: usize = 24;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime =
         Builder::new_multi_thread().worker_threads(2).thread_name("archive-io").enable_all().build();
-    runtime.expect("the system can start a thread")
+    let runtime = runtime.expect("the system can start a thread");
+    vatkeep_api::blocking::wait_for_threads(runtime.handle());
+    runtime
 });
 
 /// The store has answered, so asking again will not help.

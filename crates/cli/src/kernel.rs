@@ -165,6 +165,10 @@ impl Restore {
                  To go back to one copy instead, delete `[copies]` and each `[[copies.member]]` from kernel.toml."
             );
         }
+        eprintln!(
+            "A URL that was revoked since works again, unless it was pinned and this copy's urls.revoked lists it.\n\
+             Check `vatkeep url list` once the kernel runs."
+        );
         if self.new_incarnation {
             eprintln!("Restored.");
             return IncarnationVerb::New(self.consent).run(operator);

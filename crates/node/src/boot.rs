@@ -199,6 +199,9 @@ pub(crate) fn boot(
     if start == afresh {
         kernel.greet_every_member();
     }
+    if is_asked || is_copied {
+        crate::revocations::recall(dir, &mut kernel)?;
+    }
     kernel.set_entropy(random);
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
     kernel.set_crew(Box::new(crate::crew::Helpers::new(config, shared.compiler.clone(), reader.clone())));

@@ -72,6 +72,8 @@ impl vatkeep_copies::Post for Post {
     fn errand(&self, bytes: Bytes) {
         if let Ok(peer) = bytes[..].try_into() {
             self.shared.side.spawn(self.shared.clone().fetch(KernelId(peer)));
+        } else {
+            self.shared.save_revocations(bytes);
         }
     }
 

@@ -39,6 +39,7 @@ mod process;
 mod queries;
 mod relay;
 mod relief;
+mod revocations;
 mod roster;
 mod running;
 mod shared;

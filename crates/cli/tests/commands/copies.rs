@@ -416,3 +416,23 @@ async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_
     copies[0].ok(format_args!("backup {file:?} --yes")).await;
     copies[2].ok(format_args!("restore {file:?} --yes")).await;
 }
+
+#[tokio::test]
+async fn a_pinned_url_stays_revoked_when_an_earlier_backup_is_restored_at_any_copy() {
+    for (copies, flag) in [(1, ""), (3, "--new-incarnation")] {
+        let network = Network::create(Options { kernels: 1, copies, ..World::options() }).unwrap();
+        network.start_all().await.unwrap();
+        let leader = network.ready(0).await.unwrap();
+        let other = Slot { kernel: 0, copy: (leader.copy + 1) % copies };
+        let (at, file) = (At(network.dir(other)), network.root().join("saved"));
+        let url = at.ok("vat deploy ledger example:ledger").await;
+        at.ok(format_args!("backup {file:?}")).await;
+        at.ok(format_args!("url revoke {url} --yes")).await;
+        let is_saved = async || at.0.join("urls.revoked").metadata().is_ok_and(|file| file.len() > 0);
+        crate::harness::eventually_within(20, is_saved).await;
+        network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
+        at.ok(format_args!("restore {file:?} --yes {flag}")).await;
+        network.start_all().await.unwrap();
+        at.refuses(format_args!("call {url} summary"), "UrlRevoked").await;
+    }
+}

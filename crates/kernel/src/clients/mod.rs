@@ -105,6 +105,8 @@ pub(crate) struct Clients {
 
     filling: keys::Filling,
     pins: keys::Pins,
+    /// See [`crate::Kernel::take_revoked_pins`].
+    pub revoked_pins: std::cell::RefCell<Vec<crate::admin::UrlId>>,
 }
 
 impl Clients {

@@ -9,6 +9,7 @@ use vatkeep_wire::Token;
 use super::ClientStep;
 use crate::{
     Refusal, Reply,
+    admin::UrlId,
     graph::By,
     state::{ObjectId, Slot, Timer, Url},
     timers::Dial,
@@ -36,6 +37,9 @@ impl ClientStep<'_> {
     }
 
     pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
+        if self.db.urls.get(&token).is_some_and(|url| url.lease.is_none()) {
+            self.clients.revoked_pins.borrow_mut().push(UrlId::of(token));
+        }
         match self.pin(token) {
             Ok(target) => self.release_url(token, target),
             Err(Refusal::UnknownUrl) => self.take_lapsed(token)?,

@@ -8,6 +8,22 @@ use crate::{
     state::{Kind, Slot, Url},
 };
 
+impl crate::Kernel {
+    /// The pinned URLs that have been revoked since the last call, which the node remembers outside the store.
+    pub fn take_revoked_pins(&self) -> Vec<UrlId> {
+        self.clients.revoked_pins.take()
+    }
+
+    /// For a store that may be from before that URL was revoked. It may wait for the disk.
+    pub fn recall_revocation(&mut self, id: UrlId) {
+        if let Some(token) = self.survey().find_url(id)
+            && self.with_clients(|clients| clients.revoke_url(token)).is_ok()
+        {
+            self.record_action(format!("revoke {id} again, after a restore"));
+        }
+    }
+}
+
 impl Survey<'_> {
     pub(super) fn find_url(&mut self, id: UrlId) -> Option<Token> {
         let mut found = None;
