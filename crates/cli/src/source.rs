@@ -54,6 +54,14 @@ impl Source {
         }
         let time = self.at.unwrap_or(Time::LATEST);
         let (point, archive) = using(operator, |archive| Ok((archive.find(time, self.stream)?, archive)))?;
+        let known = operator.dir.last_incarnation()?.0;
+        ensure!(
+            self.stream.is_some() || known == 0 || point.incarnation <= known,
+            "the archive ends with incarnation {}, but this directory knows of none after {known}, so that may be a \
+             rehearsal's. Give --stream {} for it, or another from `vatkeep archive list`",
+            point.incarnation,
+            point.stream
+        );
         eprintln!(
             "The archive has incarnation {} as it was at {}, in {}.",
             point.incarnation,

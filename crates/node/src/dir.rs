@@ -249,7 +249,7 @@ impl Dir {
         read_incarnation(&self.marker_path(), Incarnation(u64::MAX))
     }
 
-    pub(crate) fn last_incarnation(&self) -> Result<Incarnation> {
+    pub fn last_incarnation(&self) -> Result<Incarnation> {
         Ok(read_incarnation(&self.incarnation_path(), Incarnation(0))?.unwrap_or_default())
     }
 

@@ -240,3 +240,23 @@ async fn every_copy_says_so_if_one_has_no_archive() {
         assert_eq!(at(copy).until("check", "copy 2 has an archive, but copy").await.code, Some(1));
     }
 }
+
+#[tokio::test]
+async fn a_rehearsal_in_another_directory_is_not_restored_unasked() {
+    let mut shop = Workshop::new();
+    let (at, twin) = (shop.init("bank").await, shop.init("twin").await);
+    at.ok("archive set vault").await;
+    for name in ["kernel.toml", "roster.toml", "key.pem", "archive.key"] {
+        fs::copy(at.0.join(name), twin.0.join(name)).unwrap();
+    }
+    for (kernel, is_twin) in [(&at, false), (&twin, true)] {
+        if is_twin {
+            kernel.ok("restore --archive --new-incarnation --yes").await;
+        }
+        let _running = shop.run(kernel).await;
+        kernel.until("check", CAUGHT_UP).await;
+        kernel.ok("stop").await;
+    }
+    at.refuses("restore --archive --yes", "--stream").await;
+    twin.ok("restore --archive --yes").await;
+}

@@ -290,15 +290,28 @@ fn a_restored_copy_confirms_nothing_on_its_disk_alone_unless_the_operator_says_s
 
 #[test]
 fn a_stop_that_one_copy_noted_vouches_for_no_disk_once_the_next_start_was_forced_past_that_copy() {
-    for lost in
-        ["empty", "an image from before the stop", "files from after it", "an image from after the start"]
-    {
+    lose_the_disk_after_a_forced_join(&[
+        "empty",
+        "an image from before the stop",
+        "files from after it",
+        "an image from after the start",
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_an_image_from_between_a_clean_stop_and_a_forced_join_helps_to_lose_a_record() {
+    lose_the_disk_after_a_forced_join(&["an image from the stop"]);
+}
+
+fn lose_the_disk_after_a_forced_join(replacements: &[&str]) {
+    for &lost in replacements {
         let mut world = World::with_seed(4);
         let (leader, [keeper, forced]) = (world.leader(), world.followers());
         let before = world.machine(forced).disk.image();
         world.isolate(leader);
         world.stop(forced);
-        let files = world.machine(forced).disk.copy();
+        let (files, stopped) = (world.machine(forced).disk.copy(), world.machine(forced).disk.image());
         world.cuts.clear();
         world.run_ms(50);
         world.isolate(keeper);
@@ -313,6 +326,7 @@ fn a_stop_that_one_copy_noted_vouches_for_no_disk_once_the_next_start_was_forced
             "empty" => SimDisk::new(1),
             "an image from before the stop" => before,
             "files from after it" => files,
+            "an image from the stop" => stopped,
             _ => after,
         };
         world.swap_disk(forced, disk);

@@ -262,6 +262,25 @@ fn copies_that_stop_together_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn a_store_that_is_damaged_after_a_clean_stop_is_kept_until_the_operator_empties_it_and_forces_a_join() {
+    let mut world = aged(3);
+    world.kill(3);
+    world.run_ms(3000);
+    world.stop(2);
+    [20, 4116].into_iter().for_each(|offset| world.machine(2).disk.flip_bit_at("rows", offset, 0));
+    world.run_ms(200);
+    let before = world.machine(2).disk.used_bytes();
+    world.start(2);
+    world.writing = true;
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    assert_eq!((world.status(2).role, world.machine(2).disk.used_bytes()), (Role::Down, before));
+    world.swap_disk(2, SimDisk::new(1));
+    world.start(2);
+    force_past(&mut world, 2, 3);
+    world.confirm_more();
+}
+
+#[test]
 fn a_pledge_outlasts_its_keepers_change_of_members() {
     let mut world = aged(3);
     world.kill(3);
