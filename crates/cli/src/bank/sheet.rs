@@ -186,7 +186,7 @@ impl Layout<'_> {
             .then_some(joined)
         };
         if let Some(joined) =
-            (amount + 1..width).take(MOST_GROUPS).filter_map(|last| is_also(amount, last)).last()
+            (amount + 1..width).take(MOST_GROUPS).filter_map(|last| is_also(amount, last)).next_back()
         {
             bail!("`{joined}` may be one amount or several cells; put quotes round the amount");
         }

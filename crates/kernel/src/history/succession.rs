@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use vatkeep_abi::{LATER_HISTORY, Time};
+use vatkeep_abi::Time;
 use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
 
 use super::{History, HistoryStep, marks::MarkCheck};
