@@ -63,6 +63,9 @@ pub struct NodeInfo {
     /// The age of the oldest confirmed work that the archive lacks. `None` unless this copy sends to one.
     #[serde(default)]
     pub archive_lag_ms: Option<u64>,
+    /// The name, ports and TLS files that the process began with, which only a restart changes.
+    #[serde(default)]
+    pub started_as: Option<String>,
 }
 
 /// A kernel's copies, as one of them sees them.

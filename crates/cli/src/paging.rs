@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use serde::Serialize;
+use serde_json::Value;
+use vatkeep_client::{Client, Code, Ref};
 use vatkeep_kernel::admin::{Page, Paging};
 
 use crate::output::{Listing, Output, print_json};
@@ -71,6 +73,22 @@ impl Pages {
 /// Prints a whole listing as JSON Lines.
 pub async fn export<T: Serialize>(fetch: impl AsyncFn(Paging) -> Result<Page<T>>) -> Result<()> {
     Pages::ALL.walk(fetch, |rows| rows.iter().try_for_each(print_json)).await.map(drop)
+}
+
+/// Every row that a paged method of a shipped vat lists. A vat that lacks the method has none.
+pub async fn vat_rows(client: &Client, root: Ref, method: &str) -> Result<Vec<Value>> {
+    let (mut rows, mut after) = (Vec::new(), Value::Null);
+    loop {
+        let mut page: Value = match client.read(root, method, &(after,)).await {
+            Err(error) if error.code == Code::NoSuchMethod => return Ok(rows),
+            page => page?,
+        };
+        rows.extend(page["rows"].as_array().into_iter().flatten().cloned());
+        if page["next"].is_null() {
+            return Ok(rows);
+        }
+        after = page["next"].take();
+    }
 }
 
 #[cfg(test)]

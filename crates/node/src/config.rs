@@ -120,6 +120,21 @@ fn changed_keys<T: Default + Serialize, S: Serializer>(value: &T, to: S) -> Resu
 }
 
 impl Config {
+    /// All that a network file sets and a reload does not take in.
+    pub fn name_and_ports(&self) -> String {
+        let Self { name, peer_listen, client_listen, .. } = self;
+        let mut text = format!(
+            "{name}, for peers at {peer_listen}, for clients at {client_listen} as {}",
+            self.client_url()
+        );
+        text.extend(
+            self.client_tls
+                .iter()
+                .map(|it| format!(" with {} and {}", it.certificate.display(), it.key.display())),
+        );
+        text
+    }
+
     pub fn new(
         id: KernelId,
         name: impl Into<String>,

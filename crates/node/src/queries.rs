@@ -88,6 +88,7 @@ impl View<'_> {
             id: config.id,
             name: config.name.clone(),
             client_address: config.client_url(),
+            started_as: Some(config.name_and_ports()),
             alarms,
             archive_lag_ms: archive.lag.map(|lag| lag.as_micros().div_ceil(1000) as u64),
             copies: copies.map(|status| describe(self.shared, status)),

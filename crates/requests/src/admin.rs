@@ -80,6 +80,8 @@ pub enum Command {
     SetGiven { text: String },
     /// [`Answer::Object`], unless the URL has been revoked or is not an object's.
     Identify { url: Token },
+    /// [`Answer::UrlOf`]: a pinned URL, unless the object has gone.
+    UrlOf { object: u64 },
     /// [`Answer::Peers`].
     Peers,
     /// [`Answer::Done`]: parts with a peer for good.
@@ -131,6 +133,7 @@ pub enum Answer {
     Recorded(Box<Origin>),
     Given(String),
     Object(Option<ObjectInfo>),
+    UrlOf(Option<Token>),
     Status(Box<Status>),
     Vats(Vec<VatInfo>),
     Calls(Page<CallInfo>),
@@ -166,6 +169,9 @@ pub enum Mode {
 pub struct Status {
     pub id: KernelId,
     pub incarnation: Incarnation,
+    /// Another incarnation came before this one.
+    #[serde(default)]
+    pub is_reincarnated: bool,
     pub mode: Mode,
     pub vats: u64,
     pub rows: RowCounts,

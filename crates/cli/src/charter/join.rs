@@ -72,12 +72,32 @@ impl Join {
             party("ledger", vatkeep_vats::LEDGER, json!(Vec::from_iter(&self.currency))),
             party("escrow", vatkeep_vats::ESCROW, json!([])),
         )?;
-        client.call::<()>(ledger, "accept_members", &(limit,)).await?;
-        if client.call::<Ref>(escrow, "teller", &json!([name, []])).await.is_err() {
+        let acceptance = client.read::<Value>(ledger, "acceptance", &()).await?;
+        client.call::<()>(ledger, "accept_members", &(limit, &acceptance["credit"])).await?;
+        // Whatever an operator has since made of the kernel's own mandate and connection stands.
+        let own = format!("member:{name}");
+        let mandates = crate::paging::vat_rows(&client, ledger, "mandates").await?;
+        let is_connected = !crate::paging::vat_rows(&client, escrow, "ledgers").await?.is_empty();
+        let is_new = mandates.iter().all(|it| it["name"] != own)
+            && client.call::<Ref>(escrow, "teller", &json!([name, []])).await.is_err();
+        if is_new {
+            if is_connected && !mandates.is_empty() {
+                self.consent.ask(printable(&format!(
+                    "Besides any mandate that it has, the escrow gets {own}, which may debit every account without limit."
+                )))?;
+            }
             let terms = json!({ "debit": [[0, u64::MAX]], "limit": u64::MAX });
-            client.call::<Ref>(ledger, "mandate", &(format!("member:{name}"), terms)).await?;
+            client.call::<Ref>(ledger, "mandate", &(&own, terms)).await?;
         }
-        client.call::<Ref>(escrow, "payee", &(&name,)).await?;
+        match client.call::<Ref>(escrow, "payee", &(&name,)).await {
+            Err(error) if !is_new && json!(error.data)["code"] == "not_allowed" => {
+                eprintln!(
+                    "{}",
+                    printable(&format!("The escrow stays cut off from its own ledger: {}", error.message))
+                );
+            }
+            payee => _ = payee?,
+        }
         Ok(client.call(escrow, "pay_by_name", &(true,)).await?)
     }
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 use toml::Value;
 use vatkeep_abi::REF_KEY;
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Value>")]
 pub struct Arguments(Vec<Value>);
 

@@ -6,21 +6,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use futures::future::join_all;
 use serde::de::IgnoredAny;
-use vatkeep_client::{Code, Ref};
-use vatkeep_kernel::admin::{Command, Origin, VatInfo};
+use serde_json::json;
+use vatkeep_client::{Code, Error, Ref};
+use vatkeep_kernel::admin::{Origin, VatInfo};
 use vatkeep_wire::KernelId;
 
-use super::file::NetworkFile;
+use super::file::{NetworkFile, Reference, Vat};
 use super::given::{self, Gift};
 use super::part::Part;
 
 /// What the file gives at one kernel.
 pub struct Wanted<'a> {
-    vats: BTreeSet<&'a String>,
+    pub vats: BTreeMap<&'a String, &'a Vat>,
     /// With their takers.
-    references: BTreeMap<&'a String, BTreeSet<KernelId>>,
-    members: BTreeSet<KernelId>,
+    pub references: BTreeMap<&'a String, (&'a Reference, BTreeSet<KernelId>)>,
 }
 
 impl<'a> Wanted<'a> {
@@ -29,11 +30,30 @@ impl<'a> Wanted<'a> {
         let takers = |to: &[String]| to.iter().filter(|it| *it != kernel).map(|name| ids[name]).collect();
         let references = file.references.iter().filter(|it| it.kernel == kernel);
         Self {
-            vats: file.vats.iter().filter(|it| it.kernel == kernel).map(|it| &it.name).collect(),
-            references: references.map(|it| (&it.name, takers(&it.to))).collect(),
-            members: ids.values().copied().collect(),
+            vats: file.vats.iter().filter(|it| it.kernel == kernel).map(|it| (&it.name, it)).collect(),
+            references: references.map(|it| (&it.name, (it, takers(&it.to)))).collect(),
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    /// Nothing has been given yet, nor the roster changed.
+    First,
+    Later,
+}
+
+/// One that the operator has agreed to.
+struct Revocation {
+    object: u64,
+    gift: Gift,
+    root: Ref,
+    what: String,
+    /// What to say if the vat leaves it in force.
+    declined: String,
+    was_broken: bool,
+    /// As they were, by reference.
+    origins: Vec<(String, Origin)>,
 }
 
 /// The references whose origin has each object at present.
@@ -41,15 +61,17 @@ type Names = BTreeMap<u64, Vec<String>>;
 
 impl Part<'_> {
     /// Lists what the file is about to give.
-    pub async fn announce(&mut self, wanted: &Wanted<'_>) -> Result<()> {
+    pub async fn announce(&mut self) -> Result<()> {
+        let wanted = self.wanted;
+        self.given.renew_urls(self.operator).await?;
         for name in wanted.references.keys() {
             self.given.references.entry((*name).clone()).or_default();
         }
         self.survey().await?;
-        self.given.vats.extend(wanted.vats.iter().copied().cloned());
+        self.given.vats.extend(wanted.vats.keys().copied().cloned());
         self.given
             .references
-            .extend(wanted.references.iter().map(|(name, to)| ((*name).clone(), to.clone())));
+            .extend(wanted.references.iter().map(|(name, (_, to))| ((*name).clone(), to.clone())));
         self.given.save(self.operator).await
     }
 
@@ -84,19 +106,20 @@ impl Part<'_> {
         self.given.save(self.operator).await
     }
 
-    pub async fn take_back(&mut self, wanted: &Wanted<'_>) -> Result<()> {
+    pub async fn take_back(&mut self, pass: Pass) -> Result<()> {
+        let (wanted, mut revocations) = (self.wanted, Vec::new());
         let ((names, open), vats) = (self.survey().await?, self.operator.admin.vats().await?);
-        let untraced = self.note_successors(wanted, &names, &vats).await?;
+        let untraced = self.note_successors(&names, &vats).await?;
         self.given.save(self.operator).await?;
         for (object, gift) in self.given.gifts.clone() {
             let names = names.get(&object).map_or(&[][..], Vec::as_slice);
             let takers = Vec::from_iter(names.iter().filter_map(|name| wanted.references.get(name)));
-            // One that is off the roster can use nothing, and is thought of again if it returns.
-            let is_dropped =
-                |id: &&KernelId| wanted.members.contains(id) && !takers.iter().any(|to| to.contains(id));
+            let is_dropped = |id: &&KernelId| !takers.iter().any(|(_, to)| to.contains(id));
             let dropped = Vec::from_iter(gift.to.iter().filter(is_dropped).map(|id| self.operator.name(*id)));
             let label = &gift.reference;
             let what = match (takers.is_empty(), wanted.references.contains_key(label)) {
+                (true, _) if pass == Pass::First && self.may_be_renamed(&gift) => continue,
+                (true, true) if pass == Pass::First && self.is_being_made(label).await? => continue,
                 (true, false) => format!("{label} has left the file"),
                 (true, true) => format!("the file no longer gives what {label} was before"),
                 (false, _) if dropped.is_empty() || self.is_broken(&gift).await? => continue,
@@ -107,16 +130,23 @@ impl Part<'_> {
             };
             if self.apply.keep.contains(label) {
                 self.report.changed.push(format!("Left {label} in force, though {what}."));
+                self.given.gifts.remove(&object);
             } else if let Some(why) = untraced.get(&object) {
                 self.wait(format!("{what}, and {why}. Revoke that by hand, and apply with --keep {label}."));
-                continue;
-            } else if !self.revoke(object, &gift, names, &vats, &what).await? {
-                continue;
+            } else if !self.failed.contains(&revoking(label)) {
+                revocations.extend(self.plan_revocation(object, gift, names, &vats, what).await?);
             }
-            self.given.gifts.remove(&object);
+        }
+        // Each takes effect before its answer comes, which may wait for a directory.
+        let client = self.client.clone();
+        let revoke =
+            async |it: &Revocation| client.call::<IgnoredAny>(it.root, "revoke_given", &(it.gift.url,)).await;
+        let answers = join_all(revocations.iter().map(revoke)).await;
+        for (revocation, answer) in revocations.into_iter().zip(answers) {
+            self.end_revocation(revocation, answer.err()).await?;
         }
         for name in std::mem::take(&mut self.given.vats) {
-            if !wanted.vats.contains(&name) {
+            if !wanted.vats.contains_key(&name) {
                 if self.apply.keep.contains(&name) || vats.iter().all(|vat| vat.name != name) {
                     continue;
                 }
@@ -143,36 +173,74 @@ impl Part<'_> {
             }
             self.given.references.insert(name, to);
         }
+        self.given.calls.retain(|name, _| self.given.references.contains_key(name));
         self.given.save(self.operator).await
     }
 
+    async fn is_being_made(&self, reference: &str) -> Result<bool> {
+        Ok(given::origin(self.operator, reference).await?.calling.is_some())
+    }
+
+    /// Whether the file may give it to the same kernels, by the same call, under another name.
+    fn may_be_renamed(&self, gift: &Gift) -> bool {
+        self.wanted.references.values().any(|(reference, to)| {
+            gift.to.is_subset(to)
+                && match self.given.calls.get(&gift.reference) {
+                    Some(last) => last.has_method_of(reference) && last.written == json!(reference.args),
+                    None => gift.vat.as_ref() == Some(&reference.vat),
+                }
+        })
+    }
+
+    /// What is in force in the place of a broken object, with a pinned URL.
+    async fn successor(&self, root: Ref, broken: Ref) -> Result<Option<(u64, Ref)>> {
+        let url = match self.client.call::<Option<Ref>>(root, "successor_of", &(broken,)).await {
+            Err(error) if error.code == Code::NoSuchMethod => None,
+            url => url?,
+        };
+        let Some(url) = url else { return Ok(None) };
+        self.client.pin(url).await?;
+        Ok(given::identify(self.operator, url).await?.map(|object| (object.id, url)))
+    }
+
+    /// Has a revoked reference stand for what its vat has in force in its place. Returns whether there is any.
+    pub async fn follow_successor(&mut self, label: &str, root: Ref) -> Result<bool> {
+        let origin = given::origin(self.operator, label).await?;
+        let Some(broken) = origin.url.map(Ref) else { return Ok(false) };
+        let Ok(Some((object, url))) = self.successor(root, broken).await else { return Ok(false) };
+        if let Some((_, gift)) =
+            Vec::from_iter(self.given.gifts.extract_if(.., |_, it| it.url == broken)).pop()
+        {
+            self.given.gifts.entry(object).or_insert(Gift { url, ..gift });
+        }
+        self.given.save(self.operator).await?;
+        given::set_origin(self.operator, label, Origin { url: Some(url.0), ..origin }).await?;
+        self.report
+            .changed
+            .push(format!("Took what is in force in the place of {label}, which had been revoked."));
+        Ok(true)
+    }
+
     /// What was made by hand in a broken gift's place is a gift too. Returns why a vat cannot say, for each such gift.
-    async fn note_successors(
-        &mut self,
-        wanted: &Wanted<'_>,
-        names: &Names,
-        vats: &[VatInfo],
-    ) -> Result<BTreeMap<u64, String>> {
+    async fn note_successors(&mut self, names: &Names, vats: &[VatInfo]) -> Result<BTreeMap<u64, String>> {
         let mut untraced = BTreeMap::new();
         for (object, gift) in self.given.gifts.clone() {
             let is_wanted = names
                 .get(&object)
-                .is_some_and(|names| names.iter().any(|it| wanted.references.contains_key(it)));
+                .is_some_and(|names| names.iter().any(|it| self.wanted.references.contains_key(it)));
             let Some(vat) = vats.iter().find(|vat| Some(&vat.name) == gift.vat.as_ref()) else { continue };
             if is_wanted || !self.is_broken(&gift).await? {
                 continue;
             }
             let root = self.operator.admin.root(&vat.name).await?;
-            match self.client.call::<Option<Ref>>(root, "successor_of", &(gift.url,)).await {
-                Ok(Some(url)) => {
-                    self.client.pin(url).await?;
-                    if let Some(successor) = given::identify(self.operator, url).await? {
-                        self.given.gifts.entry(successor.id).or_insert(Gift { url, ..gift });
-                    }
+            match self.successor(root, gift.url).await {
+                Ok(Some((successor, url))) => {
+                    _ = self.given.gifts.entry(successor).or_insert(Gift { url, ..gift })
                 }
-                Err(error) if error.code == Code::Threw => _ = untraced.insert(object, error.message),
-                Err(error) if error.code != Code::NoSuchMethod => return Err(error.into()),
-                _ => {}
+                Ok(None) => {}
+                Err(error) => {
+                    _ = untraced.insert(object, format!("something may have taken its place ({error:#})"))
+                }
             }
         }
         Ok(untraced)
@@ -182,30 +250,31 @@ impl Part<'_> {
         Ok(given::identify(self.operator, gift.url).await?.is_some_and(|object| object.is_broken))
     }
 
-    /// Returns whether nothing is left of it. Its `names` are then made anew, if a file gives them.
-    async fn revoke(
+    /// Once it is revoked its `names` are made anew, if a file gives them.
+    async fn plan_revocation(
         &mut self,
         object: u64,
-        gift: &Gift,
+        gift: Gift,
         names: &[String],
         vats: &[VatInfo],
-        what: &str,
-    ) -> Result<bool> {
-        let (label, was_broken) = (&gift.reference, self.is_broken(gift).await?);
+        what: String,
+    ) -> Result<Option<Revocation>> {
+        let (label, was_broken) = (&gift.reference, self.is_broken(&gift).await?);
         let by_hand = |why: &str| {
             format!("{what}, but it still works, and {why}. To leave it so, apply with --keep {label}.")
         };
         let Some(vat) = vats.iter().find(|vat| Some(&vat.name) == gift.vat.as_ref()) else {
-            let is_gone = was_broken || gift.vat.is_some();
-            if !is_gone {
+            if was_broken || gift.vat.is_some() {
+                self.given.gifts.remove(&object);
+            } else {
                 self.wait(by_hand("only the kernel that it belongs to can revoke it"));
             }
-            return Ok(is_gone);
+            return Ok(None);
         };
         let name = &vat.name;
         if vat.root == object {
             self.wait(by_hand(&format!("is the root of {name}, which lasts until `vatkeep vat terminate`")));
-            return Ok(false);
+            return Ok(None);
         }
         let declined = by_hand(&format!(
             "{name} has no `revoke_given` that ends it; upgrade the vat, or revoke it by hand"
@@ -213,43 +282,44 @@ impl Part<'_> {
         if self.report.waiting.contains(&declined)
             || !self.confirm(&format!("{what}. Revoking it breaks it for all who hold it"))
         {
-            return Ok(false);
+            return Ok(None);
         }
         // First, since an origin whose object has been revoked is never renewed.
         let mut origins = Vec::new();
         for name in names.iter().filter(|_| !was_broken) {
             let origin = given::origin(self.operator, name).await?;
-            self.set_origin(name, Origin { url: None, made_by: Some([0; 32]), ..origin.clone() }).await?;
-            origins.push((name, origin));
+            let cleared = Origin { url: None, made_by: Some([0; 32]), ..origin.clone() };
+            given::set_origin(self.operator, name, cleared).await?;
+            origins.push((name.clone(), origin));
         }
         let root = self.operator.admin.root(name).await?;
-        match self.client.call::<IgnoredAny>(root, "revoke_given", &(gift.url,)).await {
-            Err(error) if error.code != Code::NoSuchMethod => {
-                return Err(anyhow::Error::new(error).context(format!("cannot revoke {label}")));
-            }
-            _ => {}
-        }
-        if self.is_broken(gift).await? {
-            self.report.changed.push(if was_broken {
-                format!("Forgot an object that had already ended: {what}.")
-            } else {
-                format!("Revoked an object: {what}.")
-            });
-            return Ok(true);
-        }
-        for (name, origin) in origins {
-            self.set_origin(name, origin).await?;
-        }
-        self.wait(declined);
-        Ok(false)
+        Ok(Some(Revocation { object, gift, root, what, declined, was_broken, origins }))
     }
 
-    async fn set_origin(&self, reference: &str, origin: Origin) -> Result<()> {
-        Ok(self
-            .operator
-            .admin
-            .kernel(Command::SetOrigin { reference: reference.into(), origin })
-            .await
-            .map(drop)?)
+    async fn end_revocation(&mut self, revocation: Revocation, error: Option<Error>) -> Result<()> {
+        let Revocation { object, gift, what, declined, was_broken, origins, .. } = revocation;
+        let is_broken = self.is_broken(&gift).await?;
+        if !is_broken && error.as_ref().is_none_or(Error::is_outcome) {
+            for (name, origin) in origins {
+                given::set_origin(self.operator, &name, origin).await?;
+            }
+        }
+        match error.filter(|error| error.code != Code::NoSuchMethod) {
+            Some(error) => self.fail(revoking(&gift.reference), &error.into()),
+            None if is_broken => {
+                self.given.gifts.remove(&object);
+                self.report.changed.push(if was_broken {
+                    format!("Forgot an object that had already ended: {what}.")
+                } else {
+                    format!("Revoked an object: {what}.")
+                });
+            }
+            None => self.wait(declined),
+        }
+        Ok(())
     }
+}
+
+fn revoking(label: &str) -> String {
+    format!("revoking {label}")
 }

@@ -10,7 +10,6 @@ use super::part::Part;
 /// The part of a vat's `recovery` that matters here.
 #[derive(Deserialize)]
 pub struct Recovery {
-    pub open: bool,
     directory: Option<String>,
 }
 
@@ -48,9 +47,6 @@ impl Part<'_> {
             Ok(before) => {
                 if before.directory.as_deref() != Some(directory) {
                     self.report.changed.push(format!("Enrolled {vat} at {directory}."));
-                }
-                if !before.open {
-                    self.wait(format!("the vat {vat} is closed; see `vatkeep status`, then apply again."));
                 }
             }
             Err(error) if matches!(error.code, Code::Threw | Code::TimedOut | Code::NoSuchMethod) => {

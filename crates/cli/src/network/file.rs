@@ -55,7 +55,7 @@ pub struct Vat {
     #[serde(default)]
     pub args: Arguments,
     /// `KERNEL/VAT`.
-    directory: Option<String>,
+    pub directory: Option<String>,
     /// For a ledger: how much each member may pay in, net.
     pub accept: Option<u64>,
     /// For an escrow.

@@ -8,10 +8,12 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use vatkeep_client::Ref;
 use vatkeep_kernel::admin::{Command, ObjectInfo, Origin};
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{Incarnation, KernelId};
 
+use super::file::Reference;
 use crate::operator::{Operator, ask};
 use crate::paging::Pages;
 
@@ -25,8 +27,41 @@ pub struct Given {
     /// Each `VAT.METHOD` by which a file has opened a vat to payments by name.
     #[serde(default)]
     pub settings: BTreeSet<String>,
+    /// What each of those was when `apply` last left it.
+    #[serde(default)]
+    pub values: BTreeMap<String, Value>,
+    /// The call that last made each reference.
+    #[serde(default)]
+    pub calls: BTreeMap<String, Call>,
+    /// The URL of each reference that another kernel gave.
+    #[serde(default)]
+    pub taken: BTreeMap<String, Ref>,
+    /// The incarnation in which each ledger or escrow was last seen to have nothing that this list has forgotten.
+    #[serde(default)]
+    pub reviewed: BTreeMap<String, Incarnation>,
     #[serde(skip)]
     stored: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Call {
+    pub vat: String,
+    pub method: Option<String>,
+    /// With URLs for references.
+    pub args: Value,
+    /// With the file's names for them.
+    pub written: Value,
+}
+
+impl Call {
+    pub fn new(reference: &Reference, args: Value) -> Self {
+        let Reference { vat, method, .. } = reference;
+        Self { vat: vat.clone(), method: method.clone(), args, written: json!(reference.args) }
+    }
+
+    pub fn has_method_of(&self, reference: &Reference) -> bool {
+        (&self.vat, &self.method) == (&reference.vat, &reference.method)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,6 +108,27 @@ impl Given {
         Ok(())
     }
 
+    /// Replaces each URL that an operator has revoked, and forgets the objects that went with theirs.
+    pub async fn renew_urls(&mut self, operator: &Operator) -> Result<()> {
+        for (object, gift) in self.gifts.clone() {
+            if identify(operator, gift.url).await?.is_some() {
+                continue;
+            }
+            let Some(url) = ask!(operator, Command::UrlOf { object } => UrlOf)? else {
+                self.gifts.remove(&object);
+                continue;
+            };
+            for name in self.references.keys() {
+                let origin = origin(operator, name).await?;
+                if origin.url == Some(gift.url.0) {
+                    set_origin(operator, name, Origin { url: Some(url), ..origin }).await?;
+                }
+            }
+            self.gifts.insert(object, Gift { url: Ref(url), ..gift });
+        }
+        Ok(())
+    }
+
     /// Returns the object, unless the URL has been revoked.
     pub async fn note(&mut self, operator: &Operator, reference: &str, url: Ref) -> Result<Option<u64>> {
         let Some(ObjectInfo { id, vat, .. }) = identify(operator, url).await? else { return Ok(None) };
@@ -90,4 +146,8 @@ pub async fn identify(operator: &Operator, url: Ref) -> Result<Option<ObjectInfo
 
 pub async fn origin(operator: &Operator, reference: &str) -> Result<Origin> {
     Ok(*ask!(operator, Command::Recorded { reference: reference.into() } => Recorded)?)
+}
+
+pub async fn set_origin(operator: &Operator, reference: &str, origin: Origin) -> Result<()> {
+    Ok(operator.admin.kernel(Command::SetOrigin { reference: reference.into(), origin }).await.map(drop)?)
 }

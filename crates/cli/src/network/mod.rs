@@ -4,24 +4,30 @@
 //! repeated. It succeeds only if the kernel matches. It takes authority back, or undoes a change that was made by hand,
 //! only once the operator has agreed, and it never upgrades or terminates a vat.
 
+mod applied;
 mod arguments;
 mod by_name;
+mod drift;
 mod dropped;
 mod enrol;
 mod file;
 mod given;
 mod origin;
 mod part;
+mod restored;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use applied::Applied;
+use dropped::Wanted;
 use file::{Kernel, NetworkFile};
 use part::Part;
 use serde::Serialize;
 use vatkeep_client::Code;
 use vatkeep_kernel::admin::Command;
-use vatkeep_node::{Config, History, Member, Roster};
+use vatkeep_node::{History, Member, Roster};
 use vatkeep_wire::KernelId;
 
 use crate::members::leave_out_withdrawn;
@@ -51,7 +57,7 @@ pub struct Apply {
     /// Make this reference, though it may have been made before without a record, and revoked since
     #[arg(long, value_name = "NAME")]
     make: Vec<String>,
-    /// Leave this reference or vat in force though the file has dropped it, and stop tracking it
+    /// Leave this reference or vat in force though the file has dropped it, and stop tracking it; or leave what this vat has after a restore
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
     #[command(flatten)]
@@ -63,16 +69,23 @@ struct Report {
     changed: Vec<String>,
     /// What someone must do before the next apply can finish.
     waiting: Vec<String>,
+    /// The references of which no one can say whether they match the file.
+    unchecked: BTreeSet<String>,
+    /// Whether the operator agreed to each consequence.
+    #[serde(skip)]
+    answers: BTreeMap<String, bool>,
 }
 
 impl Report {
     /// What the operator does not agree to is waited for, and not asked again.
     fn confirm(&mut self, consent: Consent, consequence: &str) -> bool {
+        let ask = || consent.ask(printable(&format!("{consequence}."))).is_ok();
+        let agrees = *self.answers.entry(consequence.into()).or_insert_with(ask);
         let awaited = format!("{consequence}; to go ahead, apply with --yes.");
-        if self.waiting.contains(&awaited) {
-            return false;
+        if !agrees && !self.waiting.contains(&awaited) {
+            self.waiting.push(awaited);
         }
-        consent.ask(printable(&format!("{consequence}."))).inspect_err(|_| self.waiting.push(awaited)).is_ok()
+        agrees
     }
 
     fn lines(&self) -> Vec<String> {
@@ -103,8 +116,12 @@ impl Apply {
         let mut report = Report::default();
         let applied = async {
             self.join(operator, &mut report).await?;
-            if self.write_files(operator, &file, kernel, &mut report).await? {
-                Part::new(operator, &self, &mut report).await?.follow(&file, &kernel.name, &modules).await?;
+            let wanted = Wanted::new(&file, &kernel.name);
+            if self.write_files(operator, &file, kernel, &wanted, &mut report).await? {
+                Part::new(operator, &self, &wanted, &mut report)
+                    .await?
+                    .follow(&file, &kernel.name, &modules)
+                    .await?;
                 for peer in peer::peers(operator).await?.iter().filter(|it| it.state == State::OffRoster) {
                     eprintln!(
                         "{0} is off the roster but still has ties, so a restored store would wait for it. If it has gone \
@@ -119,6 +136,7 @@ impl Apply {
             report.lines().iter().for_each(|line| eprintln!("{line}"));
             return Err(error);
         }
+        report.unchecked.iter().for_each(|line| eprintln!("{}", printable(line)));
         let lines = report.lines();
         operator
             .output
@@ -139,12 +157,24 @@ impl Apply {
         Ok(())
     }
 
+    /// Revokes before anyone is let in or given anything. Whatever this leaves undone is tried again, and reported then.
+    async fn withdraw(&self, operator: &Operator, wanted: &Wanted<'_>, report: &mut Report) {
+        let waiting = report.waiting.len();
+        if operator.is_running().await
+            && let Ok(mut part) = Part::new(operator, self, wanted, report).await
+        {
+            drop(part.withdraw().await);
+        }
+        report.waiting.truncate(waiting);
+    }
+
     /// Writes the roster and the config. Returns whether the kernel is running here, ready for its vats.
     async fn write_files(
         &self,
         operator: &Operator,
         file: &NetworkFile,
         kernel: &Kernel,
+        wanted: &Wanted<'_>,
         report: &mut Report,
     ) -> Result<bool> {
         let (key, seen) =
@@ -181,15 +211,15 @@ impl Apply {
         }
 
         let changes = plan_roster(seen.as_ref(), &mut roster, self.adopt, report)?;
-        let losses = seen.as_ref().map(|seen| losses(&seen.in_force(), &roster)).unwrap_or_default();
-        let consequence = format!("the file drops {}, which will be unable to connect", losses.join(", "));
-        if !losses.is_empty() && !report.confirm(self.consent, &consequence) {
-            return Ok(false);
+        if let Some(seen) = &seen {
+            let consequences =
+                applied::consequences(&operator.dir, (seen, &operator.config), (&roster, &config))?;
+            if consequences.iter().filter(|it| !report.confirm(self.consent, it)).count() > 0 {
+                return Ok(false);
+            }
         }
+        self.withdraw(operator, wanted, report).await;
         let (has_new_roster, has_new_config) = (!changes.is_empty(), config != operator.config);
-        let listening =
-            |config: &Config| (config.peer_listen, config.client_listen, config.client_tls.clone());
-        let moved = listening(&config) != listening(&operator.config);
         let saved = operator
             .save(seen.as_ref(), has_new_roster.then_some(&roster), has_new_config.then_some(&config))
             .await;
@@ -203,6 +233,7 @@ impl Apply {
         }
         saved?;
         ensure!(unmade.is_empty(), "this is not in force, so apply again: {}", unmade.join(" "));
+        Applied::of(&roster, &config).save(&operator.dir)?;
         report.changed.extend(has_new_config.then(|| "Wrote kernel.toml.".into()));
         if has_new_roster && operator.is_running().await {
             let shortfall = operator.roster_shortfall().await;
@@ -216,7 +247,8 @@ impl Apply {
         let wait = match operator.admin.info().await {
             Err(_) if !has_work => return Ok(false),
             Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
-            Ok(info) if moved || info.client_address != config.client_url() => "restart the kernel".into(),
+            Ok(info) if info.started_as.is_none() => "restart the kernel with this program".into(),
+            Ok(info) if info.started_as != Some(config.name_and_ports()) => "restart the kernel".into(),
             Ok(_) => match operator.admin.kernel(Command::Given).await {
                 Ok(_) => return Ok(true),
                 Err(error) if error.code == Code::BadRequest => "restart the kernel with this program".into(),
@@ -267,18 +299,6 @@ pub fn modules(path: &Path, id: vatkeep_wire::KernelId) -> Result<Vec<(String, V
     let is_own = |vat: &&file::Vat| file.kernels.iter().any(|it| it.id == id && it.name == vat.kernel);
     let own = file.vats.iter().filter(is_own).filter(|it| !it.module.starts_with("example:"));
     own.map(|it| Ok((it.module.clone(), vat::module(&it.module, base)?))).collect()
-}
-
-fn losses(before: &Roster, after: &Roster) -> Vec<String> {
-    let after = after.by_id();
-    let of = |was: &Member| match after.get(&was.id) {
-        None => vec![format!("the member {}", was.name)],
-        Some(member) => {
-            let withdrawn = was.keys.iter().filter(|key| !member.keys.contains(key));
-            withdrawn.map(|key| format!("{}'s key {key}", was.name)).collect()
-        }
-    };
-    before.members.iter().flat_map(of).collect()
 }
 
 /// Leaves out of `roster` the keys that no file can give. Returns what saving it would change, in words.

@@ -3,12 +3,11 @@
 //! The kernel records each call before it is made, so an apply that is cut short goes on under the same key.
 
 use anyhow::Result;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use vatkeep_abi::Code;
 use vatkeep_client::{
-    Admin, Client,
-    Code::{NoSuchMethod, TimedOut, UrlRevoked},
+    Admin,
+    Code::{TimedOut, UrlRevoked},
     Effect, Ref, new_key,
 };
 use vatkeep_kernel::admin::{Command, Origin, OriginInfo};
@@ -17,18 +16,6 @@ use vatkeep_wire::Name;
 use super::file::Reference;
 use super::part::Part;
 use crate::operator::{Operator, ask};
-
-/// How a vat says that a reference is no longer what its call gave.
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Drift {
-    /// By someone's choice, which to call again would undo.
-    Changed(String),
-    /// By no one's, as in a restore.
-    Lapsed(String),
-    /// To call again would not help.
-    Blocked(String),
-}
 
 pub enum Standing {
     /// By the call that the file gives.
@@ -43,8 +30,8 @@ pub enum Standing {
 pub struct Source<'a> {
     admin: &'a Admin,
     reference: &'a Reference,
-    root: Ref,
-    args: Value,
+    pub root: Ref,
+    pub args: Value,
     info: OriginInfo,
 }
 
@@ -73,17 +60,13 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// For one that is [`Standing::Made`]. A vat with no method to say so is taken to have left it as it was.
-    pub async fn drift(&self, client: &Client) -> Result<Option<Drift>> {
-        let (Some(method), Some(url)) = (&self.reference.method, self.info.origin.url) else {
-            return Ok(None);
-        };
-        let given = json!(Ref(url));
-        let args = Vec::from_iter([&given].into_iter().chain(self.args.as_array().into_iter().flatten()));
-        match client.read(self.root, &format!("drift_of_{method}"), &args).await {
-            Err(error) if error.code == NoSuchMethod => Ok(None),
-            drift => Ok(drift?),
-        }
+    pub fn url(&self) -> Option<Ref> {
+        self.info.origin.url.map(Ref)
+    }
+
+    /// Its URL was revoked, and nothing else held its object.
+    pub fn has_vanished(&self) -> bool {
+        self.url().is_some() && self.info.object.is_none()
     }
 
     pub fn is_vat_older(&self) -> bool {

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vatkeep_client::{Admin, Client, Code, Error, Options, Ref, Trust};
-use vatkeep_kernel::admin::{Command, PeerInfo};
+use vatkeep_kernel::admin::{Command, PeerInfo, VatInfo};
 use vatkeep_wire::Name;
 
-use super::dropped::Wanted;
+use super::dropped::{Pass, Wanted};
 use super::file::{self, NetworkFile, Reference};
-use super::given::{self, Given};
-use super::origin::{Drift, Source, Standing};
+use super::given::{self, Call, Given};
+use super::origin::{Source, Standing};
 use super::{Apply, Report};
 use crate::files;
 use crate::operator::Operator;
@@ -28,19 +28,26 @@ pub struct Part<'a> {
     pub operator: &'a Operator,
     pub apply: &'a Apply,
     pub client: Client,
+    pub wanted: &'a Wanted<'a>,
     pub given: Given,
     pub report: &'a mut Report,
     exchange: PathBuf,
     /// Vats' roots and references, by name, as they are made.
-    held: BTreeMap<&'a str, Ref>,
+    pub held: BTreeMap<&'a str, Ref>,
     /// The references that broke when their giver was restored, and what to say if one is still needed.
     lost: BTreeMap<&'a str, String>,
     /// The references that have been made again for their drift.
-    mended: BTreeSet<&'a str>,
+    pub mended: BTreeSet<&'a str>,
+    pub failed: BTreeSet<String>,
 }
 
 impl<'a> Part<'a> {
-    pub async fn new(operator: &'a Operator, apply: &'a Apply, report: &'a mut Report) -> Result<Self> {
+    pub async fn new(
+        operator: &'a Operator,
+        apply: &'a Apply,
+        wanted: &'a Wanted<'a>,
+        report: &'a mut Report,
+    ) -> Result<Self> {
         let exchange = apply.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
         let trust = apply.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let address = operator.address().await?;
@@ -50,13 +57,27 @@ impl<'a> Part<'a> {
             operator,
             apply,
             client,
+            wanted,
             given,
             report,
             exchange,
             held: BTreeMap::new(),
             lost: BTreeMap::new(),
             mended: BTreeSet::new(),
+            failed: BTreeSet::new(),
         })
+    }
+
+    /// Takes back what the file has dropped, as far as that shows before anything is made.
+    pub async fn withdraw(&mut self) -> Result<()> {
+        self.announce().await?;
+        let running = self.operator.admin.vats().await?;
+        self.take_back(Pass::First).await?;
+        let wanted = self.wanted;
+        for vat in running.iter().filter_map(|it| wanted.vats.get(&it.name)) {
+            self.open_by_name(vat, Pass::First).await;
+        }
+        self.given.save(self.operator).await
     }
 
     /// It ends with a round that changes nothing, since one change may have undone another.
@@ -66,15 +87,17 @@ impl<'a> Part<'a> {
         kernel: &String,
         vats: &[(&'a file::Vat, Vec<u8>)],
     ) -> Result<()> {
-        let wanted = Wanted::new(file, kernel);
-        self.announce(&wanted).await?;
+        self.announce().await?;
         for _ in 0..MOST_ROUNDS {
             let before = self.report.changed.len();
             self.held.clear();
             self.make(file, kernel, vats).await?;
-            self.take_back(&wanted).await?;
+            self.take_back(Pass::Later).await?;
             if self.report.changed.len() == before {
-                return Ok(());
+                for (vat, _) in vats {
+                    self.attempt(format!("the vat {}", vat.name), async |part| part.review(vat).await).await;
+                }
+                return self.given.save(self.operator).await;
             }
         }
         self.wait("the kernel kept changing while this ran; apply again.".into());
@@ -88,7 +111,8 @@ impl<'a> Part<'a> {
         vats: &[(&'a file::Vat, Vec<u8>)],
     ) -> Result<()> {
         for reference in file.references.iter().filter(|it| it.kernel != *kernel && it.to.contains(kernel)) {
-            self.take(file, reference).await.with_context(|| format!("reference {}", reference.name))?;
+            let item = format!("the reference {}", reference.name);
+            self.attempt(item, async |part| part.take(file, reference).await).await;
         }
         let running = self.operator.admin.vats().await?;
         loop {
@@ -99,43 +123,12 @@ impl<'a> Part<'a> {
                     continue;
                 };
                 let existing = running.iter().find(|it| it.name == name);
-                if self.apply.adopt && existing.is_some() {
-                    let command =
-                        Command::AdoptArguments { vat: name.into(), args: Admin::arguments(&args)? };
-                    self.operator.admin.kernel(command).await?;
-                }
-                let root = if existing.is_some_and(|it| it.code != blake3::hash(module).to_hex().as_str()) {
-                    let module = &vat.module;
-                    self.wait(format!(
-                        "the vat {name} runs other code than {module}; see `vatkeep vat upgrade`."
-                    ));
-                    self.operator.admin.root(name).await
-                } else {
-                    match self.operator.admin.deploy(name, module, &args).await {
-                        Err(error) if existing.is_some() && error.code == Code::AdminRefused => {
-                            self.wait(format!("{}.", error.message));
-                            self.operator.admin.root(name).await
-                        }
-                        deployed => deployed,
-                    }
-                };
-                let root = root.with_context(|| format!("vat {name}"))?;
-                self.held.insert(name, root);
-                if existing.is_none() {
-                    self.report.changed.push(deployed(name));
-                }
-                if let Some(directory) = self.directory_of(file, vat, root).await? {
-                    self.enrol(name, root, &directory).await.with_context(|| format!("vat {name}"))?;
-                } else if vat.is_party() && self.recovery(root).await.is_ok_and(|it| !it.open) {
-                    // With no directory, its operator opens it only after the connections that this makes.
-                    eprintln!(
-                        "The vat {name} is closed, and pays nothing until it is opened; see `vatkeep status`."
-                    );
-                }
-                self.open_by_name(vat, root).await.with_context(|| format!("vat {name}"))?;
+                let deploy = async |part: &mut Self| part.deploy(file, vat, module, args, existing).await;
+                self.attempt(format!("the vat {name}"), deploy).await;
             }
             for reference in file.references.iter().filter(|it| it.kernel == *kernel) {
-                self.give(reference).await.with_context(|| format!("reference {}", reference.name))?;
+                let item = format!("the reference {}", reference.name);
+                self.attempt(item, async |part| part.give(reference).await).await;
             }
             if self.held.len() == before {
                 break;
@@ -156,6 +149,44 @@ impl<'a> Part<'a> {
                 self.wait(format!("the vat {} needs {name}.", vat.name));
             }
         }
+        Ok(())
+    }
+
+    async fn deploy(
+        &mut self,
+        file: &NetworkFile,
+        vat: &'a file::Vat,
+        module: &[u8],
+        args: serde_json::Value,
+        existing: Option<&VatInfo>,
+    ) -> Result<()> {
+        let name = vat.name.as_str();
+        if self.apply.adopt && existing.is_some() {
+            let command = Command::AdoptArguments { vat: name.into(), args: Admin::arguments(&args)? };
+            self.operator.admin.kernel(command).await?;
+        }
+        let root = if existing.is_some_and(|it| it.code != blake3::hash(module).to_hex().as_str()) {
+            let module = &vat.module;
+            self.wait(format!("the vat {name} runs other code than {module}; see `vatkeep vat upgrade`."));
+            self.operator.admin.root(name).await
+        } else {
+            match self.operator.admin.deploy(name, module, &args).await {
+                Err(error) if existing.is_some() && error.code == Code::AdminRefused => {
+                    self.wait(format!("{}.", error.message));
+                    self.operator.admin.root(name).await
+                }
+                deployed => deployed,
+            }
+        };
+        let root = root?;
+        self.held.insert(name, root);
+        if existing.is_none() {
+            self.report.changed.push(deployed(name));
+        }
+        if let Some(directory) = self.directory_of(file, vat, root).await? {
+            self.enrol(name, root, &directory).await?;
+        }
+        self.open_by_name(vat, Pass::Later).await;
         Ok(())
     }
 
@@ -197,9 +228,9 @@ impl<'a> Part<'a> {
             imported => imported?,
         };
         self.held.insert(&reference.name, imported);
-        let line = format!("Imported {} from {home}.", reference.name);
-        if admin.status().await?.rows.imports > before && !self.report.changed.contains(&line) {
-            self.report.changed.push(line);
+        let is_new = self.given.taken.insert(reference.name.clone(), imported) != Some(imported);
+        if is_new && admin.status().await?.rows.imports > before {
+            self.report.changed.push(format!("Imported {} from {home}.", reference.name));
         }
         Ok(())
     }
@@ -243,12 +274,15 @@ impl<'a> Part<'a> {
         let may_exist = source.is_vat_older() || (written.is_some() && !self.has_deployed(&reference.vat));
         let standing = match source.standing() {
             Standing::Made(_) if self.is_to_be_mended(reference, &source).await? => Standing::Stale,
+            Standing::Stale | Standing::Unknown if !self.may_call(reference, &source).await? => return Ok(()),
             standing => standing,
         };
         let name = match (standing, &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
-                self.wait(format!("{label} has been revoked; {MAKE_ANOTHER}."));
+                if !self.follow_successor(label, source.root).await? {
+                    self.wait(format!("{label} has been revoked; {MAKE_ANOTHER}."));
+                }
                 return Ok(());
             }
             // To call again could undo a revocation, or a change that was made by hand.
@@ -315,6 +349,7 @@ impl<'a> Part<'a> {
                 name
             }
         };
+        self.given.calls.insert(label.clone(), Call::new(reference, source.args));
         if written != Some(name) {
             DirBuilder::new().recursive(true).mode(0o700).create(&self.exchange)?;
             files::write_secret(&path, &format!("{name}\n"))?;
@@ -328,40 +363,25 @@ impl<'a> Part<'a> {
         Ok(())
     }
 
-    async fn is_to_be_mended(&mut self, reference: &'a Reference, source: &Source<'_>) -> Result<bool> {
-        let Reference { name, vat, .. } = reference;
-        let silent = format!("the vat {vat} does not answer; see `vatkeep status`, then apply again.");
-        if self.report.waiting.contains(&silent) {
-            return Ok(false);
+    /// An item that fails is waited for, and not tried again. The others go on.
+    pub async fn attempt(&mut self, item: String, step: impl AsyncFnOnce(&mut Self) -> Result<()>) {
+        if !self.failed.contains(&item)
+            && let Err(error) = step(self).await
+        {
+            self.fail(item, &error);
         }
-        let is_due = match source.drift(&self.client).await {
-            Ok(None) => false,
-            Ok(Some(Drift::Changed(how) | Drift::Lapsed(how))) if self.mended.contains(&**name) => {
-                self.wait(format!("{name} differs from the file again ({how}); another entry may undo it."));
-                false
-            }
-            Ok(Some(Drift::Blocked(why))) => {
-                self.wait(format!("{name} does not work, since {why}."));
-                false
-            }
-            Ok(Some(Drift::Lapsed(_))) => true,
-            Ok(Some(Drift::Changed(how))) => {
-                self.confirm(&format!("{name} differs from the file: {how}. Making it again undoes that"))
-            }
-            Err(error) if has_timed_out(&error) => {
-                self.wait(silent);
-                false
-            }
-            Err(error) => return Err(error),
-        };
-        Ok(is_due && self.mended.insert(name))
+    }
+
+    pub fn fail(&mut self, item: String, error: &anyhow::Error) {
+        self.wait(format!("{item} failed ({error:#}); put that right, then apply again."));
+        self.failed.insert(item);
     }
 
     pub fn confirm(&mut self, consequence: &str) -> bool {
         self.report.confirm(self.apply.consent, consequence)
     }
 
-    fn has_deployed(&self, vat: &str) -> bool {
+    pub fn has_deployed(&self, vat: &str) -> bool {
         self.report.changed.contains(&deployed(vat))
     }
 

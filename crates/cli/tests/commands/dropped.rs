@@ -11,7 +11,7 @@ use crate::harness::{At, eventually};
 use crate::network_file::PARTS;
 use crate::reapply::{APPLY, MANDATE, Pair, TELLER};
 
-async fn paying_pair() -> Pair {
+pub async fn paying_pair() -> Pair {
     let pair = Pair::new().await;
     pair.join().await;
     pair.beta.ok("call ledger open_accounts 1 2 500").await;
@@ -31,21 +31,21 @@ pub async fn pays(at: &At, teller: &str) -> bool {
     ran.code == Some(0) && ran.out.contains("committed")
 }
 
-async fn waits(at: &At, options: &str, why: &str) {
+pub async fn waits(at: &At, options: &str, why: &str) {
     let ran = at.run(format_args!("{APPLY} {options}")).await;
     assert!(ran.code == Some(3) && ran.out.contains(why), "it should wait with {why:?}: {ran:#?}");
 }
 
-async fn finishes(at: &At, options: &str) {
+pub async fn finishes(at: &At, options: &str) {
     at.ok(format_args!("{APPLY} {options}")).await;
     assert_eq!(at.ok(APPLY).await, "Nothing to change.");
 }
 
-fn of_alpha(name: &str, vat: &str, rest: &str) -> String {
+pub fn of_alpha(name: &str, vat: &str, rest: &str) -> String {
     format!("[[reference]]\nname = '{name}'\nkernel = 'alpha'\nvat = '{vat}'\n{rest}\n")
 }
 
-fn without_references(pair: &Pair) -> &str {
+pub fn without_references(pair: &Pair) -> &str {
     pair.file.split("[[reference]]").next().unwrap()
 }
 
@@ -154,7 +154,8 @@ async fn connections_tellers_desks_and_readers_are_revoked_when_they_leave_the_f
     let names = ["narrow", "desk", "outcomes", "books", "beta-teller"];
     let urls = futures::future::join_all(names.map(|name| url(alpha, name))).await;
 
-    alpha.put("network.toml", file.replace("['beta', [[1, 1]]]", "['beta', [[2, 2]]]"));
+    let file = file.replace("['beta', [[1, 1]]]", "['beta', [[2, 2]]]");
+    alpha.put("network.toml", &file);
     waits(alpha, "", "what narrow was before").await;
     assert!(pays(alpha, &urls[0]).await);
     finishes(alpha, "--yes").await;
@@ -283,6 +284,7 @@ async fn a_file_opens_vats_to_payments_by_name_with_no_reference_and_closes_them
     }
     pair.alpha.refuses(&payee, "pay_by_name").await;
     assert_eq!(pair.beta.call("ledger acceptance").await, json!(null));
+    assert_eq!(pair.limit().await, 0);
 
     // The mandate stays with the kernel, and not with its name.
     let roster = pair.beta.0.join("roster.toml");

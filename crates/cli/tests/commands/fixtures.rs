@@ -236,7 +236,7 @@ async fn what_a_stored_vat_was_given_is_not_guessed_at() {
     assert!(ran.out.contains("did not record its arguments") && ran.out.contains("--make north"), "{ran:?}");
     assert_eq!(at.run("apply network.toml --adopt").await.code, Some(3));
     assert_eq!(terms().await, mandates);
-    assert!(at.ok("apply network.toml --make north").await.contains("Called ledger.mandate"));
+    assert!(at.ok("apply network.toml --make north --keep ledger").await.contains("Called ledger.mandate"));
     assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
     at.refuses(r#"vat deploy ledger example:ledger '"JPY"'"#, "deployed with other arguments").await;
 }

@@ -6,20 +6,20 @@ use vatkeep_local::{Network, Options, Program, Slot};
 use crate::harness::{At, VATKEEP, Workshop, World, committed, eventually, eventually_within};
 
 /// Signs a proposal, and leaves it in `change.toml`.
-async fn sign(at: &At, proposal: &str, governors: &[&str]) {
+pub async fn sign(at: &At, proposal: &str, governors: &[&str]) {
     at.put("change.toml", at.ok(format_args!("charter propose {proposal}")).await);
     for governor in governors {
         at.ok(format_args!("governor sign change.toml --key {governor}.pem --yes")).await;
     }
 }
 
-async fn enact(at: &At, proposal: &str) {
+pub async fn enact(at: &At, proposal: &str) {
     sign(at, proposal, &["a", "b"]).await;
     at.ok("charter submit change.toml").await;
 }
 
 /// Puts the kernels of these directories, which share a parent, under two of the governors `a`, `b` and `c`.
-async fn found(all: &[At]) {
+pub async fn found(all: &[At]) {
     let mut proposal = "found".to_owned();
     for name in ["a", "b", "c"] {
         proposal +=
@@ -31,7 +31,7 @@ async fn found(all: &[At]) {
     }
 }
 
-async fn governed(kernels: usize, copies: usize) -> (Network, Vec<At>) {
+pub async fn governed(kernels: usize, copies: usize) -> (Network, Vec<At>) {
     let network =
         Network::launch(Options { copies, ..Options::new(Program::new(VATKEEP, &["run"]), kernels) })
             .await
@@ -46,16 +46,16 @@ async fn governed(kernels: usize, copies: usize) -> (Network, Vec<At>) {
     (network, all)
 }
 
-async fn entry(at: &At, name: &str) -> Value {
+pub async fn entry(at: &At, name: &str) -> Value {
     at.rows("member list").await.into_iter().find(|row| row["name"] == name).unwrap_or_default()
 }
 
-async fn comes_to_list(at: &At, name: &str, field: &str, value: Value) {
+pub async fn comes_to_list(at: &At, name: &str, field: &str, value: Value) {
     eventually(&format!("{name} had the {field} {value}"), async || entry(at, name).await[field] == value)
         .await;
 }
 
-async fn restart(network: &Network, kernel: usize) {
+pub async fn restart(network: &Network, kernel: usize) {
     network.start(kernel).unwrap();
     network.ready(kernel).await.unwrap();
 }

@@ -9,6 +9,7 @@ mod archive;
 mod audit;
 mod bad_input;
 mod banks;
+mod by_hand;
 mod copies;
 mod deployments;
 mod disks;

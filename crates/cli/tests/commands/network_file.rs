@@ -49,9 +49,9 @@ async fn apply_says_that_a_restored_ledger_with_no_directory_is_closed() {
     }
     let _running = shop.run(&at).await;
     let ran = at.run("apply network.toml").await;
-    assert!(ran.code == Some(0) && ran.err.contains("ledger is closed"), "{ran:?}");
+    assert!(ran.code == Some(3) && ran.out.contains("ledger is closed"), "{ran:?}");
     at.open("ledger").await;
-    assert_eq!(at.run("apply network.toml").await.err, "");
+    assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use vatkeep_kernel::admin::Command;
 use vatkeep_local::Process;
 use vatkeep_node::Dir;
 
-use crate::dropped::{pays, url};
+use crate::dropped::{pays, url, waits};
 use crate::harness::{At, Workshop};
 use crate::network_file::{PARTS, entry};
 
@@ -56,7 +56,9 @@ impl Pair {
     }
 
     pub async fn join(&self) {
-        self.beta.ok(APPLY).await;
+        let ran = self.beta.run(format_args!("--json {APPLY}")).await;
+        let closed = r#""waiting":["the vat ledger is closed; see `vatkeep status`, then apply again."]"#;
+        assert!(ran.code == Some(0) || ran.out.contains(closed), "{ran:#?}");
         fs::create_dir_all(self.alpha.0.join("references")).unwrap();
         fs::copy(self.beta.0.join(MANDATE), self.alpha.0.join(MANDATE)).unwrap();
         self.alpha.ok(format_args!("{APPLY} --yes")).await;
@@ -83,7 +85,7 @@ impl Pair {
 async fn a_reference_follows_the_file_through_mistakes_and_changes_and_is_otherwise_left_alone() {
     let pair = Pair::new().await;
     pair.edit("limit", "limt");
-    pair.beta.refuses(APPLY, "BadArguments").await;
+    waits(&pair.beta, "", "BadArguments").await;
     for limit in [500, 7, 500] {
         pair.edit("limit = 500", &format!("limit = {limit}"));
         assert!(pair.beta.ok(APPLY).await.contains("Called ledger.mandate"));
@@ -92,7 +94,7 @@ async fn a_reference_follows_the_file_through_mistakes_and_changes_and_is_otherw
 
     pair.beta.call(r#"ledger mandate '"alpha"' '{"debit": [[1, 1]], "limit": 3}'"#).await;
     pair.edit("limit", "limt");
-    pair.beta.refuses(APPLY, "BadArguments").await;
+    waits(&pair.beta, "", "BadArguments").await;
     pair.edit("limit = 500", "limit = 3");
     pair.beta.ok(APPLY).await;
     assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
@@ -138,10 +140,10 @@ async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_
     pair.alpha.ok("incarnation new --yes").await;
     pair.running.push(pair.shop.run(&pair.alpha).await);
 
-    pair.alpha.refuses(APPLY, "another escrow had this address").await;
+    waits(&pair.alpha, "", "another escrow had this address").await;
     let lost = format!("{}/escrow", Dir::new(&pair.alpha.0).config().unwrap().id);
     pair.beta.ok(format_args!(r#"call ledger gone '"{lost}"'"#)).await;
-    pair.alpha.ok(format_args!("{APPLY} --make beta-teller")).await;
+    waits(&pair.alpha, "--make beta-teller", "Called escrow.connect").await;
     let alarms = pair.alpha.run("check").await.out;
     assert!(alarms.contains("closed_escrow") && alarms.contains("closed_ledger"), "{alarms}");
 

@@ -9,7 +9,7 @@ mod deeds;
 mod door;
 mod keys;
 mod lanes;
-mod spelling;
+pub(crate) mod spelling;
 mod traffic;
 mod url_keys;
 mod urls;

@@ -21,7 +21,7 @@ const SHORT_TEXTS: Range<u8> = 0x60..0x78;
 const MAX_WHOLE_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// `None` for what no gateway writes, which has only the one spelling.
-pub(super) fn canonical(args: &ClientValue) -> Option<ClientValue> {
+pub(crate) fn canonical(args: &ClientValue) -> Option<ClientValue> {
     let out = Vec::with_capacity(2 * args.body.len() + size_of_val(&args.refs[..]));
     let mut copier = Copier { rest: &args.body, refs: &args.refs, refs_seen: 0, out };
     copier.value(0)?;

@@ -124,8 +124,22 @@ impl Kernel {
         Ok(*blake3::hash(&message).as_bytes())
     }
 
+    /// The same for every spelling of the arguments, such as another order of their fields.
+    fn hash_meaning(&mut self, args: &ClientValue) -> Result<[u8; 32], AdminError> {
+        let slots = ClientStep::of(self).client_message(args.clone())?.slots;
+        let stand_in = |slot| {
+            let hash = blake3::hash(&postcard::to_stdvec(slot).expect("a slot is a row"));
+            Token(*hash.as_bytes().first_chunk().expect("a token is no longer than a hash"))
+        };
+        let value = ClientValue { body: args.body.clone(), refs: slots.iter().map(stand_in).collect() };
+        match crate::clients::spelling::canonical(&value) {
+            Some(canonical) => Ok(blake3::hash(&canonical.body).into()),
+            None => self.hash_arguments(args),
+        }
+    }
+
     fn note_arguments(&mut self, vat: VatId, which: u8, args: &ClientValue) -> Result<(), AdminError> {
-        let hash = self.hash_arguments(args)?;
+        let hash = self.hash_meaning(args)?;
         self.operator.db.installs.put((vat, which), hash);
         Ok(())
     }
@@ -140,8 +154,9 @@ impl Kernel {
         if args.body == NO_ARGUMENTS {
             return Ok(Some(false));
         }
-        let hash = self.hash_arguments(args)?;
-        Ok(self.operator.db.installs.get(&(vat, which)).map(|recorded| *recorded != hash))
+        // Releases up to 0.6 hashed them as they were spelt.
+        let hashes = [self.hash_meaning(args)?, self.hash_arguments(args)?];
+        Ok(self.operator.db.installs.get(&(vat, which)).map(|recorded| !hashes.contains(recorded)))
     }
 
     /// Runs the first crank of `module`, and makes it the vat's code if that commits.

@@ -270,6 +270,7 @@ impl Kernel {
                 Answer::Done
             }
             Command::Identify { url } => Answer::Object(self.identify(url)),
+            Command::UrlOf { object } => Answer::UrlOf(self.url_of(ObjectId(object))),
             _ => unreachable!("the rest only read"),
         };
         Ok(Some(answer))
@@ -348,6 +349,10 @@ impl Kernel {
                 }
             }
             Command::Why { object } => self.graph.need(ObjectId(object)),
+            Command::UrlOf { object } => {
+                self.graph.need(ObjectId(object));
+                self.clients.rows().introductions.get(&ObjectId(object));
+            }
             _ => {}
         }
     }

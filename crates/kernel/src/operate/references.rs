@@ -92,6 +92,11 @@ impl Kernel {
         Some(ObjectInfo { id: id.0, is_broken, vat })
     }
 
+    pub(super) fn url_of(&mut self, id: ObjectId) -> Option<Token> {
+        self.graph.objects().get(&id)?;
+        Some(self.introduction(id, format!("make a URL for object {}", id.0)))
+    }
+
     pub(super) fn set_origin(&mut self, reference: &str, origin: Origin) {
         if origin.calling.is_some() {
             self.record_action(format!("call for reference {reference}"));
@@ -108,15 +113,18 @@ impl Kernel {
             Some(code) => return refuse(broken(code).message),
             None => {}
         }
+        let action = format!("import object {} of kernel {} as object {}", name.number, name.home, id.0);
+        Ok(self.introduction(id, action))
+    }
+
+    /// The object's one URL of this kind. Making that is recorded as `action`.
+    fn introduction(&mut self, id: ObjectId, action: String) -> Token {
         if let Some(token) = self.clients.rows().introductions.get(&id) {
-            return Ok(*token);
+            return *token;
         }
         let token = ClientStep::of(self).new_url(id.into(), true);
         ClientStep::of(self).note_introduction(id, token);
-        self.record_action(format!(
-            "import object {} of kernel {} as object {}",
-            name.number, name.home, id.0
-        ));
-        Ok(token)
+        self.record_action(action);
+        token
     }
 }

@@ -45,6 +45,7 @@ impl Survey<'_> {
         Status {
             id: self.history.id(),
             incarnation: self.history.incarnation(),
+            is_reincarnated: !self.history.is_first(),
             mode: self.history.mode(),
             vats: self.vats.by_name.len() as u64,
             rows,

@@ -303,6 +303,10 @@ impl Amendments {
         self.addresses.set(id, Move { to: after.to_vec(), from, others });
     }
 
+    pub fn is_removed(&self, id: KernelId) -> bool {
+        self.members.get(id) == Some(&Presence::Removed)
+    }
+
     pub fn is_withdrawn(&self, key: PublicKey) -> bool {
         self.keys.get(key) == Some(&Standing::Withdrawn)
     }
@@ -323,7 +327,7 @@ impl Amendments {
         let added = self.members.0.keys().filter(|id| !listed.contains_key(id));
         let added = added.map(|&id| Member { id, name: id.to_string(), keys: vec![], addresses: vec![] });
         let mut members: Vec<_> = file.members.iter().cloned().chain(added).collect();
-        members.retain(|member| self.members.get(member.id) != Some(&Presence::Removed));
+        members.retain(|member| !self.is_removed(member.id));
         for member in &mut members {
             let (id, own) = (member.id, Standing::Of(member.id));
             self.names.get(id).inspect(|name| member.name.clone_from(name));

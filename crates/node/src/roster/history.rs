@@ -313,6 +313,10 @@ impl History {
         names
     }
 
+    pub fn was_removed(&self, id: KernelId) -> bool {
+        self.amendments.is_removed(id)
+    }
+
     pub fn is_retired(&self, id: KernelId) -> bool {
         self.amendments.retired.contains(&id)
     }

@@ -41,7 +41,7 @@ pub struct Position {
 
 #[record(compact)]
 pub(super) struct Grant {
-    terms: Terms,
+    pub terms: Terms,
     #[serde(default, skip_serializing_if = "is_default")]
     revoked: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -195,7 +195,7 @@ impl Ledger {
         Ok(mandate)
     }
 
-    fn change_mandate(&mut self, name: &str, grant: &Grant) {
+    pub(super) fn change_mandate(&mut self, name: &str, grant: &Grant) {
         if self.mandates.get(name).is_none_or(|before| before.state() != grant.state()) {
             self.log(&Act::Mandate(name.to_owned(), grant.state()));
         }

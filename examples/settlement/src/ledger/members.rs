@@ -6,10 +6,11 @@
 
 use vatkeep_sdk::{member, prelude::*};
 
-use super::{Ledger, Mandate, Terms};
-use crate::{Accounts, Cause, check_name};
+use super::{Act, Ledger, Mandate, Terms};
+use crate::{Accounts, Cause, check_name, party::Role};
 
 const PREFIX: &str = "member:";
+const CHANGED_AT_ONCE: usize = 200;
 
 /// On what terms a member with no mandate may pay in.
 #[record]
@@ -40,7 +41,60 @@ fn nothing() -> Terms {
     Terms { debit: Accounts(Vec::new()), credit: Some(Accounts(Vec::new())), limit: 0 }
 }
 
+fn terms_of(acceptance: Option<Acceptance>) -> Terms {
+    acceptance.map_or_else(nothing, |Acceptance { limit, credit }| Terms { credit, limit, ..nothing() })
+}
+
+/// Changes the acceptance, and every mandate that follows it.
+pub(super) async fn accept(this: Ref<Ledger>, acceptance: Option<Acceptance>) -> Result<()> {
+    let before = this.update(|ledger| {
+        let before = ledger.acceptance.get(&0);
+        ledger.accept(acceptance.as_ref());
+        ledger.log(&Act::Accept(acceptance.clone().map(|it| (it.limit, it.credit))));
+        before
+    });
+    let mut after = PREFIX.to_owned();
+    while let Some(last) = this.update(|ledger| ledger.spread_acceptance(&after, before.clone()))? {
+        after = last;
+        sleep(Duration::ZERO).await;
+    }
+    Ok(())
+}
+
 impl Ledger {
+    /// Returns where to go on from. A mandate of version 0.6 follows the acceptance if it has the terms of the one `before`.
+    fn spread_acceptance(&mut self, after: &String, before: Option<Acceptance>) -> Result<Option<String>> {
+        self.check_has_log()?;
+        let (before, terms) = (before.map(|it| terms_of(Some(it))), terms_of(self.acceptance.get(&0)));
+        let names = self.mandates.iter_after(Some(after)).map(|(name, _)| name);
+        let names = Vec::from_iter(names.take_while(|name| name.starts_with(PREFIX)).take(CHANGED_AT_ONCE));
+        for name in names.iter().filter(|name| !name.contains('/')) {
+            let mut grant = self.grant(name)?;
+            if self.accepted.get(name).unwrap_or(before.as_ref() == Some(&grant.terms)) {
+                self.mark_accepted(name, true);
+                grant.terms = terms.clone();
+                self.change_mandate(name, &grant);
+            }
+        }
+        Ok(names.get(CHANGED_AT_ONCE - 1).cloned())
+    }
+
+    fn mark_accepted(&mut self, name: &str, is_accepted: bool) {
+        if name.starts_with(PREFIX) && self.accepted.get(name) != Some(is_accepted) {
+            self.accepted.insert(name, &is_accepted);
+            self.log(&Act::Accepted(name.to_owned(), is_accepted));
+        }
+    }
+
+    pub(super) fn give_by_hand(
+        &mut self,
+        this: Ref<Self>,
+        name: String,
+        terms: Terms,
+    ) -> Result<Ref<Mandate>> {
+        self.give_mandate(this, name.clone(), terms).inspect(|_| self.mark_accepted(&name, false))
+    }
+
     /// The name under which the mandate that an operator calls this is kept.
     pub(super) fn stored_name(&self, name: &str) -> Result<String> {
         check_name(name, "a mandate's")?;
@@ -65,6 +119,7 @@ impl Ledger {
         if !self.mandates.contains(&main) {
             self.give_mandate(this, main.clone(), nothing())?;
         }
+        self.mark_accepted(&main, false);
         let all = self.mandates.iter_from(&main).map(|(name, _)| name).take_while(|it| it.starts_with(&main));
         let in_force = Vec::from_iter(all.filter(|name| self.terms_in_force(name, None).is_ok()));
         in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, nothing()).map(drop))
@@ -75,13 +130,18 @@ impl Ledger {
         self.check_has_log().map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))?;
         let (id, vat) = address.split_once('/').ok_or("that is no address")?;
         let name = mandate_name(id, vat)?;
-        let terms = match self.mandates.contains(&name) {
-            true => self.terms_in_force(&name, None).ok(),
-            false => (self.acceptance.get(&0).filter(|_| vat == "escrow"))
-                .map(|Acceptance { limit, credit }| Terms { credit, limit, ..nothing() }),
+        let is_new = !self.mandates.contains(&name);
+        let terms = match is_new {
+            false => self.terms_in_force(&name, None).ok(),
+            true => (vat == "escrow").then(|| terms_of(self.acceptance.get(&0))),
         };
         match terms.filter(|terms| *terms != nothing()) {
-            Some(terms) => self.give_mandate(this, name, terms),
+            Some(terms) => {
+                if is_new {
+                    self.mark_accepted(&name, true);
+                }
+                self.give_mandate(this, name, terms)
+            }
             None => {
                 Err(Cause::NotAllowed.refusal(format!("the ledger gives no mandate `{}`", shown_name(&name))))
             }

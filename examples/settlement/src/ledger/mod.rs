@@ -147,6 +147,9 @@ pub struct Ledger {
     /// One row, if it accepts members.
     #[map(name = "acceptance")]
     acceptance: Map<u8, Acceptance>,
+    /// Whether each member's mandate follows that, or was set by hand. Version 0.6 did not say.
+    #[map(name = "accepted")]
+    accepted: Map<String, bool>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -394,11 +397,12 @@ impl Ledger {
     pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
         let name = this.read(|ledger| ledger.stored_name(&name))?;
         let is_new = this.read(|ledger| !ledger.mandates.contains(&name));
-        let mandate = this.update(|ledger| ledger.give_mandate(this, name.clone(), terms.clone()))?;
+        let mandate = this.update(|ledger| ledger.give_by_hand(this, name.clone(), terms.clone()))?;
         if is_new { Ok(mandate) } else { recorded(this).await.map(|()| mandate) }
     }
 
-    /// Gives each member that has no mandate, when it asks, one that may only credit. With no limit, it gives no more.
+    /// Gives each member that has no mandate, when it asks, one that may only credit. Those that it has given change with it,
+    /// and with no limit they allow nothing.
     pub async fn accept_members(
         this: Ref<Self>,
         limit: Option<u64>,
@@ -406,11 +410,7 @@ impl Ledger {
     ) -> Result<()> {
         credit.iter().try_for_each(crate::Accounts::check)?;
         this.read(Self::check_has_log)?;
-        this.update(|ledger| {
-            let acceptance = limit.map(|limit| Acceptance { limit, credit: credit.clone() });
-            ledger.accept(acceptance.as_ref());
-            ledger.log(&Act::Accept(acceptance.map(|it| (it.limit, it.credit))));
-        });
+        members::accept(this, limit.map(|limit| Acceptance { limit, credit })).await?;
         recorded(this).await
     }
 

@@ -76,6 +76,33 @@ fn a_ledger_refuses_one_member_before_or_after_they_meet_and_can_take_that_back_
 }
 
 #[test]
+fn the_mandates_that_members_have_claimed_follow_the_acceptance_and_those_set_by_hand_do_not() {
+    let world = World::new();
+    let [payer, payee, third, home] = world.kernels();
+    let [(_, escrow, own), (ledger, ..), (_, other, others_own)] = members_at(&world, [payer, payee, third]);
+    world.deploy::<Directory>(home, "directory", directory::run, ());
+    ledger.call::<()>("enrol", (home.address_of("directory"),)).wait().unwrap();
+    let backup = world.backup(payee);
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    let tellers = [escrow, other].map(|escrow| escrow.payee("k1").wait().unwrap());
+    ledger.mandate("member:k2", Terms { debit: Accounts(vec![]), credit: None, limit: 100 }).wait().unwrap();
+    for (id, limit, code) in
+        [("a", Some(10), Some(Cause::OverLimit)), ("b", None, Some(Cause::NotAllowed)), ("c", Some(50), None)]
+    {
+        ledger.accept_members(limit, None).wait().unwrap();
+        assert_eq!(pay(escrow, id, [own, tellers[0]], 20), Ok(code));
+        assert_eq!(pay(other, id, [others_own, tellers[1]], 20), Ok(None));
+    }
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    world.restore(payee, &backup);
+    world.advance(recovery::A_WHILE);
+    ledger.accept_members(Some(7), None).wait().unwrap();
+    let rows = ledger.mandates(None, None).wait().unwrap().rows;
+    let limit = |name| rows.iter().find(|it| it.name == name).unwrap().terms.limit;
+    assert_eq!(["member:k0", "member:k2"].map(limit), [7, 100]);
+}
+
+#[test]
 fn only_a_members_escrow_gets_its_mandate() {
     let world = World::new();
     let [here, there] = world.kernels();

@@ -45,6 +45,8 @@ pub(crate) enum Act {
     LateCurrency,
     /// With the last try that its escrow drafted before that.
     KnowsCurrency(Tie, u64),
+    /// Whether a member's mandate follows the acceptance.
+    Accepted(String, bool),
 }
 
 impl From<Note> for Act {
@@ -69,6 +71,7 @@ impl Ledger {
             Act::Accept(terms) => {
                 self.accept(terms.map(|(limit, credit)| crate::Acceptance { limit, credit }).as_ref())
             }
+            Act::Accepted(name, is_accepted) => self.accepted.insert(&name, &is_accepted),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => ensure!(
