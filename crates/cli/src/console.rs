@@ -15,7 +15,7 @@ use crate::operator::Global;
 use crate::output::Output;
 
 /// Several times what a failover takes.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
+pub const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Console {
     pub admin: Admin,

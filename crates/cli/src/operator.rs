@@ -87,8 +87,17 @@ impl Operator {
 
     /// For a command that must not run at two copies at once. Without the turn, it does not go on to the leader.
     pub async fn take_turn(&mut self) -> Option<Exchange> {
-        let turn = self.admin.begin(&AdminRequest::TakeTurn).await.ok();
-        self.console.admin = self.admin.clone().following_the_lead(turn.is_some());
+        let patient = || self.admin.clone().awaiting_a_leader(crate::console::ELECTION_PATIENCE);
+        let turn = loop {
+            match patient().begin(&AdminRequest::TakeTurn).await {
+                // A follower ends the wait whenever it doubts its leader, if only for a moment.
+                Err(error) if error.code == Code::Interrupted => {
+                    tokio::time::sleep(Duration::from_millis(50)).await
+                }
+                turn => break turn.ok(),
+            }
+        };
+        self.console.admin = patient().following_the_lead(turn.is_some());
         turn.map(|(_, connection)| connection)
     }
 

@@ -186,6 +186,20 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     let new = &copies[tokio::time::timeout(crate::harness::PATIENCE, leader(&copies)).await.unwrap()];
     assert_eq!(new.ok("apply network.toml").await, "Nothing to change.");
     assert_eq!(new.call("ledger balance 1").await["balance"], 500);
+
+    // The lead moves to the third copy while a follower waits for its turn.
+    running.push(shop.start(&copies[old]));
+    for copy in [&copies[old], new] {
+        copy.until("status", "3 of 3 are sound").await;
+    }
+    let follower = copies.iter().find(|copy| copy.0 != new.0 && copy.0 != copies[old].0).unwrap();
+    let admin = vatkeep_client::Admin::new(new.0.join("admin.sock")).following_the_lead(true);
+    let turn = admin.begin(&vatkeep_api::admin::AdminRequest::TakeTurn).await;
+    let move_the_lead = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        (new.run(format_args!("copies hand-over {}", old + 1)).await, drop(turn))
+    };
+    assert_eq!(tokio::join!(follower.ok("apply network.toml"), move_the_lead).0, "Nothing to change.");
 }
 
 #[tokio::test]
