@@ -29,6 +29,12 @@ pub struct Directory {
     logs: Map<(String, u64), LogPage>,
     /// What roll calls have found: a party, one that has met it, and their connection's name.
     ties: Map<(String, String, String), ()>,
+    /// The epoch that a party has had, by the word of one that says it has met it.
+    #[map(name = "hearsay")]
+    hearsay: Map<(String, String), u64>,
+    /// The highest of those for each party.
+    #[map(name = "rumours")]
+    rumours: Map<String, u64>,
     /// Who has yet to answer the roll call and why, and who has yet to be asked.
     unheard: Map<String, String>,
     uncalled: Map<String, ()>,
@@ -43,7 +49,7 @@ struct Entry {
     /// Tells a party from an earlier one at its address. One that has only been named by another has none.
     identity: Option<u64>,
     branches: Vec<Branch>,
-    /// The highest that anyone has told of.
+    /// The highest that it, or a counterparty that it names, has told of.
     epoch: u64,
     acts: u64,
     /// The directory's histories in which the log was last known to be whole, and in which the party was last called.

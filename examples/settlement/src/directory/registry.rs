@@ -187,7 +187,10 @@ impl Directory {
             None => entry = Entry { branches: claim.branches, acts: 0, ..entry },
         }
         let is_whole = is_whole && shared.is_some();
-        (entry.identity, entry.epoch) = (Some(identity), next_epoch(entry.epoch.max(latest), 1));
+        (entry.identity, entry.epoch) = (
+            Some(identity),
+            next_epoch(entry.epoch.max(latest).max(self.rumours.get(party).unwrap_or(0)), 1),
+        );
         entry.whole_in = if is_whole { entry.whole_in } else { 0 };
         entry.branches.push(Branch { epoch: entry.epoch, from: claim.progress });
         self.entries.insert(party, &entry);

@@ -1,9 +1,12 @@
 //! How a restored directory finds what it has lost. It asks each party that it knows for its epoch, its counterparties and
 //! theirs, and then asks those counterparties too. Each also sends the rest of its log.
+//!
+//! Anyone may say that it has met a party. So its word fences that party only if the party names it too. Otherwise it only
+//! raises the epoch that the party is given next.
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::Directory;
+use super::{Branch, Directory};
 use crate::{
     SLICE_ROWS,
     party::{self, Roll, SILENT, Tie, pause},
@@ -14,6 +17,9 @@ const CLOSED: Alarm = Alarm::new(
     "The directory was restored, and no party can recover until these have answered it. Payments go on. If one is gone for \
      good, call `gone`.",
 );
+
+/// How far another's word can raise an epoch, so that no liar uses them all up. It is 1,024 restores.
+const MOST_HEARSAY: u64 = 1 << 58;
 
 /// One party's part in a roll call.
 #[record]
@@ -98,7 +104,13 @@ impl Directory {
             roll.ties.iter().filter(|((other, _), _)| party::check_address(other).is_ok())
         {
             self.ties.insert(&(other.clone(), party.to_owned(), name.clone()), &());
-            self.summon(this, other, *epoch);
+            let own = self.entries.get(other).map_or(0, |entry| Branch::last_epoch(&entry.branches));
+            let epoch = own.saturating_add(MOST_HEARSAY).min(*epoch);
+            self.hearsay.insert(&(other.clone(), party.to_owned()), &epoch);
+            self.rumours.insert(other, &self.rumours.get(other).unwrap_or(0).max(epoch));
+            let in_return = self.hearsay.get(&(party.to_owned(), other.clone()));
+            self.summon(this, party, in_return.unwrap_or(0));
+            self.summon(this, other, in_return.map_or(0, |_| epoch));
         }
         if roll.ties.is_empty() {
             self.hear(party);

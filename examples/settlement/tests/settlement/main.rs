@@ -19,6 +19,7 @@ mod late;
 mod left_by_0_4;
 mod left_by_0_5;
 mod left_by_0_6;
+mod liars;
 mod lines;
 mod losses;
 mod recovery;
