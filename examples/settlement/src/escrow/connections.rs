@@ -263,6 +263,7 @@ impl Escrow {
 
     /// The link for a new try.
     pub(super) fn connected_link(&mut self, this: Ref<Self>, ledger: &str) -> Result<Link> {
+        self.check_member_of(ledger)?;
         let link = match self.find_link(ledger) {
             Some(link) if link.is_connected && link.flow != Flow::Unmet || link.standing.is_stranger => {
                 return Ok(link);

@@ -451,7 +451,7 @@ impl Escrow {
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
     pub async fn disconnect(this: Ref<Self>, ledger: String) -> Result<()> {
-        this.update(|escrow| escrow.end_connections(&ledger));
+        this.update(|escrow| escrow.end_connection(&ledger));
         recorded(this).await
     }
 

@@ -101,14 +101,18 @@ impl Escrow {
         }
     }
 
-    /// A member's name stands for all its ledgers.
-    pub(super) fn end_connections(&mut self, name: &str) {
-        let prefix = format!("{name}/");
-        let later =
-            self.ledgers.iter_from(&prefix).map(|(other, _)| other).take_while(|it| it.starts_with(&prefix));
-        let is_members =
-            |other: &String| self.find_link(other).is_some_and(|link| address_of(other) == Ok(link.address));
-        Vec::from_iter(later.filter(is_members)).iter().for_each(|other| self.end_connection(other));
-        self.end_connection(name);
+    /// A member's name stands for all its ledgers that were connected by name.
+    pub(super) fn check_member_of(&self, ledger: &str) -> Result<()> {
+        if let Some((member, _)) = ledger.split_once('/')
+            && self.barred.contains(member)
+            && self
+                .ledgers
+                .get(ledger)
+                .is_some_and(|it| it.mandate == self.witness.cast() || self.payees.contains(ledger))
+            && self.find_link(ledger).is_some_and(|link| address_of(ledger) == Ok(link.address))
+        {
+            return Err(Cause::NotAllowed.refusal(format!("`{member}` has been disconnected")));
+        }
+        Ok(())
     }
 }

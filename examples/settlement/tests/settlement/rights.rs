@@ -32,15 +32,17 @@ fn a_clients_payee_never_replaces_the_operators_mandate() {
 fn a_disconnected_member_is_paid_at_none_of_its_ledgers() {
     let world = World::new();
     let kernels = world.kernels();
-    let [(_, escrow, own), (ledger, ..), _] = members_at(&world, kernels);
+    let [(_, escrow, own), (ledger, ..), (third, ..)] = members_at(&world, kernels);
     let savings = world.deploy::<Ledger>(kernels[2], "savings", ledger::run, ());
     savings.open_accounts(2, 1, 0, None).wait().unwrap();
-    [ledger, savings].iter().for_each(|it| it.accept_members(Some(100), None).wait().unwrap());
+    [ledger, third, savings].iter().for_each(|it| it.accept_members(Some(100), None).wait().unwrap());
     let kept = escrow.payee("k2/savings").wait().unwrap();
     ["k1", "k2"].into_iter().for_each(|member| escrow.disconnect(member).wait().unwrap());
     assert_refused(escrow.payee("k1"), "has been disconnected");
     pay(escrow, "x", [own, kept], 1).unwrap_err();
 
+    escrow.connect_member("k2").wait().unwrap();
+    assert_eq!(pay(escrow, "y", [own, kept], 1), Ok(None));
     escrow.connect_member("k1").wait().unwrap();
     assert_eq!(pay(escrow, "x", [own, escrow.payee("k1").wait().unwrap()], 1), Ok(None));
 }
