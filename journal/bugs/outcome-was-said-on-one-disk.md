@@ -11,3 +11,4 @@
 - **Test:** `an_outcome_stands_though_the_link_is_cut_at_any_step_and_the_disk_is_then_lost` and the three after it in
   examples/settlement/tests/settlement/beside.rs, which failed before the fix. The model fails without `DecidedIsSaidElsewhere`,
   `RefundIsKeptElsewhere` or `CreditBesideCommitsLast`.
+- **Tried first:** A payee's full disk dropped the try, which the storms of lab/witness refused. It is refunded, once there is room.

@@ -317,7 +317,7 @@ impl Try {
         if let Some(objection) = objection {
             self.hear_objection(part, stage, objection);
         } else if matches!(stage, Stage::Asked | Stage::Revived) {
-            self.note_agreement(part);
+            self.note_agreement(part, stage == Stage::Asked);
         }
     }
 
@@ -401,12 +401,12 @@ impl Try {
             _ => Cause::Declined,
         };
         let reason = Reason::new(code, error.to_string()).at(self.terms.parts[part].moves[0].leg);
-        let keeps_refund = self.keeps_refund(part);
+        let pays = self.terms.parts[part].pays();
         self.progress[part].is_sent = false;
         self.progress[part].stage = match self.progress[part].stage {
             Stage::Asked => {
-                // Neither is a reason to use up an ID, and a refund would need room at that ledger.
-                if is_lost || is_busy && keeps_refund {
+                // Neither is a reason to use up an ID, and a refund would need room at the payer's ledger.
+                if is_lost || is_busy && pays {
                     self.refuse(part, reason);
                 } else {
                     self.abort(End::Refunded, reason);

@@ -1,7 +1,7 @@
 //! A try that has ledgers both at its escrow's kernel and at others. One lost disk takes the escrow and those *beside* it, so
 //! nothing is said or spent on their word alone.
 //!
-//! One of the others is the try's *keeper*. It is given a refund, as a payer is. Once all have agreed to a deal, it is given
+//! One of the others is the try's *keeper*. It is given a refund, as a payer is. Once all have agreed to a deal, one is given
 //! a *mark* of that, from which a restored escrow knows that the lost holds had been made. A mark has the form of a refund with
 //! no debit, under the number after its deal's, so ledgers store, report and prune it like any other.
 
@@ -67,8 +67,11 @@ impl Try {
         self.progress.iter().any(|it| it.duties.may_disagree)
     }
 
-    /// A ledger has agreed. If all have, a deal's keeper is owed its mark.
-    pub fn note_agreement(&mut self, part: usize) {
+    /// A ledger has agreed. If all have, a deal's mark is owed to the last one elsewhere that voted, as the likeliest in reach.
+    pub fn note_agreement(&mut self, part: usize, is_vote: bool) {
+        if is_vote && !self.progress[part].duties.may_disagree && self.has_mark() {
+            (0..).zip(&mut self.progress).for_each(|(place, it)| it.duties.keeps_mark = place == part);
+        }
         self.progress[part].duties.may_disagree = false;
         if self.is_funded() {
             self.progress
