@@ -108,6 +108,9 @@ pub struct Demand {
     pub amount: i64,
     pub reference: Option<String>,
     pub expires: Time,
+    /// The address of the payee's bank, which the hub fills in.
+    #[serde(default)]
+    pub sender: Option<String>,
 }
 
 /// All that a payee learns of its request.

@@ -34,6 +34,7 @@ pub(crate) struct Entry {
     amount: i64,
     balance: i64,
     id: Option<String>,
+    pub(super) legs: Option<u32>,
     escrow: Option<String>,
     payer: Option<Side>,
     payee: Option<Side>,
@@ -80,6 +81,9 @@ pub struct History {
     /// The escrow of each credit, unless version 0.6 read it.
     #[map(name = "escrows")]
     pub(super) escrows: Map<u64, String>,
+    /// The credits whose settlement had legs enough for a payer in another currency, whom no line shows.
+    #[map(name = "wide")]
+    pub(super) wide: Map<u64, ()>,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
@@ -90,7 +94,10 @@ pub struct History {
 impl History {}
 
 impl History {
-    pub(super) fn add(&mut self, line: &Line, escrow: Option<&String>) {
+    pub(super) fn add(&mut self, line: &Line, escrow: Option<&String>, legs: Option<u32>) {
+        if line.amount > 0 && legs >= Some(4) {
+            self.wide.insert(&line.number, &());
+        }
         escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
         self.latest = self.latest.max(line.at.unwrap_or_default());
         if std::mem::take(&mut self.is_after_gap) {

@@ -82,12 +82,15 @@ pub struct Bank {
     /// The requests that no payer's bank is known to have had.
     #[map(name = "unpresented")]
     unpresented: Map<String, ()>,
-    /// These five are kept for ever too. The terms and the end of each request that has been pruned.
+    /// These six are kept for ever too. The terms and the end of each request that has been pruned.
     #[map(name = "pruned_requests")]
     pruned_requests: Map<String, RequestStatus>,
     /// The bank that paid each request.
     #[map(name = "paying_banks")]
     paying_banks: Map<String, String>,
+    /// The name under which each request came first, by its bank's address and its own ID.
+    #[map(name = "first_names")]
+    first_names: Map<(String, String), String>,
     /// Each alias with each account that it has left.
     #[map(name = "former_holders")]
     former_holders: Map<(String, u64), ()>,
@@ -143,7 +146,12 @@ impl Companion for Bank {
 
     fn take_rows(&mut self, entries: &[history::Entry]) {
         let lines = Vec::from_iter(entries.iter().map(history::Entry::split));
-        self.history.update(|history| lines.iter().for_each(|(line, escrow)| history.add(line, *escrow)));
+        self.history.update(|history| {
+            lines
+                .iter()
+                .zip(entries)
+                .for_each(|((line, escrow), entry)| history.add(line, *escrow, entry.legs))
+        });
         for (line, escrow) in &lines {
             self.see_request_paid(line);
             self.nudge(line.account);
@@ -196,6 +204,7 @@ impl Vat for Bank {
             unpresented: Map::new(),
             pruned_requests: Map::new(),
             paying_banks: Map::new(),
+            first_names: Map::new(),
             former_holders: Map::new(),
             paid_rows: Map::new(),
             claims: Map::new(),
@@ -393,7 +402,11 @@ impl Bank {
         if !given.is_own() {
             return Ok(());
         }
-        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await
+        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await?;
+        if given.is_own() {
+            given.revoke();
+        }
+        Ok(())
     }
 
     /// Each round is a new call, so an upgrade's code takes over at the next.

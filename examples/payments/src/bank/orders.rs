@@ -29,7 +29,7 @@ pub(super) type OrderKey = (u64, String);
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
-#[serde(untagged, expecting = "\"ALIAS@BANK\", or a ledger and an account")]
+#[serde(untagged, deny_unknown_fields, expecting = "\"ALIAS@BANK\", or a ledger and an account")]
 pub enum Payee {
     Alias(String),
     Account { ledger: String, account: u64 },

@@ -88,7 +88,8 @@ pub(super) async fn send(this: Ref<Bank>, request: &Request) -> Result<RequestSt
 async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
     let Request { id, account, payer, amount, expires, reference, name } = request.clone();
     let (alias, bank) = aliases::split(&payer)?;
-    let demand = Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires };
+    let demand =
+        Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires, sender: None };
     let state = match switch(this).await {
         Ok(hub) => answer(THE_HUB, RELAYED, hub.with_expiry(PATIENCE).present(bank, demand)).await,
         Err(error) => Err(error),
@@ -116,11 +117,14 @@ pub(super) async fn chase(bank: Ref<Bank>, id: &str) -> bool {
 }
 
 pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Result<RequestState> {
+    check_text("a request's ID", &demand.id, MAX_OWN_ID_BYTES)?;
+    catch_up(this).await?;
+    let origin = demand.sender.clone().map(|sender| (sender, demand.id.clone()));
+    let from = &this.read(|bank| bank.first_names.get(origin.as_ref()?)).unwrap_or_else(|| from.to_owned());
     let id = format!("{PREFIX}{from}~{}", demand.id);
     check_text("an ID", &id, MAX_ID_BYTES)?;
     demand.name.as_deref().map(|name| check_text("a name", name, MAX_TEXT_BYTES)).transpose()?;
     check_deadline(demand.expires)?;
-    catch_up(this).await?;
     let payee = Side { ledger: from.to_owned(), account: demand.account };
     // A request stays with the account that it first came to, or that has paid it, though its alias moves.
     let known = this.read(|bank| match bank.payers.get(&id) {
@@ -137,7 +141,10 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
             _ => RequestState::Expired,
         });
     }
-    let payment = this.update(|bank| bank.take_request(this, &id, &payee, demand))?;
+    let payment = this.update(|bank| {
+        origin.as_ref().inspect(|origin| bank.first_names.insert(*origin, from));
+        bank.take_request(this, &id, &payee, demand)
+    })?;
     match (&payment.payee, payment.amount) == (&payee, demand.amount) {
         true => Ok(state(&payment)),
         false => Err(other_terms(&demand.id)),

@@ -38,7 +38,7 @@ pub struct Return {
     pub part: Option<u32>,
     #[serde(default)]
     pub reference: Option<String>,
-    /// Needed only if several have paid the account under that ID.
+    /// Needed only if several have paid the account under that ID, or its settlement had four legs or more.
     #[serde(default)]
     pub payer: Option<Side>,
 }
@@ -110,6 +110,12 @@ impl Bank {
             }
             None => {}
         }
+        ensure!(
+            terms.payer.is_some() || !self.history.read(|history| history.wide.contains(&first.number)),
+            "`{id}` may have been exchanged for another payer; to return it to account {} at {}, give the `payer`",
+            payer.account,
+            payer.ledger
+        );
         let reference = terms.reference.clone().unwrap_or_else(|| format!("Return of {id}"));
         let draft = |amount| Payment::new(key(part), payer.clone(), amount, Some(reference));
         if self.voided.contains(&key(part)) {

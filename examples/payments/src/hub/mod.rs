@@ -164,7 +164,11 @@ impl Hub {
         if !given.is_own() {
             return Ok(());
         }
-        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await
+        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await?;
+        if given.is_own() {
+            given.revoke();
+        }
+        Ok(())
     }
 
     /// Each round is a new call, so an upgrade's code takes over at the next.
@@ -283,6 +287,7 @@ impl Switch {
     }
 
     pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
+        let demand = Demand { sender: caller(), ..demand };
         for_member(this, async |hub, own| {
             answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).present(own, demand)).await
         })

@@ -124,3 +124,49 @@ fn payments_that_come_together_share_a_days_limit() {
     all.into_iter().for_each(|it| _ = it.wait().unwrap());
     assert_eq!(scheme.balances(), [910, 1090, 1000]);
 }
+
+#[test]
+fn a_revoked_reader_breaks() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, hub) = (scheme.banks[0], scheme.centre.hub);
+    let readers = (bank.reader().wait().unwrap(), hub.reader().wait().unwrap());
+    bank.revoke_given(readers.0).wait().unwrap();
+    hub.revoke_given(readers.1).wait().unwrap();
+    for error in [world.remote(readers.0).window(None).wait(), world.remote(readers.1).window(None).wait()] {
+        assert_eq!(error.unwrap_err().code(), Some(vatkeep_sdk::Code::Revoked));
+    }
+}
+
+#[test]
+fn a_reader_that_is_revoked_while_it_waits_is_told_nothing() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let reader = scheme.banks[0].reader().wait().unwrap();
+    let following = world.remote(reader).follow(None, None);
+    world.run();
+    scheme.banks[0].revoke_given(reader).wait().unwrap();
+    scheme.queue("x", "bo@south", 1, 0);
+    assert!(following.wait().unwrap_err().message().contains("revoked"));
+}
+
+#[test]
+fn a_cursor_from_before_a_prune_is_refused() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
+    let [behind, current] = ["x", "y"].map(|id| {
+        scheme.queue(id, "bo@south", 1, 0);
+        world.advance(A_WHILE);
+        bank.follow(None, None).wait().unwrap().next
+    });
+    let page = bank.statement(1, None, None, Some(1)).wait().unwrap();
+    scheme.prune_bank(0);
+    let errors =
+        [bank.follow(behind, None).wait().err(), bank.statement(1, None, page.next, None).wait().err()];
+    assert_eq!(errors.map(|it| it.map(code).unwrap_or_default()), ["error: too_old"; 2]);
+    scheme.queue("z", "bo@south", 1, 0);
+    for cursor in [current, None] {
+        assert_eq!(bank.follow(cursor, None).wait().unwrap().rows.len(), 1);
+    }
+}

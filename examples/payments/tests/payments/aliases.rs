@@ -91,3 +91,9 @@ fn a_restored_bank_never_calls_a_paid_id_unused_though_its_alias_has_changed() {
         }
     }
 }
+
+#[test]
+fn a_name_within_an_account_is_not_dropped() {
+    assert!(serde_json::from_str::<Payee>(r#"{"ledger": "south", "account": 2}"#).is_ok());
+    assert!(serde_json::from_str::<Payee>(r#"{"ledger": "south", "account": 2, "name": "Bo"}"#).is_err());
+}

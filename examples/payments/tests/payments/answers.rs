@@ -3,22 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_hub_that_was_down_takes_no_earlier_payments_outcome_for_anothers() {
-    for steps in 0..30 {
-        let world = World::new();
-        let scheme = Scheme::new(&world);
-        scheme.pay(0, "x", "bo@south", 1);
-        scheme.prune_bank(0);
-        let paying = scheme.banks[0].pay(order_to("x", "south", 2, 500));
-        (0..steps).for_each(|_| _ = world.step());
-        world.crash(scheme.centre.kernel);
-        world.advance(Duration::from_secs(63));
-        world.restart(scheme.centre.kernel);
-        assert_ne!(fate(paying.wait()), "committed", "{steps}");
-    }
-}
-
-#[test]
 fn a_cancellation_that_follows_its_payment_at_once_ends_it() {
     let world = World::new();
     let scheme = Scheme::new(&world);

@@ -2,6 +2,7 @@ mod accounts;
 mod aliases;
 mod answers;
 mod queues;
+mod races;
 mod requests;
 mod returns;
 mod screening;

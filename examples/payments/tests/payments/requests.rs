@@ -195,3 +195,19 @@ fn a_request_to_an_account_outside_the_mandate_is_declined_or_expires() {
     world.advance(HOUR + A_WHILE);
     assert_eq!(states(), [RequestState::Declined, RequestState::Expired]);
 }
+
+#[test]
+fn a_request_stays_one_when_its_bank_is_renamed() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([payer, payee, _], request) = (scheme.banks, request("a", 10, scheme.in_an_hour()));
+    payee.request(&request).wait().unwrap();
+    connect(scheme.centre.escrow, "southern", scheme.ledgers[1]);
+    scheme.centre.hub.admit("southern", payee.address().wait().unwrap()).wait().unwrap();
+    payee.request(&request).wait().unwrap();
+    for open in payer.requests(1, None, None).wait().unwrap().rows {
+        payer.accept(1, open.id).wait().unwrap();
+    }
+    assert_eq!(scheme.balances(), [990, 1010, 1000]);
+    assert_eq!(payee.request(&request).wait().unwrap().state, RequestState::Paid);
+}

@@ -90,3 +90,16 @@ fn a_return_goes_to_the_ledger_that_paid_whatever_its_escrow_called_that() {
     assert_eq!([give("north"), give("west")], ["committed", "error: no_bank"]);
     assert_eq!(scheme.balances(), [1000, 1400, 1000]);
 }
+
+#[test]
+fn an_exchanged_payment_is_returned_only_to_a_payer_that_is_named() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let Centre { escrow, tellers: [north, south, _], .. } = scheme.centre;
+    let usd = connect(escrow, "usd", open_ledger(&world, scheme.directory, scheme.kernels[0], "USD"));
+    let legs = [(usd, 2, -550), (usd, 1, 550), (north, 1, -500), (south, 1, 500)];
+    escrow.settle(Settlement::new("x", legs.map(|it| Leg::new(it.0, it.1, it.2)).to_vec())).wait().unwrap();
+    let give = |payer| fate(scheme.banks[1].return_payment(Return { payer, ..part(1, 0) }).wait());
+    assert!(give(None).contains("give the `payer`"));
+    assert_eq!(give(Some(Side { ledger: "north".into(), account: 1 })), "committed");
+}

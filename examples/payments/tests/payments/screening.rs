@@ -173,28 +173,3 @@ fn an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency() {
         assert_eq!(status.code, (!is_honest).then_some(Cause::Screened));
     }
 }
-
-#[test]
-fn a_repeat_at_a_second_escrow_does_not_refund_an_agreed_exchange() {
-    for steps in 0..12 {
-        let world = World::new();
-        let scheme = Scheme::new(&world);
-        let spare = Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
-        let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
-        exchange(&scheme, &[dollars, scheme.ledgers[1]], None).unwrap();
-        let both =
-            [scheme.centre, spare].map(|it| (it, connect(it.escrow, "usd", dollars))).map(|(centre, usd)| {
-                let legs = [
-                    (centre.tellers[0], 2, -500),
-                    (centre.tellers[1], 1, 500),
-                    (usd, 1, -550),
-                    (usd, 2, 550),
-                ];
-                let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
-                let settling = centre.escrow.settle(Settlement::new("x", legs));
-                (0..steps).for_each(|_| _ = world.step());
-                settling
-            });
-        assert_eq!(both.map(|it| it.wait())[0].as_ref().unwrap().code, None, "{steps}");
-    }
-}
