@@ -57,6 +57,8 @@ pub enum Refusal {
     FalseSignature,
     #[error("{needed} of the present governors must sign it, and only {signed} did")]
     TooFewGovernors { signed: usize, needed: u32 },
+    #[error("{needed} of the governors that it appoints must sign it too, and only {signed} did")]
+    TooFewSuccessors { signed: usize, needed: u32 },
     #[error("it is not signed with a key of that member")]
     NotTheMember,
     #[error(
@@ -85,6 +87,16 @@ pub(crate) fn check_quorum(governors: &Governors, signed: &Signed) -> Result<(),
     let refusal =
         || Refusal::TooFewGovernors { signed: governors.among(signed).len(), needed: governors.quorum };
     governors.have_passed(signed).then_some(()).ok_or_else(refusal)
+}
+
+/// Governors whose keys were mistyped could never be replaced.
+fn check_successors(signed: &Signed) -> Result<(), Refusal> {
+    match signed.change().governors().filter(|next| !next.have_passed(signed)) {
+        Some(next) => {
+            Err(Refusal::TooFewSuccessors { signed: next.among(signed).len(), needed: next.quorum })
+        }
+        None => Ok(()),
+    }
 }
 
 fn check_signatures(signed: &Signed) -> Result<(), Refusal> {
@@ -175,7 +187,7 @@ impl Charter {
                 Err(Refusal::RivalAppointment(term))
             }
             (_, None) if self.upholds(digest, signed) => Ok(()),
-            _ => check_quorum(self.governors(), signed),
+            _ => check_quorum(self.governors(), signed).and_then(|()| check_successors(signed)),
         }
     }
 

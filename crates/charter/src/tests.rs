@@ -58,7 +58,9 @@ fn enact(charter: &mut Charter, signed: Signed) -> Signed {
 }
 
 fn passed(charter: &Charter, motion: Motion) -> Result<Signed, Refusal> {
-    let governors = Vec::from_iter(charter.governors().keys.keys().take(2).map(|name| name.parse().unwrap()));
+    let next = if let Motion::Appoint(next) = &motion { next } else { charter.governors() };
+    let names = [charter.governors(), next].into_iter().flat_map(|it| it.keys.keys().take(2));
+    let governors = Vec::from_iter(names.map(|name| name.parse().unwrap()));
     Ok(sign(charter.propose(motion, charter.statements().count() as u32)?, &governors))
 }
 

@@ -106,6 +106,13 @@ impl Join {
 pub fn invited(operator: &Operator, files: &[PathBuf]) -> Result<Charter> {
     let (statements, history) = (papers::read(files)?, operator.history()?);
     let mut offered = Charter::found(statements[0].clone()).context("this cannot be joined")?;
+    for file in files.iter().filter(|_| files.len() > 1 && statements.len() > 1) {
+        ensure!(
+            papers::read(std::slice::from_ref(file))?[0].statement.digest() == offered.network(),
+            "{} is no invitation to this network; give a proposal to `vatkeep charter submit`",
+            file.display()
+        );
+    }
     let mut refused = offered.take(statements.clone()).refused;
     let charter = match history.charter.as_deref().cloned() {
         Some(mut charter) => {

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use vatkeep_charter::{Change, Charter, Signed, Standing};
+use vatkeep_charter::{Change, Charter, Standing};
 use vatkeep_client::node::{NodeAnswer, NodeCommand};
 use vatkeep_node::History;
 use vatkeep_wire::KernelId;
@@ -173,25 +173,12 @@ async fn submit(operator: &Operator, files: &[PathBuf]) -> Result<()> {
         .await;
     }
     charter.vet(&signed)?;
-    check_successors(&signed)?;
     let advice = signed.change().cards().0.first().map(|card| printable(&card.name));
     charter.take(vec![signed]).refused.pop().map_or(Ok(()), Err)?;
     save(operator, &charter).await?;
     advice
         .inspect(|name| eprintln!("Send {name} the output of `vatkeep charter invite`, for `vatkeep join`."));
     crate::members::finish(operator, &format!("In force: {done}.")).await
-}
-
-/// Governors whose keys were mistyped could never be replaced.
-fn check_successors(signed: &Signed) -> Result<()> {
-    let Some(next) = signed.change().governors().filter(|next| !next.have_passed(signed)) else {
-        return Ok(());
-    };
-    bail!(
-        "{} of the governors that it appoints must sign it too, and only {} did",
-        next.quorum,
-        next.among(signed).len()
-    )
 }
 
 /// For keys of this kernel's that were withdrawn before it joined, or by an edit of its roster.

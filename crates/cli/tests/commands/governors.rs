@@ -323,6 +323,20 @@ async fn a_key_that_was_withdrawn_after_the_founding_was_drafted_leaves_the_char
 }
 
 #[tokio::test]
+async fn join_takes_no_proposal_that_submit_would_refuse() {
+    let mut shop = Workshop::new();
+    let at = shop.init("only").await;
+    found(std::slice::from_ref(&at)).await;
+    let (invitation, key) = (at.ok("charter invite").await, at.ok("governor new d.pem").await);
+    sign(&at, &format!("governors --remove a --remove b --add d={key}"), &["a", "b"]).await;
+    at.put("invitation", &invitation);
+    at.put("both", invitation + "\n" + &std::fs::read_to_string(at.0.with_file_name("change.toml")).unwrap());
+    at.run("join both").await;
+    assert_eq!(at.json("charter show").await["term"], 0);
+    at.refuses("join invitation change.toml", "charter submit").await;
+}
+
+#[tokio::test]
 async fn a_member_moves_by_itself() {
     let (network, all) = governed(2, 1).await;
     let address = network.spare_address().unwrap();

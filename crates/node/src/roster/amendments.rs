@@ -272,6 +272,17 @@ impl Amendments {
                 self.set_standing(key, Standing::Of(owner));
             }
         }
+        // Neither need list the keys that other copies added.
+        let leaves_or_returns = |id: &KernelId| match (earlier.contains_key(id), present.contains_key(id)) {
+            (false, true) => self.is_removed(*id),
+            (was_listed, is_listed) => was_listed && !is_listed,
+        };
+        let unlisted = self.keys.0.iter().filter(|(key, (_, standing))| {
+            matches!(standing, Standing::Of(id) if leaves_or_returns(id)) && !owners_after.contains_key(key)
+        });
+        for key in Vec::from_iter(unlisted.map(|(key, _)| *key)) {
+            self.set_standing(key, Standing::Left);
+        }
         for gone in before.members.iter().filter(|member| !present.contains_key(&member.id)) {
             self.names.set(gone.id, gone.name.clone());
             self.members.set(gone.id, Presence::Removed);
@@ -367,6 +378,15 @@ mod tests {
         let mut amendments = Amendments::default();
         history.windows(2).for_each(|pair| amendments.record(pair[0], pair[1], withdrawn));
         toml::from_str(&toml::to_string(&amendments).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_member_that_was_removed_from_an_old_file_returns_with_only_the_keys_of_its_card() {
+        let [old, rotated, gone, card] = [&[(1, &[1][..])][..], &[(1, &[2])], &[], &[(1, &[3])]].map(roster);
+        let mut all = amendments(&[&old, &rotated], Withdrawn::Stay);
+        all.record(&old, &gone, Withdrawn::Stay);
+        all.record(&gone, &card, Withdrawn::Stay);
+        assert_eq!(all.apply(&card), card);
     }
 
     #[test]
