@@ -198,6 +198,14 @@ impl Survey {
             );
         }
         self.judge_fullness("all outboxes together are", status.outbox_percent.unwrap_or(0));
+        if !status.to_rebuild.is_empty() {
+            let text = format!(
+                "these vats were built before 0.7, whose SDK cures wrong answers and lost data: {}; build each again, and run \
+                 `vatkeep vat upgrade`",
+                status.to_rebuild.join(", ")
+            );
+            self.add(Severity::Warning, text);
+        }
         if status.rows.trapped_calls > 0 {
             let count = status.rows.trapped_calls;
             self.add(

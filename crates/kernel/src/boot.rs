@@ -243,6 +243,7 @@ impl Kernel {
             self.with_vats(|vats| vats.raise_alarms_of_a_restore());
             self.with_vats(|vats| vats.wake_after_a_restore());
         }
+        self.operator.note_sdks(self.vats.read_only());
         for vat in self.operator.vats_to_stop(Past::new(&self.history), self.vats.read_only(), is_new) {
             self.with_vats(|vats| vats.stop(vat, STOPPED_ADVICE));
         }

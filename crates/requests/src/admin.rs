@@ -198,6 +198,9 @@ pub struct Status {
     /// The first few things that have work and cannot go on.
     #[serde(default)]
     pub blocked: Vec<Blocked>,
+    /// The vats whose modules carry an SDK with known bugs.
+    #[serde(default)]
+    pub to_rebuild: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -186,6 +186,11 @@ fn describe_class(types: &mut Types<'_, '_>, id: ClassId) -> Result<(program::Cl
             all_fields.retain(|other| other.name != field.name);
             all_fields.push(field);
         }
+        for member in reading.class.body.body.iter().filter(|it| !it.r#static()) {
+            if member.method_definition_kind().is_some_and(|it| it.is_accessor()) {
+                all_fields.retain(|field| member.static_name().is_none_or(|name| name != field.name));
+            }
+        }
         for (name, method) in methods(reading.class) {
             all_methods.retain(|other| other.name != name);
             all_methods.push(reading.method(&name, method)?);
@@ -195,6 +200,26 @@ fn describe_class(types: &mut Types<'_, '_>, id: ClassId) -> Result<(program::Cl
     let stored_as = Reading::new(types, id).setting("storedAs", "\"OldName\"", text)?.unwrap_or(name.into());
     let parent = lineage.iter().copied().nth_back(1);
     Ok((program::Class { name: name.into(), stored_as, parent, fields: all_fields }, all_methods))
+}
+
+/// The public fields of a class that are picked, as a type of plain data. `None` if a method or a map is picked too.
+pub fn as_data(types: &mut Types<'_, '_>, id: ClassId, is_picked: &dyn Fn(&str) -> bool) -> Option<TypeId> {
+    let (Declared { class, file, .. }, mut properties) = (&types.classes[id], Vec::new());
+    for (_, class) in lineage(types.sources, *file, class)? {
+        if methods(class).any(|(name, it)| is_public(&name, it) && is_picked(&name)) {
+            return None;
+        }
+        let id = types.own(class)?;
+        for field in
+            fields(class, false).filter(|it| matches!(it.accessibility, None | Some(TSAccessibility::Public)))
+        {
+            if let Some(name) = field.key.static_name().filter(|it| is_picked(it)) {
+                let (None, of) = Reading::new(types, id).field_types(field).ok()? else { return None };
+                crate::types::set(&mut properties, &name, of);
+            }
+        }
+    }
+    (!properties.is_empty()).then(|| types.add(Type::Object { properties, rest: None }))
 }
 
 /// Reads the members that one class declares itself.

@@ -42,6 +42,17 @@ impl Types<'_, '_> {
         })
     }
 
+    fn classes_as_data(&mut self, of: TypeId, is_picked: &dyn Fn(&str) -> bool) -> Option<TypeId> {
+        self.each_variant(of, |types, variant| match types.get(variant)? {
+            Type::Own(class) if types.picked_from.insert(class) => {
+                let data = crate::classes::as_data(types, class, is_picked);
+                types.picked_from.remove(&class);
+                data.or(Some(variant))
+            }
+            _ => Some(variant),
+        })
+    }
+
     pub fn awaited(&mut self, of: TypeId) -> TypeId {
         let inner = |types: &mut Self, it| {
             Some(if let Some(Type::Promise(inner)) = types.get(it) { inner } else { it })
@@ -64,7 +75,9 @@ impl Types<'_, '_> {
             }),
             ("Pick" | "Omit", &[of, keys]) => {
                 let names = self.names(keys)?;
-                self.reshaped(of, |_, all| all.retain(|it| names.contains(&it.0) == (name == "Pick")))
+                let is_picked = |it: &str| names.iter().any(|named| named == it) == (name == "Pick");
+                let of = self.classes_as_data(of, &is_picked)?;
+                self.reshaped(of, |_, all| all.retain(|it| is_picked(&it.0)))
             }
             ("Exclude", &[of, unwanted]) => {
                 let is_exact = |it: &Type| matches!(it, Type::Literal(_) | Type::Null | Type::Undefined);

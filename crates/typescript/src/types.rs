@@ -46,6 +46,8 @@ pub struct Types<'s, 'a> {
     /// Those of each [`Type::Method`].
     parameter_lists: HashMap<TypeId, TypeId>,
     pub depth: usize,
+    /// The classes whose fields are being read as plain data.
+    pub picked_from: HashSet<ClassId>,
 }
 
 impl<'s, 'a> Types<'s, 'a> {
@@ -59,6 +61,7 @@ impl<'s, 'a> Types<'s, 'a> {
             named: HashMap::new(),
             parameter_lists: HashMap::new(),
             depth: 0,
+            picked_from: HashSet::new(),
         }
     }
 

@@ -7,6 +7,7 @@ mod deploy;
 mod listings;
 
 mod old_code;
+mod rebuild;
 mod record;
 mod references;
 mod routine;
@@ -46,6 +47,7 @@ pub(crate) struct Operator {
     pub routines: Routines,
     /// Who gave the command that is running, if they said.
     acting: Option<String>,
+    to_rebuild: Vec<crate::state::VatId>,
 }
 
 impl Operator {
@@ -55,6 +57,7 @@ impl Operator {
             commands: Commands::default(),
             routines: Routines::default(),
             acting: None,
+            to_rebuild: Vec::new(),
         }
     }
 
@@ -385,7 +388,8 @@ impl Kernel {
         let mut alarms = VatStep::of(self).describe_alarms();
         alarms.extend(self.operator.alarms_for_old_code(Past::new(&self.history), &self.vats));
         let (audit, is_stalled) = (AuditStep::of(self).describe_audit(), self.is_stalled());
-        self.survey().status(drained_per_s, alarms, audit, is_stalled)
+        let to_rebuild = self.operator.vats_to_rebuild(&self.vats);
+        Status { to_rebuild, ..self.survey().status(drained_per_s, alarms, audit, is_stalled) }
     }
 
     pub fn peers(&mut self) -> Vec<PeerInfo> {

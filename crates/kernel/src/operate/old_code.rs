@@ -28,7 +28,7 @@ pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat 
     has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/reference/operations.md. To let its code go on from the \
     older state, give that command the module that it has. That is refused for an escrow, a ledger or an arbiter.";
 
-fn has(module: &[u8], text: &[u8]) -> bool {
+pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
     module.windows(text.len()).any(|window| window == text)
 }
 

@@ -71,6 +71,7 @@ impl Survey<'_> {
             time: self.scheduler.time,
             late: self.scheduler.is_late(),
             blocked: self.explain_waits(is_stalled),
+            to_rebuild: Vec::new(),
         }
     }
 

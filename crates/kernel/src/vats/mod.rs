@@ -43,7 +43,7 @@ use crate::{
 
 pub use self::crank::{Crew, Stint, Tools};
 pub(crate) use self::{
-    crank::{Cause, Obstacle},
+    crank::{Cause, Obstacle, read_program_row},
     grants::{address, no_such_grant},
     objects::Watched,
     promises::overdue,

@@ -12,12 +12,9 @@ use crate::js::{self, Js};
 use crate::program::{Method, Type, TypeId, UNKNOWN};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, Bound, Class, type_of};
-use crate::waits::{self, Open, STRETCH};
+use crate::waits::{self, MAX_AWAITS, Open, STRETCH};
 use crate::write::{self, Form};
 use crate::{compare, history, objects, promises};
-
-/// Each resumption replays all that came before it.
-const MAX_AWAITS: u32 = 256;
 
 /// A call as of its latest `tail`. It is the first two steps of its history, which later engines read: a stored format.
 #[derive(Clone, Copy)]
@@ -59,7 +56,20 @@ impl Head {
 
     /// As `OpenCall` in `stored.ts`.
     pub fn to_js(self) -> Js {
-        let (call, arguments) = (Js::object(), read::read(self.arguments, UNKNOWN, self.rules()));
+        // In a message, only a type tells `5n` from `5`.
+        let method =
+            vat::class_numbered(self.class).and_then(|it| it.method(self.method)).map(|it| it.method);
+        let is_whole = |method: &&Method| {
+            let mut reader = Reader::new(self.arguments, Rules::Result);
+            self.is_message
+                && method.is_public
+                && reader.fit(method.parameters, 0).is_ok()
+                && reader.dropped == 0
+        };
+        let (call, arguments) = match method.filter(is_whole) {
+            Some(method) => (Js::object(), read::read(self.arguments, method.parameters, Rules::Result)),
+            None => (Js::object(), read::read(self.arguments, UNKNOWN, self.rules())),
+        };
         call.define("target", objects::reference(self.target).js);
         call.define("method", self.method.into());
         call.define("args", arguments.unwrap_or_else(|error| abort(&error.of("args"))));
@@ -156,6 +166,8 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
     let begun = begun.map(|it| if it.is_instance() || is_wider(it) { vat::hook("adopt", &[it]) } else { it });
     // Whether the method had returned when the call was last suspended.
     let mut had_returned = false;
+    // The history that it was resumed with, until a wait has ended. A waking that ends none leaves no trace.
+    let mut resumed = None;
     loop {
         js::run_jobs();
         let outcome = begun.map_or_else(|error| Some(Err(error)), Js::settled);
@@ -181,9 +193,10 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
             _ => {}
         }
         let is_live = history::is_live();
+        let unchanged = resumed.take();
         let Err(open) = waits::wake() else { continue };
         if !is_live {
-            had_returned = outcome.is_some();
+            (had_returned, resumed) = (outcome.is_some(), Some(history::RESUMED.get()));
             STRETCH.set(STRETCH.get() + 1);
             objects::forget();
             continue;
@@ -203,7 +216,7 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
                 format!("{name} ({place}) has returned, but its answer waits for work that it did not await");
             history::host().log(Level::Warn, &text);
         }
-        return suspend(class, &method.name, history::take(), open);
+        return suspend(class, &method.name, unchanged.map_or_else(history::take, Value::to_buf), open);
     }
 }
 

@@ -75,6 +75,14 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
+    /// A type that takes any property would show those under `place` that were dropped, unless they are within `named`.
+    fn open_place(&self, place: &str, named: &[(String, TypeId)]) -> Result<(), String> {
+        let named: Vec<_> = named.iter().map(|it| format!("{place}.{}", it.0)).collect();
+        let mut shown =
+            self.buried.iter().filter(|it| is_listed(&[place.into()], it) && !is_listed(&named, it));
+        shown.try_for_each(|it| self.add_place(it))
+    }
+
     fn mismatch(&self, written: TypeId, read: TypeId, place: &str) -> String {
         let (written, read) = (self.writer.name(written, 3), self.reader.name(read, 3));
         format!("`{place}` may hold {written}, which cannot be read as {read}")
@@ -91,7 +99,8 @@ impl<'a> Comparison<'a> {
             }
             (Type::Boolean, Type::Union(all)) if has_literal(all, true) && has_literal(all, false) => true,
             (_, Type::Union(variants)) => return self.choose(written, read, variants, place),
-            (_, Type::Unknown) | (Type::Ref(_) | Type::Own(_), Type::Ref(_)) => true,
+            (Type::Unknown, Type::Unknown) | (Type::Ref(_) | Type::Own(_), Type::Ref(_)) => true,
+            (_, Type::Unknown) => return self.open_place(place, &[]),
             (Type::Own(from), Type::Own(to)) => {
                 let now =
                     reader.classes.iter().position(|it| it.stored_as == writer.classes[*from].stored_as);
@@ -137,6 +146,7 @@ impl<'a> Comparison<'a> {
                 }
                 match (more, rest) {
                     (Some(more), Some(rest)) => return self.check(*more, *rest, place),
+                    (None, Some(_)) => return self.open_place(place, from),
                     (more, _) => more.is_none(),
                 }
             }

@@ -15,6 +15,7 @@ pub const NOTHING: Value<'static> = Value { body: &[], refs: &[] };
 thread_local! {
     static HOST: Cell<*mut WasmHost> = const { Cell::new(std::ptr::null_mut()) };
     static STEPS: RefCell<ValueBuf> = const { RefCell::new(ValueBuf { body: Vec::new(), refs: Vec::new() }) };
+    pub static RESUMED: Cell<Value<'static>> = const { Cell::new(NOTHING) };
     static UNREPLAYED: Cell<Value<'static>> = const { Cell::new(NOTHING) };
     static IS_MIGRATING: Cell<bool> = const { Cell::new(false) };
     /// The vat has been upgraded since this call began.
@@ -36,6 +37,7 @@ pub fn host() -> &'static mut WasmHost {
 
 pub fn replay(state: Value<'static>) {
     STEPS.set(state.to_buf());
+    RESUMED.set(state);
     UNREPLAYED.set(state);
 }
 

@@ -396,6 +396,11 @@ impl Js {
         if result == JS_EXCEPTION { Err(Self(quick!(JS_GetException()))) } else { Ok(Self(result)) }
     }
 
+    /// Throws it, and gives what a function that QuickJS called must then return.
+    pub fn throw(self) -> Self {
+        Self(quick!(JS_Throw(self.give())))
+    }
+
     pub fn try_call(self, this: Self, arguments: &[Self]) -> Result<Self, Self> {
         Self::caught(quick!(JS_Call(self.0, this.0, arguments.len() as _, arguments.as_ptr() as _)))
     }

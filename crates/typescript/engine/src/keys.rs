@@ -29,6 +29,10 @@ pub fn encode(key: Js, of: TypeId, may_be_prefix: bool) -> Result<ValueBuf, Misf
         (Type::List { items, .. }, Kind::Array)
             if key.items().len() == items.len() || may_be_prefix && key.items().len() < items.len() =>
         {
+            let is_reference = |&of: &TypeId| matches!(type_of(of), Type::Ref(_) | Type::Own(_));
+            if key.items().len() > 0 && items[key.items().len()..].iter().any(is_reference) {
+                return Err(Why::Other("lacks the reference, which the map is sorted by first").into());
+            }
             for (index, (part, &of)) in key.items().zip(items).enumerate() {
                 text_bytes += put(&mut out, part, of).map_err(|error| error.within(Step::Item(index)))?;
             }

@@ -102,7 +102,8 @@ fn crank(delivery: Delivery<'static>) -> Result<End, End> {
         Delivery::Call { target, class, method, args, .. } => {
             begin(Head { target, class, method, arguments: args, is_message: true })
         }
-        Delivery::Resume { state, old_code, .. } => {
+        Delivery::Resume { state, old_code, timed_out } => {
+            waits::TIMED_OUT.set(timed_out);
             history::IS_OLD_CODE.set(old_code);
             history::replay(state);
             call::run(Head::from_steps(|| history::step(|_| unreachable!("a history has a head"))))

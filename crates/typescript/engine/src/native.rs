@@ -19,7 +19,10 @@ unsafe impl<T> Sync for Native<T> {}
 pub trait Exotic: 'static {
     fn get(&'static self, key: Atom) -> Js;
     /// `is_definition` is true for a class's field, and false for an assignment.
-    fn set(&'static self, key: Atom, value: Js, is_definition: bool);
+    fn set(&'static self, key: Atom, value: Js, is_definition: bool) -> Result<(), Js>;
+    fn has(&'static self, _key: Atom) -> bool {
+        false
+    }
     fn keys(&'static self) -> &'static [Atom];
 }
 
@@ -70,7 +73,7 @@ impl<T: Exotic> Native<T> {
             get_own_property_names: Some(names::<T>),
             delete_property: Some(delete::<T>),
             define_own_property: Some(define::<T>),
-            has_property: None,
+            has_property: Some(has::<T>),
             get_property: Some(get::<T>),
             set_property: Some(set::<T>),
         };
@@ -102,8 +105,7 @@ extern "C" fn set<T: Exotic>(
     _: JSValue,
     _: c_int,
 ) -> c_int {
-    inner::<T>(object).set(Atom(key), lent(value), false);
-    1
+    inner::<T>(object).set(Atom(key), lent(value), false).map_err(Js::throw).map_or(-1, |()| 1)
 }
 
 extern "C" fn define<T: Exotic>(
@@ -118,13 +120,15 @@ extern "C" fn define<T: Exotic>(
     if flags as u32 & JS_PROP_HAS_VALUE == 0 {
         crate::fault::trap("a stored object cannot be frozen, or be given a getter");
     }
-    inner::<T>(object).set(Atom(key), lent(value), true);
-    1
+    inner::<T>(object).set(Atom(key), lent(value), true).map_err(Js::throw).map_or(-1, |()| 1)
 }
 
 extern "C" fn delete<T: Exotic>(_: Context, object: JSValue, key: JSAtom) -> c_int {
-    inner::<T>(object).set(Atom(key), Js::UNDEFINED, false);
-    1
+    inner::<T>(object).set(Atom(key), Js::UNDEFINED, false).map_err(Js::throw).map_or(-1, |()| 1)
+}
+
+extern "C" fn has<T: Exotic>(_: Context, object: JSValue, key: JSAtom) -> c_int {
+    inner::<T>(object).has(Atom(key)).into()
 }
 
 unsafe extern "C" fn own<T: Exotic>(

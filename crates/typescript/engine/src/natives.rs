@@ -43,6 +43,10 @@ fn deadline(is_wall: Js, ms: Js) -> Deadline {
     }
 }
 
+fn wait(wanted: Wanted, handlers: [Js; 2], is_weak: Js) -> f64 {
+    waits::add(wanted, handlers, is_weak == true.into()).into()
+}
+
 fn reference(value: Js) -> vatkeep_abi::Handle {
     promises::handle_of(value).unwrap_or_else(|| trap("this needs a reference"))
 }
@@ -149,12 +153,13 @@ natives! {
         let has_settled = number_step(|host| Ok(host.outcome(promise.handle)?.is_some().into())) == 1;
         has_settled.then(|| waits::settlement(promise.outcome()))
     }
-    awaitOne(promise, yes, no) { f64::from(waits::add(Wanted::One(promises::sent(promise)), [yes, no])) }
-    awaitAll(list, ends_at_rejection, yes, no) {
+    awaitOne(promise, yes, no, is_weak) { wait(Wanted::One(promises::sent(promise)), [yes, no], is_weak) }
+    awaitAll(list, ends_at_rejection, yes, no, is_weak) {
         let join = if ends_at_rejection == true.into() { Wanted::All } else { Wanted::AllSettled };
-        f64::from(waits::add(join(list.items().map(promises::sent).collect()), [yes, no]))
+        wait(join(list.items().map(promises::sent).collect()), [yes, no], is_weak)
     }
-    awaitTime(is_wall, ms, wake) { f64::from(waits::add(Wanted::Timer(deadline(is_wall, ms)), [wake, wake])) }
+    awaitTime(is_wall, ms, wake, is_weak) { wait(Wanted::Timer(deadline(is_wall, ms)), [wake, wake], is_weak) }
+    stayOpen() { wait(Wanted::Nothing, [Js::UNDEFINED; 2], false.into()) }
     cancelWait(id) { waits::cancel(amount(id) as u32) }
 
     open(result, is_wall, ms) {

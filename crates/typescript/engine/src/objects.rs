@@ -33,6 +33,10 @@ pub struct Object {
     /// It stays when the object is revoked.
     pub last_class: Cell<Option<&'static Class>>,
     record: Cell<Option<&'static Record>>,
+    /// Something outside this call may hold it.
+    is_shared: Cell<bool>,
+    /// An earlier crank left it unfinished, and so did not store it.
+    is_discarded: Cell<bool>,
 }
 
 struct Record {
@@ -59,6 +63,8 @@ pub fn reference(handle: Handle) -> &'static Object {
         class: Cell::new(None),
         last_class: Cell::new(None),
         record: Cell::new(None),
+        is_shared: Cell::new(false),
+        is_discarded: Cell::new(false),
     };
     BY_HANDLE.with_borrow_mut(|all| {
         all.resize(all.len().max(handle.0 as usize + 1), None);
@@ -80,7 +86,8 @@ pub fn create(constructor: Js) -> Js {
 
 /// A live object of this vat, or else a trap.
 pub fn own(value: Js) -> &'static Object {
-    let object = OBJECTS.of(value).filter(|object| object.class().is_some());
+    let object =
+        OBJECTS.of(value).filter(|object| object.class().is_some()).inspect(|object| _ = object.share());
     object.unwrap_or_else(|| trap("this needs an object of this vat that has not been revoked"))
 }
 
@@ -89,7 +96,7 @@ pub fn save() {
     let mut seen = Some(BTreeSet::new());
     for object in USED.take() {
         let (Some(Some(class)), Some(record)) = (object.class.get(), object.record.get()) else { continue };
-        if record.may_have_changed.get() {
+        if record.may_have_changed.get() && (object.is_shared.get() || !object.is_unfinished()) {
             let mut writer = Writer::new(Form::Stored);
             writer.seen = seen;
             record.write(class, &mut writer);
@@ -106,6 +113,7 @@ pub fn save() {
 /// A replay has come to the end of a stretch.
 pub fn forget() {
     for object in USED.take() {
+        object.is_discarded.set(object.is_discarded.get() || object.is_unfinished());
         object.class.set(None);
         if let Some(record) = object.record.take().filter(|record| record.may_have_changed.get()) {
             record.values.iter().for_each(|value| write::freeze(value.get()));
@@ -169,6 +177,29 @@ impl Record {
 }
 
 impl Object {
+    /// It is new and lacks a field, as when its constructor threw.
+    fn is_unfinished(&self) -> bool {
+        let (Some(Some(class)), Some(record)) = (self.class.get(), self.record.get()) else { return false };
+        let is_needed = |field: &Field| {
+            field.key.is_none() && !vat().program.schema.admits(field.current(), &Type::Undefined)
+        };
+        record.is_new
+            && class
+                .fields
+                .iter()
+                .zip(&record.values)
+                .any(|(field, it)| it.get() == Js::UNDEFINED && is_needed(field))
+    }
+
+    /// Its handle, for the host or a value.
+    pub fn share(&self) -> Handle {
+        if self.is_discarded.get() {
+            trap("this object lacked a field when the crank that made it ended");
+        }
+        self.is_shared.set(true);
+        self.handle
+    }
+
     pub fn seen_as(&self, interface: TypeId) -> Js {
         let mut interfaces = self.interfaces.borrow_mut();
         if interface != UNKNOWN && !interfaces.contains(&interface) {
@@ -233,7 +264,8 @@ fn check_assignment(class: &Class, field: &Field, value: Js) {
 
 impl Exotic for Object {
     fn get(&'static self, key: Atom) -> Js {
-        if key == vat().then {
+        let has_it = |class: &Class| class.field_keys.contains(&key);
+        if key == vat().then && !(vat().classes.iter().any(has_it) && self.class().is_some_and(has_it)) {
             return Js::UNDEFINED;
         }
         let Some(class) = self.class() else {
@@ -245,7 +277,9 @@ impl Exotic for Object {
         let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
             let method = class.methods.iter().find(|method| method.key == key).map(|method| method.function);
             method.inspect(|&method| call::note_receiver(method, self.handle));
-            return method.unwrap_or_else(|| vat::hook("get", &[class.prototype, key.value(), self.js]));
+            return method.unwrap_or_else(|| {
+                vat::try_hook("get", &[class.prototype, key.value(), self.js]).unwrap_or_else(Js::throw)
+            });
         };
         if class.fields[place].key.is_some() {
             return maps::of(self, class, &class.fields[place]);
@@ -258,15 +292,15 @@ impl Exotic for Object {
         value
     }
 
-    fn set(&'static self, key: Atom, value: Js, is_definition: bool) {
+    fn set(&'static self, key: Atom, value: Js, is_definition: bool) -> Result<(), Js> {
         let Some(class) = self.class() else { not_own(key.text()) };
         let Some(place) = class.field_keys.iter().position(|&field| field == key) else {
             if is_definition
-                || vat::hook("set", &[class.prototype, key.value(), value, self.js]) != true.into()
+                || vat::try_hook("set", &[class.prototype, key.value(), value, self.js])? != true.into()
             {
                 trap(&format!("{} declares no field `{}`", class.name, key.text()));
             }
-            return;
+            return Ok(());
         };
         let (field, record) = (&class.fields[place], self.record(class));
         if is_definition && record.is_new && value == Js::UNDEFINED {
@@ -278,6 +312,12 @@ impl Exotic for Object {
         }
         record.values[place].set(value);
         record.may_have_changed.set(true);
+        Ok(())
+    }
+
+    fn has(&'static self, key: Atom) -> bool {
+        self.keys().contains(&key)
+            || self.class().is_some_and(|it| vat::hook("has", &[it.prototype, key.value()]) == true.into())
     }
 
     fn keys(&'static self) -> &'static [Atom] {

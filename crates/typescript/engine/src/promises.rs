@@ -75,11 +75,11 @@ pub fn register(hooks: Js) {
 fn then(this: Js, handlers: &[Js]) -> Js {
     let (wanted, handlers) = (Wanted::One(sent(this)), [handlers[0], handlers[1]]);
     if IS_ADOPTING.take() && handlers[0].class() == RESOLVING_FUNCTION.get() {
-        waits::add(wanted, handlers);
+        waits::add(wanted, handlers, false);
         return Js::UNDEFINED;
     }
     let (promise, settle) = Js::promise();
-    waits::add(wanted, settle);
+    waits::add(wanted, settle, false);
     promise.then(handlers[0], handlers[1])
 }
 
@@ -106,7 +106,7 @@ pub fn sent(value: Js) -> &'static Promise {
 }
 
 pub fn handle_of(value: Js) -> Option<Handle> {
-    let object = OBJECTS.of(value).map(|object| object.handle);
+    let object = OBJECTS.of(value).map(|object| object.share());
     object.or_else(|| PROMISES.of(value).map(|it| it.handle)).or_else(|| RESOLVERS.of(value).map(|it| it.0))
 }
 

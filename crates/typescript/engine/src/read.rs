@@ -93,9 +93,12 @@ impl Reader {
         Self { is_written: true, ..Self::new(written, rules) }
     }
 
-    /// Old code must not drop what newer code has added.
+    /// Old code must not drop what newer code has added. A row in a replay has been accepted already.
     pub fn of_row(row: Value<'static>) -> Self {
-        Self::new(row, if history::IS_OLD_CODE.get() { Rules::Exact } else { Rules::Stored })
+        Self::new(
+            row,
+            if history::IS_OLD_CODE.get() && history::is_live() { Rules::Exact } else { Rules::Stored },
+        )
     }
 
     fn is_message(&self) -> bool {

@@ -48,7 +48,7 @@ impl Exotic for Sender {
             .into()
     }
 
-    fn set(&'static self, _: Atom, _: Js, _: bool) {
+    fn set(&'static self, _: Atom, _: Js, _: bool) -> Result<(), Js> {
         trap("E() only sends calls, and has no fields");
     }
 

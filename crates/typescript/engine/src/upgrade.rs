@@ -191,6 +191,12 @@ impl Saved {
 fn check_for_open_calls(old: &Schema) -> Result<(), String> {
     let (new, waivers) = (&vat().program.schema, &vat().program.waivers);
     let waived = [&waivers.unchecked[..], &waivers.despite_open_calls].concat();
+    let is_known = |class: &Class| old.classes.iter().any(|was| was.stored_as == class.stored_as);
+    for class in new.classes.iter().filter(|it| !is_known(it) && !is_listed(&waived, &it.stored_as)) {
+        if let Some(parent) = class.parent.map(|it| &new.classes[it]).filter(|it| is_known(it)) {
+            return Err(format!("they would not take a `{}` for a `{}`", class.stored_as, parent.name));
+        }
+    }
     for was in &old.classes {
         let Some(class) = new.classes.iter().find(|class| class.stored_as == was.stored_as) else { continue };
         let mut types = Comparison::new(new, old, &waived);

@@ -65,6 +65,11 @@ pub fn hook(name: &str, arguments: &[Js]) -> Js {
     vat().hooks.get(name).call(arguments)
 }
 
+/// For a hook that runs the program's code, which may throw.
+pub fn try_hook(name: &str, arguments: &[Js]) -> Result<Js, Js> {
+    vat().hooks.get(name).try_call(Js::UNDEFINED, arguments)
+}
+
 pub fn type_of(id: TypeId) -> &'static Type {
     &vat().program.schema.types[id]
 }

@@ -1,12 +1,13 @@
 //! What a call is waiting for. Its strands may wait for many things, and the kernel is told of them as one wait.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
-use vatkeep_abi::{Deadline, Fault, Handle, Host, Settled, Until};
+use vatkeep_abi::{Deadline, Fault, Handle, Host, Moment, Settled, Until};
 use vatkeep_guest::WasmHost;
 
 use crate::history;
-use crate::js::Js;
+use crate::js::{self, Js};
 use crate::promises::Promise;
 
 pub enum Wanted {
@@ -15,11 +16,14 @@ pub enum Wanted {
     All(Vec<&'static Promise>),
     AllSettled(Vec<&'static Promise>),
     Timer(Deadline),
+    /// It keeps the call open for waits that are weak, until it is cancelled.
+    Nothing,
 }
 
 struct Wait {
-    id: u32,
     wanted: Wanted,
+    /// It wakes the call, but does not keep it open.
+    is_weak: bool,
     /// The functions to give its value or its error to.
     handlers: [Js; 2],
     /// When it began.
@@ -27,27 +31,28 @@ struct Wait {
 }
 
 thread_local! {
-    /// In the order of their IDs.
-    static WAITS: RefCell<Vec<Wait>> = const { RefCell::new(Vec::new()) };
+    static WAITS: RefCell<BTreeMap<u32, Wait>> = const { RefCell::new(BTreeMap::new()) };
+    /// The call was woken by its deadline, so any answers came after that.
+    pub static TIMED_OUT: Cell<bool> = const { Cell::new(false) };
     static NEXT_ID: Cell<u32> = const { Cell::new(0) };
     /// How often the call has been suspended.
     pub static STRETCH: Cell<u32> = const { Cell::new(0) };
 }
 
-pub fn add(wanted: Wanted, handlers: [Js; 2]) -> u32 {
+pub fn add(wanted: Wanted, handlers: [Js; 2], is_weak: bool) -> u32 {
     let id = NEXT_ID.replace(NEXT_ID.get() + 1);
-    WAITS.with_borrow_mut(|waits| waits.push(Wait { id, wanted, handlers, stretch: STRETCH.get() }));
+    WAITS.with_borrow_mut(|waits| {
+        waits.insert(id, Wait { wanted, is_weak, handlers, stretch: STRETCH.get() })
+    });
     id
 }
 
 pub fn cancel(id: u32) {
-    WAITS.with_borrow_mut(|waits| {
-        waits.binary_search_by_key(&id, |wait| wait.id).map(|it| waits.remove(it)).ok()
-    });
+    WAITS.with_borrow_mut(|waits| waits.remove(&id));
 }
 
 pub fn count() -> usize {
-    WAITS.with_borrow(Vec::len)
+    WAITS.with_borrow(|waits| waits.values().filter(|wait| !wait.is_weak).count())
 }
 
 /// What the kernel must wait for.
@@ -57,10 +62,29 @@ pub struct Open {
     pub deadline: Option<Deadline>,
 }
 
-fn ms_until(deadline: Deadline, host: &mut WasmHost) -> u64 {
+/// Each resumption replays all that came before it.
+pub const MAX_AWAITS: u32 = 256;
+
+impl Open {
+    /// If its answers could use up a call's wakings, it takes them in batches, at ever longer intervals.
+    fn batch(&mut self, host: &mut WasmHost) {
+        if let Some(late @ ..128) = STRETCH.get().checked_sub(MAX_AWAITS / 2)
+            && self.until == Until::First
+            && self.promises.len() as u32 + STRETCH.get() > MAX_AWAITS
+        {
+            let span_ms = 1 << (late / 4);
+            self.until = Until::All;
+            if self.deadline.is_none_or(|other| i128::from(span_ms) < ms_until(other, host)) {
+                self.deadline = Some(Deadline::Steady(Moment(host.moment().0.saturating_add(span_ms))));
+            }
+        }
+    }
+}
+
+fn ms_until(deadline: Deadline, host: &mut WasmHost) -> i128 {
     match deadline {
-        Deadline::Wall(time) => time.0.saturating_sub(host.now().0),
-        Deadline::Steady(moment) => moment.0.saturating_sub(host.moment().0),
+        Deadline::Wall(time) => i128::from(time.0) - i128::from(host.now().0),
+        Deadline::Steady(moment) => i128::from(moment.0) - i128::from(host.moment().0),
     }
 }
 
@@ -71,13 +95,14 @@ impl Wait {
             Wanted::One(promise) => (std::slice::from_ref(promise), Until::All),
             Wanted::All(promises) => (&promises[..], Until::AllOrRejection),
             Wanted::AllSettled(promises) => (&promises[..], Until::All),
+            Wanted::Nothing => return Ok(None),
             &Wanted::Timer(deadline) => {
                 let left_ms = ms_until(deadline, host);
                 if open.deadline.is_none_or(|other| left_ms < ms_until(other, host)) {
                     open.deadline = Some(deadline);
                 }
                 // A sleep always ends its crank.
-                return Ok((left_ms == 0 && self.stretch < STRETCH.get()).then_some(0));
+                return Ok((left_ms <= 0 && self.stretch < STRETCH.get()).then_some(0));
             }
         };
         let others = open.promises.len();
@@ -104,7 +129,7 @@ impl Wait {
             Wanted::AllSettled(promises) => {
                 Ok(Js::array(&promises.iter().map(|it| settlement(it.outcome())).collect::<Vec<_>>()))
             }
-            Wanted::Timer(_) => Ok(Js::UNDEFINED),
+            Wanted::Timer(_) | Wanted::Nothing => Ok(Js::UNDEFINED),
         };
         let (Ok(value) | Err(value)) = outcome;
         self.handlers[usize::from(outcome.is_err())].call(&[value]);
@@ -123,28 +148,38 @@ pub fn settlement(outcome: Result<Js, Js>) -> Js {
     object
 }
 
-/// Ends the waits that are over. If there are none the call is suspended, and what it waits for is returned, except in a replay.
+/// Ends the waits that are over, the earliest first. If there are none the call is suspended, and what it waits for is returned, except in a replay.
 pub fn wake() -> Result<(), Open> {
     let mut open = Open { promises: Vec::new(), until: Until::All, deadline: None };
     let over = history::bytes_step(|host| {
         WAITS.with_borrow(|waits| {
-            let mut over = Vec::new();
-            for wait in waits {
+            let (mut over, is_late) = (Vec::new(), TIMED_OUT.take() && STRETCH.get() <= MAX_AWAITS / 2);
+            for (&id, wait) in waits {
                 if let Some(rejection) = wait.poll(host, &mut open)? {
-                    over.extend_from_slice([wait.id, rejection].map(u32::to_le_bytes).as_flattened());
+                    let ended_ms = match wait.wanted {
+                        Wanted::Timer(deadline) => ms_until(deadline, host),
+                        _ if is_late => i128::MAX,
+                        _ => i128::MIN,
+                    };
+                    over.push((ended_ms, [id, rejection]));
                 }
             }
-            Ok(over)
+            open.batch(host);
+            over.sort_unstable();
+            Ok(over.into_iter().flat_map(|it| it.1).flat_map(u32::to_le_bytes).collect())
         })
     });
     if over.is_empty() {
         return Err(open);
     }
-    let over = || over.as_chunks().0.as_chunks().0.iter().map(|pair: &[_; 2]| pair.map(u32::from_le_bytes));
-    let mut ids = over().map(|[id, _]| id).peekable();
-    let ended: Vec<_> = WAITS
-        .with_borrow_mut(|waits| waits.extract_if(.., |wait| ids.next_if_eq(&wait.id).is_some()).collect());
-    assert!(ids.next().is_none(), "a replay has gone another way than its call");
-    ended.into_iter().zip(over()).for_each(|(wait, [_, rejection])| wait.end(rejection));
+    for pair in over.as_chunks().0.as_chunks().0 {
+        let [id, rejection] = pair.map(u32::from_le_bytes);
+        assert!(id < NEXT_ID.get(), "a replay has gone another way than its call");
+        // What followed from an earlier one may have cancelled it.
+        if let Some(wait) = WAITS.with_borrow_mut(|waits| waits.remove(&id)) {
+            wait.end(rejection);
+            js::run_jobs();
+        }
+    }
     Ok(())
 }

@@ -13,6 +13,7 @@ export interface Hooks {
   /** A real promise for a timer or a join. */
   adopt(value: unknown): unknown;
   get(prototype: object, key: PropertyKey, receiver: unknown): unknown;
+  has(prototype: object, key: PropertyKey): boolean;
   set(prototype: object, key: PropertyKey, value: unknown, receiver: unknown): boolean;
   wide(isNegative: boolean, high: bigint, low: bigint): bigint;
   /** The rest of a sentence about a value that cannot be stored or sent. */
@@ -56,9 +57,10 @@ interface Engine {
 
   isPromise(value: unknown): boolean;
   settled(promise: object): never;
-  awaitOne(promise: unknown, yes: Handler, no: Handler): number;
-  awaitAll(promises: unknown[], endsAtRejection: boolean, yes: Handler, no: Handler): number;
-  awaitTime(isWall: boolean, ms: number, wake: Handler): number;
+  awaitOne(promise: unknown, yes: Handler, no: Handler, isWeak: boolean): number;
+  awaitAll(promises: unknown[], endsAtRejection: boolean, yes: Handler, no: Handler, isWeak: boolean): number;
+  awaitTime(isWall: boolean, ms: number, wake: Handler, isWeak: boolean): number;
+  stayOpen(): number;
   cancelWait(id: number): void;
 
   open(result: TypeId, isWall?: boolean, ms?: number): [never, never];

@@ -30,7 +30,16 @@ function showPart(_: string, value: unknown): unknown {
 
 function show(value: unknown): string {
   const part = showPart("", value);
-  return typeof part === "string" ? part : (JSON.stringify(part, showPart) ?? typeof part);
+  const holders: unknown[] = [];
+  function withoutCycles(this: unknown, key: string, value: unknown): unknown {
+    holders.length = holders.indexOf(this) + 1;
+    if (holders.includes(value)) return "[cycle]";
+    holders.push(value);
+    return showPart(key, value);
+  }
+  return typeof part === "string"
+    ? part.replace(/\p{Surrogate}/gu, "\ufffd")
+    : (JSON.stringify(part, withoutCycles) ?? typeof part);
 }
 
 const logger =
@@ -123,6 +132,7 @@ engine.connect({
   },
   adopt: (value) => Promise.resolve(value),
   get: Reflect.get,
+  has: Reflect.has,
   set: Reflect.set,
   wide: (isNegative, high, low) => (isNegative ? ~((high << 64n) | low) : (high << 64n) | low),
   refusal(value) {

@@ -8,8 +8,8 @@ import { engine } from "./engine.js";
 import { Elapsed } from "./errors.js";
 
 type Handler = (value: unknown) => void;
-/** Begins to wait, and returns a function that stops that. */
-type Begin = (yes: Handler, no: Handler) => () => void;
+/** Begins to wait, and returns a function that stops that. A weak wait does not keep the call open. */
+type Begin = (yes: Handler, no: Handler, isWeak: boolean) => () => void;
 
 abstract class Thenable {
   abstract then(yes?: Handler, no?: Handler): Promise<unknown>;
@@ -39,19 +39,19 @@ class Wait extends Thenable {
     this.#begin = begin;
   }
 
-  begin(yes: Handler, no: Handler): () => void {
+  begin(yes: Handler, no: Handler, isWeak: boolean): () => void {
     const settle = (isFulfilled: boolean) => (value: unknown) => {
       this.#begin = (yes, no) => {
         (isFulfilled ? yes : no)(value);
         return () => undefined;
       };
-      this.#begin(yes, no);
+      this.#begin(yes, no, isWeak);
     };
-    return this.#begin(settle(true), settle(false));
+    return this.#begin(settle(true), settle(false), isWeak);
   }
 
   then(yes?: Handler, no?: Handler): Promise<unknown> {
-    return new Promise((yes, no) => void this.begin(yes, no)).then(yes, no);
+    return new Promise((yes, no) => void this.begin(yes, no, false)).then(yes, no);
   }
 }
 
@@ -60,8 +60,33 @@ const stopper = (id: number) => (): void => engine.cancelWait(id);
 const isKernels = (value: unknown): boolean => engine.isPromise(value);
 const isWait = (value: unknown): boolean => isKernels(value) || value instanceof Wait;
 
-function begin(wait: unknown, yes: Handler, no: Handler): () => void {
-  return wait instanceof Wait ? wait.begin(yes, no) : stopper(engine.awaitOne(wait, yes, no));
+function begin(wait: unknown, yes: Handler, no: Handler, isWeak: boolean): () => void {
+  return wait instanceof Wait ? wait.begin(yes, no, isWeak) : stopper(engine.awaitOne(wait, yes, no, isWeak));
+}
+
+/** For a wait whose outcome depends on what ends first. It begins at once, weakly. */
+function begun<T>(begin: Begin): Promise<T> {
+  const listeners = new Set<() => void>();
+  let deliver: ((yes: Handler, no: Handler) => void) | undefined;
+  const settle = (isFulfilled: boolean) => (value: unknown) => {
+    deliver = (yes, no) => (isFulfilled ? yes : no)(value);
+    for (const listener of listeners) listener();
+  };
+  begin(settle(true), settle(false), true);
+  return asPromise((yes, no, isWeak) => {
+    const id = isWeak ? undefined : engine.stayOpen();
+    const stop = (): void => {
+      listeners.delete(listener);
+      if (id !== undefined) engine.cancelWait(id);
+    };
+    const listener = (): void => {
+      stop();
+      deliver?.(yes, no);
+    };
+    listeners.add(listener);
+    if (deliver) listener();
+    return stop;
+  });
 }
 
 for (const name of ["all", "allSettled", "any", "race"] as const) {
@@ -71,9 +96,11 @@ for (const name of ["all", "allSettled", "any", "race"] as const) {
     if (!members.some(isWait)) return standard(members);
     // The kernel then wakes the call once, however many there are.
     if ((name === "all" || name === "allSettled") && members.every(isKernels)) {
-      return asPromise((yes, no) => stopper(engine.awaitAll(members, name === "all", yes, no)));
+      return asPromise((yes, no, isWeak) =>
+        stopper(engine.awaitAll(members, name === "all", yes, no, isWeak)),
+      );
     }
-    const joined = asPromise((yes, no) => {
+    const joined = (name === "any" || name === "race" ? begun : asPromise)((yes, no, isWeak) => {
       const stoppers: (() => void)[] = [];
       let isOver = false;
       // Each member's promise is settled too, since one that stayed pending would count as a helper.
@@ -83,7 +110,7 @@ for (const name of ["all", "allSettled", "any", "race"] as const) {
       };
       const follow = (member: unknown): unknown =>
         isWait(member)
-          ? new Promise<void>((yes, no) => stoppers.push(begin(member, yes as Handler, no), yes))
+          ? new Promise<void>((yes, no) => stoppers.push(begin(member, yes as Handler, no, isWeak), yes))
           : member;
       const end = (handler: Handler) => (value: unknown) => {
         if (isOver) return;
@@ -104,7 +131,7 @@ export function moment(): number {
 }
 
 const timer = (isWall: boolean, ms: number): Promise<void> =>
-  asPromise((wake) => stopper(engine.awaitTime(isWall, ms, wake)));
+  asPromise((wake, _, isWeak) => stopper(engine.awaitTime(isWall, ms, wake, isWeak)));
 
 /** Awaiting it always ends the crank. The span lasts its length whatever the wall clock does. */
 export function sleep(ms: number): Promise<void> {
@@ -122,7 +149,7 @@ function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
       "a timeout is for calls, sleeps and joins of them; to limit a method of your own, call it through E(this)",
     );
   }
-  return asPromise((yes, no) => {
+  return begun((yes, no, isWeak) => {
     let timer: number | undefined = undefined;
     let isOver = false;
     const end = (handler: Handler) => (value: unknown) => {
@@ -131,12 +158,13 @@ function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
       if (timer !== undefined) stop();
       handler(value);
     };
-    const stopWait = begin(wait, end(yes), end(no));
+    const stopWait = begin(wait, end(yes), end(no), isWeak);
     if (isOver) return stopWait;
     const id = (timer = engine.awaitTime(
       isWall,
       ms,
       end(() => no(new Elapsed())),
+      isWeak,
     ));
     const stop = (): void => {
       engine.cancelWait(id);

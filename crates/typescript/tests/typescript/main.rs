@@ -5,9 +5,11 @@ mod calls;
 mod maps;
 mod mistakes;
 mod node;
+mod objects;
 mod results;
 mod upgrades;
 mod values;
+mod waits;
 
 use std::path::Path;
 use std::sync::LazyLock;

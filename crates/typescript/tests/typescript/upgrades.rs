@@ -43,6 +43,24 @@ fn an_upgrade_that_does_not_fit_what_is_stored_is_refused() {
             false,
             "only its argument",
         ),
+        (
+            &[
+                "v: { a: 1; b: 1 } = { a: 1, b: 1 }",
+                "v: { a: 1 }; static dropped = ['Desk.v.b']",
+                "v: Record<string, 1>",
+            ],
+            false,
+            "was dropped",
+        ),
+        (
+            &[
+                "v: { a: 1; b: 1 } = { a: 1, b: 1 }",
+                "v: { a: 1 }; static dropped = ['Desk.v.b']",
+                "v: unknown",
+            ],
+            false,
+            "was dropped",
+        ),
         (&["", "onUpgrade() { throw new Error('not now') }"], false, "not now"),
         (&["s: 'a' = 'a'", "s: 'a' | 'b' = 'a'"], true, "calls are open…`Desk.s`"),
         (&["v?: { a: 1 }", "v?: { a: 1; b?: 1 }"], true, "they would lose `Desk.v.b`"),
@@ -177,4 +195,69 @@ fn a_field_that_a_subclass_declares_again_misses_no_migration() {
     // As 0.6 left such a subclass, whose records may be in either unit.
     deploy(&world, other, &code("[step]", "[]"));
     assert_says(&refusal(other, code("[step]", "")), "`Gold.n`…`Account`");
+}
+
+#[test]
+fn a_subclass_is_not_added_under_calls_that_would_not_know_it() {
+    let (world, [kernel, _]) = world();
+    let first = format!("class Account extends Stored {{}} {}", class("async wait() { await sleep(1000) }"));
+    let open = deploy(&world, kernel, &module(&first)).call::<()>("wait", ());
+    world.run();
+    let second = module(&format!("{first} class Gold extends Account {{}}"));
+    assert_says(
+        &world.upgrade(kernel, "vat", &second[..], ()).unwrap_err().to_string(),
+        "calls are open…`Gold`",
+    );
+    open.wait().unwrap();
+    world.upgrade(kernel, "vat", &second[..], ()).unwrap();
+}
+
+#[test]
+fn an_upgrade_does_not_change_how_a_call_replays_a_row() {
+    let (world, [kernel, _]) = world();
+    let desk = deploy(
+        &world,
+        kernel,
+        &module(&class("m = new StoredMap<1, { a: 1; b: 1 }>(); put() { this.m.set(1, { a: 1, b: 1 }) }")),
+    );
+    desk.ask("put", ());
+    let second = "m = new StoredMap<1, { a: 1 }>(); async wait() { const it = this.m.get(1); await sleep(1000); return it.a }";
+    upgrade(&world, kernel, &format!("{second} static dropped = ['Desk.m.b']")).unwrap();
+    let open = desk.call::<u8>("wait", ());
+    world.run();
+    upgrade(&world, kernel, second).unwrap();
+    assert_eq!(open.wait(), Ok(1));
+}
+
+#[test]
+fn a_hook_gets_a_messages_arguments_as_its_method_would() {
+    let (world, [kernel, _]) = world();
+    let first = "async pay(n: bigint) { await sleep(1000); return typeof n }";
+    let open = deploy(&world, kernel, &module(&class(first))).call::<String>("pay", (30,));
+    world.run();
+    upgrade(
+        &world,
+        kernel,
+        &format!("{first} onTakeOver({{ args }}: OpenCall) {{ return tail(this.pay, ...args) }}"),
+    )
+    .unwrap();
+    assert_eq!(open.wait().unwrap(), "bigint");
+}
+
+#[test]
+fn a_vat_with_an_older_engine_is_named_until_it_is_rebuilt() {
+    let (world, [kernel, _]) = world();
+    let named = || match world.admin(kernel, Command::Status).unwrap() {
+        vatkeep_testkit::admin::Answer::Status(status) => status.to_rebuild,
+        other => panic!("{other:?}"),
+    };
+    let mut old = module(&class(""));
+    let at = old.windows(15).position(|bytes| bytes == b"vatkeep_sdk_0_7").unwrap();
+    old[at] = b'_';
+    deploy(&world, kernel, &old);
+    assert_eq!(named(), ["vat"]);
+    world.crash_and_restart(kernel);
+    assert_eq!(named(), ["vat"]);
+    upgrade(&world, kernel, "").unwrap();
+    assert!(named().is_empty());
 }

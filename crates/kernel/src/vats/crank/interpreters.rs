@@ -21,7 +21,7 @@ pub(super) fn program_row(interpreter: CodeNo, rest: &[u8]) -> Vec<u8> {
     [PROGRAM_ROW, &interpreter.0.to_le_bytes(), rest].concat()
 }
 
-pub(super) fn read_program_row(row: &[u8]) -> Option<(CodeNo, &[u8])> {
+pub(crate) fn read_program_row(row: &[u8]) -> Option<(CodeNo, &[u8])> {
     let (interpreter, rest) = row.strip_prefix(PROGRAM_ROW)?.split_first_chunk()?;
     Some((CodeNo(u32::from_le_bytes(*interpreter)), rest))
 }

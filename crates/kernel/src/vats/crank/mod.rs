@@ -48,6 +48,7 @@ use crate::{
 };
 
 pub(crate) use self::draft::Act;
+pub(crate) use self::interpreters::read_program_row;
 pub(crate) use self::parking::Obstacle;
 pub(crate) use self::rehearsal::Rehearsals;
 pub use self::round::Crew;

@@ -1,0 +1,43 @@
+//! Vats that carry an SDK from before 0.7, whose bugs only a new module can cure.
+
+use super::{Operator, old_code::has};
+use crate::{
+    state::{VatId, VatTables},
+    step::ReadOnly,
+    vats::{Vats, read_program_row},
+};
+
+/// A module names its source files. The shipped ones do nothing that meets those bugs.
+const SHIPPED: [&str; 5] =
+    ["examples/settlement/", "examples/arbiter/", "examples/payments/", "examples/questions/", "lab/vats/"];
+
+fn must_be_rebuilt(module: &[u8]) -> bool {
+    has(module, b"\x19vatkeep_alarms_on_restore")
+        && !has(module, b"\x0fvatkeep_sdk_0_7")
+        && !SHIPPED.iter().any(|folder| has(module, folder.as_bytes()))
+}
+
+impl Operator {
+    pub(super) fn note_sdk(&mut self, vat: VatId, module: &[u8]) {
+        self.to_rebuild.retain(|other| *other != vat);
+        self.to_rebuild.extend(must_be_rebuilt(module).then_some(vat));
+    }
+
+    /// At each boot.
+    pub fn note_sdks(&mut self, (vats, mut db): (&Vats, ReadOnly<'_, VatTables>)) {
+        let mut by_code = crate::Lookup::default();
+        self.to_rebuild = Vec::from_iter(vats.by_name.values().copied());
+        self.to_rebuild.retain(|&vat| {
+            *by_code.entry(vats[vat].row.code).or_insert_with_key(|&code| {
+                let engine =
+                    db.rows().modules.get(&code).and_then(|row| read_program_row(row)).map(|it| it.0);
+                db.rows().modules.get(&engine.unwrap_or(code)).is_some_and(|it| must_be_rebuilt(it))
+            })
+        });
+    }
+
+    pub(super) fn vats_to_rebuild(&self, vats: &Vats) -> Vec<String> {
+        let rows = self.to_rebuild.iter().map(|&vat| &vats[vat].row);
+        rows.filter(|row| !row.terminated).map(|row| row.name.clone()).collect()
+    }
+}

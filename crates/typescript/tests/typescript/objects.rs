@@ -1,0 +1,77 @@
+//! A stored class behaves as any other.
+
+use serde_json::json;
+
+use crate::*;
+
+#[track_caller]
+fn run(classes: &str, code: &str) -> Result<Value> {
+    let (world, [kernel, _]) = world();
+    let source = format!("{classes} {}", class(&format!("async run() {{ {code} }}")));
+    deploy(&world, kernel, &module(&source)).call("run", ()).wait()
+}
+
+#[test]
+fn in_finds_methods_and_getters() {
+    let code = "return ['n', 'add', 'sum', 'other'].map((name) => name in new A())";
+    assert_eq!(
+        run("class A extends Stored { n = 0; add() {} get sum() { throw 1 } }", code),
+        Ok(json!([true, true, true, false]))
+    );
+}
+
+#[test]
+fn a_field_may_be_named_then() {
+    assert_eq!(
+        run("class A extends Stored { then = 'block' }", "return (await new A()).then"),
+        Ok(json!("block"))
+    );
+}
+
+#[test]
+fn a_getter_may_supply_an_abstract_field() {
+    let classes =
+        "abstract class A extends Stored { abstract n: number } class B extends A { get n() { return 5 } }";
+    assert_eq!(run(classes, "const b = new B(); check<Ref>(b); return b.n"), Ok(json!(5)));
+}
+
+#[test]
+fn what_a_constructor_or_an_accessor_throws_can_be_caught() {
+    let classes = "class A extends Stored { n: number; constructor(n?: number) { super(); if (!n) throw 'new'; this.n = n }
+        get m() { throw 'get' } set m(_) { throw 'set' } } class Forgetful extends Stored { n: number }";
+    let code = "const all = [() => new A(), () => new A(1).m, () => new A(1).m = 1].map((it) => { try { it() } catch (error) { return error } });
+        await sleep(0); return all";
+    assert_eq!(run(classes, code), Ok(json!(["new", "get", "set"])));
+    for wait in ["", "await sleep(0);"] {
+        let error = run(classes, &format!("const it = new Forgetful(); {wait} return it")).unwrap_err();
+        assert_eq!(error.code(), Some(Code::Trapped));
+    }
+}
+
+#[test]
+fn the_fields_that_are_picked_from_a_class_are_plain_data() {
+    let classes = "class A extends Stored { name = ''; pin = 0; open(): number { return 1 } }";
+    let code = "return [check<Pick<A, 'name'>>({ name: 'Ann', pin: 1 }), await E(check<Ref<Pick<A, 'open'>>>(new A())).open()]";
+    assert_eq!(run(classes, code), Ok(json!([{ "name": "Ann" }, 1])));
+}
+
+#[test]
+fn an_overload_types_its_own_result() {
+    let classes = "class A extends Stored { get(_: string): unknown { return 0 } } interface I { get(it: 'count'): number; get(it: 'sum'): bigint }";
+    let code = "const it = E(check<Ref<I>>(new A())); return [typeof await it.get('count'), typeof await it.get('sum')]";
+    assert_eq!(run(classes, code), Ok(json!(["number", "bigint"])));
+}
+
+#[test]
+fn any_value_can_be_logged() {
+    assert_eq!(run("", "const it = []; it.push(it); console.log('😀'[0], it)"), Ok(json!(null)));
+}
+
+#[test]
+fn a_walk_cannot_begin_from_parts_that_sort_after_a_reference() {
+    let classes = "class A extends Stored { due = new StoredMap<[number, Ref], 1>() }";
+    assert_says(
+        run(classes, "new A().due.keys({ from: [25] }).next()").unwrap_err().message(),
+        "sorted by first",
+    );
+}
