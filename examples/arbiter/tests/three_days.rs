@@ -298,6 +298,8 @@ fn it_says_so_if_the_escrow_has_forgotten_one() {
     sale.arbiter.open("bell", vec![Leg::new(teller, 1, -50), Leg::new(teller, 1, 50)]).wait().unwrap();
     world.restore(east, &backup);
     sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    sale.escrow.open_without("directory").wait().unwrap();
+    world.advance(Duration::from_secs(20));
     assert!(sale.arbiter.outcome("bell").wait().unwrap_err().message().contains("has no record of `bell`"));
 }
 
@@ -326,6 +328,7 @@ fn a_funded_deal_waits_for_its_ruling_or_its_term_through_a_restore_of_the_escro
         let status =
             || escrow.status(arbiter.deal("bell").wait().unwrap().settlement).wait().unwrap().unwrap();
         assert!(status().funded, "{lost}: {:?}", status());
+        escrow.open_without("directory").wait().unwrap();
         arbiter.connect(escrow.desk().wait().unwrap()).wait().unwrap();
         match ruling {
             Some(ruling) => arbiter.rule("bell", ruling, "-").wait().unwrap(),

@@ -117,6 +117,9 @@ pub struct Escrow {
     /// The tries that wait for their ledgers' reports, since a restore.
     #[map(name = "unjudged")]
     unjudged: Map<u64, ()>,
+    /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
+    #[map(name = "gaps")]
+    gaps: Map<String, u64>,
     /// What ledgers have reported of tries whose terms have not come.
     #[map(name = "strays")]
     strays: Map<(u64, String), Bytes>,
@@ -227,6 +230,7 @@ impl Escrow {
             secrets: Map::new(),
             helpers: Map::new(),
             unjudged: Map::new(),
+            gaps: Map::new(),
             strays: Map::new(),
             spans: Map::new(),
             forgotten: Map::new(),
@@ -592,9 +596,10 @@ impl Escrow {
     }
 
     /// Sets how long after its outcome `prune` keeps a settlement, and its ID if that is dated.
-    pub fn keep_for(&mut self, ms: u64) {
-        self.retention.keep_ms = Some(ms);
-        self.log(&Act::KeepFor(ms));
+    pub async fn keep_for(this: Ref<Self>, ms: u64) -> Result<()> {
+        this.update(|escrow| escrow.retention.keep_ms = Some(ms));
+        this.read(|escrow| escrow.log(&Act::KeepFor(ms)));
+        recorded(this).await
     }
 
     /// The escrow calls this itself, after an upgrade from version 0.3. Calling it again does no harm.
@@ -693,12 +698,11 @@ impl Desk {
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status(id.clone())))
     }
 
     pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
-        self.escrow
-            .read(|escrow| escrow.check_gift(this).map(|()| escrow.status_of(id.clone(), payer.clone())))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status_of(id.clone(), payer.clone())))
     }
 
     /// As [`Escrow::payee`], if the escrow's operator allows it.
@@ -709,9 +713,7 @@ impl Desk {
     /// As [`Escrow::evidence`], with no legs and no reference.
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
         self.escrow.read(|escrow| {
-            escrow
-                .check_gift(this)
-                .map(|()| escrow.gather_evidence(&id, payer.as_ref()).map(Evidence::without_terms))
+            escrow.find_for(this, || escrow.gather_evidence(&id, payer.as_ref()).map(Evidence::without_terms))
         })
     }
 
@@ -724,7 +726,7 @@ impl Desk {
     }
 
     pub fn file(&self, this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
-        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.file_status(&id)))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.file_status(&id)))
     }
 
     /// As [`Escrow::file_outcomes`].

@@ -162,7 +162,7 @@ impl EscrowReader {
     ) -> Result<Page<Decided, Cursor>> {
         let (escrow, filter) = (this.read(|reader| reader.escrow), filter.unwrap_or_default());
         let news = |escrow: &mut Escrow| -> Result<_> {
-            if !escrow.has_log() {
+            if !escrow.is_sure() {
                 return Ok(None);
             }
             escrow.check_gift(this)?;
@@ -170,7 +170,7 @@ impl EscrowReader {
             Ok(escrow.feed.news(start))
         };
         feed::wait_for(escrow.update(news)?).await;
-        if !escrow.read(Escrow::has_log) {
+        if !escrow.read(Escrow::is_sure) {
             return feed::nothing_yet(after).await;
         }
         ensure!(this.is_own(), "this reference has been revoked");
@@ -180,16 +180,14 @@ impl EscrowReader {
     }
 
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
-        self.escrow
-            .read(|escrow| escrow.check_gift(this).map(|()| escrow.gather_evidence(&id, payer.as_ref())))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.gather_evidence(&id, payer.as_ref())))
     }
 
     pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
-        self.escrow
-            .read(|escrow| escrow.check_gift(this).map(|()| escrow.status_of(id.clone(), payer.clone())))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status_of(id.clone(), payer.clone())))
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.status(id.clone())))
+        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status(id.clone())))
     }
 }

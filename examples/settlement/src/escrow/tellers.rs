@@ -74,6 +74,21 @@ impl Escrow {
         self.party().read(|party| party.check_gift(given.cast()))
     }
 
+    /// Looks up an ID for a desk or a reader.
+    pub(super) fn find_for<T, R>(
+        &self,
+        given: Ref<T>,
+        find: impl FnOnce() -> Option<R>,
+    ) -> Result<Option<R>> {
+        self.check_gift(given)?;
+        match find() {
+            None if !self.party().read(party::Party::is_whole) => {
+                Err(Cause::LedgerUnavailable.refusal("the escrow was restored, and may yet get this ID back"))
+            }
+            found => Ok(found),
+        }
+    }
+
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
         if let Some(ledger) = Self::name_of(this, teller) {
             self.names.insert(&teller.fingerprint(), &ledger);

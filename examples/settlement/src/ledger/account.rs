@@ -46,6 +46,8 @@ impl Account {
     /// For one of these `moves`.
     pub fn check_controls(&self, number: u64, amount: i64, moves: &[Move]) -> Result<(), Reason> {
         let Some(controls) = &self.controls else { return Ok(()) };
+        let controls =
+            Controls { closed: controls.closed && !(amount < 0 && self.is_closed_with_money()), ..*controls };
         let own = moves.iter().filter(|it| it.account == number && it.amount < 0);
         controls.check(number, amount, self.held, own.map(|it| -i128::from(it.amount)).sum())
     }
@@ -81,6 +83,11 @@ impl Account {
         let reserved = self.reserve(number, amount);
         self.unlimited = unlimited;
         reserved
+    }
+
+    /// As when every party has lost the payment that emptied it.
+    pub fn is_closed_with_money(&self) -> bool {
+        self.balance > 0 && self.controls.is_some_and(|it| it.closed)
     }
 
     pub fn is_overdrawn(&self) -> bool {

@@ -181,6 +181,7 @@ impl Ledger {
         name: String,
         terms: Terms,
     ) -> Result<Ref<Mandate>> {
+        self.check_has_log()?;
         check_name(&name, "a mandate's")?;
         terms.credit.iter().chain([&terms.debit]).try_for_each(Accounts::check)?;
         let mut grant = self.mandates.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
@@ -235,6 +236,7 @@ impl Ledger {
     }
 
     pub(super) fn take_mandate(&mut self, name: &str, may_return: bool) -> Result<Position> {
+        self.check_has_log()?;
         let grant = self.grant(name)?;
         let generation = grant.generation + u32::from(!grant.revoked);
         let grant = Grant { revoked: true, mandate: None, may_return, generation, ..grant };
@@ -260,6 +262,10 @@ impl Ledger {
         sums.net += i128::from(amount);
         self.positions.insert(name, &sums);
         self.shifts.insert(id, &(name.to_owned(), amount));
+        if !self.is_whole() {
+            let (down, up) = self.leeway.get(name).unwrap_or_default();
+            self.leeway.insert(name, &(down.saturating_sub_signed(amount), up.saturating_add_signed(amount)));
+        }
     }
 }
 

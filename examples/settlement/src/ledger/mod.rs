@@ -117,6 +117,9 @@ pub struct Ledger {
     former_mandates: Map<TryName, Option<(String, u32)>>,
     #[map(name = "former_terms")]
     former_terms: Map<String, Vec<Terms>>,
+    /// How far below and above each limit a book may go, since the shifts that followed its tries are replayed before them.
+    #[map(name = "leeway")]
+    leeway: Map<String, (u64, u64)>,
     #[map(name = "conflicts")]
     conflicts: Map<String, ()>,
     /// The mandate and the amount of each shift, by ID.
@@ -279,13 +282,19 @@ impl Ledger {
     }
 
     /// Returns how many of the accounts were new.
-    pub fn open_accounts(
-        &mut self,
+    pub async fn open_accounts(
+        this: Ref<Self>,
         first: u64,
         count: u64,
         balance: i64,
         unlimited: Option<bool>,
     ) -> Result<u64> {
+        party::await_log(this).await;
+        let opened = this.update(|ledger| ledger.open_and_log(first, count, balance, unlimited))?;
+        recorded(this).await.map(|()| opened)
+    }
+
+    fn open_and_log(&mut self, first: u64, count: u64, balance: i64, unlimited: Option<bool>) -> Result<u64> {
         ensure!(count <= MAX_OPENED_AT_ONCE, "open at most {MAX_OPENED_AT_ONCE} accounts in one call");
         ensure!(balance >= 0, "an opening balance cannot be negative");
         self.check_has_log()?;
@@ -384,9 +393,10 @@ impl Ledger {
     }
 
     /// Sets how long after a try's end `prune` keeps its terms, and its ID if that is dated.
-    pub fn keep_for(&mut self, ms: u64) {
-        self.retention.keep_ms = Some(ms);
-        self.log(&Act::KeepFor(ms));
+    pub async fn keep_for(this: Ref<Self>, ms: u64) -> Result<()> {
+        this.update(|ledger| ledger.retention.keep_ms = Some(ms));
+        this.read(|ledger| ledger.log(&Act::KeepFor(ms)));
+        recorded(this).await
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
@@ -395,10 +405,10 @@ impl Ledger {
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
     pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
+        party::await_log(this).await;
         let name = this.read(|ledger| ledger.stored_name(&name))?;
-        let is_new = this.read(|ledger| !ledger.mandates.contains(&name));
         let mandate = this.update(|ledger| ledger.give_by_hand(this, name.clone(), terms.clone()))?;
-        if is_new { Ok(mandate) } else { recorded(this).await.map(|()| mandate) }
+        recorded(this).await.map(|()| mandate)
     }
 
     /// Gives each member that has no mandate, when it asks, one that may only credit. Those that it has given change with it,
@@ -420,12 +430,14 @@ impl Ledger {
 
     /// Leaves a member's mandate with no account and no limit, until `mandate` gives it others.
     pub async fn refuse(this: Ref<Self>, member: String) -> Result<()> {
+        party::await_log(this).await;
         this.update(|ledger| ledger.refuse_member(this, &member))?;
         recorded(this).await
     }
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
     pub async fn revoke_mandate(this: Ref<Self>, name: String) -> Result<Position> {
+        party::await_log(this).await;
         let name = this.read(|ledger| ledger.stored_name(&name))?;
         let position = this.update(|ledger| ledger.take_mandate(&name, false))?;
         recorded(this).await.map(|()| position)
@@ -439,6 +451,7 @@ impl Ledger {
 
     /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
     pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
+        party::await_log(this).await;
         if !given.cast::<LedgerReader>().is_own() && !given.cast::<Mandate>().is_own() {
             crate::check_is_broken(given, "mandate or reader of this ledger").await?;
         }
@@ -462,17 +475,29 @@ impl Ledger {
     }
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.
-    pub fn renew_mandate(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
-        let name = self.stored_name(&name)?;
-        self.renew_grant(this, name)
+    pub async fn renew_mandate(this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
+        party::await_log(this).await;
+        let mandate = this.update(|ledger| ledger.renew_grant(this, ledger.stored_name(&name)?))?;
+        recorded(this).await.map(|()| mandate)
     }
 
-    /// Adds to a mandate's net position, as when its counterparty has settled up by other means.
-    /// With an `id`, it may be repeated.
-    pub fn shift_position(&mut self, name: String, amount: i64, id: Option<String>) -> Result<Position> {
-        let name = self.stored_name(&name)?;
+    /// Adds to a mandate's net position, as when its counterparty has settled up by other means. Each `id` adds once.
+    pub async fn shift_position(
+        this: Ref<Self>,
+        name: String,
+        amount: i64,
+        id: Option<String>,
+    ) -> Result<Position> {
+        party::await_log(this).await;
+        let position = this.update(|ledger| ledger.shift_once(&name, amount, id.clone()))?;
+        recorded(this).await.map(|()| position)
+    }
+
+    fn shift_once(&mut self, name: &str, amount: i64, id: Option<String>) -> Result<Position> {
+        let name = self.stored_name(name)?;
         self.check_has_log()?;
-        let (grant, id) = (self.grant(&name)?, id.unwrap_or_else(|| format!("{:016x}", random())));
+        let grant = self.grant(&name)?;
+        let id = id.ok_or("give the shift an ID after its amount, so that no repeat adds it twice")?;
         check_id(&id)?;
         match self.shifts.get(&id) {
             Some(earlier) => {
@@ -523,7 +548,7 @@ impl Ledger {
     }
 
     pub fn recovery(&self) -> Recovery {
-        self.party().read(|party| party.recovery(self.is_open()))
+        self.show_recovery()
     }
 
     /// Stops waiting for an escrow, an escrow's ledger or the directory, which may yet come back.

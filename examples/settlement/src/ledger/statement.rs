@@ -162,7 +162,7 @@ impl LedgerReader {
     ) -> Result<Page<Entry, Cursor>> {
         let ledger = this.read(|reader| reader.ledger);
         let news = |ledger: &mut Ledger| -> Result<_> {
-            if !ledger.has_log() {
+            if !ledger.is_sure() {
                 return Ok(None);
             }
             ledger.party().read(|party| party.check_gift(this.cast()))?;
@@ -170,7 +170,7 @@ impl LedgerReader {
             Ok(ledger.feed.news(start))
         };
         feed::wait_for(ledger.update(news)?).await;
-        if !ledger.read(Ledger::has_log) {
+        if !ledger.read(Ledger::is_sure) {
             return feed::nothing_yet(after).await;
         }
         // It may have been revoked meanwhile.
@@ -179,7 +179,7 @@ impl LedgerReader {
     }
 
     pub fn balance(&self, this: Ref<Self>, account: u64) -> Result<Balance> {
-        self.look(this, |ledger| ledger.balance(account))
+        self.look(this, |ledger| ledger.check_open().and_then(|()| ledger.balance(account)))
     }
 
     pub fn balances(
@@ -188,11 +188,11 @@ impl LedgerReader {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Balance, u64>> {
-        self.look(this, |ledger| Ok(ledger.balances(after, limit)))
+        self.look(this, |ledger| ledger.check_open().map(|()| ledger.balances(after, limit)))
     }
 
     pub fn summary(&self, this: Ref<Self>) -> Result<Summary> {
-        self.look(this, |ledger| Ok(ledger.summary()))
+        self.look(this, |ledger| ledger.check_open().map(|()| ledger.summary()))
     }
 
     /// Every method reads by way of this, since a restore may have brought back a reader that was revoked.

@@ -18,8 +18,8 @@ const BLIND_STEP: u64 = 16;
 /// While acts keep coming, as when many escrows connect, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(25);
 
-const REPEAT: &str = "repeat any revocation or freeze since the backup, `connect` any newer counterparty again, and call \
-                      `open_without` with \"directory\"";
+const REPEAT: &str = "`connect` any newer counterparty again, repeat all other changes since the backup in their first order, \
+                      such as a revocation, a freeze or a `split`, and call `open_without` with \"directory\"";
 
 #[record]
 #[derive(Clone, Default, PartialEq)]
@@ -361,6 +361,7 @@ impl Turn {
 /// Late acts have been done, but a fetched one may have undone them.
 fn replay_slice<R: Role>(role: &mut R, mut late: u64) -> Result<()> {
     let (party, mut rows) = (role.party(), 0);
+    late = late.max(party.read(|party| party.late_acts.iter().next().map_or(0, |(first, _)| first)));
     while rows < SLICE_ROWS {
         let (act, is_late) = party.read(|party| match party.counts {
             Counts { done, acts, .. } if done < acts => (party.acts.get(&done), false),

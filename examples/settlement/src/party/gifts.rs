@@ -47,8 +47,8 @@ impl Party {
     }
 
     pub(crate) fn check_gift(&self, given: Ref) -> Result<()> {
-        if !self.has_log() {
-            let why = "the vat was restored, and has yet to hear from its directory what was revoked";
+        if !self.is_sure() {
+            let why = "the vat was restored, and has yet to hear from its directory or its operator what was revoked";
             return Err(Cause::LedgerUnavailable.refusal(why));
         }
         if self.has_revoked(given) {

@@ -34,6 +34,16 @@ pub(super) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
         .map_err(|error| format!("this code cannot read the log ({error}); upgrade the vat").into())
 }
 
+/// Gives a restored party a few seconds to fetch its log, before a change that is refused without that.
+pub(crate) async fn await_log<R: Role>(this: Ref<R>) {
+    for failures in 0..7 {
+        if this.read(R::has_log) {
+            break;
+        }
+        super::pause(failures).await;
+    }
+}
+
 /// Waits until no restore can undo the acts so far without the operator's word. They stand even if this fails.
 pub(crate) async fn recorded<R: Role>(this: Ref<R>) -> Result<()> {
     let receipt = this.read(R::receipt);
@@ -51,7 +61,9 @@ impl Party {
     /// Returns whether there is something to send.
     pub(super) fn append(&mut self, act: &Bytes) -> bool {
         if !self.is_sure() {
-            self.late_acts.insert(&self.counts.late_acts, act);
+            // What follows an act is not read. It tells this one from its like, once both are in the log.
+            self.late_acts
+                .insert(&self.counts.late_acts, &[&act[..], &random().to_le_bytes()].concat().into());
             self.counts.late_acts += 1;
             return false;
         }
@@ -64,8 +76,7 @@ impl Party {
 
     pub(super) fn append_late_acts(&mut self) {
         for number in 0..std::mem::take(&mut self.counts.late_acts) {
-            let act = self.late_acts.remove(&number).expect("acts have no gaps");
-            self.append(&act);
+            self.late_acts.remove(&number).inspect(|act| _ = self.append(act));
         }
     }
 
@@ -130,6 +141,9 @@ impl Party {
         let acts: Vec<Bytes> = decode(&body.ok_or("its log does not open with this recovery key")?)?;
         ensure!(page.first <= self.counts.acts && acts.len() == page.count as usize, "its log has a gap");
         for act in acts.iter().skip((self.counts.acts - page.first) as usize) {
+            if let Some((late, _)) = self.late_acts.iter().next().filter(|(_, late)| late == act) {
+                self.late_acts.remove(&late);
+            }
             self.acts.insert(&self.counts.acts, act);
             self.counts.acts += 1;
         }

@@ -13,7 +13,7 @@ mod waits;
 
 pub(crate) use consult::{Turn, enrol, notice, record_again, roll, take_turn, trust_operator};
 pub(crate) use gifts::{Gift, give, take_back};
-pub(crate) use log::recorded;
+pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
 pub(crate) use notes::{Note, note};
 use vatkeep_sdk::{
@@ -63,6 +63,10 @@ pub(crate) trait Role: Object {
 
     fn has_log(&self) -> bool {
         self.party().read(Party::has_log)
+    }
+
+    fn is_sure(&self) -> bool {
+        self.party().read(Party::is_sure)
     }
 
     /// What to wait for until the directory has the log as it is now.

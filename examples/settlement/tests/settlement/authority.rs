@@ -131,7 +131,7 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
     assert_eq!(code("with the old reference", -1), Some(Cause::NotAllowed));
     connect();
     assert_eq!(code("f", -1), Some(Cause::OverLimit));
-    assert_eq!(ledger.shift_position("hub", -100, None).wait().unwrap().net, 0);
+    assert_eq!(ledger.shift_position("hub", -100, Some("wire".to_owned())).wait().unwrap().net, 0);
     assert_eq!(code("g", -1), None);
 }
 

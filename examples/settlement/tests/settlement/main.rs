@@ -14,6 +14,7 @@ mod elsewhere;
 mod faults;
 mod file_answers;
 mod files;
+mod gate;
 mod large;
 mod late;
 mod left_by_0_4;

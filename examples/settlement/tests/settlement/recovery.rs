@@ -218,9 +218,9 @@ fn what_operators_did_after_the_backup_comes_back_though_the_directory_was_lost_
 fn parties_settle_while_the_directory_is_down_but_a_revocation_says_that_it_is_not_recorded() {
     let world = World::new();
     let market = Enrolled::new(&world);
+    let mandate = market.ledgers[0].mandate("other", any_terms()).wait().unwrap();
     world.crash(market.home);
     market.pay("x", 10);
-    let mandate = market.ledgers[0].mandate("other", any_terms()).wait().unwrap();
     assert!(market.escrow.connect("other", mandate).wait().unwrap_err().message().contains("directory"));
     assert!(market.ledgers[0].revoke_mandate("hub").wait().unwrap_err().message().contains("in force"));
     market.refuses("y", Cause::NotAllowed);

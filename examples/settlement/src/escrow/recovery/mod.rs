@@ -193,7 +193,7 @@ impl Role for Escrow {
         let mut link = self.link(name);
         link.standing.floor = floor;
         if !link.standing.is_gone {
-            link.standing.gap.get_or_insert(self.counts.admitted);
+            link.standing.gap.get_or_insert(self.gaps.get(name).unwrap_or(self.counts.admitted));
         }
         self.await_report(name, link);
     }
@@ -209,6 +209,7 @@ impl Role for Escrow {
         }
         self.epoch.history = epoch.map_or(0, |_| incarnation());
         self.epoch.open_in = if is_sure { incarnation() } else { 0 };
+        self.tidy_if_whole();
         if is_sure { CLOSED.raise_on_restore("escrow") } else { CLOSED.raise("escrow") }
     }
 }
@@ -243,7 +244,8 @@ impl Escrow {
     }
 
     pub(super) fn await_report(&mut self, name: &str, link: Link) {
-        if link.standing.gap.is_some() {
+        if let Some(gap) = link.standing.gap {
+            self.gaps.insert(name, &gap);
             let why = if link.standing.is_stranger { STRANGER } else { SILENT };
             self.party().update(|party| party.wait(&link.tie(name), why, false));
         }

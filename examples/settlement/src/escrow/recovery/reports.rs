@@ -340,10 +340,17 @@ impl Escrow {
     fn end_wait(&mut self, ledger: &str) -> Option<u64> {
         let tie = self.link(ledger).tie(ledger);
         self.party().update(|party| party.end_wait(&tie));
-        if self.party().read(Party::is_whole) && self.strays.iter().next().is_some() {
-            Courier::spawn(self.this(), Task::EndStrays);
-        }
+        self.tidy_if_whole();
         None
+    }
+
+    pub(super) fn tidy_if_whole(&mut self) {
+        if self.party().read(Party::is_whole) {
+            Vec::from_iter(self.gaps.iter()).iter().for_each(|(ledger, _)| _ = self.gaps.remove(ledger));
+            if self.strays.iter().next().is_some() {
+                Courier::spawn(self.this(), Task::EndStrays);
+            }
+        }
     }
 }
 

@@ -74,10 +74,13 @@ impl Ledger {
             Act::Accepted(name, is_accepted) => self.accepted.insert(&name, &is_accepted),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
-            Act::Control(account, control) => ensure!(
-                self.control(account, control).is_ok() || insists,
-                "its log has a control of account {account}, which this store lacks; restore a backup that has it"
-            ),
+            Act::Control(account, control) => {
+                ensure!(
+                    self.control(account, control).is_ok() || insists,
+                    "its log has a control of account {account}, which this store lacks; restore a backup that has it"
+                );
+                self.review_funds(&[Move { leg: 0, account, amount: 0 }]);
+            }
             Act::Screen(screening) => self.set_screening(screening.as_ref()),
             Act::Currency(currency) => self.currency = Some(currency),
             Act::LateCurrency => self.has_late_currency = true,

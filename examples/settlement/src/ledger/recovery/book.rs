@@ -254,9 +254,12 @@ impl Ledger {
 
     /// A book may take a position past its limit on the way, if several escrows share the mandate.
     fn review_limit(&mut self, mandate: &str, scope: &[Terms], before: Sums) {
-        let limit = scope.iter().map(|terms| terms.limit).max().unwrap_or(0).into();
+        let limit = scope.iter().map(|terms| terms.limit).max().unwrap_or(0);
         let (conflict, reach) = (format!("{OVER_LIMIT} of `{mandate}`"), self.sums(mandate).reach());
-        if reach <= limit {
+        let (down, up) = self.leeway.get(mandate).unwrap_or_default();
+        let sides = [(down, -1), (up, 1)]
+            .map(|(leeway, sign)| self.sums(mandate).room(limit.saturating_add(leeway), sign));
+        if sides.iter().all(|(room, held)| held <= room) {
             self.dismiss_conflict(&conflict);
         } else if reach > before.reach() {
             self.list_conflict(&conflict);
@@ -274,11 +277,16 @@ impl Ledger {
     pub(in crate::ledger) fn review_funds(&mut self, moves: &[Move]) {
         let has_conflicts = self.conflicts.iter().next().is_some();
         for Move { account, .. } in moves {
-            let conflict = || format!("account {account} is overdrawn");
-            if self.accounts.get(account).is_some_and(|funds| funds.is_overdrawn()) {
-                self.list_conflict(&conflict());
-            } else if has_conflicts {
-                self.dismiss_conflict(&conflict());
+            let Some(funds) = self.accounts.get(account) else { continue };
+            for (is_so, what) in
+                [(funds.is_overdrawn(), "overdrawn"), (funds.is_closed_with_money(), "closed, but has money")]
+            {
+                let conflict = || format!("account {account} is {what}");
+                if is_so {
+                    self.list_conflict(&conflict());
+                } else if has_conflicts {
+                    self.dismiss_conflict(&conflict());
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Connection, Ledger};
 use crate::{
     SLICE_ROWS,
-    party::{self, DIRECTORY, Party, Role, SILENT, Tie},
+    party::{self, Awaited, DIRECTORY, Party, Recovery, Role, SILENT, Tie},
 };
 
 const CLOSED: Alarm = Alarm::new(
@@ -108,6 +108,7 @@ impl Role for Ledger {
         self.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
         self.counts.open_in = if is_held_up { 0 } else { incarnation() };
         if self.is_whole() {
+            Vec::from_iter(self.leeway.iter()).iter().for_each(|(name, _)| _ = self.leeway.remove(name));
             Vec::from_iter(self.former_terms.iter())
                 .iter()
                 .for_each(|(name, _)| _ = self.former_terms.remove(name));
@@ -126,6 +127,19 @@ impl Ledger {
 
     pub(super) fn is_open(&self) -> bool {
         self.counts.open_in == incarnation()
+    }
+
+    pub(super) fn check_open(&self) -> Result<()> {
+        self.is_open().then_some(()).ok_or_else(|| crate::Cause::LedgerUnavailable.refusal(IS_CLOSED))
+    }
+
+    pub(super) fn show_recovery(&self) -> Recovery {
+        let mut recovery = self.party().read(|party| party.recovery(self.is_open()));
+        if !recovery.open && recovery.waits_for.is_empty() && self.is_over_a_limit() {
+            let why = "a book has passed a mandate's limit; see `conflicts`, and `dismiss` that".to_owned();
+            recovery.waits_for.push(Awaited { party: "operator".to_owned(), name: None, why });
+        }
+        recovery
     }
 
     /// Whether it may lack nothing.
