@@ -150,6 +150,20 @@ async fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
     assert_eq!(escrow.call(format_args!("{ledger} balance 1")).await["balance"], 1_000_012);
 }
 
+impl World {
+    /// With the directory down, the second bank opens accounts, but does not answer.
+    pub async fn open_unanswered(&self, accounts: (u64, u64, i64)) {
+        let (client, ledger) = (self.network.client(2), self.example.ledgers[1]);
+        let opened = async {
+            while client.call::<serde_json::Value>(ledger, "balance", &(accounts.0,)).await.is_err() {}
+        };
+        tokio::select! {
+            answer = client.call::<u64>(ledger, "open_accounts", &accounts) => panic!("{answer:?}"),
+            () = opened => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_disk_that_rolled_back_and_ran_ahead_is_fenced_at_first_contact() {
     let world = World::new().await;
@@ -161,9 +175,8 @@ async fn a_disk_that_rolled_back_and_ran_ahead_is_fenced_at_first_contact() {
 
     world.network.roll_back_disk(2, &image).unwrap();
     world.restart(2).await;
-    let client = world.network.client(2);
     for account in 100..200 {
-        client.call::<u64>(world.example.ledgers[1], "open_accounts", &(account, 1, 0)).await.unwrap();
+        world.open_unanswered((account, 1, 0)).await;
     }
     world.restart(0).await;
     let _stuck = strand(&world).await;

@@ -86,7 +86,7 @@ async fn a_cursor_is_refused_after_a_restore_that_lost_only_local_changes() {
     world.quiet().await;
     world.network.kill(0);
     bank.ok("backup old").await;
-    bank.ok("call ledger open_accounts 100 3 7").await;
+    world.open_unanswered((100, 3, 7)).await;
     let cursor = bank.call("ledger statement").await["next"].take();
     world.network.kill(2);
     bank.ok("restore old --yes").await;
