@@ -109,6 +109,9 @@ pub struct CopyInfo {
     /// The kernel's keys that it would admit after a restart, if it is another copy and has said.
     #[serde(default)]
     pub saved_keys: Option<Vec<String>>,
+    /// The key that it last said it runs with, if it is another copy.
+    #[serde(default)]
+    pub key: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]

@@ -280,10 +280,25 @@ impl Charter {
         &self.seats
     }
 
-    /// Whether the key was a member's, but has not been since its latest admission.
-    pub fn has_replaced(&self, key: PublicKey) -> bool {
-        let latest = self.authors.iter().filter(|it| it.key == key).max_by_key(|it| it.generation);
-        latest.is_some_and(|by| self.seats.get(&by.id).is_some_and(|seat| seat.generation > by.generation))
+    /// Whether governors have given that member a new card, and it has not had the key since.
+    pub fn has_replaced(&self, id: KernelId, key: PublicKey) -> bool {
+        let generation = self.seats.get(&id).map_or(0, |seat| seat.generation);
+        generation > 0 && !self.authors.contains(&Author { id, generation, key })
+    }
+
+    /// Whether that member has ever been said to have the key, rightly or not.
+    pub fn has_listed(&self, id: KernelId, key: PublicKey) -> bool {
+        self.authors.iter().any(|it| it.id == id && it.key == key)
+    }
+
+    /// The keys of a member that governors have withdrawn, or a key of which `is_heeded` holds.
+    pub fn withdrawn_by(&self, id: KernelId, is_heeded: impl Fn(PublicKey) -> bool) -> BTreeSet<PublicKey> {
+        let withdrawals = self.statements().filter_map(|(_, signed)| match signed.change() {
+            Change::Admit { member, withdrawn, .. } if member.id == id => Some(withdrawn),
+            Change::Revise { by, withdrawn, .. } if by.id == id && is_heeded(by.key) => Some(withdrawn),
+            _ => None,
+        });
+        withdrawals.flatten().copied().collect()
     }
 
     pub(crate) fn spoken(&self, by: Author) -> usize {

@@ -9,7 +9,8 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Author, Change, Charter, Digest, Governors, Member, PublicKey, Refusal, Seat, Signed, Signer, Standing,
-    Subject, seats::MOST_OWN_STATEMENTS,
+    Subject,
+    seats::{MOST_OWN_STATEMENTS, reach},
 };
 
 /// What governors are asked to decide.
@@ -34,7 +35,10 @@ macro_rules! require {
 impl Charter {
     /// For governors to sign. `nonce` must be random.
     pub fn propose(&self, motion: Motion, nonce: u32) -> Result<Signed, Refusal> {
-        let subject = |id| self.seat(id).map(|seat| Subject { id, name: seat.card.name.clone() });
+        let is_expulsion = matches!(motion, Motion::Expel(_));
+        let subject = |id| {
+            self.seat_or_lapsed(id, is_expulsion).map(|seat| Subject { id, name: seat.card.name.clone() })
+        };
         let change = match motion {
             Motion::Admit(member) => {
                 let seat = self.seats().get(&member.id);
@@ -83,9 +87,10 @@ impl Charter {
                 );
                 self.vet_card(member)?;
             }
-            Change::Suspend { member } | Change::Expel { member } => _ = self.seat_of(member)?,
+            Change::Suspend { member } => _ = self.seat_of(member, false)?,
+            Change::Expel { member } => _ = self.seat_of(member, true)?,
             Change::Reinstate { member, lifts } => {
-                let suspensions = &self.seat_of(member)?.suspensions;
+                let suspensions = &self.seat_of(member, false)?.suspensions;
                 require!(!suspensions.is_empty(), "{} is not suspended", member.name);
                 require!(suspensions.is_subset(lifts), "{} has been suspended {AGAIN}", member.name);
             }
@@ -132,7 +137,11 @@ impl Charter {
     }
 
     fn seat(&self, id: KernelId) -> Result<&Seat, Refusal> {
-        let seat = self.seats().get(&id).filter(|seat| seat.standing != Standing::Lapsed);
+        self.seat_or_lapsed(id, false)
+    }
+
+    fn seat_or_lapsed(&self, id: KernelId, may_be_lapsed: bool) -> Result<&Seat, Refusal> {
+        let seat = self.seats().get(&id).filter(|seat| may_be_lapsed || seat.standing != Standing::Lapsed);
         let seat = seat.ok_or_else(|| Refusal::Unsound(format!("the governors have not admitted {id}")))?;
         require!(
             seat.standing != Standing::Expelled || seat.is_disputed,
@@ -142,8 +151,8 @@ impl Charter {
         Ok(seat)
     }
 
-    fn seat_of(&self, Subject { id, name }: &Subject) -> Result<&Seat, Refusal> {
-        let seat = self.seat(*id)?;
+    fn seat_of(&self, Subject { id, name }: &Subject, may_be_lapsed: bool) -> Result<&Seat, Refusal> {
+        let seat = self.seat_or_lapsed(*id, may_be_lapsed)?;
         require!(seat.card.name == *name, "{id} is named {}, and not {name}", seat.card.name);
         Ok(seat)
     }
@@ -155,6 +164,18 @@ impl Charter {
         if self.spoken(by) < MOST_OWN_STATEMENTS { Ok((by, seat)) } else { Err(Refusal::TooManyChanges) }
     }
 
+    /// The addresses of a member's own move, if other changes that it had not seen have undone it.
+    pub fn overtaken_move(&self, digest: Digest) -> Option<&[String]> {
+        let Change::Revise { by, version, addresses, .. } = self.find(digest)?.0.change() else {
+            return None;
+        };
+        let (seat, place) = (self.seats().get(&by.id)?, (by.id, by.generation, version));
+        let is_rival = |it: &Signed| matches!(it.change(), Change::Revise { by, version, .. } if (by.id, by.generation, version) == place);
+        let has_rival = || self.statements().any(|(other, it)| other != digest && is_rival(it));
+        (seat.generation == by.generation && seat.card.addresses != *addresses && has_rival())
+            .then_some(addresses)
+    }
+
     /// A member's word that `next` is its key too.
     pub fn add_key(&self, id: KernelId, key: &dyn Signer, next: &dyn Signer) -> Result<Signed, Refusal> {
         let (by, seat) = self.author(id, key.public())?;
@@ -164,17 +185,20 @@ impl Charter {
     }
 
     /// A member's word that it has these addresses, if it gives any, and no longer has the `withdrawn` keys.
+    /// Of what those have added, only `key` and the `kept` ones stand, since a thief may have added the rest.
     pub fn revise(
         &self,
         id: KernelId,
         key: &dyn Signer,
         addresses: Option<Vec<String>>,
         withdrawn: BTreeSet<PublicKey>,
+        kept: &[PublicKey],
     ) -> Result<Signed, Refusal> {
         let (by, seat) = self.author(id, key.public())?;
         require!(!withdrawn.contains(&by.key), "this kernel still uses the key {}", by.key);
-        let heirs =
-            seat.descents.iter().filter(|(elder, _)| withdrawn.contains(elder)).map(|it| it.1).collect();
+        let line = reach(kept.iter().copied().chain([by.key]), seat.descents.iter().map(|it| (it.1, it.0)));
+        let heirs = seat.descents.iter().filter(|it| withdrawn.contains(&it.0) && line.contains(&it.1));
+        let heirs = heirs.map(|it| it.1).collect();
         let addresses = addresses.unwrap_or_else(|| seat.card.addresses.clone());
         let change =
             Change::Revise { by, version: seat.version.saturating_add(1), addresses, withdrawn, heirs };

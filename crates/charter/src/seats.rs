@@ -37,6 +37,10 @@ pub struct Seat {
     pub has_moved: bool,
     /// A lapsed decision has suspended or expelled it or withdrawn a key, so other kernels may admit what this one does not.
     pub is_disputed: bool,
+    /// A lapsed decision would have admitted it, given it a new card, or ended its suspension.
+    pub has_lapsed_grant: bool,
+    /// The keys of its latest admission, from which all others descend.
+    pub(crate) roots: Vec<PublicKey>,
     pub(crate) generation: u32,
     pub(crate) version: u32,
     pub(crate) suspensions: BTreeSet<Digest>,
@@ -53,6 +57,32 @@ impl Seat {
     pub fn has_had(&self, key: PublicKey) -> bool {
         self.card.keys.contains(&key) || self.withdrawn.contains(&key)
     }
+
+    /// Its keys that have some other warrant than the word of one that `is_refused`.
+    pub fn keys_without(
+        &self,
+        is_refused: impl Fn(PublicKey) -> bool,
+        is_vouched: impl Fn(PublicKey) -> bool,
+    ) -> Vec<PublicKey> {
+        let vouched = self.descents.iter().map(|it| it.1).filter(|key| is_vouched(*key));
+        let steps = self.descents.iter().copied().filter(|(elder, _)| !is_refused(*elder));
+        let sound = reach(self.roots.iter().copied().chain(vouched), steps);
+        self.card.keys.iter().copied().filter(|key| sound.contains(key) && !is_refused(*key)).collect()
+    }
+}
+
+/// Those keys, and all that the steps lead to from them.
+pub(crate) fn reach(
+    from: impl Iterator<Item = PublicKey>,
+    steps: impl Iterator<Item = (PublicKey, PublicKey)>,
+) -> BTreeSet<PublicKey> {
+    let (mut reached, mut due, steps) = (BTreeSet::new(), Vec::from_iter(from), BTreeSet::from_iter(steps));
+    while let Some(key) = due.pop() {
+        if reached.insert(key) {
+            due.extend(steps.range((key, PublicKey([0; 32]))..=(key, PublicKey([255; 32]))).map(|it| it.1));
+        }
+    }
+    reached
 }
 
 /// The statements about one member.
@@ -120,7 +150,7 @@ impl File<'_> {
         if own.len() > MOST_OWN_STATEMENTS {
             card.keys.clear();
         }
-        let mut elsewhere = card.keys.clone();
+        let (roots, mut elsewhere) = (card.keys.clone(), card.keys.clone());
         descend(&mut elsewhere, &own, &[]);
         let lapsed = Vec::from_iter(self.cards.iter().map(|it| it.0).filter(|held| !held.counts));
         let (descents, withdrawn) = (descend(&mut card.keys, &own, &lapsed), self.withdrawn(|_| true));
@@ -146,6 +176,14 @@ impl File<'_> {
             None => Standing::Suspended,
         };
         let is_disputed = admission.counts && expulsion.map_or(is_disputed, |counts| !counts);
+        let lifted = self.statements.iter().flat_map(|held| match held.signed.change() {
+            Change::Reinstate { member, lifts } if self.is_about(member) => Some(lifts),
+            _ => None,
+        });
+        let lifted = BTreeSet::from_iter(lifted.flatten().copied());
+        let has_lapsed_grant = standing != Standing::Expelled
+            && (self.cards.iter().any(|it| !admission.counts || it.2 > generation)
+                || !suspensions.is_empty() && suspensions.is_subset(&lifted));
         let version = latest.map_or(0, |it| it.0);
         Some(Seat {
             card,
@@ -153,6 +191,8 @@ impl File<'_> {
             withdrawn,
             has_moved,
             is_disputed,
+            has_lapsed_grant,
+            roots,
             generation,
             version,
             suspensions,

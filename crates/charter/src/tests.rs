@@ -70,7 +70,7 @@ fn decide(charter: &mut Charter, motion: Motion) -> Signed {
 
 fn rotate(charter: &mut Charter, member: u32, old: u32, new: u32) {
     enact(charter, charter.add_key(id(member), &key(old), &key(new)).unwrap());
-    enact(charter, charter.revise(id(member), &key(new), None, [key(old).public()].into()).unwrap());
+    enact(charter, charter.revise(id(member), &key(new), None, [key(old).public()].into(), &[]).unwrap());
 }
 
 fn tell(from: &Charter, to: &mut Charter) -> Vec<Refusal> {
@@ -159,7 +159,7 @@ fn what_a_thief_does_with_a_withdrawn_key_is_undone_where_it_was_believed() {
     rotate(&mut knowing, 1, 11, 12);
     let theft = behind.add_key(id(1), &key(1), &key(66)).unwrap();
     enact(&mut behind, theft);
-    let detour = behind.revise(id(1), &key(66), Some(vec!["thief:1".into()]), [].into()).unwrap();
+    let detour = behind.revise(id(1), &key(66), Some(vec!["thief:1".into()]), [].into(), &[]).unwrap();
     enact(&mut behind, detour);
     agree(&mut knowing, &mut behind);
     assert_eq!([&knowing, &behind].map(|it| it.seats()[&id(1)].card.clone()), [card(1, 12), card(1, 12)]);
@@ -170,7 +170,7 @@ fn rival_rotations_lock_the_member_out_until_governors_give_it_a_key_that_no_old
     let (mut owner, mut thief) = (founded(), founded());
     rotate(&mut owner, 1, 1, 11);
     rotate(&mut thief, 1, 1, 66);
-    let spite = thief.revise(id(1), &key(66), None, [key(12).public()].into()).unwrap();
+    let spite = thief.revise(id(1), &key(66), None, [key(12).public()].into(), &[]).unwrap();
     agree(&mut owner, &mut thief);
     assert_keys(&owner, 1, &[]);
     decide(&mut owner, Motion::Admit(card(1, 12)));
@@ -306,8 +306,8 @@ fn kernels_agree_in_the_end_and_none_ever_brings_back_a_withdrawn_key() {
                 5 if at == 0 => passed(charter, Motion::Appoint(two_of([100 + fresh, 101, 102]))),
                 6 | 7 => charter.add_key(id(member), &own, &key(fresh)),
                 8 | 9 => {
-                    let withdrawn = random.choice(keys).into_iter().collect();
-                    charter.revise(id(member), &own, Some(vec![format!("host:{fresh}")]), withdrawn)
+                    let withdrawn = random.choice(keys.clone()).into_iter().collect();
+                    charter.revise(id(member), &own, Some(vec![format!("host:{fresh}")]), withdrawn, &keys)
                 }
                 _ => Err(Refusal::NoFounding),
             };
@@ -355,7 +355,7 @@ fn a_key_that_a_lapsed_admission_withdrew_can_add_no_other() {
     decide(&mut one, Motion::Appoint(two_of([102, 103, 104])));
     decide(&mut other, Motion::Admit(card(1, 11)));
     enact(&mut one, thief.add_key(id(1), &key(1), &key(66)).unwrap());
-    let cover = one.revise(id(1), &key(66), None, [key(1).public()].into()).unwrap();
+    let cover = one.revise(id(1), &key(66), None, [key(1).public()].into(), &[key(11).public()]).unwrap();
     enact(&mut one, cover);
     agree(&mut one, &mut other);
     assert_keys(&other, 1, &[11]);
@@ -389,7 +389,7 @@ fn known_issue_the_followers_of_rival_appointments_miss_each_others_withdrawals(
 fn known_issue_a_withdrawn_key_can_withdraw_its_successor() {
     let (mut owner, mut behind) = (founded(), founded());
     rotate(&mut owner, 1, 1, 11);
-    let spite = behind.revise(id(1), &key(1), None, [key(11).public()].into()).unwrap();
+    let spite = behind.revise(id(1), &key(1), None, [key(11).public()].into(), &[]).unwrap();
     enact(&mut behind, spite);
     agree(&mut owner, &mut behind);
     assert!(!owner.seats()[&id(1)].card.keys.is_empty(), "the member is shut out");

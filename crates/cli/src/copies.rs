@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyInfo, CopyRole, NodeAnswer, NodeCommand};
-use vatkeep_node::{Config, Copies, Dir, PublicKey};
+use vatkeep_node::{Config, Copies, Dir, PublicKey, Roster};
 
 use crate::members::own;
 use crate::operator::Operator;
@@ -119,6 +119,33 @@ pub async fn ensure_none_is_stranded(operator: &Operator, next: PublicKey) -> Re
         ensure!(!lacks_it(copy), "copy {number} has not saved the next key; run `vatkeep check` there");
     }
     Ok(())
+}
+
+/// The other copies that do or may still use a key that `after` takes from this kernel. It fails if they are too many to do without.
+pub async fn stranded_by(operator: &Operator, before: &Roster, after: &Roster) -> Result<Vec<u64>> {
+    let [had, kept] =
+        [before, after].map(|it| it.member(operator.config.id).map_or(&[][..], |own| &own.keys));
+    let gone = Vec::from_iter(had.iter().filter(|key| !kept.contains(key)).map(ToString::to_string));
+    let Some(copies) = operator.config.copies.as_ref().filter(|_| !gone.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    if !operator.is_running().await {
+        return Ok(copies.members.iter().map(|it| it.number).filter(|it| *it != copies.this).collect());
+    }
+    let uses = |copy: &&CopyInfo| copy.key.as_ref().is_some_and(|key| gone.contains(key));
+    let (began, mut all) = (Instant::now(), info(operator).await?.copies);
+    // One that has just switched may have yet to say so.
+    while all.iter().filter(uses).any(|copy| copy.reachable) && began.elapsed() < ANSWER_PATIENCE {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        all = info(operator).await?.copies;
+    }
+    let users = Vec::from_iter(all.iter().filter(uses).map(|copy| copy.number));
+    ensure!(
+        2 * users.len() < all.len(),
+        "copies {users:?} still use that key, and the kernel would stop without them; rotate their keys or replace them first"
+    );
+    let unknown = all.iter().filter(|it| it.number != copies.this && !it.reachable && it.key.is_none());
+    Ok(users.into_iter().chain(unknown.map(|copy| copy.number)).collect())
 }
 
 /// What this copy is doing, in words.

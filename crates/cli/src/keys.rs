@@ -108,7 +108,7 @@ async fn prepare(operator: &Operator) -> Result<PublicKey> {
     let mut roster = seen.in_force();
     list_key(own(operator, &mut roster)?, next);
     ensure!(
-        seen.withdrawn_in(&roster).is_empty(),
+        seen.withdrawn_in(&roster).iter().all(|(_, key)| *key != next),
         "the next key, {next}, was withdrawn; delete {} and prepare another",
         operator.dir.next_key_path().display()
     );

@@ -29,6 +29,8 @@ pub enum MemberVerb {
         member: String,
         #[command(flatten)]
         change: Change,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Lock a member out. What is owed to it is kept until it returns or is retired
     Remove {
@@ -96,12 +98,16 @@ impl MemberVerb {
                     );
                 }
                 leave_out_withdrawn(&seen, &mut cards);
-                add(&mut roster, cards.members, consent)?
+                let done = add(&mut roster, cards.members, consent)?;
+                spare_copies(operator, &seen.in_force(), &roster, consent).await?;
+                done
             }
-            Self::Set { member, change } => {
+            Self::Set { member, change, consent } => {
                 let in_use = change.withdraw_key.contains(&operator.dir.key()?.public());
                 ensure!(!in_use, "this kernel still uses that key; run `vatkeep key switch` first");
-                change.apply(find(&mut roster, &member)?)?
+                let done = change.apply(find(&mut roster, &member)?)?;
+                spare_copies(operator, &seen.in_force(), &roster, consent).await?;
+                done
             }
             Self::Remove { member, consent } => {
                 let Member { id, name, .. } = find(&mut roster, &member)?.clone();
@@ -116,6 +122,21 @@ impl MemberVerb {
         };
         operator.save_roster(&seen, &roster, withdrawn).await?;
         finish(operator, &done).await
+    }
+}
+
+/// Asks before a withdrawal that may shut out one of this kernel's own copies.
+pub async fn spare_copies(
+    operator: &Operator,
+    before: &Roster,
+    after: &Roster,
+    consent: Consent,
+) -> Result<()> {
+    match &*crate::copies::stranded_by(operator, before, after).await? {
+        [] => Ok(()),
+        copies => consent.ask(format_args!(
+            "Copies {copies:?} may still use that key. Any that does is shut out, and must be replaced."
+        )),
     }
 }
 

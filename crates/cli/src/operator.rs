@@ -178,6 +178,9 @@ impl Operator {
         config: Option<&Config>,
     ) -> Result<()> {
         roster.map_or(Ok(()), |roster| check_changes(seen, roster))?;
+        if let Some((seen, roster)) = seen.zip(roster) {
+            crate::copies::stranded_by(self, &seen.in_force(), roster).await?;
+        }
         self.edit(async || {
             let config = config.map(|config| config.stage(&self.dir.config_path())).transpose()?;
             if let Some(roster) = roster {

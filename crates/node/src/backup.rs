@@ -20,7 +20,6 @@ use vatkeep_api::{
     Code, Error,
     admin::{AdminAnswer, AdminRequest, Socket},
 };
-use vatkeep_charter::Charter;
 use vatkeep_kernel::admin::{Answer, Command, Mode::Fenced};
 use vatkeep_store::{Disk, Options, PacedFile, RealDisk, Store};
 
@@ -43,10 +42,10 @@ fn own_recipients(
     dir: &Dir,
     key: &Key,
     own_keys: &[PublicKey],
-    charter: Option<&Charter>,
+    history: Option<&History>,
 ) -> Result<Vec<Recipient>> {
     let mut earlier = dir.earlier_identities()?;
-    earlier.retain(|(key, _)| charter.is_none_or(|charter| !charter.has_replaced(*key)));
+    earlier.retain(|(key, _)| history.is_some_and(|history| !history.is_replaced(*key)));
     let earlier = earlier.into_iter().map(|(_, identity)| identity.to_public());
     let mut copies = dir.recipients_of_copies()?;
     copies.retain(|(key, _)| own_keys.contains(key));
@@ -73,8 +72,7 @@ pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
     drop(store);
     let history = History::read_to_replace(dir, &config);
     let own_keys = history.as_ref().and_then(|it| Some(it.in_force().member(config.id)?.keys.clone()));
-    let charter = history.and_then(|history| history.charter);
-    let keys = own_recipients(dir, &dir.key()?, &own_keys.unwrap_or_default(), charter.as_deref())?;
+    let keys = own_recipients(dir, &dir.key()?, &own_keys.unwrap_or_default(), history.as_ref())?;
     write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
 }
 
@@ -109,8 +107,7 @@ impl Shared {
         let store = lock(&self.figures).store.clone().context("this copy is not running the kernel")?;
         let members = self.members();
         let own_keys = members.roster().member(self.config.id).map_or(&[][..], |own| &own.keys);
-        let mut recipients =
-            own_recipients(&self.dir, &members.key, own_keys, self.roster.charter().as_deref())?;
+        let mut recipients = own_recipients(&self.dir, &members.key, own_keys, Some(&self.roster.history()))?;
         // Copies share a key until it is rotated. One of 0.6 tells of its own only when asked.
         if own_keys.len() > 1 {
             for copy in self.other_copies() {

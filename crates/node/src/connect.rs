@@ -30,6 +30,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls alone would read 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
+pub(crate) const KEY_REFUSED: &str = "our key is not on its roster";
 /// Each port has this many handshakes at once, within this share of the files that the process may open.
 const MAX_HANDSHAKES: u64 = 2048;
 const HANDSHAKES_SHARE: u64 = 8;
@@ -295,9 +296,7 @@ pub(crate) fn explain(error: &io::Error) -> String {
         Some(rustls::Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => {
             "its key is not on our roster".into()
         }
-        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
-            "our key is not on its roster".into()
-        }
+        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => KEY_REFUSED.into(),
         Some(
             rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)
             | rustls::Error::NoApplicationProtocol,

@@ -5,6 +5,7 @@
 //! roster.toml       the [`Roster`], unless the config names another file
 //! roster.history    the roster's [`History`]; `roster.lock` guards it
 //! roster.charter    the signed statements of its network, if that has governors
+//! roster.moved      its last change of address, until a member has heard of it
 //! roster.editing    locked by each command that is [`Editing`](crate::Editing)
 //! roster.restored   while a store that may be old boots, since the keys that it admits are in doubt
 //! key.pem           the private key

@@ -183,6 +183,7 @@ pub(crate) fn describe(shared: &Shared, status: vatkeep_copies::Status) -> Copie
             .roster
             .saved_keys(copy.number)
             .map(|keys| keys.iter().map(ToString::to_string).collect()),
+        key: shared.outlets.keys.borrow().get(&copy.number).map(ToString::to_string),
     };
     CopiesInfo {
         this: status.this,

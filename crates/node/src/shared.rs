@@ -74,6 +74,7 @@ pub(crate) enum Condition {
     CharterBehind,
     CharterUnsaved,
     RivalCharter,
+    KeyRefused,
     Certificate,
     Operators,
 }

@@ -186,7 +186,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
         new.save(&Dir::new(rig.network.dir(slot)).key_path())?;
         rig.network.admin(slot).node(NodeCommand::Reload).await?;
     }
-    trial.board.take(trial.board.charter.revise(cards[0].id, &new, None, [old.public()].into())?)?;
+    trial.board.take(trial.board.charter.revise(cards[0].id, &new, None, [old.public()].into(), &[])?)?;
     trial.submit("withdraw_key", 0).await?;
 
     let start = Instant::now();

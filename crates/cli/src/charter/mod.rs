@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
+use vatkeep_api::{Code, admin::AdminRequest};
 use vatkeep_charter::{Change, Charter, Standing};
 use vatkeep_client::node::{NodeAnswer, NodeCommand};
 use vatkeep_node::History;
@@ -191,6 +192,12 @@ pub async fn publish_withdrawals(operator: &Operator) -> Result<()> {
 }
 
 async fn save(operator: &Operator, charter: &Charter) -> Result<()> {
+    // Only a release that reads the charter knows this question.
+    let answer = operator.admin.exchange(AdminRequest::BackupRecipient).await;
+    ensure!(
+        !answer.is_err_and(|error| error.code == Code::BadRequest),
+        "the running kernel would ignore the charter, so nothing was changed; restart it with this program"
+    );
     operator.edit(async || History::save_charter(&operator.dir, charter)).await?;
     publish_withdrawals(operator).await?;
     if !operator.is_running().await {

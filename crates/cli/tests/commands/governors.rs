@@ -349,6 +349,110 @@ async fn a_member_moves_by_itself() {
 }
 
 #[tokio::test]
+async fn a_move_that_was_made_with_old_files_is_not_undone_by_earlier_ones() {
+    let (network, all) = governed(2, 1).await;
+    let files = ["roster.toml", "roster.charter", "roster.history"].map(|name| all[1].0.join(name));
+    let old = files.map(|file| (std::fs::read(&file).unwrap(), file));
+    let [first, second, last] = [(); 3].map(|()| network.spare_address().unwrap());
+    for address in [first, second] {
+        all[1].ok(format_args!("member set k1 --address {address}")).await;
+        comes_to_list(&all[0], "k1", "addresses", json!([address])).await;
+    }
+    network.stop(1).await.unwrap();
+    old.into_iter().for_each(|(text, file)| std::fs::write(file, text).unwrap());
+    all[1].ok(format_args!("member set k1 --address {last}")).await;
+    restart(&network, 1).await;
+    comes_to_list(&all[0], "k1", "addresses", json!([last])).await;
+}
+
+#[tokio::test]
+async fn a_restored_kernel_waits_for_members_that_it_cannot_dial_and_counts_none_that_has_not_joined() {
+    let mut shop = Workshop::new();
+    let all =
+        [shop.init("hub").await, shop.init("one").await, shop.init("two").await, shop.init("idle").await];
+    let [hub, one, two, idle] = &all;
+    for at in &all[1..] {
+        let mut card = at.json("member card").await;
+        if at.0 != idle.0 {
+            card["addresses"] = json!([]);
+        }
+        hub.put("card", card.to_string());
+        hub.ok("member add card").await;
+    }
+    idle.put("card", hub.ok("member card").await);
+    idle.ok("member add card").await;
+    found(&all[..1]).await;
+    let _idle = shop.run(idle).await;
+    let _first = shop.run(hub).await;
+    hub.ok("stop").await;
+    hub.ok("incarnation new --yes").await;
+    let _second = shop.run(hub).await;
+    let mut running = Vec::new();
+    hub.until("check", "lets no peer in").await;
+    for at in [one, two] {
+        hub.run("charter spread").await;
+        assert!(
+            !eventually_within(2, async || !hub.run("check").await.out.contains("lets no peer in")).await
+        );
+        at.put("invitation", hub.ok("charter invite").await);
+        at.ok("join invitation --yes").await;
+        running.push(shop.run(at).await);
+    }
+    hub.until("check", "OK").await;
+}
+
+#[tokio::test]
+async fn an_admission_and_a_reinstatement_that_lapse_raise_alarms_until_the_governors_decide() {
+    let (network, all) = governed(3, 1).await;
+    enact(&all[0], "suspend k2").await;
+    all[1].until("charter log", "suspend").await;
+    network.stop(1).await.unwrap();
+    let mut shop = Workshop::new();
+    let newcomer = shop.init("newcomer").await;
+    all[0].put("card", newcomer.ok("member card").await);
+    enact(&all[0], "admit card").await;
+    enact(&all[0], "reinstate k2").await;
+    newcomer.put("invitation", all[0].ok("charter invite").await);
+    newcomer.ok("join invitation --yes").await;
+    let _running = shop.run(&newcomer).await;
+    let enact_anew = async |at: &At, proposal| {
+        sign(at, proposal, &["b", "c"]).await;
+        at.ok("charter submit change.toml").await;
+    };
+    enact_anew(&all[1], "governors --remove a").await;
+    restart(&network, 1).await;
+    newcomer.until("check", "have not admitted this kernel").await;
+    all[0].until("check", "has lapsed").await;
+    enact_anew(&all[0], "expel newcomer").await;
+    all[0].until("check", "reinstatement of k2 has lapsed").await;
+    enact_anew(&all[0], "reinstate k2").await;
+    assert!(!all[0].run("check").await.out.contains("has lapsed"));
+}
+
+#[tokio::test]
+async fn a_name_stays_with_the_kernel_that_had_it_here_first() {
+    let mut shop = Workshop::new();
+    let (at, peer, east) = (shop.init("north").await, shop.init("west").await, shop.init("east").await);
+    let _running = shop.run(&at).await;
+    found(std::slice::from_ref(&at)).await;
+    at.put("card", peer.ok("member card").await);
+    at.ok("member add card").await;
+    at.put("card", east.ok("member card").await.replace("east", "west"));
+    enact(&at, "admit card").await;
+    let [theirs, admitted] = [peer.json("member card").await, east.json("member card").await];
+    assert_eq!(entry(&at, "west").await["id"], theirs["id"]);
+    at.until("check", "here it stays with the peer").await;
+
+    let path = at.0.join("roster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("\"west\"", "\"partner\"")).unwrap();
+    at.ok("member reload").await;
+    std::fs::write(&path, text + "# Again.\n").unwrap();
+    at.refuses("member reload", "choose another name").await;
+    assert_eq!(entry(&at, "west").await["id"], admitted["id"]);
+}
+
+#[tokio::test]
 async fn a_change_reaches_every_copy_and_a_store_that_has_had_more_of_the_charter_lets_no_peer_in() {
     let (network, all) = governed(2, 3).await;
     let copies = [0, 1, 2].map(|copy| Slot { kernel: 0, copy });
@@ -381,4 +485,22 @@ async fn a_change_reaches_every_copy_and_a_store_that_has_had_more_of_the_charte
         comes_to_list(&At(network.dir(copy)), "k1", "keys", json!([])).await;
     }
     eventually("it stopped waiting", async || !is_waiting().await).await;
+}
+
+#[tokio::test]
+async fn the_charter_is_not_given_to_a_running_kernel_that_would_ignore_it() {
+    use vatkeep_api::admin::{AdminAnswer, AdminRequest, read_frame, write_frame};
+    let mut shop = Workshop::new();
+    let at = shop.init("only").await;
+    sign(&at, &format!("found --governor a={}", at.ok("governor new a.pem").await), &["a"]).await;
+    let listener = tokio::net::UnixListener::bind(at.0.join("admin.sock")).unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            _ = read_frame::<AdminRequest>(&mut socket).await;
+            let unknown = vatkeep_api::Error::refused(vatkeep_api::Code::BadRequest, "unknown variant");
+            _ = write_frame(&mut socket, &AdminAnswer::from(unknown)).await;
+        }
+    });
+    at.refuses("join change.toml --yes", "restart it with this program").await;
+    assert!(!at.0.join("roster.charter").exists());
 }

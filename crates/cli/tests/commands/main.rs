@@ -30,6 +30,7 @@ mod roster_files;
 mod seaweed;
 mod slow;
 mod stuck;
+mod thefts;
 mod under_load;
 mod upgrade;
 mod verdicts;

@@ -52,7 +52,7 @@ impl Dir {
         if files::exists(&path)? { files::read_secret(&path) } else { Ok(String::new()) }
     }
 
-    pub(super) fn earlier_identities(&self) -> Result<Vec<(PublicKey, Identity)>> {
+    pub(crate) fn earlier_identities(&self) -> Result<Vec<(PublicKey, Identity)>> {
         pairs(&self.earlier_backup_keys()?).with_context(|| format!("{EARLIER_KEYS} is damaged"))
     }
 

@@ -322,6 +322,18 @@ impl Amendments {
         self.keys.get(key) == Some(&Standing::Withdrawn)
     }
 
+    /// Whether an operator has given that member the key here.
+    pub fn gives(&self, id: KernelId, key: PublicKey) -> bool {
+        self.keys.get(key) == Some(&Standing::Of(id))
+    }
+
+    /// Gives that member the key, unless some change has been made to it.
+    pub fn vouch(&mut self, id: KernelId, key: PublicKey) {
+        if self.keys.get(key).is_none() {
+            self.set_standing(key, Standing::Of(id));
+        }
+    }
+
     /// Also those of members that have been removed.
     pub fn names(&self) -> impl Iterator<Item = (KernelId, String)> {
         self.names.0.iter().map(|(id, (_, name))| (*id, name.clone()))

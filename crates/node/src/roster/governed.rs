@@ -1,9 +1,13 @@
 //! The roster of a kernel that has a [`Charter`]. That speaks for every member which it has ever admitted. The operator's
 //! own roster adds peers that it does not know, and can refuse a key of any, but can give none a key.
+//!
+//! This kernel's own keys are only those that its copies know of, since a thief with one of them can add more to the charter.
 
 mod exchange;
 pub(super) mod file;
+mod moves;
 mod spreading;
+mod trouble;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_charter::{Charter, Digest, Seat, Signed, Standing};
 use vatkeep_wire::KernelId;
 
+pub(super) use self::trouble::trouble;
 pub(crate) use self::{exchange::ALPN_NAME, spreading::Spreading};
 use super::amendments::Amendments;
 use crate::{
@@ -54,12 +59,19 @@ pub(super) fn roster(charter: &Charter, own: Roster, amendments: &Amendments, us
     let mut members = Vec::new();
     for seat in charter.seats().values().filter(|seat| seat.is_on_the_roster() || seat.card.id == us) {
         let (mut member, listed) = (seat.card.clone(), listed.get(&seat.card.id));
+        let by_hand = listed.map_or(&[][..], |it| &it.keys);
+        let is_vouched = |key| by_hand.contains(&key) || amendments.gives(seat.card.id, key);
         if member.id == us {
-            // Its copies must reach each other, whatever has become of it.
-            let unpublished = listed.iter().flat_map(|it| &it.keys).filter(|key| !seat.has_had(**key));
-            member.keys.extend(unpublished);
+            // Its copies must reach each other, whatever has become of it, and whatever a thief has withdrawn.
+            let withdrawn = charter.withdrawn_by(us, |key| is_vouched(key) || amendments.is_withdrawn(key));
+            member.keys.retain(|key| is_vouched(*key));
+            member.keys.extend(
+                by_hand.iter().filter(|key| !seat.card.keys.contains(key) && !withdrawn.contains(key)),
+            );
         } else if is_shut_out(seat, amendments) {
             member.keys.clear();
+        } else {
+            member.keys = seat.keys_without(|key| amendments.is_withdrawn(key), is_vouched);
         }
         // The operator may have a way of its own to a member, which holds until that one moves.
         if let Some(listed) = listed.filter(|it| it.id != us && !seat.has_moved) {
@@ -77,9 +89,11 @@ pub(super) fn roster(charter: &Charter, own: Roster, amendments: &Amendments, us
     let places = BTreeMap::from_iter(members.iter().map(|member| member.name.clone()).zip(0..));
     for mut member in own.members.into_iter().filter(|member| !charter.seats().contains_key(&member.id)) {
         member.keys.retain(|key| !taken.contains(key));
-        // Payments go by name, so one that is in doubt is no one's.
+        // Payments go by name, so it stays with the peer that had it before the governors gave it to another.
         if let Some(&place) = places.get(&member.name) {
-            [&mut members[place], &mut member].into_iter().for_each(|it| it.name = it.id.to_string());
+            let yields = members[place].id == us || amendments.retired.contains(&member.id);
+            let other = if yields { &mut member } else { &mut members[place] };
+            other.name = other.id.to_string();
         }
         members.push(member);
     }
@@ -100,6 +114,22 @@ pub(super) fn outsiders(
         charter.seats().values().filter(|seat| seat.card.id != us && is_shut_out(seat, amendments));
     let keys = shut_out.flat_map(|seat| seat.card.keys.iter().map(|&key| (key, seat.card.id)));
     keys.filter(|(key, _)| !amendments.is_withdrawn(*key)).collect()
+}
+
+/// Refuses an edit of the file that would take a member's name for another kernel.
+pub(super) fn check_names(dir: &Dir, before: &Roster, after: &Roster) -> Result<()> {
+    let before = before.by_id();
+    let is_new = |it: &&Member| before.get(&it.id).is_none_or(|was| was.name != it.name);
+    let named = BTreeMap::from_iter(after.members.iter().filter(is_new).map(|it| (&it.name, it.id)));
+    let charter = if named.is_empty() { None } else { file::load(dir)? };
+    let Some(seats) = charter.as_ref().map(Charter::seats) else { return Ok(()) };
+    for name in seats.values().filter(|seat| seat.is_on_the_roster()).map(|seat| &seat.card.name) {
+        ensure!(
+            named.get(name).is_none_or(|id| seats.contains_key(id)),
+            "the roster's file names a peer {name}, as the charter does another kernel; choose another name"
+        );
+    }
+    Ok(())
 }
 
 /// Refuses an operator's change that the charter would hide.
@@ -166,30 +196,12 @@ pub(super) fn publish(
     let withdrawn = BTreeSet::from_iter(withdrawn.copied());
     let addresses = Some(own.addresses.clone()).filter(|it| ![&was.addresses, &card.addresses].contains(&it));
     if addresses.is_some() || !withdrawn.is_empty() {
-        let signed = charter.revise(own.id, &key, addresses, withdrawn)?;
+        let is_move = addresses.is_some();
+        let signed = charter.revise(own.id, &key, addresses, withdrawn, &own.keys)?;
+        if is_move {
+            moves::remember(dir, signed.statement.digest())?;
+        }
         enact(&mut charter, signed)?;
     }
     Ok(charter)
-}
-
-/// What this kernel's operator should know of its charter.
-pub(super) fn trouble(charter: &Charter, us: KernelId, key: PublicKey) -> Option<String> {
-    let disputed = || {
-        let name = &charter.seats().values().find(|seat| seat.is_disputed)?.card.name;
-        Some(format!(
-            "this kernel shuts out {name}, or a key of it, on the word of governors who had been replaced, and others may not; \
-             see `vatkeep charter log --lapsed`, and have the present ones sign it"
-        ))
-    };
-    let own = charter.seats().get(&us);
-    match own.map_or(Standing::Lapsed, |seat| seat.standing) {
-        Standing::Suspended => Some("the governors have suspended this kernel".into()),
-        Standing::Expelled => Some("the governors have expelled this kernel".into()),
-        Standing::Lapsed => Some("the present governors have not admitted this kernel".into()),
-        Standing::Active if own.is_some_and(|seat| seat.card.keys.contains(&key)) => disputed(),
-        Standing::Active => Some(format!(
-            "the charter does not list this kernel's key, {key}; run `vatkeep key rotate` unless that one is new, and \
-             have the governors admit `vatkeep member card`"
-        )),
-    }
 }

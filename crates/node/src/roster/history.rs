@@ -38,6 +38,9 @@ pub struct History {
     /// The key that this copy last ran with.
     #[serde(default)]
     key: Option<PublicKey>,
+    /// Its earlier keys that the governors of a network which it has left had replaced.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    replaced: BTreeSet<PublicKey>,
     /// The directory was prepared by another copy, whose texts those are, and has had none of its own.
     #[serde(default)]
     is_prepared: bool,
@@ -64,8 +67,16 @@ impl History {
         Self::read_after(dir, config, Self::load(dir)?)?.with_charter(dir, config)
     }
 
-    fn with_charter(self, dir: &Dir, config: &Config) -> Result<Self> {
-        Ok(Self { charter: governed::file::load(dir)?.map(Arc::new), id: config.id, ..self })
+    fn with_charter(mut self, dir: &Dir, config: &Config) -> Result<Self> {
+        (self.charter, self.id) = (governed::file::load(dir)?.map(Arc::new), config.id);
+        // These files may be older than the key.
+        if let Some((charter, key)) = self.charter.as_ref().zip(dir.key().ok().map(|key| key.public()))
+            && !self.file.members.iter().any(|member| member.keys.contains(&key))
+            && charter.seats().iter().all(|(id, seat)| *id == config.id || !seat.has_had(key))
+        {
+            self.amendments.vouch(config.id, key);
+        }
+        Ok(self)
     }
 
     /// For a command that replaces the file. One that is missing or has a mistake in it counts as a relapse.
@@ -92,6 +103,7 @@ impl History {
             amendments: Amendments::default(),
             file,
             key: None,
+            replaced: BTreeSet::new(),
             is_prepared: false,
             next: None,
             saved_digests: Vec::new(),
@@ -114,6 +126,7 @@ impl History {
         let may_be_stale = if config.copies.is_some() { history.digests.len() } else { 1 };
         let is_known = history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest);
         if !is_known || (history.is_prepared && history.file == file) {
+            governed::check_names(dir, &history.by_hand(), &file)?;
             let is_first = std::mem::take(&mut history.is_prepared);
             // A prepared copy's first text may give it its own way to a peer, which is no move of that peer.
             for was in history.file.members.iter_mut().filter(|_| is_first) {
@@ -219,6 +232,14 @@ impl History {
                 .transpose()?;
         }
         history.amendments.record(&before, after, withdrawn);
+        // Whatever else a withdrawn key has added, or comes to add, is refused with it.
+        let earlier = before.by_id();
+        for member in after.members.iter().filter(|_| history.charter.is_some()) {
+            if earlier.get(&member.id).is_some_and(|was| was.keys.iter().any(|it| !member.keys.contains(it)))
+            {
+                member.keys.iter().for_each(|key| history.amendments.vouch(member.id, *key));
+            }
+        }
         let mut in_force = history.by_hand();
         // A retirement is this kernel's alone, and others may share the file.
         for member in in_force.members.iter_mut().filter(|member| history.is_retired(member.id)) {
@@ -274,6 +295,8 @@ impl History {
         let seats = history.charter.iter().flat_map(|charter| charter.seats().values());
         seats.flat_map(|seat| &seat.withdrawn).for_each(|key| history.amendments.withdraw(*key));
         history.amendments.restores.values_mut().for_each(|is_vouched| *is_vouched = true);
+        let earlier = dir.earlier_identities()?.into_iter().map(|(key, _)| key);
+        history.replaced = earlier.filter(|key| history.is_replaced(*key)).collect();
         history.amendments.charter = Mark { left: mark.left + 1, ..Mark::default() };
         history.save(dir)?;
         history.charter.map_or(Ok(()), |_| governed::file::remove(dir))
@@ -292,6 +315,11 @@ impl History {
         let keys = seat.filter(|seat| seat.is_on_the_roster()).map_or(&[][..], |seat| &seat.card.keys);
         let is_withdrawn = |key: &PublicKey| self.amendments.is_withdrawn(*key);
         keys.contains(&key) && !is_withdrawn(&key) && keys.iter().any(is_withdrawn)
+    }
+
+    /// Whether governors have given this kernel a new card since it had that key, as they do after a theft.
+    pub(crate) fn is_replaced(&self, key: PublicKey) -> bool {
+        self.replaced.contains(&key) || self.charter.as_ref().is_some_and(|it| it.has_replaced(self.id, key))
     }
 
     /// Without the charter.

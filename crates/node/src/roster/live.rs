@@ -155,7 +155,7 @@ impl Live {
         lock(&self.state).saved_keys.get(&copy).cloned()
     }
 
-    fn history(&self) -> History {
+    pub fn history(&self) -> History {
         lock(&self.state).history.clone()
     }
 
@@ -337,7 +337,7 @@ impl Shared {
             _ if state.history.has_unpublished_withdrawal(key) => {
                 Some("this kernel has withdrawn a key of its own that other members still take; run `vatkeep member reload`".into())
             }
-            _ => governed::trouble(charter, id, key),
+            _ => governed::trouble(charter, self.members().roster(), amendments, id, key),
         }
         };
         self.alarm(Condition::Charter, charter.as_deref().and_then(trouble));

@@ -2,7 +2,8 @@
 //!
 //! The dialler sends its [`Summary`], and is answered with a [`Reply`]. If they differ it sends its statements and its digests,
 //! and gets the other's statements and new fingerprint. Statements prove themselves, so a dialler listens to any key: that is
-//! how it learns of keys that changed while it was away. It tells nothing to a key that it does not know.
+//! how it learns of keys that changed while it was away. It tells nothing to a key that it does not know, and to one that
+//! has been withdrawn only what concerns its member.
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,7 +36,7 @@ enum Reply {
     Same,
     Has(Vec<Digest>),
     NotOfThisNetwork,
-    /// All that a former member is told.
+    /// All that a former member is told: the appointments, up to any expulsion of it.
     Last(Vec<Signed>),
 }
 
@@ -84,16 +85,20 @@ impl Shared {
         self: &Arc<Self>,
         Connection { member, key, mut stream, .. }: Connection,
     ) -> Result<()> {
+        let earlier = self.roster.charter();
         send(&mut stream, &self.roster.summary().context("this kernel has no charter")?).await?;
-        let note_heard = || _ = lock(&self.roster.spreading.heard).insert(member);
         let has = match receive(&mut stream).await? {
             Reply::Same => {
-                note_heard();
+                if earlier.is_some() {
+                    self.note_heard(member, earlier);
+                }
                 return Ok(());
             }
             Reply::Has(digests) => digests,
             Reply::NotOfThisNetwork => {
-                note_heard();
+                if self.members().owner(key) == Some(member) {
+                    lock(&self.roster.spreading.heard).insert(member, false);
+                }
                 bail!("it has not joined this network");
             }
             Reply::Last(statements) => {
@@ -103,16 +108,22 @@ impl Shared {
         };
         let (charter, members) = (self.roster.charter(), self.members());
         let is_known = members.owner(key).or(members.retired_owner(key)) == Some(member);
-        let told = match charter.as_deref().filter(|_| is_known) {
-            Some(charter) => self.last_word(charter, member).unwrap_or_else(|| batch(charter.lacking(&has))),
-            None => Vec::new(),
+        let concerns_it = |it: &&Signed| it.change().member().is_none_or(|about| about == member);
+        let told = match charter.as_deref() {
+            Some(charter) if is_known => {
+                self.last_word(charter, member).unwrap_or_else(|| batch(charter.lacking(&has)))
+            }
+            Some(charter) if charter.has_listed(member, key) => {
+                batch(charter.lacking(&has).filter(concerns_it))
+            }
+            _ => Vec::new(),
         };
         send(&mut stream, &(told, digests(charter.as_deref()))).await?;
         let (statements, theirs): (Vec<Signed>, Option<Summary>) = receive(&mut stream).await?;
         let is_all = statements.is_empty();
         let rival = self.hear_statements(statements).await;
-        if is_all || rival.is_some() || self.roster.summary() == theirs {
-            note_heard();
+        if !has.is_empty() && (is_all || rival.is_some() || self.roster.summary() == theirs) {
+            self.note_heard(member, earlier);
         }
         if [self.roster.summary(), charter.map(|it| it.summary())].contains(&theirs) {
             return Ok(());
@@ -127,7 +138,7 @@ impl Shared {
             |it: &&Signed| matches!(it.change(), Change::Expel { member: it } if it.id == member);
         (member != self.config.id && (!is_member || self.roster.is_retired(member))).then(|| {
             let all = || charter.current().map(|(_, signed)| signed);
-            let through = all().position(|it| is_its_expulsion(&it)).map_or(0, |place| place + 1);
+            let through = all().position(|it| is_its_expulsion(&it)).map_or(usize::MAX, |place| place + 1);
             batch(
                 all()
                     .take(through)
@@ -163,11 +174,19 @@ impl Shared {
             Some(_) => Reply::Has(digests(charter.as_deref())),
         };
         send(&mut stream, &reply).await?;
+        let mut has_all = matches!(reply, Reply::Same) && charter.is_some();
         if let Reply::Has(_) = reply {
             let (statements, has): (_, Vec<Digest>) = receive(&mut stream).await?;
             self.hear_statements(statements).await;
-            let lacking = self.roster.charter().map(|it| batch(it.lacking(&has))).unwrap_or_default();
+            let present = self.roster.charter();
+            has_all = !has.is_empty()
+                && present.as_ref().is_some_and(|it| has.iter().all(|digest| it.find(*digest).is_some()));
+            let lacking = present.map(|it| batch(it.lacking(&has))).unwrap_or_default();
             send(&mut stream, &(lacking, self.roster.summary())).await?;
+        }
+        // A member that cannot be dialled vouches only so.
+        if has_all && self.members().roster().member(member).is_some_and(|it| it.addresses.is_empty()) {
+            self.note_heard(member, charter);
         }
         Ok(stream.shutdown().await?)
     }

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::{
@@ -21,6 +21,7 @@ use vatkeep_wire::KernelId;
 use super::file;
 use crate::{
     Member,
+    connect::KEY_REFUSED,
     mailbox::KernelInput,
     shared::{Condition, Shared, lock},
 };
@@ -38,6 +39,8 @@ const START_PATIENCE: Duration = Duration::from_millis(600);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 /// The members that a restored kernel hears before it lets a peer in. One alone may be the thief of a withdrawn key.
 const VOUCHERS: usize = 2;
+/// A newcomer is refused until its admission has spread.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(10);
 const SURVEYED_AT_ONCE: usize = 64;
 
 pub(crate) struct Spreading {
@@ -49,8 +52,10 @@ pub(crate) struct Spreading {
     /// Held from reading the charter until its successor is in force.
     taking: Mutex<()>,
     saved: Mutex<Option<file::Saved>>,
-    /// The members that this process has dialled, and that gave it all of the charter that they had, if any.
-    pub(super) heard: Mutex<BTreeSet<KernelId>>,
+    /// Whether each member that has answered this process gave it all of its charter, or has not joined.
+    pub(super) heard: Mutex<BTreeMap<KernelId, bool>>,
+    /// When a member first refused this copy's key, if none has taken it since.
+    refused_at: Mutex<Option<Instant>>,
     /// Each exchange that a member has begun holds a clone.
     pub(super) answering: Mutex<BTreeMap<KernelId, Arc<()>>>,
 }
@@ -64,6 +69,7 @@ impl Spreading {
             taking: Mutex::default(),
             saved: Mutex::default(),
             heard: Mutex::default(),
+            refused_at: Mutex::default(),
             answering: Mutex::default(),
         }
     }
@@ -138,9 +144,10 @@ impl Shared {
         if !self.roster.is_in_doubt() {
             return false;
         }
-        let members = self.fellow_members(|it| !it.addresses.is_empty() && !it.keys.is_empty());
-        let heard = members.iter().filter(|id| lock(&self.roster.spreading.heard).contains(id)).count();
-        let are_enough = heard >= VOUCHERS.min(members.len());
+        let heard = lock(&self.roster.spreading.heard).clone();
+        let members = self.fellow_members(|it| !it.keys.is_empty() && heard.get(&it.id) != Some(&false));
+        let are_enough =
+            members.iter().filter(|id| heard.contains_key(id)).count() >= VOUCHERS.min(members.len());
         if are_enough {
             self.end_doubt();
         }
@@ -177,8 +184,27 @@ impl Shared {
     }
 
     async fn try_member(self: &Arc<Self>, member: KernelId) -> bool {
-        let ended = self.exchange_with_member(member).await;
-        ended.inspect_err(|why| tracing::debug!("no exchange of charters with {member}: {why:#}")).is_ok()
+        let Err(why) = self.exchange_with_member(member).await else { return true };
+        tracing::debug!("no exchange of charters with {member}: {why:#}");
+        if why.to_string().contains(KEY_REFUSED)
+            && lock(&self.roster.spreading.refused_at).get_or_insert_with(Instant::now).elapsed()
+                > REFUSAL_PATIENCE
+        {
+            let text = "members refuse this kernel's key, so it may have been withdrawn; to find out, `vatkeep join` with a new invitation";
+            self.alarm(Condition::KeyRefused, Some(text.into()));
+        }
+        false
+    }
+
+    /// A member has given all of its charter, and takes this copy's key. `earlier` is what this copy had before.
+    pub(super) fn note_heard(self: &Arc<Self>, member: KernelId, earlier: Option<Arc<Charter>>) {
+        if member != self.config.id {
+            lock(&self.roster.spreading.heard).insert(member, true);
+            *lock(&self.roster.spreading.refused_at) = None;
+            self.alarm(Condition::KeyRefused, None);
+            let shared = self.clone();
+            spawn_blocking(move || shared.confirm_move(&*earlier?));
+        }
     }
 
     /// The log is told of a statement only once two copies have it, so any later leader can fetch it. An only copy leaves
@@ -264,7 +290,7 @@ impl Shared {
     }
 
     /// They are in force even if they cannot be saved.
-    fn take_statements(
+    pub(super) fn take_statements(
         self: &Arc<Self>,
         first: impl FnOnce() -> Option<Charter>,
         statements: Vec<Signed>,
