@@ -161,3 +161,27 @@ fn no_change_is_answered_before_the_directory_has_it() {
     assert_eq!(change(), [true; 6]);
     assert_eq!(ledger.mandates(None, None).wait().unwrap().rows[0].net, 5);
 }
+
+#[test]
+fn an_escrow_that_says_it_has_recovered_takes_a_payment_at_once() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (kernel, backup) = back_up(&world, &[market.hub]).remove(0);
+    market.pay("x", 10);
+    world.restore(kernel, &backup);
+    let waits = || world.status(kernel).alarms.iter().any(|it| it.name == "waits_for");
+    for is_waiting in [false, true] {
+        while waits() == is_waiting {
+            if !world.step() {
+                world.advance(std::time::Duration::from_millis(1));
+            }
+        }
+    }
+    // Whatever it has yet to hear from its ledgers is slow to come.
+    market.cut_off_the_hub();
+    assert_eq!(recovery(market.escrow).waits_for, []);
+    let settling = market.settle("y", 10);
+    world.run();
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+}

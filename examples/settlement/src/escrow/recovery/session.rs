@@ -220,7 +220,12 @@ impl Session {
             }
             Step::Judge(after) => {
                 sleep(Duration::ZERO).await;
-                self.act(this, |escrow| Ok(escrow.judge_slice(name, after)))?.map_or(Step::Greet, Step::Judge)
+                match self.act(this, |escrow| Ok(escrow.judge_slice(name, after)))? {
+                    Some(last) => Step::Judge(last),
+                    // So the link opens in the crank that ends the wait. A ledger that is restored meanwhile asks for its book.
+                    None if self.gap.is_none() => return Ok(None),
+                    None => Step::Greet,
+                }
             }
             Step::Holds(after, absentees) => {
                 let holds = ledger.holds(name, epoch, after).await?;
