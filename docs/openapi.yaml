@@ -22,7 +22,7 @@ paths:
         - { name: method, in: path, required: true, schema: { type: string, minLength: 1, maxLength: 128 } }
         - name: Idempotency-Key
           in: header
-          description: The same as `key`. If both are given they must be equal.
+          description: The same as `key`. If both are given they must be equal. One with a comma must be in double quotes.
           schema: { $ref: "#/components/schemas/Key" }
         - $ref: "#/components/parameters/Key"
         - name: wait

@@ -54,6 +54,10 @@ def test_typed_methods_move_an_amount_with_every_digit(tmp_path, language):
         with fails("Rejected Threw") as refusal:
             hub.do("settle", escrow, hub.do("new_id"), hub.do("teller", escrow, "bank0", 1), payee, 2, 1)
         assert refusal.value.data == {"code": "not_allowed", "repeat": False}
+        legs = [{"ledger": it, "account": 1, "amount": by} for it, by in [(payer, -amount), (payee, amount)]]
+        with fails("Rejected Threw in_doubt") as refusal:
+            hub.call(escrow, "settle", {"id": "later", "legs": legs, "may_wait": True})
+        assert refusal.value.data == {"code": "insufficient_funds", "repeat": True}
 
         for bank, ledger, moved in zip(banks.drivers, banks.ledgers, [-amount, amount], strict=True):
             assert bank.do("balance", ledger, 1)["balance"] == 2**61 + moved

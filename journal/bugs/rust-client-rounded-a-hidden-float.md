@@ -9,5 +9,4 @@
   every result. One reading with every stand-in stops at the first.
 - **Tests:** `a_float_whose_type_serde_hides_is_not_rounded` and the two after it, in crates/api/tests/values.rs.
 - **Cost:** One more reading of a number's row. `Json::decode` no longer lends. In an untagged enum, a number may be refused for a variant that was not chosen.
-- **Not seen:** The second of two flattened fields that both take the same number. The first refuses the stand-in, which ends the reading, and no stand-in passes for an integer but not for a float.
-  It is a known issue. A cast in a type's own code is that type's doing: it is given the exact number.
+- **Not seen:** Some cases of [two flattened fields that take one number](rust-client-rounded-behind-a-flattened-value.md). A cast in a type's own code is that type's doing: it is given the exact number.

@@ -62,7 +62,8 @@ def test_a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it(
 ) -> None:
     away = failure(503, "Unavailable", effect)
     assert isinstance(call_until_it_fails(monkeypatch, repeat(away), "saved")[0], OutcomeUnknown)
-    assert call_until_it_fails(monkeypatch, repeat(away))[0].effect is effect
+    error, _ = call_until_it_fails(monkeypatch, repeat(away))
+    assert (type(error), error.effect) == (Refused if effect is Effect.DID_NOT_RUN else OutcomeUnknown, effect)
     busy = chain([away], repeat(failure(429, "OutboxFull")))
     assert isinstance(call_until_it_fails(monkeypatch, busy, "saved")[0], Refused)
 

@@ -165,13 +165,25 @@ impl Error {
     }
 }
 
+/// A vat says with `repeat` that its error is not the last word, and that the work may have been done.
+fn says_to_repeat(data: &Json) -> bool {
+    #[derive(Deserialize)]
+    struct Advice {
+        repeat: bool,
+    }
+    // Serde would also read it from a list.
+    data.as_str().starts_with('{') && serde_json::from_str(data.as_str()).is_ok_and(|it: Advice| it.repeat)
+}
+
 impl From<Rejection> for Error {
     fn from(rejection: Rejection) -> Self {
         let Rejection { code, effect, message, data } = rejection;
+        // Data is truncated at the text limit, which may leave it unreadable; the message still stands.
+        let data = if data.is_empty() { None } else { transcode::to_json(&data, &[]).ok() };
+        let effect = if data.as_ref().is_some_and(says_to_repeat) { Effect::InDoubt } else { effect };
         Self {
             retry: code.is_backpressure() && effect == Effect::DidNotRun,
-            // Data is truncated at the text limit, which may leave it unreadable; the message still stands.
-            data: if data.is_empty() { None } else { transcode::to_json(&data, &[]).ok() },
+            data,
             state_lost: match code {
                 vatkeep_abi::Code::PeerRestarted { state_lost } => Some(state_lost),
                 _ => None,

@@ -171,6 +171,51 @@ fn a_float_whose_type_serde_hides_is_not_rounded() {
 }
 
 #[test]
+fn a_number_that_its_hidden_type_cannot_hold_is_not_read_as_nothing() {
+    #[derive(Deserialize, PartialEq, Debug)]
+    #[serde(untagged)]
+    enum Hold {
+        Some { held: i32 },
+        None {},
+    }
+    assert_eq!(hidden::<i32>(json!(3_000_000_000u64)), Err(()));
+    assert_eq!(hidden::<u8>(json!(256)), Err(()));
+    assert_eq!(hidden::<u64>(json!(-1)), Err(()));
+    assert_eq!(hidden::<i64>(json!(1.5)), Err(()));
+    assert_eq!(hidden::<String>(json!(1)), Err(()));
+    assert_eq!(hidden::<std::num::NonZeroU8>(json!(0)), Err(()));
+    assert_eq!(hidden::<Vec<Option<u8>>>(Value::from_iter(200..300)), Err(()));
+    assert_eq!(hidden::<u8>(json!(255)), Ok(Some(255)));
+    assert_eq!(hidden::<BTreeMap<String, u8>>(json!({})), Ok(Some(BTreeMap::new())));
+
+    let read = |value| Json::of(&value).unwrap().decode::<Hold>().ok();
+    assert_eq!(read(json!({ "held": 1u64 << 31 })), None);
+    assert_eq!(read(json!({ "held": 1, "other": 1u64 << 31 })), Some(Hold::Some { held: 1 }));
+    assert_eq!(read(json!({ "other": 1u64 << 31 })), Some(Hold::None {}));
+}
+
+#[test]
+fn a_number_that_a_flattened_value_takes_first_is_still_read_exactly() {
+    #[derive(Deserialize)]
+    struct Sum<T> {
+        sum: T,
+    }
+    #[derive(Deserialize)]
+    struct Twice<T> {
+        #[serde(flatten)]
+        _all: BTreeMap<String, Value>,
+        #[serde(flatten)]
+        typed: Option<Sum<T>>,
+    }
+    fn read<T: DeserializeOwned>(sum: u64) -> Result<Option<T>, ()> {
+        let twice = Json::of(&json!({ "sum": sum })).unwrap().decode::<Twice<T>>();
+        twice.map(|it| it.typed.map(|typed| typed.sum)).map_err(drop)
+    }
+    assert_eq!((read::<f64>(ODD), read::<f32>(16_777_217), read::<u8>(256)), (Err(()), Err(()), Err(())));
+    assert_eq!((read(ODD), read(16_777_217)), (Ok(Some(ODD)), Ok(Some(16_777_217f64))));
+}
+
+#[test]
 #[should_panic = "it was rounded"]
 fn known_issue_the_second_of_two_flattened_fields_that_take_one_number_may_round_it() {
     #[derive(Deserialize)]
@@ -201,6 +246,8 @@ fn an_untagged_enum_is_refused_only_if_its_float_may_have_taken_the_number() {
     }
     assert_eq!(read(json!([0.5, ODD, 0.5])), Some(vec![Or::B(0.5), Or::A(ODD), Or::B(0.5)]));
     assert_eq!(read::<Or<String, Or<u64, f64>>>(json!(ODD)), Some(Or::B(Or::A(ODD))));
+    assert_eq!(read(json!([1, 256])), Some(vec![Or::A(1u8), Or::B(256u16)]));
+    assert_eq!(read::<Or<u8, Value>>(json!(256)), Some(Or::B(json!(256))));
     assert_eq!(read::<Or<u32, f64>>(json!(ODD)), None);
     assert_eq!(read::<Or<String, f64>>(json!(ODD)), None);
     assert_eq!(read::<Or<f64, u64>>(json!(ODD)), None);

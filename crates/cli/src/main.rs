@@ -326,17 +326,7 @@ fn report(global: &Global, error: &anyhow::Error) -> Exit {
         let detail = detail.unwrap_or_else(|| json!({ "message": explain(error) }).to_string());
         let _ = output::say!("{{\"error\":{detail}}}");
     }
-    if typed.is_some_and(is_unfinished) { Exit::Unfinished } else { Exit::Failure }
-}
-
-/// A vat says with `repeat` that its error is not the last word, and that the work may have been done.
-fn is_unfinished(error: &vatkeep_client::Error) -> bool {
-    #[derive(serde::Deserialize)]
-    struct Advice {
-        repeat: bool,
-    }
-    let advice = error.data.as_ref().and_then(|data| data.decode::<Advice>().ok());
-    error.effect == Effect::InDoubt || advice.is_some_and(|advice| advice.repeat)
+    if typed.is_some_and(|it| it.effect == Effect::InDoubt) { Exit::Unfinished } else { Exit::Failure }
 }
 
 /// An error and its causes, without the code and effect where they would add nothing.

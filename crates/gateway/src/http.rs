@@ -22,7 +22,7 @@ use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
     stream::{ORDER_HEADER, PROTOCOL, TERM_HEADER},
 };
-use vatkeep_kernel::{Refusal, Reply, Request, plain_key};
+use vatkeep_kernel::{Refusal, Reply, Request, is_one_key, plain_key};
 use vatkeep_wire::Token;
 
 use crate::{
@@ -350,7 +350,13 @@ impl<'a> Options<'a> {
         let not_utf8 = |_| bad("the idempotency key is not UTF-8");
         let mut options = Self { key: None, wait: None };
         for header in head.headers.get_all("idempotency-key") {
-            options.set_key(str::from_utf8(header.as_bytes()).map_err(not_utf8)?.into())?;
+            let key = str::from_utf8(header.as_bytes()).map_err(not_utf8)?;
+            if !is_one_key(key) {
+                return Err(bad(
+                    "`Idempotency-Key` must be set once, with no parameter, and in double quotes if it has a comma",
+                ));
+            }
+            options.set_key(key.into())?;
         }
         let query = head.uri.query().unwrap_or_default();
         // The form decoder would replace bad bytes, and so make two keys one.

@@ -6,17 +6,24 @@ use std::borrow::Cow;
 /// a backslash. That form means the same by every route, so that a client may look up whichever it has saved.
 pub fn plain_key(spelling: &str) -> Cow<'_, str> {
     let mut key = Cow::Borrowed(spelling);
-    while let Some(inner) = unquote(&key).or_else(|| unfold(&key)) {
+    while let Some(inner) = unquote(&key) {
         key = inner.into();
     }
     key
 }
 
-/// A header that is set twice reaches us as one, if a library or a proxy has joined its values.
-fn unfold(text: &str) -> Option<String> {
-    // Searching for two characters costs many times as much, and each request's key is read several times.
-    let (first, rest) = text.contains(',').then(|| text.split_once(", "))??;
-    (!first.is_empty() && rest.split(", ").all(|other| other == first)).then(|| first.to_owned())
+/// Whether a header's value is surely one key. A proxy joins a header that was set twice with a comma, and the IETF's form
+/// may have parameters after its quotes.
+pub fn is_one_key(header: &str) -> bool {
+    let has_parameter = header.starts_with('"') && header.contains("\";");
+    !(header.contains(',') || has_parameter) || unquote(header).is_some()
+}
+
+/// The `k` of `k, k`, as which version 0.6 stored that key.
+pub fn folded_key(key: &str) -> Option<&str> {
+    // Searching for two characters costs many times as much.
+    let (first, rest) = key.contains(',').then(|| key.split_once(", "))??;
+    (!first.is_empty() && rest.split(", ").all(|other| other == first)).then_some(first)
 }
 
 fn unquote(text: &str) -> Option<String> {
@@ -46,12 +53,10 @@ mod tests {
     }
 
     #[test]
-    fn a_key_is_the_same_when_its_header_was_set_twice() {
-        for spelling in ["k, k", "k, k, k", r#""k", "k""#] {
-            assert_eq!(plain_key(spelling), "k");
-        }
-        for key in ["k, j", "k, k, j", "1,1", ", "] {
+    fn a_comma_is_part_of_its_key() {
+        for key in ["k, k", "k, k, k", r#""k", "k""#, "k, j", "k, k, j", "1,1", ", "] {
             assert_eq!(plain_key(key), key);
+            assert!(!is_one_key(key) && is_one_key(&format!("{key:?}")), "{key}");
         }
     }
 }

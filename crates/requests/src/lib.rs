@@ -5,7 +5,7 @@ pub mod admin;
 mod key;
 mod record;
 
-pub use key::plain_key;
+pub use key::{folded_key, is_one_key, plain_key};
 pub use record::without_secrets;
 mod waits;
 

@@ -170,6 +170,11 @@ impl Feed {
         Cursor::Text(text)
     }
 
+    /// The cursor after which the oldest row that is kept comes.
+    pub fn oldest<R: Row>(&self, rows: &Map<u64, R>) -> Cursor {
+        self.cursor(rows, self.tip.pruned)
+    }
+
     /// The last row before any that was written at `time` or later.
     pub fn before<R: Row>(&self, rows: &Map<u64, R>, time: Time) -> u64 {
         let (mut low, mut high) = (self.tip.pruned, self.tip.last);
@@ -284,7 +289,7 @@ pub(crate) async fn wait_for(news: Option<Promise<()>>) {
 }
 
 /// For a follower of a restored party that has yet to hear what was revoked. An error would end its loop.
-pub(crate) async fn nothing_yet<Row>(after: Option<Cursor>) -> Result<Page<Row, Cursor>> {
+pub(crate) async fn nothing_yet<Row>(after: Cursor) -> Result<Page<Row, Cursor>> {
     sleep(Duration::from_millis(250)).await;
-    Ok(Page { rows: Vec::new(), next: after, more: Some(true) })
+    Ok(Page { rows: Vec::new(), next: Some(after), more: Some(true) })
 }

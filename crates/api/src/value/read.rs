@@ -15,7 +15,7 @@ use super::{
     hidden::{self, Fault},
     is,
     number::{self, Number},
-    rounding::{self, StandIn},
+    rounding,
 };
 use crate::transcode::looks_special;
 
@@ -67,7 +67,9 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         }
         let text = raw(self.0)?;
         match Number::of(text)? {
-            Some(_) if rounding::note_number::<V::Value>(text) => StandIn::NEW.deserialize_any(visitor),
+            Some(_) if let Some(stand_in) = rounding::note_number::<V::Value>(text) => {
+                stand_in.deserialize_any(visitor)
+            }
             Some(Number::Unsigned(long)) if let Ok(short) = long.try_into() => visitor.visit_u64(short),
             Some(Number::Negative(long)) if let Ok(short) = long.try_into() => visitor.visit_i64(short),
             Some(Number::Unsigned(long)) => visitor.visit_u128(long),

@@ -1,13 +1,13 @@
-//! Notices when serde rounds a number from its buffer to a float.
+//! Notices when serde rounds a number from its buffer to a float, or drops one that its type cannot hold.
 //!
-//! That leaves no trace. So the value is read again for each buffered number that a float could round, with a stand-in
-//! in its place that no type takes. Each type that is offered the stand-in names itself in an error.
+//! Rounding leaves no trace, and a refusal does not say whether another type then took the number. So the value is read again
+//! for each such number, with a stand-in in its place. Each type that is offered the stand-in names itself in an error.
 
-use std::{cell::RefCell, ops::Range};
+use std::{cell::RefCell, collections::HashSet, ops::Range};
 
 use serde::{
     Deserializer,
-    de::{Expected, Unexpected, Visitor},
+    de::{Error, Expected, Unexpected, Visitor},
     forward_to_deserialize_any,
 };
 use serde_json::value::RawValue;
@@ -31,14 +31,15 @@ pub(super) enum Complaint {
     Other(String),
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Offered {
     Whole(i128),
-    Fraction(f64),
+    /// Its bits.
+    Fraction(u64),
     StandIn,
 }
 
-/// A buffered number that an `f32` cannot hold.
+/// A buffered number.
 struct Suspect {
     at: usize,
     text: Box<RawValue>,
@@ -48,8 +49,8 @@ struct Suspect {
 
 #[derive(Default)]
 struct Reading {
-    /// The address of the number that the stand-in replaces.
-    replaced: Option<usize>,
+    /// A number's address, and what replaces it.
+    replaced: Option<(usize, StandIn)>,
     complaints: Vec<Complaint>,
     /// Those whose buffers have yet to be read.
     buffered: Vec<Suspect>,
@@ -69,8 +70,8 @@ pub(super) fn note_mismatch(found: Unexpected<'_>, wanted: &dyn Expected) {
     let number = match found {
         Unexpected::Unsigned(whole) => Some(Offered::Whole(whole.into())),
         Unexpected::Signed(whole) => Some(Offered::Whole(whole.into())),
-        Unexpected::Float(float) => Some(Offered::Fraction(float)),
-        Unexpected::NewtypeStruct => Some(Offered::StandIn),
+        Unexpected::Float(float) => Some(Offered::Fraction(float.to_bits())),
+        Unexpected::NewtypeStruct | Unexpected::Str(STAND_IN_TEXT) => Some(Offered::StandIn),
         _ => None,
     };
     complain(Complaint::Mismatch { number, wanted: wanted.to_string() });
@@ -81,15 +82,15 @@ fn is_buffer<T>() -> bool {
     name.starts_with("serde") && name.contains("::Content")
 }
 
-/// A visitor that makes a `T` is about to be given this number. Returns whether it gets the [`StandIn`] instead.
-pub(super) fn note_number<T>(text: &RawValue) -> bool {
-    if !is_buffer::<T>() || number::single(text).is_ok() {
-        return false;
+/// A visitor that makes a `T` is about to be given this number. Returns what it gets instead, if anything.
+pub(super) fn note_number<T>(text: &RawValue) -> Option<StandIn> {
+    if !is_buffer::<T>() {
+        return None;
     }
     READING.with_borrow_mut(|reading| {
         let (at, now) = (address(text.get()), reading.complaints.len());
         reading.buffered.push(Suspect { at, text: text.to_owned(), complaints: now..now });
-        reading.replaced == Some(at)
+        reading.replaced.and_then(|(replaced, stand_in)| (replaced == at).then_some(stand_in))
     })
 }
 
@@ -110,14 +111,14 @@ pub(super) fn within<T, E>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> 
 }
 
 fn observe<T>(
-    replaced: Option<usize>,
+    replaced: Option<(usize, StandIn)>,
     read: impl FnOnce() -> Result<T, Fault>,
 ) -> (Result<T, Fault>, Reading) {
     let outer = READING.replace(Reading { replaced, ..Reading::default() });
     (within(read), READING.replace(outer))
 }
 
-/// What `read` makes of `json`, unless it may have rounded a number.
+/// What `read` makes of `json`, unless it may have rounded or dropped a number.
 pub(super) fn watch<T>(json: &str, read: impl Fn(&str) -> Result<T, Fault>) -> Result<T, Fault> {
     let (value, reading) = observe(None, || read(json));
     if value.is_ok() && !reading.read.is_empty() {
@@ -127,33 +128,54 @@ pub(super) fn watch<T>(json: &str, read: impl Fn(&str) -> Result<T, Fault>) -> R
 }
 
 fn check(json: &str, real: &Reading, read: &dyn Fn(&str) -> Result<(), Fault>) -> Result<(), Fault> {
-    let mut excerpts = Excerpts::of(json);
+    let refusals: HashSet<_> = real.complaints.iter().filter_map(Complaint::of_number).collect();
+    let refused: HashSet<_> = refusals.iter().map(|(number, _)| *number).collect();
+    let mut excerpts = None;
     for suspect in &real.read {
-        let trial = try_stand_in(&mut excerpts, suspect.at, read);
+        let number = suspect.number();
+        if !number.is_some_and(|it| refused.contains(&it)) && number::single(&suspect.text).is_ok() {
+            continue;
+        }
+        let excerpts = excerpts.get_or_insert_with(|| Excerpts::of(json));
+        let check_taken = |offers: &[&str]| match number.zip(offers.last()) {
+            Some((number, last)) if offers.iter().all(|to| refusals.contains(&(number, to))) => {
+                Err(Fault::custom(format_args!("the number {} is not {last}", suspect.text)))
+            }
+            _ => Ok(()),
+        };
+        let trial = try_stand_in(excerpts, (suspect.at, StandIn::OF_NO_TYPE), read);
         let made = &real.complaints[suspect.complaints.clone()];
         // If the trial begins with all the complaints that were really made, the next type took the number for good.
         let repeats = made.iter().zip(&trial).all(|(made, tried)| suspect.is_repeat(made, tried));
-        for complaint in trial.iter().take(if repeats { made.len() + 1 } else { usize::MAX }) {
-            match complaint.of_stand_in() {
-                Some("f32") => _ = number::single(&suspect.text)?,
-                Some("f64") => _ = number::double(&suspect.text)?,
-                _ => {}
-            }
+        let offers = offers_in(trial.iter().take(if repeats { made.len() + 1 } else { usize::MAX }));
+        suspect.check_floats(&offers)?;
+        check_taken(&offers_in(&trial))?;
+        // A flattened map leaves its entries to the next flattened field too, but its refusal has ended the trial.
+        if let Some(place) = offers.iter().position(|to| *to == ANY_VALUE) {
+            let trial = try_stand_in(excerpts, (suspect.at, StandIn::Text), read);
+            let offers = offers_in(&trial);
+            suspect.check_floats(&offers)?;
+            check_taken(offers.get(place..).unwrap_or_default())?;
         }
     }
     Ok(())
 }
 
+/// The types that refused the stand-in.
+fn offers_in<'a>(trial: impl IntoIterator<Item = &'a Complaint>) -> Vec<&'a str> {
+    trial.into_iter().filter_map(Complaint::of_stand_in).collect()
+}
+
 /// The complaints from the stand-in's copying on, in an excerpt that has all that its reader needs.
 fn try_stand_in(
     excerpts: &mut Excerpts<'_>,
-    at: usize,
+    (at, stand_in): (usize, StandIn),
     read: &dyn Fn(&str) -> Result<(), Fault>,
 ) -> Vec<Complaint> {
     loop {
         let excerpt = excerpts.around(at);
-        let (result, mut trial) =
-            observe(Some(address(&excerpt.text) + excerpt.offset), || read(&excerpt.text));
+        let replaced = address(&excerpt.text) + excerpt.offset;
+        let (result, mut trial) = observe(Some((replaced, stand_in)), || read(&excerpt.text));
         let is_blocked = result.is_err() && trial.complaints.iter().all(|it| it.of_stand_in().is_none());
         let has_grown = trial.complaints.iter().any(|complaint| match complaint {
             Complaint::MissingField(field) => excerpts.keep(field),
@@ -161,46 +183,73 @@ fn try_stand_in(
             _ => false,
         });
         if !(has_grown || is_blocked && excerpts.widen()) {
-            let stand_in = trial.read.iter().find(|it| Some(it.at) == trial.replaced);
+            let stand_in = trial.read.iter().find(|it| it.at == replaced);
             return trial.complaints.split_off(stand_in.map_or(0, |it| it.complaints.start));
         }
     }
 }
 
 impl Complaint {
-    /// The type that refused the stand-in.
+    /// What was offered, and the type that refused it.
+    fn of_number(&self) -> Option<(Offered, &str)> {
+        if let Self::Mismatch { number: Some(number), wanted } = self {
+            Some((*number, wanted))
+        } else {
+            None
+        }
+    }
+
     fn of_stand_in(&self) -> Option<&str> {
-        if let Self::Mismatch { number: Some(Offered::StandIn), wanted } = self { Some(wanted) } else { None }
+        self.of_number().and_then(|(number, wanted)| (number == Offered::StandIn).then_some(wanted))
     }
 }
 
 impl Suspect {
+    fn number(&self) -> Option<Offered> {
+        let text = self.text.get();
+        let fraction = || text.parse().ok().map(f64::to_bits).map(Offered::Fraction);
+        text.parse().ok().map(Offered::Whole).or_else(fraction)
+    }
+
     fn is_repeat(&self, made: &Complaint, tried: &Complaint) -> bool {
-        match (made, tried.of_stand_in()) {
-            (Complaint::Mismatch { number, wanted }, Some(refuser)) if wanted == refuser => match *number {
-                Some(Offered::Whole(whole)) => self.text.get().parse() == Ok(whole),
-                Some(Offered::Fraction(float)) => self.text.get().parse() == Ok(float),
-                _ => false,
-            },
-            _ => made == tried,
+        match tried.of_stand_in() {
+            Some(refuser) => self.number().is_some_and(|number| made.of_number() == Some((number, refuser))),
+            None => made == tried,
         }
+    }
+
+    fn check_floats(&self, offers: &[&str]) -> Result<(), Fault> {
+        offers.iter().try_for_each(|to| match *to {
+            "f32" => number::single(&self.text).map(drop),
+            "f64" => number::double(&self.text).map(drop),
+            _ => Ok(()),
+        })
     }
 }
 
-/// So many newtypes, one within another. JSON has none, and a type that is one takes off only the outermost.
-pub(super) struct StandIn(u8);
+/// What `serde_json::Value` says that it wants.
+const ANY_VALUE: &str = "any valid JSON value";
+const STAND_IN_TEXT: &str = "\0a number's stand-in";
+
+#[derive(Clone, Copy)]
+pub(super) enum StandIn {
+    /// So many, one within another. JSON has none, and a type that is one takes off only the outermost.
+    Newtypes(u8),
+    Text,
+}
 
 impl StandIn {
-    pub const NEW: Self = Self(16);
+    const OF_NO_TYPE: Self = Self::Newtypes(16);
 }
 
 impl<'de> Deserializer<'de> for StandIn {
     type Error = Fault;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
-        match self.0.checked_sub(1) {
-            Some(inner) => visitor.visit_newtype_struct(Self(inner)),
-            None => visitor.visit_unit(),
+        match self {
+            Self::Newtypes(0) => visitor.visit_unit(),
+            Self::Newtypes(count) => visitor.visit_newtype_struct(Self::Newtypes(count - 1)),
+            Self::Text => visitor.visit_borrowed_str(STAND_IN_TEXT),
         }
     }
 

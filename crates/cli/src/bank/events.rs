@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-/// Equal for two rows just if they tell of one event.
+/// Equal for two rows of one vat just if they tell of one event.
 pub fn event(row: &Value) -> Value {
     let (payment, request) = (&row["payment"], &row["request"]);
     if !row["outcome"].is_null() {
@@ -21,6 +21,15 @@ pub fn event(row: &Value) -> Value {
         json!(["payment", fields(payment, &["account", "id", "outcome"])])
     } else if !request.is_null() {
         json!(["request", fields(&request["terms"], &["id", "account", "amount"]), request["state"]])
+    } else if !row["escrow_address"].is_null() {
+        // A debit's ID is its own account's. A credit's payer has only the name that its escrow gives it.
+        let is_own = row["amount"].as_i64().is_some_and(i64::is_negative)
+            || !row["payer"].is_null() && row["payer"]["ledger"] == row["payee"]["ledger"];
+        let payer = match is_own {
+            true => row["payer"]["account"].clone(),
+            false => fields(row, &["escrow_address", "payer"]),
+        };
+        json!(["line", fields(row, &["id", "leg", "account", "amount"]), payer])
     } else {
         // A credit from several payers names none, and at another escrow others may have paid under its ID.
         let whose = if row["payer"].is_null() { "escrow" } else { "payer" };

@@ -23,8 +23,12 @@ use crate::output::printable;
 const PATIENCE: Duration = Duration::from_secs(30);
 const LEAST_SECRET_BYTES: usize = 24;
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+/// Rows that have failed this often are halved.
+const FAILURES_WHOLE: u32 = 3;
 /// While questions are open, `next` answers at once, so it is asked this often for new ones.
 const POLL: Duration = Duration::from_millis(10);
+
+type Row = Map<String, Value>;
 
 #[derive(clap::Subcommand)]
 pub enum WorkerVerb {
@@ -89,9 +93,12 @@ impl WorkerVerb {
     }
 }
 
-fn parse_secret(text: &str) -> Option<hmac::Key> {
-    let secret = BASE64_STANDARD.decode(text.trim().trim_start_matches("whsec_")).ok()?;
-    (secret.len() >= LEAST_SECRET_BYTES).then(|| hmac::Key::new(hmac::HMAC_SHA256, &secret))
+fn parse_secret(text: &str) -> Result<hmac::Key> {
+    let text: String = text.split_whitespace().collect();
+    let secret =
+        BASE64_STANDARD.decode(text.trim_start_matches("whsec_")).ok().context("it is not base64")?;
+    ensure!(secret.len() >= LEAST_SECRET_BYTES, "it has {}", secret.len());
+    Ok(hmac::Key::new(hmac::HMAC_SHA256, &secret))
 }
 
 fn sign(key: &hmac::Key, id: &str, second: i64, body: &str) -> String {
@@ -117,44 +124,45 @@ impl Route {
         let key = key.with_context(|| {
             format!("{} must hold at least {LEAST_SECRET_BYTES} bytes, in base64", self.secret.display())
         })?;
-        // It fails only if that has been done.
-        #[allow(deprecated, reason = "ring is the program's only provider")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let http = reqwest::Client::builder()
+        let http = vatkeep_node::http_builder(&self.url, None)
             .timeout(PATIENCE)
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
         let (client, source, _) = self.from.open(global, None).await?;
-        client.pin(source).await?;
+        outlast(async || client.pin(source).await).await?;
         Ok(Worker { client, source, http, url: self.url, key })
     }
 }
 
-impl Worker {
-    /// Outlasts a kernel that is down or recovering.
-    async fn read<T: DeserializeOwned>(&self, method: &str, args: &impl Serialize) -> Result<T, Error> {
-        let mut failures = 0;
-        loop {
-            let error = match self.client.read(self.source, method, args).await {
-                Err(error) => error,
-                answer => return answer,
-            };
-            let may_pass = matches!(
+/// Repeats a request while its kernel or vat is down, busy or recovering.
+async fn outlast<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let mut failures = 0;
+    loop {
+        let error = match request().await {
+            Err(error) => error,
+            answer => return answer,
+        };
+        let may_pass = error.retry
+            || matches!(
                 error.code,
                 Code::Unavailable
-                    | Code::TimedOut
-                    | Code::Interrupted
-                    | Code::Busy
                     | Code::QueueFull
-                    | Code::NotLeader
+                    | Code::OutboxFull
                     | Code::PeerRestarted
+                    | Code::Overdue
+                    | Code::Abandoned
             );
-            if !may_pass && !Refusal::of(&error).is_some_and(|it| it.repeat) {
-                return Err(error);
-            }
-            complain(failures, error.into()).await;
-            failures += 1;
+        if !may_pass && !Refusal::of(&error).is_some_and(|it| it.repeat) {
+            return Err(error);
         }
+        complain(failures, error.into()).await;
+        failures += 1;
+    }
+}
+
+impl Worker {
+    async fn read<T: DeserializeOwned>(&self, method: &str, args: &impl Serialize) -> Result<T, Error> {
+        outlast(async || self.client.read(self.source, method, args).await).await
     }
 
     async fn post(&self, id: &str, body: &str) -> Result<Response> {
@@ -166,15 +174,51 @@ impl Worker {
         Ok(request.body(body.to_owned()).send().await.map_err(reqwest::Error::without_url)?)
     }
 
-    async fn post_until_taken(&self, event: &Value) {
+    async fn post_event(&self, event: &Value) -> Result<(), (Option<StatusCode>, anyhow::Error)> {
         let body = event.to_string();
+        match self.post(&digest(&body), &body).await.map_err(|error| (None, error))?.status() {
+            status if status.is_success() => Ok(()),
+            status => Err((Some(status), anyhow!("the receiver answered {status}"))),
+        }
+    }
+
+    async fn post_until_taken(&self, event: &Value) {
         for failures in 0.. {
-            match self.post(&digest(&body), &body).await.map(|response| response.status()) {
-                Ok(status) if status.is_success() => break,
-                Ok(status) => complain(failures, anyhow!("the receiver answered {status}")).await,
-                Err(error) => complain(failures, error).await,
+            let Err((_, error)) = self.post_event(event).await else { break };
+            complain(failures, error).await;
+        }
+    }
+
+    /// A receiver may refuse a body that is too large in any way, so rows that keep failing are sent in halves.
+    async fn post_rows(&self, mut rows: &[Row]) {
+        let (mut most, mut failures) = (rows.len(), 0);
+        while !rows.is_empty() {
+            let (part, rest) = rows.split_at(most.min(rows.len()));
+            match self.post_event(&json!({ "type": "rows", "data": part })).await {
+                Ok(()) => (rows, failures) = (rest, 0),
+                Err((Some(StatusCode::PAYLOAD_TOO_LARGE), _)) if part.len() > 1 => {
+                    most = part.len().div_ceil(2)
+                }
+                Err((_, error)) => {
+                    complain(failures, error).await;
+                    failures += 1;
+                    most = if failures < FAILURES_WHOLE { most } else { part.len().div_ceil(2) };
+                }
             }
         }
+    }
+
+    async fn give_keys(&self, rows: &mut [Row]) -> Result<()> {
+        let source: Option<String> = match self.read("source", &()).await {
+            Err(error) if error.code == Code::NoSuchMethod => None,
+            source => source?,
+        };
+        for row in rows {
+            let event = event(&row.clone().into());
+            let event = if let Some(source) = &source { json!([source, event]) } else { event };
+            row.insert("key".into(), digest(&event.to_string()).into());
+        }
+        Ok(())
     }
 
     /// The cursor is saved only after its rows have been taken.
@@ -184,13 +228,15 @@ impl Worker {
         let mut cursor =
             files::exists(path)?.then(|| files::read_text(path)).transpose()?.map(|it| it.trim().to_owned());
         loop {
-            let next = match self.read::<Page<Map<String, Value>>>("follow", &(&cursor,)).await {
+            let next = match self.read::<Page<Row>>("follow", &(&cursor,)).await {
                 Ok(Page { mut rows, next, .. }) => {
-                    for row in &mut rows {
-                        row.insert("key".into(), digest(&event(&row.clone().into()).to_string()).into());
-                    }
                     if !rows.is_empty() {
-                        self.post_until_taken(&json!({ "type": "rows", "data": rows })).await;
+                        self.give_keys(&mut rows).await?;
+                        self.post_rows(&rows).await;
+                    }
+                    // A recovering vat of version 0.6 gives none to a follower that has none.
+                    if next.is_none() && rows.is_empty() {
+                        continue;
                     }
                     next.context("its page has no `next`")?
                 }

@@ -22,6 +22,30 @@ async fn a_key_in_quotes_is_the_same_key() {
 }
 
 #[tokio::test]
+async fn a_comma_in_a_key_is_never_guessed_at() {
+    let world = World::new(1).await;
+    let Object { client, url, .. } = &world.probes[0];
+    let add = async |key: &str, amount: u8| {
+        let head =
+            format!("POST {}/add HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: {key}", url.url(""));
+        world.raw(format!("{head}\r\nContent-Length: 3\r\n\r\n[{amount}]").as_bytes()).await
+    };
+    assert!(add("1", 1).await.ends_with("{\"result\":1}\n"));
+    for joined in ["1,1", "1, 1", "1, 2", r#""1", "1""#, r#""1";a=1"#] {
+        let answer = add(joined, 1).await;
+        assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("in_doubt"), "{answer}");
+    }
+    assert!(add(r#""1,1""#, 1).await.ends_with("{\"result\":2}\n"));
+    assert!(add("1;1", 1).await.ends_with("{\"result\":3}\n"));
+
+    // Version 0.6 stored it as `1`, so this may be a repeat.
+    let call = async |amount: u8| client.call_with_key::<u64>(*url, "add", &(amount,), "1, 1").await;
+    assert_eq!(call(1).await.unwrap_err().code, Code::KeyReused);
+    assert_eq!((call(2).await, call(2).await), (Ok(5), Ok(5)));
+    assert_eq!(client.outcome(*url, "1").await, Ok(Some(1)));
+}
+
+#[tokio::test]
 async fn a_repeat_is_told_by_what_its_arguments_mean() {
     let world = World::new(1).await;
     let Object { client, url, .. } = &world.probes[0];
@@ -37,7 +61,13 @@ async fn a_repeat_is_told_by_what_its_arguments_mean() {
         (r#"{"a": 1, "b": [{"c": 2, "d": 3}]}"#, r#"{"b": [{"d": 3, "c": 2}], "a": 1}"#),
         (r#"{"from": A, "to": B}"#, r#"{"to": B, "from": A}"#),
         (r#"{"$map": [[10, 1], [-9, 2]]}"#, r#"{"-9": 2, "10": 1}"#),
-        ("[2.0, -1e2, 0.50, -0.0]", "[2, -100, 5e-1, 0]"),
+        ("[2.0, -1e2, 0.50, 0.0]", "[2, -100, 5e-1, 0]"),
+        ("[1e+16, -1e+16]", "[10000000000000000, -10000000000000000]"),
+        ("[1e+20, -1e+20]", "[100000000000000000000, -100000000000000000000]"),
+        (
+            "[18446744073709551616.0, -18446744073709551616.0]",
+            "[18446744073709551616, -18446744073709551616]",
+        ),
     ] {
         let outcome = echo(first, first).await.unwrap();
         assert_eq!(echo(repeat, first).await, Ok(outcome), "{repeat}");
@@ -50,7 +80,9 @@ async fn a_repeat_is_told_by_what_its_arguments_mean() {
         ("[1, 2]", "[2, 1]"),
         ("1", r#""1""#),
         ("2", "2.5"),
-        ("9007199254740992", "9007199254740993.0"),
+        ("9007199254740993", "9007199254740993.0"),
+        ("1e39", "340282366920938463463374607431768211455"),
+        ("0.0", "-0.0"),
     ] {
         echo(first, first).await.unwrap();
         assert_eq!(echo(another, first).await, Err(Code::KeyReused), "{another}");

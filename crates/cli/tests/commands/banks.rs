@@ -1,51 +1,13 @@
 //! A bank's commands, on the network of `up --banks`.
 
-use std::collections::HashMap;
 use std::process::Command;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use ring::hmac;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
-use crate::harness::{At, PATIENCE, VATKEEP, Workshop, eventually_within};
-
-const SECRET: [u8; 32] = [7; 32];
-
-/// A request that the bank's own system has yet to answer.
-struct Post {
-    body: Value,
-    stream: BufReader<TcpStream>,
-}
-
-impl Post {
-    /// Checks its signature.
-    async fn next(listener: &TcpListener) -> Self {
-        let stream = tokio::time::timeout(PATIENCE, listener.accept()).await.unwrap().unwrap().0;
-        let (mut stream, mut head) = (BufReader::new(stream), String::new());
-        while stream.read_line(&mut head).await.unwrap() > 2 {}
-        let headers = HashMap::<_, _>::from_iter(head.lines().filter_map(|line| line.split_once(": ")));
-        let mut body = vec![0; headers["content-length"].parse().unwrap()];
-        stream.read_exact(&mut body).await.unwrap();
-        let signed =
-            [format!("{}.{}.", headers["webhook-id"], headers["webhook-timestamp"]).as_bytes(), &body]
-                .concat();
-        let signature =
-            BASE64_STANDARD.decode(headers["webhook-signature"].strip_prefix("v1,").unwrap()).unwrap();
-        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &SECRET), &signed, &signature).unwrap();
-        Self { body: serde_json::from_slice(&body).unwrap(), stream }
-    }
-
-    async fn answer(mut self, status: u16, text: &str) -> Value {
-        let response = format!(
-            "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{text}",
-            text.len()
-        );
-        self.stream.write_all(response.as_bytes()).await.unwrap();
-        self.body
-    }
-}
+use crate::harness::{At, VATKEEP, Workshop, eventually_within};
+use crate::worker::{Post, SECRET};
 
 #[tokio::test]
 async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
@@ -85,7 +47,7 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
     let (questions, screener) = route("questions worker").await;
     let _answering = start("questions.log", &format!("worker questions {questions}"));
 
-    let payroll = "payroll bank wages.csv --account 2 --id may --yes";
+    let payroll = "payroll bank wages.csv --account 2 --id wages --yes";
     north.put("wages.csv", "to,amount\nbo@south,5\nshop@south,1.234\n");
     assert_eq!(
         north.run(payroll).await.out,
@@ -133,7 +95,7 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
     let sheet = south.ok("statement bank 1").await;
     let line = sheet.lines().nth(2).unwrap();
     assert!(
-        line.contains(r#""12.50","10012.50","EUR","may/"#) && line.ends_with(r#""north","2","'=1+1""#),
+        line.contains(r#""12.50","10012.50","EUR","wages/"#) && line.ends_with(r#""north","2","'=1+1""#),
         "{sheet}"
     );
 

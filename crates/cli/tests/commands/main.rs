@@ -34,3 +34,4 @@ mod thefts;
 mod under_load;
 mod upgrade;
 mod verdicts;
+mod worker;

@@ -120,5 +120,6 @@ async fn a_call_that_its_vat_says_to_repeat_is_unfinished_and_not_failed() {
     let ran = world.at(0).run(format_args!("call escrow settle '{terms}' --json")).await;
 
     assert!(ran.out.contains(r#""repeat":true"#) && ran.code == Some(3), "{ran:?}");
+    assert!(ran.out.contains(r#""code":"Threw","effect":"in_doubt""#), "{ran:?}");
     assert_eq!(world.at(0).run("call escrow settle {}").await.code, Some(1));
 }

@@ -19,7 +19,7 @@ mod waits;
 use std::{cell::LazyCell, ops::Deref, rc::Rc};
 
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
-use vatkeep_wire::Token;
+use vatkeep_wire::{Tag, Token};
 
 use self::waits::Callee;
 use crate::{
@@ -268,18 +268,24 @@ impl ClientStep<'_> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
         }
-        let (key, past) = (key.map(|key| self.stored_key(target, key)).transpose()?, self.past);
+        let (spelling, past) = (key, self.past);
+        let key = key.map(|key| self.stored_key(target, key)).transpose()?;
         // It is most of what a call would cost to refuse.
         let hash =
             LazyCell::new(|| past.call_hash(&method, spelling::canonical(&args).as_ref().unwrap_or(&args)));
+        let is_same_call = |recorded: Tag| {
+            // Until row format 5, the digest was of the arguments as they were spelt.
+            recorded == *hash
+                || recorded == past.call_hash(&method, &args)
+                || spelling::canonical_in_0_6(&args)
+                    .is_some_and(|it| recorded == past.call_hash(&method, &it))
+        };
         let mut is_announced = false;
         if let Some(key) = &key
             && let Some(recorded) = self.recorded(key)?
         {
-            // Until row format 5, the digest was of the arguments as they were spelt.
-            let is_repeat = recorded.call == *hash || recorded.call == self.past.call_hash(&method, &args);
             match recorded.outcome {
-                _ if !is_repeat => return Err(Refusal::KeyReused),
+                _ if !is_same_call(recorded.call) => return Err(Refusal::KeyReused),
                 _ if recorded.was_turned_back() => is_announced = true,
                 Ok(outcome) => return Ok(Verdict::Reply(Reply::Outcome(outcome))),
                 Err(promise) => {
@@ -287,6 +293,8 @@ impl ClientStep<'_> {
                     return Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))));
                 }
             }
+        } else if spelling.and_then(|key| self.folded_call(target, key)).is_some_and(is_same_call) {
+            return Err(Refusal::KeyReused);
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args.clone())?);

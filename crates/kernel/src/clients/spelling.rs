@@ -17,13 +17,26 @@ const MAX_DEPTH: usize = 128;
 const REFERENCE: &[u8] = b"\xa1\x64$ref";
 /// The first bytes of texts of 0 to 23 bytes.
 const SHORT_TEXTS: Range<u8> = 0x60..0x78;
-/// Past this, a float stands for more than one integer.
-const MAX_WHOLE_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+/// The floats that are within the range of the gateway's integers.
+const INTEGERS: Range<f64> = i128::MIN as f64..u128::MAX as f64;
+/// The tags of integers past 64 bits.
+const BIG_POSITIVE: u64 = 2;
+const BIG_NEGATIVE: u64 = 3;
 
 /// `None` for what no gateway writes, which has only the one spelling.
 pub(crate) fn canonical(args: &ClientValue) -> Option<ClientValue> {
+    copy(args, INTEGERS)
+}
+
+/// The form of the digests that version 0.6 stored, in which a float from 2^53 on stayed one.
+pub(crate) fn canonical_in_0_6(args: &ClientValue) -> Option<ClientValue> {
+    let limit = (1u64 << f64::MANTISSA_DIGITS) as f64;
+    copy(args, 1.0 - limit..limit)
+}
+
+fn copy(args: &ClientValue, integers: Range<f64>) -> Option<ClientValue> {
     let out = Vec::with_capacity(2 * args.body.len() + size_of_val(&args.refs[..]));
-    let mut copier = Copier { rest: &args.body, refs: &args.refs, refs_seen: 0, out };
+    let mut copier = Copier { rest: &args.body, refs: &args.refs, refs_seen: 0, integers, out };
     copier.value(0)?;
     let is_whole = copier.rest.is_empty() && copier.refs_seen == args.refs.len();
     is_whole.then_some(ClientValue { body: copier.out, refs: Vec::new() })
@@ -33,6 +46,7 @@ struct Copier<'a> {
     rest: &'a [u8],
     refs: &'a [Token],
     refs_seen: usize,
+    integers: Range<f64>,
     out: Vec<u8>,
 }
 
@@ -61,16 +75,15 @@ impl Copier<'_> {
             self.rest = rest;
             return self.reference();
         }
-        let header = match self.pull().filter(|_| depth < MAX_DEPTH)? {
-            Header::Float(whole) if whole.fract() == 0.0 && whole.abs() < MAX_WHOLE_FLOAT => {
-                if whole < 0.0 {
-                    Header::Negative(-whole as u64 - 1)
-                } else {
-                    Header::Positive(whole as u64)
-                }
-            }
-            header => header,
-        };
+        let header = self.pull().filter(|_| depth < MAX_DEPTH)?;
+        if let Header::Float(whole) = header
+            && whole.fract() == 0.0
+            && self.integers.contains(&whole)
+            // No integer has the sign of `-0.0`.
+            && whole.to_bits() != (-0.0f64).to_bits()
+        {
+            return self.integer(whole);
+        }
         self.push(header)?;
         match header {
             Header::Bytes(length) | Header::Text(length) => self.out.extend(self.rest.split_off(..length?)?),
@@ -80,6 +93,19 @@ impl Copier<'_> {
             _ => {}
         }
         Some(())
+    }
+
+    /// As the gateway writes it.
+    fn integer(&mut self, whole: f64) -> Option<()> {
+        let (is_negative, size) = (whole < 0.0, whole.abs() as u128);
+        let number = size - u128::from(is_negative);
+        if let Ok(short) = number.try_into() {
+            return self.push(if is_negative { Header::Negative(short) } else { Header::Positive(short) });
+        }
+        self.push(Header::Tag(if is_negative { BIG_NEGATIVE } else { BIG_POSITIVE }))?;
+        Encoder::from(&mut self.out)
+            .bytes(&number.to_be_bytes()[number.leading_zeros() as usize / 8..], None)
+            .ok()
     }
 
     fn reference(&mut self) -> Option<()> {

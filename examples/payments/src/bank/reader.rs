@@ -67,6 +67,11 @@ impl BankReader {
         admit(this.read(|it| it.of), async |bank| Bank::follow(bank, after, limit).await).await
     }
 
+    /// The bank's address, which tells its notices from another's.
+    pub async fn source(this: Ref<Self>) -> Result<String> {
+        admit(this.read(|it| it.of), async |_| Ok(vatkeep_sdk::address())).await
+    }
+
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
         admit(this.read(|it| it.of), async |bank| Bank::window(bank, number).await).await
     }

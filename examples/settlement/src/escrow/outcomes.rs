@@ -171,12 +171,20 @@ impl EscrowReader {
         };
         feed::wait_for(escrow.update(news)?).await;
         if !escrow.read(Escrow::is_sure) {
-            return feed::nothing_yet(after).await;
+            return feed::nothing_yet(
+                after.unwrap_or_else(|| escrow.read(|it| it.feed.oldest(&it.outcomes))),
+            )
+            .await;
         }
         ensure!(this.is_own(), "this reference has been revoked");
         escrow.read(|escrow| {
             escrow.check_gift(this).and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter))
         })
+    }
+
+    /// The escrow's address, which tells its rows from another's.
+    pub fn source(&self, this: Ref<Self>) -> Result<String> {
+        self.escrow.read(|escrow| escrow.check_gift(this)).map(|()| vatkeep_sdk::address())
     }
 
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {

@@ -78,11 +78,11 @@ impl Ledger {
             } = change;
             let (at, id) = (Some(at.0).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
-            let own = (connection > 0).then(|| {
-                let ledger =
-                    own_names.entry(connection).or_insert_with(|| self.connection_name(connection).1);
-                Side { ledger: named.unwrap_or_else(|| ledger.clone()), account }
-            });
+            let tie = (connection > 0)
+                .then(|| &*own_names.entry(connection).or_insert_with(|| self.connection_name(connection)));
+            let own =
+                tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
+            let escrow_address = tie.map(|(address, _)| address.clone());
             let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
             rows.push(Entry {
                 number,
@@ -94,6 +94,7 @@ impl Ledger {
                 leg,
                 legs,
                 escrow,
+                escrow_address,
                 note,
                 payer,
                 payee,
@@ -125,6 +126,9 @@ pub struct Entry {
     /// The name of the escrow whose ID that is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub escrow: Option<String>,
+    /// Two escrows may have one name, and may give one name to two ledgers. `None` before version 0.6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow_address: Option<String>,
     /// The operator's reason for an adjustment, before version 0.6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
@@ -171,7 +175,10 @@ impl LedgerReader {
         };
         feed::wait_for(ledger.update(news)?).await;
         if !ledger.read(Ledger::is_sure) {
-            return feed::nothing_yet(after).await;
+            return feed::nothing_yet(
+                after.unwrap_or_else(|| ledger.read(|it| it.feed.oldest(&it.statement))),
+            )
+            .await;
         }
         // It may have been revoked meanwhile.
         ensure!(this.is_own(), "this reference has been revoked");
@@ -193,6 +200,11 @@ impl LedgerReader {
 
     pub fn summary(&self, this: Ref<Self>) -> Result<Summary> {
         self.look(this, |ledger| ledger.check_open().map(|()| ledger.summary()))
+    }
+
+    /// The ledger's address, which tells its rows from another's.
+    pub fn source(&self, this: Ref<Self>) -> Result<String> {
+        self.look(this, |ledger| Ok(ledger.address()))
     }
 
     /// Every method reads by way of this, since a restore may have brought back a reader that was revoked.

@@ -257,7 +257,7 @@ fn a_restore_revives_no_revoked_reader_or_desk_and_spoils_no_new_one() {
         assert!(!works(revoked));
         if kind < 2 {
             let page = world.remote(kept).call::<Page<Any, Cursor>>("follow", ()).wait().unwrap();
-            assert!(page.rows.is_empty());
+            assert!(page.rows.is_empty() && page.next.is_some());
         }
         world.heal();
         world.advance(recovery::A_WHILE);

@@ -5,14 +5,15 @@
 //! | 3 | An outcome was in its key's row, in `outcomes` | It is served until it expires |
 //! | 4 | A URL's open calls were not counted | A job counts them, and until that is done any URL may have one |
 //! | 5 | A key kept its quotes | It is found under them until it expires |
+//! | 5, in version 0.6 | The key `k, k` was stored as `k` | It is refused for the call that `k` has, which it may repeat |
 
-use vatkeep_requests::plain_key;
-use vatkeep_wire::Token;
+use vatkeep_requests::{folded_key, plain_key};
+use vatkeep_wire::{Tag, Token};
 
 use super::hash;
 use crate::{
     MAX_IDEMPOTENCY_KEY_BYTES,
-    clients::ClientStep,
+    clients::{ClientStep, outcome_key},
     mail::ToKernel,
     state::{OutcomeKey, PromiseId, PromiseState, Recorded, Report, Tail, Work},
 };
@@ -24,6 +25,12 @@ pub(super) fn with_quotes(target: Token, spelling: &str) -> Option<OutcomeKey> {
 }
 
 impl ClientStep<'_> {
+    /// The digest of the call that may have been stored for this key by version 0.6.
+    pub(in crate::clients) fn folded_call(&mut self, target: Token, spelling: &str) -> Option<Tag> {
+        let key = outcome_key(target, folded_key(&plain_key(spelling))?).ok()?;
+        self.recorded_under(&key).filter(|it| !it.was_turned_back()).map(|it| it.call)
+    }
+
     pub(super) fn old_outcome(&mut self, key: &OutcomeKey) -> Option<&Recorded> {
         self.db.outcomes.get(key)
     }

@@ -1,0 +1,175 @@
+//! `worker webhooks`, and the receivers and machines that it meets.
+
+use std::collections::{BTreeSet, HashMap};
+use std::process::Command;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ring::hmac;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::{At, PATIENCE, VATKEEP, Workshop};
+
+pub const SECRET: [u8; 32] = [7; 32];
+
+/// A request that the bank's own system has yet to answer.
+pub struct Post {
+    pub body: Value,
+    stream: BufReader<TcpStream>,
+}
+
+impl Post {
+    /// Checks its signature.
+    pub async fn next(listener: &TcpListener) -> Self {
+        let stream = tokio::time::timeout(PATIENCE, listener.accept()).await.unwrap().unwrap().0;
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        let headers = HashMap::<_, _>::from_iter(head.lines().filter_map(|line| line.split_once(": ")));
+        let mut body = vec![0; headers["content-length"].parse().unwrap()];
+        stream.read_exact(&mut body).await.unwrap();
+        let signed =
+            [format!("{}.{}.", headers["webhook-id"], headers["webhook-timestamp"]).as_bytes(), &body]
+                .concat();
+        let signature =
+            BASE64_STANDARD.decode(headers["webhook-signature"].strip_prefix("v1,").unwrap()).unwrap();
+        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &SECRET), &signed, &signature).unwrap();
+        Self { body: serde_json::from_slice(&body).unwrap(), stream }
+    }
+
+    pub async fn answer(mut self, status: u16, text: &str) -> Value {
+        let response = format!(
+            "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{text}",
+            text.len()
+        );
+        self.stream.write_all(response.as_bytes()).await.unwrap();
+        self.body
+    }
+}
+
+/// A worker of a new reader of this vat, and where it posts.
+async fn worker(shop: &Workshop, at: &At, vat: &str, scheme: &str) -> (Command, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    write_secret(shop, &BASE64_STANDARD.encode(SECRET));
+    let reader = at.call(format_args!("{vat} reader")).await;
+    let to = format!("{scheme}://{}/", listener.local_addr().unwrap());
+    let mut worker = Command::new(VATKEEP);
+    worker.args(["worker", "webhooks", reader["$ref"].as_str().unwrap(), &to]);
+    worker.args(["--secret", "secret", "--cursor", &format!("{vat}.cursor")]).current_dir(shop.dir.path());
+    (worker, listener)
+}
+
+fn write_secret(shop: &Workshop, text: &str) {
+    vatkeep_node::files::write_file(&shop.dir.path().join("secret"), text.as_bytes(), 0o600).unwrap();
+}
+
+fn start(shop: &Workshop, worker: &mut Command) -> impl Sized + use<> {
+    shop.spawn(worker, &shop.dir.path().join("worker.log"))
+}
+
+async fn follow(shop: &Workshop, at: &At, vat: &str, scheme: &str) -> (impl Sized + use<>, TcpListener) {
+    let (mut worker, listener) = worker(shop, at, vat, scheme).await;
+    (start(shop, &mut worker), listener)
+}
+
+async fn ledger(at: &At, name: &str, accounts: u64) {
+    at.ok(format_args!("vat deploy {name} example:ledger")).await;
+    at.ok(format_args!("call {name} open_accounts 1 {accounts} 1000")).await;
+}
+
+#[tokio::test]
+async fn no_two_events_share_a_key_whatever_their_escrows_call_their_ledgers() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "payee", 1).await;
+    for bank in ["north", "east"] {
+        ledger(&at, bank, 1).await;
+        at.ok(format_args!("vat deploy {bank}-escrow example:escrow")).await;
+        let mut legs = Vec::new();
+        for (name, vat, amount) in [("own", bank, -500), ("south", "payee", 500)] {
+            let mandate =
+                at.call(format!(r#"{vat} mandate '"m"' '{{"debit": [[1, 1]], "limit": 9000}}'"#)).await;
+            let teller = at.call(format!(r#"{bank}-escrow connect '"{name}"' '{mandate}'"#)).await;
+            legs.push(json!({ "ledger": teller, "account": 1, "amount": amount }));
+        }
+        let terms = json!({ "id": "fee", "legs": legs });
+        let status = at.call(format_args!("{bank}-escrow settle '{terms}'")).await;
+        assert_eq!(status["outcome"], "committed", "{status}");
+    }
+
+    let mut keys = Vec::new();
+    for vat in ["payee", "north", "east", "north-escrow", "east-escrow"] {
+        let (_worker, receiver) = follow(&shop, &at, vat, "http").await;
+        let told = Post::next(&receiver).await.answer(204, "").await;
+        keys.extend(told["data"].as_array().unwrap().iter().map(|row| row["key"].to_string()));
+    }
+    assert_eq!((keys.len(), BTreeSet::from_iter(&keys).len()), (9, 9), "{keys:?}");
+}
+
+#[tokio::test]
+async fn a_page_that_its_receiver_will_not_take_is_sent_in_parts() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    for (vat, status) in [("told", 413), ("untold", 500)] {
+        ledger(&at, vat, 10).await;
+        let (_worker, receiver) = follow(&shop, &at, vat, "http").await;
+        let (mut taken, mut refusals) = (Vec::new(), 0);
+        while taken.len() < 10 {
+            let post = Post::next(&receiver).await;
+            let rows = post.body["data"].as_array().unwrap().clone();
+            if rows.len() > 3 {
+                refusals += 1;
+                assert!(refusals < 6, "the page was never split");
+                post.answer(status, "").await;
+            } else {
+                taken.extend(rows.iter().map(|row| row["number"].as_u64().unwrap()));
+                post.answer(204, "").await;
+            }
+        }
+        assert_eq!(taken, Vec::from_iter(1..=10));
+    }
+}
+
+/// A request that times out ends an HTTP/1.1 connection, but leaves one of HTTP/2 in use.
+#[tokio::test]
+async fn a_worker_offers_only_http_1() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "ledger", 1).await;
+    let (_worker, receiver) = follow(&shop, &at, "ledger", "https").await;
+    let (socket, _) = tokio::time::timeout(PATIENCE, receiver.accept()).await.unwrap().unwrap();
+    let start = tokio_rustls::LazyConfigAcceptor::new(Default::default(), socket).await.unwrap();
+    assert_eq!(Vec::from_iter(start.client_hello().alpn().unwrap()), [b"http/1.1"]);
+}
+
+#[tokio::test]
+async fn a_worker_posts_to_plain_http_on_a_machine_with_no_authorities() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "ledger", 1).await;
+    let (mut worker, receiver) = worker(&shop, &at, "ledger", "http").await;
+    let _worker = start(&shop, worker.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR"));
+    assert_eq!(Post::next(&receiver).await.body["data"][0]["amount"], 1000);
+}
+
+#[tokio::test]
+async fn a_secret_may_be_on_several_lines_and_a_bad_one_is_told_what_it_lacks() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "ledger", 1).await;
+    let (mut worker, receiver) = worker(&shop, &at, "ledger", "http").await;
+    let secret = BASE64_STANDARD.encode(SECRET);
+    for (text, why) in [(&secret[..20], "it has 15"), ("%", "it is not base64")] {
+        write_secret(&shop, text);
+        let said = String::from_utf8(worker.output().unwrap().stderr).unwrap();
+        assert!(said.contains(why), "{said}");
+    }
+    write_secret(&shop, &format!("{}\r\n{}\r\n", &secret[..20], &secret[20..]));
+    let _worker = start(&shop, &mut worker);
+    assert_eq!(Post::next(&receiver).await.body["data"][0]["amount"], 1000);
+}
