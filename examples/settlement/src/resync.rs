@@ -17,6 +17,10 @@ pub const PAGE_LEGS: usize = 100;
 pub const BOOK_PAGE_LEGS: usize = 25;
 pub const PAGE_BYTES: usize = 128 << 10;
 
+/// What a restored ledger shows of its escrow.
+pub(crate) const TOO_OLD_LEDGER: &str =
+    "it has pruned settlements that this ledger lacks; restore a newer backup";
+
 #[record]
 #[derive(Clone)]
 pub struct Greeting {
@@ -30,6 +34,13 @@ pub struct Greeting {
     /// Another escrow's book may yet show that the money or the key of a hold has been taken.
     #[serde(default, rename = "is_closed")]
     pub is_closed: bool,
+    /// It has every settlement from before version 0.6 that was submitted before this time, or holds it. Version 0.6 did not
+    /// say, and reads no [`Booked::Listed`].
+    #[serde(default, rename = "earlier_since")]
+    pub earlier_since: Option<Time>,
+    /// Empty if it has none. It is left out if an escrow may have connected the ledger before it had one.
+    #[serde(default, rename = "currency")]
+    pub currency: Option<String>,
 }
 
 /// What a ledger has of a try.
@@ -73,6 +84,19 @@ pub enum Booked {
         share: Share,
         end: End,
     },
+    /// The same, but the ledger applies no leg of which it has no trace.
+    Listed(Share, Listing),
+}
+
+/// How a settlement from before version 0.6 stands.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Listing {
+    /// It was committed, but not in what the ledger has lost. It may have been paid at a ledger that had this one's name.
+    Committed,
+    /// It is the last commit that the escrow has pruned. A ledger that lacks it may lack the others.
+    Pruned,
+    /// It is a funded deal. Its escrow has seen no hold break, and has lost no state, if it `is_sound`.
+    Funded { is_sound: bool },
 }
 
 pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<Vec<T>> {

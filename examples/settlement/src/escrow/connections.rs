@@ -110,6 +110,9 @@ async fn join_ledgers(
             let address = heard(*address)?;
             check_address(&address).map_err(|_| "that is no mandate")?;
             let has_met = escrow.check_address(name, &address)?;
+            if !has_met {
+                escrow.check_former_name(name, fingerprint(*mandate))?;
+            }
             escrow.note_shown(name, *mandate, asker)?;
             let welcome =
                 granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name, identity, has_met);
@@ -373,6 +376,7 @@ impl Escrow {
         if let Some(link) = self.find_link(name) {
             self.keep_link(name, &Link { is_connected: false, ..link });
         }
+        self.review_refunds(name);
     }
 
     fn index(&mut self, name: &str, mandate: Ref<Mandate>) {

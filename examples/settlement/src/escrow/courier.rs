@@ -34,6 +34,11 @@ pub(super) enum Task {
     /// Takes up the `when` of a deal whose restored ledgers have confirmed their holds.
     #[serde(rename = "GoOnFunded")]
     GoOnFunded(u64),
+    #[serde(rename = "Survey")]
+    Survey,
+    /// Tells this ledger of refunds from before version 0.6, from this one on.
+    #[serde(rename = "SendRefunds")]
+    SendRefunds(String, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -68,6 +73,13 @@ impl Task {
             Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
             Self::Sweep(ledger, from) => return this.update(|escrow| escrow.sweep(this, &ledger, from)),
             Self::GoOnFunded(number) => return this.update(|escrow| escrow.go_on_funded(number)),
+            Self::Survey => return this.update(Escrow::survey_slice),
+            Self::SendRefunds(ledger, from) => {
+                match super::earlier::send_refunds(this, &ledger, from).await {
+                    Some(from) => tail!(Escrow::run_errand(this, Self::SendRefunds(ledger, from))),
+                    None => return,
+                }
+            }
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
                 let refusal =

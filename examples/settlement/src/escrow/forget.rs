@@ -56,7 +56,7 @@ impl Escrow {
     fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, payer, .. }, .. }: Kept) {
         match self.tries.remove(&number) {
             Some(row) => self.note_forgotten(number, &Try::from_row(row)),
-            None => _ = self.records.remove(&number),
+            None => self.forget_record(number),
         }
         let id = Id::of(&id);
         if self.retention.forget(&id) {

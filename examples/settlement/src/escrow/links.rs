@@ -146,6 +146,8 @@ impl Escrow {
         self.keep_link(ledger, &Link { flow, ..self.link(ledger) });
         if flow == Flow::Draining {
             Courier::spawn(this, Task::Drain(ledger.to_owned()));
+        } else {
+            self.review_refunds(ledger);
         }
     }
 

@@ -163,6 +163,17 @@ pub struct Escrow {
     /// The call that waits for room at each ledger that has refused one, by its number.
     rooms: Map<u64, Promise<()>>,
     waiting: Map<u64, Waiting>,
+    /// The last commit at each ledger that has been pruned: when it was submitted, and its share.
+    #[map(name = "pruned_records")]
+    pruned_records: Map<String, (Option<Time>, Bytes)>,
+    /// One row, once the [survey](earlier::survey) has begun, and then the names that it has found.
+    #[map(name = "survey")]
+    survey: Map<u8, earlier::Survey>,
+    #[map(name = "former_names")]
+    former_names: Map<String, ()>,
+    /// The share of each refund that its payer's ledger has yet to be told of.
+    #[map(name = "unkept_refunds")]
+    unkept_refunds: Map<(String, u64), Bytes>,
     /// What ledgers' statements call it.
     #[serde(default)]
     name: String,
@@ -252,6 +263,10 @@ impl Escrow {
             resolutions: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
+            pruned_records: Map::new(),
+            survey: Map::new(),
+            former_names: Map::new(),
+            unkept_refunds: Map::new(),
             name: new_name(),
             counts: Counts { salt: random() | 1, born: incarnation(), admitted: 0 },
             feed: Feed::default(),
@@ -500,8 +515,10 @@ impl Escrow {
     /// For legs that code before version 0.6 recorded under a number. Says which connected ledger they are at, or with
     /// `None` that theirs is gone for good.
     pub fn identify(&mut self, number: u64, ledger: Option<String>) -> Result<()> {
-        ledger.as_deref().map(|name| self.connected(name)).transpose()?;
+        let unknown = ledger.as_deref().filter(|name| !self.former_names.contains(*name));
+        unknown.map(|name| self.connected(name)).transpose()?;
         self.names.insert(&number, &ledger.unwrap_or(names::GONE.to_owned()));
+        self.survey_again();
         Ok(())
     }
 

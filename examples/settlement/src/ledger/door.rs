@@ -184,6 +184,7 @@ impl Ledger {
             self.ask_for_book(tie, connection);
             self.review();
         }
+        self.note_if_complete();
         Ok(Welcome {
             currency: self.currency.clone(),
             predates_keys: self.predates_keys(),

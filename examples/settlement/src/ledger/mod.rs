@@ -194,6 +194,9 @@ pub struct Ledger {
     /// An escrow may have connected it before it had its currency.
     #[serde(default, skip_serializing_if = "is_default")]
     has_late_currency: bool,
+    /// It may lack settlements of escrows before version 0.6 that were submitted from this time on. Version 0.6 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    earlier_since: Option<Time>,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -271,7 +274,10 @@ impl Ledger {
         let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
         let ledger = Self { counts, currency, keeps_keys: true, ..Self::default() };
         let this = Ref::new(ledger);
-        this.update(|ledger| ledger.become_party(this));
+        this.update(|ledger| {
+            ledger.become_party(this);
+            ledger.open_log(Time(0));
+        });
         Door::grant(this);
         this
     }

@@ -62,8 +62,11 @@ pub(crate) async fn enrol<R: Role>(this: Ref<R>, directory: &str, key: Option<&s
     check_address(directory)?;
     let is_sure = this.update(|role| -> Result<bool> {
         notice(role);
-        let is_unused = role.ties(None).is_empty();
-        role.party().update(|party| party.enrol(directory, key, is_unused))?;
+        let is_unused =
+            role.ties(None).is_empty() && role.party().read(|party| party.counts.acts) <= role.opening_acts();
+        if role.party().update(|party| party.enrol(directory, key, is_unused))? {
+            role.inherit();
+        }
         role.review();
         role.wake();
         Ok(role.party().read(Party::is_sure))
@@ -146,7 +149,17 @@ impl Party {
         self.wait(&waits::directory(), SILENT, false);
     }
 
-    fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<()> {
+    /// For the act with which the log of an upgraded party begins. Only a store from before that replays it.
+    pub(crate) fn replay_upgrade(&mut self) {
+        (self.predates_log, self.is_vouched_for) = (true, false);
+    }
+
+    pub(crate) fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for
+    }
+
+    /// Returns whether it has taken another's key.
+    fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<bool> {
         let is_same = self.directory.as_deref() == Some(directory);
         if let Some(own) = self.directory.as_ref().filter(|_| !is_same && self.counts.recorded > 0) {
             bail!(
@@ -156,7 +169,7 @@ impl Party {
         let is_heir = key.is_some_and(|key| key.trim() != self.recovery_key());
         if let Some(key) = key.filter(|_| is_heir) {
             ensure!(
-                is_unused && self.counts.acts == 0,
+                is_unused,
                 "only a vat that has done nothing yet can take a lost one's place; terminate this one, and deploy it again"
             );
             self.set_recovery_key(key)?;
@@ -170,11 +183,11 @@ impl Party {
                 self.ask_again();
             }
         }
-        Ok(())
+        Ok(is_heir)
     }
 
     fn become_sure(&mut self) {
-        self.stage = Stage::Sure;
+        (self.stage, self.predates_log) = (Stage::Sure, false);
         self.end_wait(&waits::directory());
         self.note_unrecorded();
         self.append_late_acts();
@@ -204,7 +217,7 @@ impl Party {
             self.branches.push(Branch { epoch, from: self.claim.progress });
             return self.stage = Stage::Fetching(0, 0);
         };
-        (self.branches, self.is_vouched_for) = (branches.clone(), *is_whole);
+        (self.branches, self.is_vouched_for) = (branches.clone(), *is_whole && !self.predates_log);
         let first = if *acts > self.counts.acts { self.counts.recorded } else { *acts };
         (self.stage, self.counts.recorded) = (Stage::Fetching(first, *acts), first);
     }
@@ -213,7 +226,11 @@ impl Party {
         if self.is_vouched_for || self.is_alone {
             return self.become_sure();
         }
-        let lack = if self.directory.is_some() { "it cannot vouch for this vat" } else { "there is none" };
+        let lack = match self.directory {
+            None => "there is none",
+            Some(_) if self.predates_log => "it has nothing of what version 0.5 did since this store",
+            Some(_) => "it cannot vouch for this vat",
+        };
         self.stage = Stage::Unsure;
         self.wait(&waits::directory(), &format!("{lack}; {REPEAT}"), false);
     }

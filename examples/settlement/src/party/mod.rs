@@ -60,6 +60,12 @@ pub(crate) trait Role: Object {
     fn ask_for_tries(&mut self, tie: &Tie, epoch: u64);
     /// The party's stage has changed.
     fn review(&mut self);
+    /// How many acts it has logged by merely being deployed.
+    fn opening_acts(&self) -> u64 {
+        0
+    }
+    /// It has taken a lost party's key.
+    fn inherit(&mut self) {}
 
     fn has_log(&self) -> bool {
         self.party().read(Party::has_log)
@@ -121,6 +127,9 @@ pub struct Party {
     /// Whom the operator has said not to wait for, since the last restore.
     excused: Vec<String>,
     fetched: u64,
+    /// The store is from before the log began, so the log may lack some of what it lost.
+    #[serde(default, rename = "predates_log")]
+    predates_log: bool,
 }
 
 #[methods]

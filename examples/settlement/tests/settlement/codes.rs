@@ -80,8 +80,8 @@ fn a_refusal_says_whether_to_repeat() {
 #[test]
 fn a_true_repeat_is_to_be_sent_again_while_a_restored_payee_lacks_its_leg() {
     let world = World::new();
-    let market = Market::native(&world);
-    let spare = market.spare(escrow::run);
+    let market = recovery::Enrolled::new(&world);
+    let spare = market.spare();
     let backup = world.backup(market.banks[1]);
     market.settle("paid", 5).wait().unwrap();
     world.crash(market.hub);

@@ -60,7 +60,7 @@ fn a_refund_is_answered_at_its_timeout_though_a_ledger_is_cut_off() {
 #[test]
 fn a_leg_that_is_lost_after_the_answer_is_given_back() {
     let world = World::new();
-    let market = Market::native(&world);
+    let market = recovery::Enrolled::new(&world);
     let before_the_reserve = world.backup(market.banks[1]);
     market.commit_behind_a_cut();
     world.restore(market.banks[1], &before_the_reserve);

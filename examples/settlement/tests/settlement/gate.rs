@@ -163,6 +163,48 @@ fn no_change_is_answered_before_the_directory_has_it() {
 }
 
 #[test]
+fn a_ledger_takes_no_book_before_a_late_enrol_has_given_back_its_mandates() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    let market = Enrolled::of(market);
+    market.escrow.connect("east", ledger.mandate("wider", any_terms()).wait().unwrap()).wait().unwrap();
+    market.pay("x", 400);
+    let before = ledger.mandates(None, None).wait();
+    restore(&world, &backups);
+    market.enrol(ledger, None);
+    world.advance(A_WHILE);
+    assert_eq!(ledger.mandates(None, None).wait(), before);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_rebuilt_ledger_opens_only_in_the_currency_of_the_lost_one() {
+    for (lost, given) in
+        [(Some("EUR"), None), (Some("EUR"), Some("EUR")), (Some("EUR"), Some("USD")), (None, Some("USD"))]
+    {
+        let world = World::new();
+        let (market, [bank]) = (Enrolled::new(&world), world.kernels());
+        let ledger = world.deploy::<Ledger>(bank, "ledger", ledger::run, (lost,));
+        market.enrol(ledger, None);
+        market.escrow.connect("south", ledger.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap();
+        let key = ledger.recovery_key().wait().unwrap();
+        world.wipe(bank);
+        let heir = world.deploy::<Ledger>(bank, "ledger", ledger::run, (given,));
+        market.enrol(heir, Some(&key));
+        world.advance(A_WHILE);
+        match (lost, given) {
+            (None, _) => assert_waits(heir, &market.hub.address_of("escrow"), "no currency"),
+            (_, Some("USD")) => assert_waits(heir, "directory", "a ledger in EUR"),
+            _ => assert_eq!(
+                (recovery(heir).open, heir.summary().wait().unwrap().currency.as_deref()),
+                (true, lost)
+            ),
+        }
+    }
+}
+
+#[test]
 fn an_escrow_that_says_it_has_recovered_takes_a_payment_at_once() {
     let world = World::new();
     let market = Enrolled::new(&world);

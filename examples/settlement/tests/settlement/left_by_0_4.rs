@@ -22,7 +22,7 @@ fn no_kernel_deploys_one_or_upgrades_a_vat_to_one() {
 }
 
 #[test]
-fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_use_up_no_id() {
+fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_only_a_refund_uses_up_an_id() {
     for (first, then) in [(&[0][..], &[1, 2][..]), (&[1, 2], &[0])] {
         let world = sandboxed();
         let market = Market::new(&world, escrow_0_4(), ledger_0_4());
@@ -35,7 +35,8 @@ fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_us
 
         then.iter().for_each(|&part| market.upgrade(part));
         assert_eq!(market.settle("y", 250).wait().unwrap().outcome, Outcome::Committed);
-        assert_eq!(market.spare(ESCROW).settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        let first = answer.map_or(Outcome::Committed, |it| it.outcome);
+        assert_eq!(market.spare(ESCROW).settle("x", 250).wait().unwrap().outcome, first);
         world.advance(Duration::from_secs(1));
         market.assert_nothing_frozen();
     }

@@ -23,6 +23,7 @@ mod left_by_0_6;
 mod liars;
 mod lines;
 mod losses;
+mod old_stores;
 mod recovery;
 mod releases;
 mod rights;

@@ -154,7 +154,7 @@ fn a_ledger_waits_for_an_escrow_that_first_connected_after_its_backup() {
 }
 
 #[test]
-fn with_no_directory_a_party_fetches_its_tries_and_opens_only_on_its_operators_word() {
+fn with_no_directory_a_party_gets_back_its_tries_and_opens_only_on_its_operators_word() {
     let world = World::new();
     let market = Market::native(&world);
     let parties =
@@ -171,6 +171,7 @@ fn with_no_directory_a_party_fetches_its_tries_and_opens_only_on_its_operators_w
         assert_eq!(market.balances(), before);
     }
     market.pay("z", 10);
+    world.advance(A_WHILE);
     market.assert_nothing_frozen();
 }
 

@@ -45,7 +45,9 @@ fn refused_decisions_wait_together() {
 #[test]
 fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refused() {
     let world = tight();
-    let market = Market::native(&world);
+    let market = recovery::Enrolled::new(&world);
+    // It stays closed for want of this escrow's book.
+    world.wipe(market.spare().hub);
     let (when, [payer, payee]) = (Some(market.condition("when")), market.tellers);
     world.resume_from(market.banks[0], &world.backup(market.banks[0]));
     world.advance(Duration::from_secs(1));

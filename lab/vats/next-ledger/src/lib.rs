@@ -60,7 +60,7 @@ old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
         counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
-        unkeyed, retention, swept, listens_in, only_debtor, has_screened, has_late_currency
+        unkeyed, retention, swept, listens_in, only_debtor, has_screened, has_late_currency, earlier_since
     }
 }
 

@@ -6,6 +6,7 @@ mod progress;
 mod recall;
 mod record;
 mod rulings;
+mod survey;
 mod takeover;
 mod upkeep;
 
@@ -13,6 +14,7 @@ pub use closer::Closer;
 pub(super) use recall::Inquiry;
 pub(super) use record::{EARLIER, EarlierRecord, Record};
 pub(super) use rulings::{deliver, resolve};
+pub(super) use survey::{Survey, send_refunds};
 pub use takeover::Lookout;
 pub(super) use takeover::{Run, Waiting};
 use vatkeep_sdk::prelude::*;

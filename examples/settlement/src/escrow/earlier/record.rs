@@ -1,5 +1,7 @@
 //! Their records, which their own calls go on reading and writing.
 
+use std::collections::BTreeMap;
+
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
 use super::Run;
@@ -8,6 +10,7 @@ use crate::{
     cause::Reason,
     escrow::book::Kept,
     id::{Id, IdKey},
+    wire::{Move, Share},
 };
 
 const MAX_REASON_BYTES: usize = 256;
@@ -112,6 +115,10 @@ impl Record {
         Status { id: id.into(), outcome, applied, funded, code, reason, in_doubt, pruned: false, payer: None }
     }
 
+    pub fn is_refunded(&self) -> bool {
+        self.outcome == Outcome::Refunded
+    }
+
     pub fn is_finished(&self) -> bool {
         self.closed && self.in_doubt.is_empty()
     }
@@ -211,7 +218,21 @@ impl Escrow {
         self.records.insert(&number, record);
         if newly_decided {
             self.feed.append(&mut self.outcomes, |at| (number, at));
+            self.note_refund(number, record);
         }
+    }
+
+    /// Its legs at each ledger.
+    pub(in crate::escrow) fn shares_of(&self, record: &Record) -> BTreeMap<Label, Share> {
+        let (postings, mut shares) = (self.named_postings(record.postings()), BTreeMap::new());
+        let leg_count = postings.len() as u32;
+        for Posting { leg, ledger, account, amount } in postings {
+            let (moves, named, payer, payee, reference, sealed) = Default::default();
+            let empty =
+                Share { id: record.id.clone(), moves, leg_count, named, payer, payee, reference, sealed };
+            shares.entry(ledger).or_insert(empty).moves.push(Move { leg, account, amount });
+        }
+        shares
     }
 
     pub(in crate::escrow) fn kept(&self, number: u64, id: &str) -> Record {

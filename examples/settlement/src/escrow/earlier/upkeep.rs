@@ -6,7 +6,11 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Record, record::IN_DOUBT};
-use crate::{Escrow, EscrowCalls, SLICE_ROWS, escrow::new_name};
+use crate::{
+    Escrow, EscrowCalls, SLICE_ROWS,
+    escrow::{Act, new_name},
+    party::Role,
+};
 
 impl Escrow {
     /// What [`Vat::upgrade`] does, for a vat that has an escrow inside it.
@@ -20,8 +24,12 @@ impl Escrow {
                     this,
                     known.contains(&incarnation()) || !vatkeep_sdk::kernel_may_have_lost_state(),
                 );
+                escrow.log(&Act::Upgraded);
                 escrow.meet_all(this);
                 Alarm::new("unreconciled", "").clear("escrow");
+            }
+            if escrow.has_old_ledger && !escrow.survey.contains(&0) {
+                escrow.begin_survey();
             }
             if escrow.counts.salt != 0 {
                 // Version 0.5 left one that was deployed after a loss with no name.

@@ -4,19 +4,16 @@
 use vatkeep_sdk::prelude::*;
 
 use crate::{
-    Decision,
     escrow::{
-        Escrow, Label, Posting,
+        Escrow,
         attempt::{Stage, Try},
         links::Link,
     },
-    id::Id,
     packing::pack,
-    resync::{BOOK_PAGE_LEGS, Booked, PAGE_BYTES, PAGE_LEGS},
-    wire::{End, Move, Share},
+    resync::{BOOK_PAGE_LEGS, Booked, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
+    wire::{End, Share},
 };
 
-const TOO_OLD: &str = "it has pruned settlements that this ledger lacks; restore a newer backup";
 /// How many legs of any ledger's one crank looks at.
 const SCANNED_LEGS: usize = 600;
 const MOST_SPANS: usize = 4;
@@ -28,11 +25,17 @@ const SPAN_TRIES: u64 = 1024;
 #[derive(Clone, Copy)]
 pub(super) struct Place {
     is_earlier: bool,
-    after: u64,
-    gap: u64,
+    pub after: u64,
+    pub gap: u64,
 }
 
-fn page(entries: &[Booked]) -> Option<Bytes> {
+impl Place {
+    pub fn following(self, after: u64) -> Self {
+        Self { after, ..self }
+    }
+}
+
+pub(super) fn page(entries: &[Booked]) -> Option<Bytes> {
     (!entries.is_empty()).then(|| pack(&entries))
 }
 
@@ -141,11 +144,12 @@ impl Escrow {
         &mut self,
         ledger: &str,
         place: Place,
+        earlier_since: Option<Time>,
     ) -> Result<(Option<Bytes>, Option<Place>)> {
         let passed = if place.is_earlier { place.gap } else { place.gap.max(place.after) };
         ensure!(self.forgotten.get(ledger).is_none_or(|last| last <= passed), "{TOO_OLD}");
         if place.is_earlier {
-            return self.page_of_earlier(ledger, place);
+            return self.page_of_earlier(ledger, place, earlier_since);
         }
         let (secret, mut entries, mut unread) = (self.secret(), Vec::new(), Vec::new());
         let (mut scanned, mut legs, mut bytes, mut next) = (0, 0, 0, None);
@@ -180,7 +184,7 @@ impl Escrow {
                 tries = self.tries.iter_after(Some(&number));
             }
             if scanned >= SCANNED_LEGS || legs >= BOOK_PAGE_LEGS || bytes >= PAGE_BYTES {
-                next = Some(Place { after: number, ..place });
+                next = Some(place.following(number));
                 break;
             }
         }
@@ -189,35 +193,5 @@ impl Escrow {
             .into_iter()
             .for_each(|number| _ = self.revise(self.this(), number, |it| it.end_as(End::Dropped)));
         Ok((page(&entries), next))
-    }
-
-    /// No number says which settlements from before version 0.6 a ledger has, so it is offered all that are kept.
-    fn page_of_earlier(&self, ledger: &str, place: Place) -> Result<(Option<Bytes>, Option<Place>)> {
-        let (label, mut entries, mut scanned) = (Label::Connected(ledger.to_owned()), Vec::new(), 0);
-        for (number, _) in self.records.iter_after(Some(&place.after)) {
-            let record = self.numbered(number).expect("it was just listed");
-            let (postings, decision, is_closed) = (record.postings(), record.decision(), record.closed);
-            let own = postings.iter().filter(|it| self.named(it.ledger.clone()) == label);
-            let moves = Vec::from_iter(own.map(|&Posting { leg, account, amount, .. }| Move {
-                leg,
-                account,
-                amount,
-            }));
-            let id = record.status().id;
-            ensure!(moves.is_empty() || decision.is_some() || is_closed, "it waits for `{id}` to be decided");
-            if let Some(decision) = decision.filter(|_| !moves.is_empty()) {
-                let (named, payer, payee, reference, sealed) = Default::default();
-                let leg_count = postings.len() as u32;
-                let share =
-                    Share { id: Id::of(&id), moves, leg_count, named, payer, payee, reference, sealed };
-                let end = if decision == Decision::Commit { End::Committed } else { End::Dropped };
-                entries.push(Booked::Earlier { share, end });
-            }
-            scanned += postings.len();
-            if scanned >= PAGE_LEGS {
-                return Ok((page(&entries), Some(Place { after: number, ..place })));
-            }
-        }
-        Ok((page(&entries), Some(self.start_of_book(ledger, place.gap, false))))
     }
 }

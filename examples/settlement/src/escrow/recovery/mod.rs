@@ -5,6 +5,7 @@
 mod agent;
 mod book;
 mod deals;
+mod earlier;
 mod reports;
 mod session;
 
@@ -80,6 +81,8 @@ pub(crate) enum Act {
     PayByName(bool),
     Note(Note),
     Split(String, Vec<(u64, String)>),
+    /// A version before 0.6 has run it, whose acts are in no log.
+    Upgraded,
 }
 
 impl From<Note> for Act {
@@ -147,6 +150,7 @@ impl Role for Escrow {
                 self.splits.insert(&ledger, &split);
                 self.has_splits = true;
             }
+            Act::Upgraded => self.party().update(Party::replay_upgrade),
             Act::PayByName(allowed) => self.pays_by_name = allowed,
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
         }
@@ -196,6 +200,13 @@ impl Role for Escrow {
             link.standing.gap.get_or_insert(self.gaps.get(name).unwrap_or(self.counts.admitted));
         }
         self.await_report(name, link);
+    }
+
+    /// One that has connected nothing yet has that flag only from its own past. Version 0.6 logged no upgrade.
+    fn inherit(&mut self) {
+        if self.has_old_ledger {
+            self.party().update(Party::replay_upgrade);
+        }
     }
 
     fn review(&mut self) {

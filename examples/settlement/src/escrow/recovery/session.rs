@@ -35,6 +35,8 @@ pub(in crate::escrow) struct Session {
     step: Step,
     #[serde(default, rename = "is_closed")]
     is_closed: bool,
+    #[serde(default, rename = "earlier_since")]
+    earlier_since: Option<Time>,
 }
 
 /// Each number is the last try that has been dealt with.
@@ -94,6 +96,7 @@ impl Escrow {
                 gap: None,
                 lacks_earlier: false,
                 is_closed: false,
+                earlier_since: None,
                 step,
             };
             Courier::spawn(self.this(), Task::Resync(session));
@@ -122,7 +125,16 @@ impl Escrow {
         if self.party().read(|party| party.waits_for(&link.tie(ledger))) {
             return Ok(Some(if link.standing.gap.is_some() { Step::Ask(0) } else { Step::Judge(0) }));
         }
-        greeting.gap.map(|_| Ok(Step::Holds(0, self.absentees(&greeting.excused)?))).transpose()
+        if greeting.gap.is_none() {
+            return Ok(None);
+        }
+        let known = link.currency.as_deref();
+        ensure!(
+            greeting.currency.as_ref().is_none_or(|its| its == known.unwrap_or_default()),
+            "it knows this ledger in {}; deploy or upgrade the ledger with that, or else `connect` it again",
+            known.unwrap_or("no currency")
+        );
+        Ok(Some(Step::Holds(0, self.absentees(&greeting.excused)?)))
     }
 
     fn end_session(&mut self, ledger: &str) {
@@ -193,6 +205,7 @@ impl Session {
                 let greeting = ledger.greet(name, own_epoch).await?;
                 (self.epoch, self.gap, self.lacks_earlier, self.is_closed) =
                     (greeting.epoch, greeting.gap, greeting.lacks_earlier, greeting.is_closed);
+                self.earlier_since = greeting.earlier_since;
                 return self.act(this, |escrow| escrow.after_greeting(name, &greeting));
             }
             Step::Ask(after) => {
@@ -230,8 +243,11 @@ impl Session {
             Step::Holds(after, absentees) => {
                 let holds = ledger.holds(name, epoch, after).await?;
                 let Some(&last) = holds.last() else {
-                    let start = this
-                        .read(|escrow| escrow.start_of_book(name, self.gap.unwrap_or(0), self.lacks_earlier));
+                    let start = this.read(|escrow| {
+                        let gap = self.gap.unwrap_or(0);
+                        let lacks_refunds = self.earlier_since.is_some() && escrow.has_records_after(gap);
+                        escrow.start_of_book(name, gap, self.lacks_earlier || lacks_refunds)
+                    });
                     return Ok(Some(Step::Book(
                         Sending { place: start, sent: 0, answers: Vec::new(), at: Moment::now() },
                         absentees,
@@ -273,7 +289,7 @@ impl Session {
             let answered =
                 answers.iter().map_while(|it| it.settled()).map(taken).collect::<Result<Vec<()>>>()?;
             answers.drain(..answered.len());
-            let (page, next) = escrow.page_of_book(&self.ledger, place)?;
+            let (page, next) = escrow.page_of_book(&self.ledger, place, self.earlier_since)?;
             // A stretch of other ledgers' tries is passed over with no pause.
             let mut at = at.max(Moment(Moment::now().0.saturating_sub(1)));
             if let Some(page) = page {

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::once::{LegName, UNNAMED};
 use crate::{
     Accounts, Cursor, SLICE_ROWS, check_name,
-    feed::Feed,
+    feed::{Feed, Row},
     ledger::{
         Act, Counts, Door, Ledger, LedgerCalls, LedgerReader, Terms,
         mandate::{Grant, OLD_TELLERS},
@@ -58,7 +58,13 @@ impl Ledger {
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
             }
-            currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
+            if ledger.earlier_since.is_none() {
+                // What is older may have been paid at another ledger of its name, and be in its opening balances.
+                let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
+                ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
+            } else {
+                currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
+            }
             ledger.begin_upkeep(this)
         })
     }

@@ -10,7 +10,7 @@ use crate::{
         door::Joiner, mandate::State, tries::Held,
     },
     packing::unpack,
-    party::{Gift, Note, Role, Tie},
+    party::{Gift, Note, Party, Role, Tie},
     wire::{End, Move},
 };
 
@@ -64,10 +64,13 @@ impl From<Gift> for Act {
 impl Ledger {
     pub(super) fn redo(&mut self, act: Act, insists: bool) -> Result<usize> {
         match act {
-            Act::Upgraded(accounts) => ensure!(
-                insists || self.counts.opened >= accounts,
-                "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
-            ),
+            Act::Upgraded(accounts) => {
+                ensure!(
+                    insists || self.counts.opened >= accounts,
+                    "its log lacks the {accounts} accounts that were opened before version 0.6; restore a backup that has them"
+                );
+                self.party().update(Party::replay_upgrade);
+            }
             Act::Accept(terms) => {
                 self.accept(terms.map(|(limit, credit)| crate::Acceptance { limit, credit }).as_ref())
             }
@@ -82,7 +85,13 @@ impl Ledger {
                 self.review_funds(&[Move { leg: 0, account, amount: 0 }]);
             }
             Act::Screen(screening) => self.set_screening(screening.as_ref()),
-            Act::Currency(currency) => self.currency = Some(currency),
+            Act::Currency(currency) => {
+                let own = self.currency.get_or_insert_with(|| currency.clone());
+                ensure!(
+                    insists || *own == currency,
+                    "its log is of a ledger in {currency}, and this one is in {own}; terminate it, and deploy it again"
+                );
+            }
             Act::LateCurrency => self.has_late_currency = true,
             Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),

@@ -54,6 +54,7 @@ impl LedgerAgent {
     /// A page of the tries that it holds.
     pub fn holds(&self, name: String, epoch: u64, after: u64) -> Result<Vec<u64>> {
         self.serve(name, Some(epoch), |ledger, _, connection| {
+            ledger.check_takes_books()?;
             let holds = ledger.holds_of(connection.number, after.saturating_add(1));
             Ok(holds.take(crate::resync::PAGE_LEGS).map(|((_, number), _)| number).collect())
         })
@@ -182,7 +183,8 @@ impl Ledger {
             connection.gap.get_or_insert_with(|| self.last_try(connection.number));
         }
         let gap = connection.gap;
-        let lacks_earlier = gap == Some(0) || self.holds.iter().next().is_some();
+        let earlier_since = self.earlier_since_at(gap);
+        let lacks_earlier = earlier_since != Time::NEVER || self.holds.iter().next().is_some();
         self.connections.insert(tie, &Connection { epoch, ..connection });
         Ok(self.party().read(|party| Greeting {
             epoch: party.epoch(),
@@ -190,6 +192,8 @@ impl Ledger {
             lacks_earlier,
             excused: party.excused(),
             is_closed: !self.is_open(),
+            earlier_since: Some(earlier_since),
+            currency: (!self.has_late_currency).then(|| self.currency.clone().unwrap_or_default()),
         }))
     }
 }

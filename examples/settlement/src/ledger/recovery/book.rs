@@ -40,12 +40,13 @@ impl Ledger {
         page: &[u8],
     ) -> Result<Option<String>> {
         let gap = connection.gap.ok_or("it has asked for no book")?;
+        self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
         let has_switched = self.mandate_of(&connection, 0).is_some();
         for entry in read_page(page)? {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
-                Booked::Earlier { .. } => 0,
+                Booked::Earlier { .. } | Booked::Listed(..) => 0,
             };
             let former = has_switched.then(|| self.mandate_of(&connection, number)).flatten();
             match runs.last_mut().filter(|(its, _)| *its == former) {
@@ -95,6 +96,8 @@ impl Ledger {
             | Booked::Earlier { share, end: End::Committed } = &entry
             {
                 lack = self.objection(share, scope.as_deref(), &entry, &session);
+            } else if let Booked::Listed(share, listing) = &entry {
+                lack = self.lack_of_listed(&session.connection, share, *listing);
             }
             if lack.is_some() {
                 break;
@@ -119,7 +122,7 @@ impl Ledger {
                 (number > gap || matches!(end, Some((End::Refunded, _))) && is_late())
                     && !self.ended.contains(&(connection.number, number))
             }
-            Booked::Keys(..) | Booked::Earlier { .. } => true,
+            Booked::Keys(..) | Booked::Earlier { .. } | Booked::Listed(..) => true,
         }
     }
 
@@ -167,6 +170,7 @@ impl Ledger {
                 (number, share, timeout_ms, end)
             }
             Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
+            Booked::Listed(share, listing) => return self.take_listed(session, share, listing),
             Booked::Keys(_, share) if share.debits().all(|it| allows(scope, it)) => {
                 check_size(&share)?;
                 share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
@@ -291,7 +295,7 @@ impl Ledger {
         }
     }
 
-    fn list_conflict(&mut self, conflict: &str) {
+    pub(super) fn list_conflict(&mut self, conflict: &str) {
         self.conflicts.insert(conflict, &());
         CONFLICT.raise(conflict);
     }
@@ -309,6 +313,7 @@ impl Ledger {
         absentees: &[String],
     ) -> Result<()> {
         ensure!(connection.gap.is_some(), "it has asked for no book");
+        self.check_takes_books()?;
         if absentees.is_empty() {
             self.connections
                 .insert(tie, &Connection { lack: Lack::Nothing, gap: None, floor: 0, ..connection });
@@ -327,6 +332,7 @@ impl Ledger {
                 .update(|party| party.wait(tie, "its book lacks an absent ledger's settlements", true));
         }
         self.review();
+        self.note_if_complete();
         Ok(())
     }
 }

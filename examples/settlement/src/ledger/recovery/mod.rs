@@ -5,7 +5,10 @@ mod acts;
 mod agent;
 mod book;
 mod deals;
+mod earlier;
 mod report;
+
+use std::collections::BTreeSet;
 
 pub(crate) use acts::Act;
 pub use agent::{LedgerAgent, LedgerAgentCalls};
@@ -85,7 +88,12 @@ impl Role for Ledger {
         if let Some((last, _)) = holds.last() {
             return Some(*last);
         }
-        for ((escrow, alias), ()) in self.aliases.iter() {
+        // An alias only stands for what the ledger may lack of version 0.5, or for an escrow that it may have forgotten.
+        let met = BTreeSet::from_iter(self.connections.iter().map(|(_, it)| it.escrow));
+        let (is_complete, is_vouched_for) =
+            (self.earlier_since == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
+        let is_awaited = |escrow| !is_complete || !is_vouched_for && !met.contains(&escrow);
+        for ((escrow, alias), ()) in self.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
             let tie = (self.escrow_name(escrow).unwrap_or_default(), alias);
             self.party().update(|party| party.wait_for(&tie, EARLIER));
         }
@@ -116,6 +124,16 @@ impl Role for Ledger {
         let mut partial = self.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
         self.only_debtor = partial.next().map(|first| if partial.all(|it| it == first) { first } else { 0 });
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
+    }
+
+    fn opening_acts(&self) -> u64 {
+        self.currency.is_some().into()
+    }
+
+    fn inherit(&mut self) {
+        if !self.predates_keys() {
+            self.earlier_since = Some(Time(0));
+        }
     }
 }
 
@@ -169,6 +187,37 @@ impl Ledger {
         }
     }
 
+    /// At the start, or at the first upgrade from a version that logged only a currency that came late.
+    pub(super) fn open_log(&mut self, earlier_since: Time) {
+        self.currency.as_ref().inspect(|it| self.log(&Act::Currency((*it).clone())));
+        self.earlier_since = Some(earlier_since);
+        self.note_if_complete();
+    }
+
+    /// No escrow before version 0.6 can make a hold any more, so no later backup lacks one.
+    pub(super) fn note_if_complete(&mut self) {
+        if self.is_whole() {
+            self.earlier_since = Some(Time::NEVER);
+        }
+    }
+
+    /// A book goes by the accounts, mandates and shifts, which a later `enrol` or the operator may yet give back.
+    fn check_takes_books(&self) -> Result<()> {
+        ensure!(
+            self.party().read(Party::is_sure),
+            "its book is taken after the word of the directory or the operator"
+        );
+        Ok(())
+    }
+
+    fn trust_operator(&mut self, is_gone: bool) {
+        party::trust_operator(self, is_gone);
+        if self.party().read(Party::is_sure) {
+            let waiting = self.connections.iter().filter(|(_, it)| it.lack == Lack::Book && it.gap.is_some());
+            Vec::from_iter(waiting).iter().for_each(|(tie, _)| self.unasked.insert(tie, &()));
+        }
+    }
+
     pub(super) fn ask_for_book(&mut self, tie: &Tie, connection: Connection) {
         self.connections.insert(tie, &Connection { lack: Lack::Book, ..connection });
         self.partial.remove(tie);
@@ -180,7 +229,7 @@ impl Ledger {
     pub(super) fn excuse(&mut self, party: &str) -> Result<()> {
         party::notice(self);
         if party == DIRECTORY {
-            party::trust_operator(self, false);
+            self.trust_operator(false);
             return Ok(());
         }
         self.party().update(|own| own.excuse(party)).map(|()| self.review())
@@ -189,7 +238,7 @@ impl Ledger {
     pub(super) fn give_up(&mut self, party: &str) -> Result<()> {
         party::notice(self);
         if party == DIRECTORY {
-            party::trust_operator(self, true);
+            self.trust_operator(true);
             return Ok(());
         }
         let last = self.last_try_of(party);

@@ -1,0 +1,72 @@
+//! What a book says of settlements from before version 0.6 that the ledger is not to apply. They have no numbers, so it goes
+//! by its marks, and by whether its store can lack any.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    ledger::{
+        Connection, Earlier, Ledger,
+        tries::{Session, check_size},
+    },
+    resync::Listing,
+    wire::{End, Move, Share},
+};
+
+impl Ledger {
+    /// For a connection with this gap. An escrow that has had a try had been upgraded by then.
+    pub(super) fn earlier_since_at(&self, gap: Option<u64>) -> Time {
+        if gap == Some(0) { self.earlier_since.unwrap_or(Time(0)) } else { Time::NEVER }
+    }
+
+    fn may_lack_earlier(&self, connection: &Connection) -> bool {
+        self.earlier_since_at(connection.gap) != Time::NEVER
+    }
+
+    /// Why the book cannot go on.
+    pub(super) fn lack_of_listed(
+        &self,
+        connection: &Connection,
+        share: &Share,
+        listing: Listing,
+    ) -> Option<String> {
+        let is_unknown = |leg: &Move| self.earlier_leg(connection.escrow, &share.id, leg).is_none();
+        match listing {
+            _ if !self.may_lack_earlier(connection) || !share.moves.iter().any(is_unknown) => None,
+            Listing::Committed => None,
+            Listing::Pruned => Some(crate::resync::TOO_OLD_LEDGER.to_owned()),
+            Listing::Funded { .. } => Some(format!("it waits for `{}` to be decided", share.id)),
+        }
+    }
+
+    /// Returns whether it ended a hold.
+    pub(super) fn take_listed(
+        &mut self,
+        session: &mut Session,
+        mut share: Share,
+        listing: Listing,
+    ) -> Result<bool> {
+        self.check_marked().and_then(|()| check_size(&share))?;
+        let (escrow, mut holds) = (session.connection.escrow, Vec::new());
+        for leg in std::mem::take(&mut share.moves) {
+            match self.earlier_leg(escrow, &share.id, &leg) {
+                Some(Earlier::Held(hold)) => {
+                    holds.push(hold);
+                    share.moves.push(leg);
+                }
+                None if self.may_lack_earlier(&session.connection) => self.list_conflict(&format!(
+                    "the escrow {} has commits that are older than this ledger's first line, which were not applied",
+                    self.escrow_name(escrow).unwrap_or_default()
+                )),
+                _ => {}
+            }
+        }
+        match listing {
+            Listing::Funded { is_sound } => {
+                holds.iter().for_each(|hold| _ = self.holds.update(hold, |it| it.is_orphan &= !is_sound));
+                Ok(false)
+            }
+            _ if holds.is_empty() => Ok(false),
+            _ => self.put_back_earlier(session, &share, End::Committed),
+        }
+    }
+}
