@@ -5,7 +5,7 @@
 //! One call does all the reading. Others wait for it with [`catch_up`].
 
 use vatkeep_sdk::{
-    Object,
+    Cancelled, Object, Restart,
     prelude::*,
     serde::{Serialize, de::DeserializeOwned},
 };
@@ -29,11 +29,15 @@ pub(crate) trait Companion: Object {
 
     fn place(&self) -> &Place;
     fn place_mut(&mut self) -> &mut Place;
-    fn take_note(&mut self, note: Self::Note);
+    fn take_note(&mut self, this: Ref<Self>, note: Self::Note);
     fn take_rows(&mut self, rows: &[Self::Row]);
     /// The party had pruned its rows up to this one before they were read.
     fn lack_rows(&mut self, through: u64);
     fn has_revoked(&self, reader: u64) -> bool;
+    /// Until it is, those who catch up with a recovered party go on waiting.
+    fn is_ready(&self) -> bool {
+        true
+    }
 }
 
 #[record]
@@ -52,6 +56,9 @@ pub(crate) struct Place {
     pub bell: Bell,
     news: Option<Promise>,
     is_stale: bool,
+    /// That of the latest reading call. An earlier one changes nothing more, so another may be begun at any time.
+    #[serde(default, rename = "round")]
+    round: u64,
 }
 
 #[record]
@@ -77,7 +84,21 @@ pub(crate) enum Reading {
 impl Place {
     pub fn new(party: Ref) -> Self {
         let (notes, cursor, last, informed_in, waiting, served, bell, news, is_stale) = Default::default();
-        Self { party, notes, cursor, last, informed_in, waiting, served, bell, news, is_stale }
+        Self { party, notes, cursor, last, informed_in, waiting, served, bell, news, is_stale, round: 0 }
+    }
+
+    pub fn is_informed(&self) -> bool {
+        self.informed_in == incarnation()
+    }
+
+    /// Whether it is reading the notes of a vat whose place it has taken.
+    pub fn is_new(&self) -> bool {
+        self.informed_in == 0
+    }
+
+    pub fn begin_round(&mut self) -> u64 {
+        self.round += 1;
+        self.round
     }
 
     fn note_failure(&mut self, error: Option<&Error>) {
@@ -92,8 +113,17 @@ impl Place {
     }
 }
 
+pub(crate) fn is_latest<C: Companion>(this: Ref<C>, round: u64) -> bool {
+    this.read(|it| it.place().round == round)
+}
+
+/// For [`Vat::TAKE_OVER`]: work that no caller waits for never goes on in older code.
+pub(crate) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
+    Ok(["work", "step"].into_iter().find(|it| *it == call.method).map(|method| Restart::new(method, ())))
+}
+
 /// Reads one page.
-pub(crate) async fn read<C: Companion>(this: Ref<C>) -> Reading {
+pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
     let history = incarnation();
     let (party, first, cursor, last) = this.update(|it| {
         let place = it.place_mut();
@@ -105,19 +135,25 @@ pub(crate) async fn read<C: Companion>(this: Ref<C>) -> Reading {
     let notes = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
     let page = party.call::<Page<C::Row, String>>(C::LISTING, (cursor, SLICE_ROWS));
     let (notes, page) = join(notes, page).await;
-    if history != incarnation() {
+    if history != incarnation() || !is_latest(this, round) {
         return Reading::Behind;
     }
     this.update(|it| {
-        let reading = notes.as_ref().map_err(Error::clone).and_then(|notes| take(it, notes, &page));
+        let reading = notes.as_ref().map_err(Error::clone).and_then(|notes| take(it, this, notes, &page));
         it.place_mut().note_failure(reading.as_ref().err());
         reading.unwrap_or(Reading::Unsure)
     })
 }
 
-fn take<C: Companion>(it: &mut C, notes: &Notes, page: &Result<Page<C::Row, String>>) -> Result<Reading> {
+fn take<C: Companion>(
+    it: &mut C,
+    this: Ref<C>,
+    notes: &Notes,
+    page: &Result<Page<C::Row, String>>,
+) -> Result<Reading> {
     for note in &notes.notes {
         it.take_note(
+            this,
             postcard::from_bytes(note).map_err(|_| "this code cannot read its notes; upgrade the vat")?,
         );
         it.place_mut().notes += 1;
@@ -125,6 +161,7 @@ fn take<C: Companion>(it: &mut C, notes: &Notes, page: &Result<Page<C::Row, Stri
     if notes.more {
         return Ok(Reading::Behind);
     }
+    let may_answer = it.is_ready() || !notes.whole;
     let place = it.place_mut();
     place.informed_in = incarnation();
     if notes.pruned > place.last {
@@ -134,7 +171,7 @@ fn take<C: Companion>(it: &mut C, notes: &Notes, page: &Result<Page<C::Row, Stri
     }
     let Page { rows, next, more } = page.as_ref().map_err(Error::clone)?;
     (place.cursor, place.last) = (next.clone(), place.last + rows.len() as u64);
-    place.served.take_if(|_| !more).inspect(|served| _ = served.fulfil(notes.whole));
+    place.served.take_if(|_| !more && may_answer).inspect(|served| _ = served.fulfil(notes.whole));
     if !rows.is_empty() {
         it.take_rows(rows);
     }
@@ -147,8 +184,8 @@ fn take<C: Companion>(it: &mut C, notes: &Notes, page: &Result<Page<C::Row, Stri
 }
 
 /// Waits until it is time to read again.
-pub(crate) async fn rest<C: Companion>(this: Ref<C>, reading: Reading) {
-    if reading == Reading::Behind || this.read(|it| it.place().waiting.is_some()) {
+pub(crate) async fn rest<C: Companion>(this: Ref<C>, round: u64, reading: Reading) {
+    if reading == Reading::Behind || !is_latest(this, round) || this.read(|it| it.place().waiting.is_some()) {
         return;
     }
     let bell = this.update(|it| it.place_mut().bell.listen());
@@ -189,7 +226,7 @@ pub(crate) async fn catch_up<C: Companion>(this: Ref<C>) -> Result<()> {
 
 /// Waits only if a restore may have taken notes from it.
 pub(crate) async fn be_informed<C: Companion>(this: Ref<C>) -> Result<()> {
-    if this.read(|it| it.place().informed_in != incarnation()) {
+    if this.read(|it| !it.place().is_informed()) {
         await_reading(this).await?;
     }
     Ok(())
@@ -197,17 +234,17 @@ pub(crate) async fn be_informed<C: Companion>(this: Ref<C>) -> Result<()> {
 
 /// Returns once the note is in force, and no restore can undo it.
 pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<()> {
-    let recorded = write(this, random(), note);
+    let recorded = write(this.read(|it| it.place().party), random(), note);
     // A party that waits for its operator's word takes notes, but shows none until then.
     let read = await_reading(this).await;
     recorded.await.map_err(|error| for_now("unavailable", error.message()))?;
-    if this.read(|it| it.place().informed_in == incarnation()) { read.map(drop) } else { Ok(()) }
+    if this.read(|it| it.place().is_informed()) { read.map(drop) } else { Ok(()) }
 }
 
 /// Under the same `id` it may be repeated.
-pub(crate) fn write<C: Companion>(this: Ref<C>, id: u64, note: &C::Note) -> Promise<()> {
+pub(crate) fn write(party: Ref, id: u64, note: &impl Serialize) -> Promise<()> {
     let note = Bytes::from(postcard::to_stdvec(note).expect("every list has its length"));
-    this.read(|it| it.place().party).call("note", (id, note))
+    party.call("note", (id, note))
 }
 
 /// Serves a reader with its vat's root, unless it is revoked meanwhile, or was in a history that was lost.

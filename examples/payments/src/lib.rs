@@ -68,6 +68,11 @@ fn under_way(id: &str) -> Error {
     for_now("under_way", format_args!("`{id}` has yet to end"))
 }
 
+/// What the call had sent may yet take effect.
+fn cancelled(method: &str) -> Error {
+    for_now("unavailable", format_args!("an operator cancelled `{method}`"))
+}
+
 fn has_code(error: &Error, codes: &[&str]) -> bool {
     error.data::<Refusal>().is_some_and(|it| codes.contains(&&it.code[..]))
 }

@@ -2,16 +2,19 @@
 //! anything else to an outside system, through a `questions` vat.
 //!
 //! Each ledger sees only its own currency's legs. So none is answered until all the agreed legs have come from one attempt,
-//! which commits whole or not at all.
+//! which commits whole or not at all. Each of those ledgers keeps the agreement in its log, and gives it back with the proposal.
 
-use vatkeep_sdk::{address, caller, prelude::*};
+use std::collections::BTreeSet;
 
-use crate::{MAX_ID_BYTES, SLICE_ROWS, check_address, check_text, messages::Side};
+use vatkeep_sdk::{address, caller, granted, prelude::*};
+
+use crate::{MAX_ID_BYTES, PATIENCE, SLICE_ROWS, answer, check_address, check_text, messages::Side};
 
 vat!(Screen, Hook);
 
 const GRANT: &str = "screen";
 const USERS_GRANT: &str = "screen-users";
+const LEDGERS_GRANT: &str = "ledger";
 const ACCEPT: &str = "accept";
 
 type Ranges = Vec<(u64, u64)>;
@@ -28,6 +31,8 @@ pub struct Proposal {
     payee: Option<Side>,
     reference: Option<String>,
     timeout_ms: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    memo: Option<(String, Time)>,
 }
 
 #[record]
@@ -114,8 +119,21 @@ impl Screen {
     }
 
     /// Accepts the settlement `id` until a time, if its legs at screened accounts are just these. It cannot be taken back.
-    pub fn agree(&mut self, id: String, legs: Vec<Agreed>, until: Time) -> Result<()> {
-        check_text("an ID", &id, MAX_ID_BYTES)?;
+    pub async fn agree(this: Ref<Self>, id: String, legs: Vec<Agreed>, until: Time) -> Result<()> {
+        let text = serde_json::to_string(&legs).map_err(|error| error.to_string())?;
+        for ledger in this.read(|screen| screen.check_agreement(&id, &legs, until))? {
+            let door = granted::<Any>(&ledger, LEDGERS_GRANT).with_expiry(PATIENCE);
+            let is_kept: bool =
+                answer(&ledger, PATIENCE, door.call("keep_memo", (&id, &text, until))).await?;
+            ensure!(is_kept, "{}", other_terms(&id));
+        }
+        this.update(|screen| screen.keep_agreement(&id, &legs, until));
+        Ok(())
+    }
+
+    /// Returns the ledgers of its legs.
+    fn check_agreement(&self, id: &str, legs: &[Agreed], until: Time) -> Result<BTreeSet<String>> {
+        check_text("an ID", id, MAX_ID_BYTES)?;
         ensure!((1..=SLICE_ROWS).contains(&legs.len()), "agree to 1 to {SLICE_ROWS} legs");
         ensure!(until > now(), "give a time that has yet to come, in milliseconds since 1970");
         ensure!(
@@ -123,22 +141,28 @@ impl Screen {
             "no ledger is known to screen one of these legs here; call its `screen`, or give the leg's `ledger`"
         );
         legs.iter().filter_map(|leg| leg.ledger.as_deref()).try_for_each(check_address)?;
+        let earlier = self.agreements.get(id).filter(|it| it.until > now());
+        ensure!(earlier.is_none_or(|it| it.legs == legs && it.until == until), "{}", other_terms(id));
+        let unnamed = legs.iter().filter(|leg| leg.ledger.is_none()).flat_map(|leg| self.ledgers_of(leg));
+        Ok(unnamed.chain(legs.iter().filter_map(|leg| leg.ledger.clone())).collect())
+    }
+
+    fn keep_agreement(&mut self, id: &str, legs: &[Agreed], until: Time) {
         for (key, ()) in
             Vec::from_iter(self.by_end.iter().take_while(|(key, ())| key.0 <= now()).take(SLICE_ROWS))
         {
             self.by_end.remove(&key);
             self.agreements.remove(&key.1);
         }
-        if let Some(earlier) = self.agreements.get(&id) {
-            ensure!(
-                (earlier.legs, earlier.until) == (legs, until),
-                "other terms have been agreed for `{id}`"
-            );
-            return Ok(());
+        if let Some(earlier) = self.agreements.get(id) {
+            if earlier.until > now() {
+                return;
+            }
+            self.by_end.remove(&(earlier.until, id.to_owned()));
         }
-        self.by_end.insert(&(until, id.clone()), &());
-        self.agreements.insert(&id, &Agreement { legs, until, latest: None, others: Vec::new() });
-        Ok(())
+        self.by_end.insert(&(until, id.to_owned()), &());
+        self.agreements
+            .insert(id, &Agreement { legs: legs.to_vec(), until, latest: None, others: Vec::new() });
     }
 
     /// The ledgers that a leg with no `ledger` could mean.
@@ -194,6 +218,10 @@ impl Screen {
     }
 }
 
+fn other_terms(id: &str) -> String {
+    format!("other terms have been agreed for `{id}`")
+}
+
 /// Where ledgers call.
 #[object]
 pub struct Hook {
@@ -220,9 +248,13 @@ impl Hook {
         Ok(())
     }
 
-    pub async fn screen(this: Ref<Self>, proposal: Proposal) -> Result<Verdict> {
+    pub async fn screen(this: Ref<Self>, mut proposal: Proposal) -> Result<Verdict> {
         let ledger = calling_ledger()?;
         let screen = this.read(|hook| hook.screen);
+        if let Some((text, until)) = proposal.memo.take() {
+            let legs: Vec<Agreed> = serde_json::from_str(&text).map_err(|error| error.to_string())?;
+            screen.update(|screen| screen.keep_agreement(&proposal.id, &legs, until));
+        }
         let verdict = match screen.update(|screen| screen.compare(&ledger, &proposal)) {
             Some(is_whole) => is_whole.await,
             None => ask(screen, &proposal).await,

@@ -3,7 +3,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, queue::Service, requests};
+use super::{Bank, log, queue::Service, requests};
+use crate::{RequestState, SLICE_ROWS};
 
 const FIRST_CHASE: Duration = Duration::from_secs(60);
 const RAREST_CHASE: Duration = Duration::from_secs(3600);
@@ -16,6 +17,43 @@ pub(super) enum Task {
     Chase(String, u32),
 }
 
+impl Task {
+    fn subject(&self) -> log::Subject {
+        match self {
+            Self::Serve(service) => log::of_order(&(service.account, String::new())),
+            Self::Chase(id, _) => log::of_request(id),
+        }
+    }
+}
+
+impl Bank {
+    /// It takes the place of any that has the same subject.
+    pub(super) fn begin_errand(&mut self, this: Ref<Self>, task: Task) {
+        let (subject, errand) = (task.subject(), Ref::new(Errand { bank: this, task }));
+        self.errands.insert(&subject, &errand);
+        errand.wake_at_group_end();
+    }
+
+    /// Begins a slice of the errands that the bank's state calls for. Returns whether none was left.
+    pub(super) fn revive_errands(&mut self, this: Ref<Self>) -> bool {
+        let Some((account, request)) = self.reviving.take() else { return true };
+        let accounts =
+            Vec::from_iter(self.watched.iter_after(account.as_ref()).take(SLICE_ROWS).map(|it| it.0));
+        let requests =
+            Vec::from_iter(self.sent.iter_after(request.as_ref()).take(SLICE_ROWS - accounts.len()));
+        for account in &accounts {
+            self.begin_errand(this, Task::Serve(Service::of(*account)));
+        }
+        for (id, _) in requests.iter().filter(|(_, it)| it.state == RequestState::Open) {
+            self.begin_errand(this, Task::Chase(id.clone(), 0));
+        }
+        self.reviving = (accounts.len() + requests.len() == SLICE_ROWS).then(|| {
+            (accounts.last().copied().or(account), requests.last().map(|it| it.0.clone()).or(request))
+        });
+        false
+    }
+}
+
 #[object]
 pub struct Errand {
     bank: Ref<Bank>,
@@ -24,13 +62,13 @@ pub struct Errand {
 
 #[methods]
 impl Errand {
-    pub(super) fn begin(bank: Ref<Bank>, task: Task) {
-        Ref::new(Self { bank, task }).wake_at_group_end();
-    }
-
     #[on_group_end]
     async fn step(this: Ref<Self>) {
         let (bank, task) = this.read(|errand| (errand.bank, errand.task.clone()));
+        let subject = &task.subject();
+        if bank.read(|bank| bank.errands.get(subject).is_some_and(|it| it != this)) {
+            return;
+        }
         let next = match task {
             Task::Serve(service) => service.step(bank).await.map(Task::Serve),
             Task::Chase(id, count) => {
@@ -41,6 +79,8 @@ impl Errand {
         if let Some(task) = next {
             this.update(|errand| errand.task = task.clone());
             this.wake_at_group_end();
+        } else if bank.read(|bank| bank.errands.get(subject) == Some(this)) {
+            bank.update(|bank| _ = bank.errands.remove(subject));
         }
     }
 }

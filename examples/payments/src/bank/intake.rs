@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases,
+    Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, log,
     orders::{other_terms, paid_and_pruned, paid_before, send},
     requests, returns,
     sendings::{IdState, id_state, prospect},
@@ -121,7 +121,11 @@ pub(super) async fn receive(
             bank.arriving.insert(key, &(calls - 1, until));
         }
     });
-    let Err(error) = answer else { return answer };
+    let error = match answer {
+        Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
+        Ok(payment) => return log::recorded(this, &[log::of_order(key)]).await.map(|()| payment),
+        Err(error) => error,
+    };
     // An error takes back its own crank.
     sleep(Duration::ZERO).await;
     if error.data::<Refusal>().is_none_or(|it| it.repeat || it.code == PAID_BEFORE) {
@@ -162,7 +166,7 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
         (_, None, Some(Queueing { deadline, priority })) if may_queue && !is_voided => {
             let (deadline, priority) = (Some(deadline), Some(priority));
             kept.payment = Payment { outcome: Outcome::Queued, deadline, priority, ..kept.payment };
-            Ok(this.update(|bank| bank.open_order(this, kept.clone())))
+            this.update(|bank| bank.open_order(this, kept.clone()))
         }
         _ => send(this, &kept, Mode::Offer).await,
     }

@@ -4,6 +4,7 @@ mod aliases;
 mod errand;
 mod history;
 mod intake;
+mod log;
 mod notices;
 mod orders;
 mod payrolls;
@@ -11,6 +12,7 @@ mod queue;
 mod reader;
 mod requests;
 mod returns;
+mod review;
 mod sendings;
 
 use aliases::Holder;
@@ -26,11 +28,11 @@ use queue::Turn;
 pub use reader::{BankReader, BankReaderCalls};
 pub use requests::{Request, RequestStatus};
 pub use returns::Return;
-use vatkeep_sdk::{caller, granted, prelude::*};
+use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 
 use crate::{
     MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, answer, check_address, check_text,
-    companion::{self, Companion, Place, be_informed, catch_up},
+    companion::{self, Companion, Place, Reading, be_informed, catch_up},
     hub::{self, Netted, Switch, SwitchCalls, Window},
     messages::{Checked, Demand, Mode, Outcome, RequestState},
     refusal,
@@ -99,12 +101,23 @@ pub struct Bank {
     /// The row that has paid each payee of a payroll, or was last sent to.
     #[map(name = "claims")]
     claims: Map<payrolls::Claim, OrderKey>,
+    /// The answer to the latest note of each order and request that the directory may lack.
+    #[map(name = "unrecorded")]
+    unrecorded: Map<log::Subject, Promise<()>>,
+    /// The one errand that serves each account and request.
+    #[map(name = "errands")]
+    errands: Map<log::Subject, Ref<Errand>>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
     has_indexed: bool,
     #[serde(default, rename = "indexed")]
     indexed: u64,
+    #[serde(default, rename = "review")]
+    review: review::Review,
+    /// While errands are begun anew: the last account that has one, and then the last request.
+    #[serde(default, rename = "reviving")]
+    reviving: Option<(Option<u64>, Option<String>)>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -115,6 +128,9 @@ pub(crate) enum Note {
     Revoke(u64),
     /// A refund that something depends on. It could otherwise be paid, if the escrow and the ledger both lost it.
     Void(OrderKey),
+    /// With its author.
+    State(u64, log::State),
+    FirstName((String, String), String),
 }
 
 impl Companion for Bank {
@@ -130,7 +146,7 @@ impl Companion for Bank {
         &mut self.place
     }
 
-    fn take_note(&mut self, note: Note) {
+    fn take_note(&mut self, this: Ref<Self>, note: Note) {
         match note {
             Note::Join(hub) => self.hub = Some(hub),
             Note::Aliases(changes) => {
@@ -141,6 +157,9 @@ impl Companion for Bank {
                 self.nudge(key.0);
             }
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
+            Note::State(author, _) if author == self.author() => {}
+            Note::State(_, state) => self.take_state(this, state),
+            Note::FirstName(origin, name) => self.first_names.insert(&origin, &name),
         }
     }
 
@@ -172,13 +191,19 @@ impl Companion for Bank {
     fn has_revoked(&self, reader: u64) -> bool {
         self.revoked.contains(&reader)
     }
+
+    fn is_ready(&self) -> bool {
+        self.review.has_ended()
+    }
 }
 
 impl Vat for Bank {
+    const TAKE_OVER: Option<TakeOver> = Some(companion::take_over);
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let place = Place::new(args.take("ledger")?);
         args.finish()?;
-        let (history, notices) = (Ref::new(History::default()), Ref::new(Notices::default()));
+        let (history, notices) = (Ref::new(History::default()), Ref::new(Notices::new()));
         let (hub, aliases, revoked, orders, queue, requested, deadlines, watched) = Default::default();
         let (payers, paid_requests, voided, sent, ended, serial) = Default::default();
         let this = Ref::new(Self {
@@ -211,10 +236,30 @@ impl Vat for Bank {
             serial,
             has_indexed: true,
             indexed: 0,
+            unrecorded: Map::new(),
+            errands: Map::new(),
+
+            review: review::Review::default(),
+            reviving: None,
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();
         Ok(this)
+    }
+
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        this.update(|bank| bank.reviving = Some((None, None)));
+        this.wake_at_group_end();
+        args.finish()
+    }
+
+    fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
+        match call.method {
+            "work" => this.wake_at_group_end(),
+            "step" => call.target.cast::<Errand>().wake_at_group_end(),
+            method => return Err(crate::cancelled(method)),
+        }
+        Ok(Reply::new(&()))
     }
 }
 
@@ -244,7 +289,7 @@ impl Bank {
         Ok(aliases::look_up(this, &to, name.as_deref()).await?.1)
     }
 
-    /// Answers with the outcome, or at once if the order is for the queue. It may be repeated.
+    /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
         intake::receive(this, &order, async |arrival| intake::pay(this, &order, arrival).await).await
     }
@@ -266,7 +311,9 @@ impl Bank {
         id: String,
         wait: Option<bool>,
     ) -> Result<Option<Payment>> {
-        orders::show(this, &(account, id), wait == Some(true)).await
+        let key = &(account, id);
+        let payment = orders::show(this, key, wait == Some(true)).await?;
+        log::recorded(this, &[log::of_order(key)]).await.map(|()| payment)
     }
 
     /// An account's queue, in the order in which it is paid.
@@ -277,7 +324,7 @@ impl Bank {
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
         catch_up(this).await?;
-        this.read(|bank| bank.list_queue(account, after.as_deref(), limit))
+        log::show_page(this, this.read(|bank| bank.list_queue(account, after.as_deref(), limit))?).await
     }
 
     /// Ends a queued payment. If it has been paid first, the answer says so.
@@ -306,7 +353,7 @@ impl Bank {
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
         catch_up(this).await?;
-        this.read(|bank| bank.list_requests(account, after.as_deref(), limit))
+        log::show_page(this, this.read(|bank| bank.list_requests(account, after.as_deref(), limit))?).await
     }
 
     /// Pays a request. If funds are short this fails, and the request stays open.
@@ -351,7 +398,9 @@ impl Bank {
         after: Option<String>,
         limit: Option<usize>,
     ) -> Result<Page<Notice, String>> {
-        notices::follow(this.read(|bank| bank.notices), after.as_deref(), limit).await
+        let page = notices::follow(this.read(|bank| bank.notices), after.as_deref(), limit).await?;
+        let payments = page.rows.iter().filter_map(|it| it.payment.as_ref());
+        log::recorded(this, &Vec::from_iter(payments.map(|it| log::of_order(&it.key())))).await.map(|()| page)
     }
 
     /// This bank's position in one of the hub's windows, or in the open one.
@@ -412,11 +461,21 @@ impl Bank {
     /// Each round is a new call, so an upgrade's code takes over at the next.
     #[on_group_end]
     async fn work(this: Ref<Self>) {
-        let reading = companion::read(this).await;
-        if this.update(Self::index_rows) {
-            companion::rest(this, reading).await;
+        let round = this.update(|bank| bank.place.begin_round());
+        let mut reading = companion::read(this, round).await;
+        if matches!(reading, Reading::Busy | Reading::Quiet) {
+            reading = review::go_on(this).await.unwrap_or(reading);
         }
-        this.wake_at_group_end();
+        if this.update(|bank| bank.revive_errands(this) && bank.index_rows()) {
+            companion::rest(this, round, reading).await;
+        }
+        if companion::is_latest(this, round) {
+            this.wake_at_group_end();
+        }
+    }
+
+    fn author(&self) -> u64 {
+        self.notices.read(Notices::history)
     }
 
     fn next_serial(&mut self) -> u64 {

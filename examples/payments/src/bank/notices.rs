@@ -27,18 +27,35 @@ pub struct Notices {
     ends: Map<u64, u64>,
     last: u64,
     news: Bell,
+    /// Tells its histories from those of a vat whose place it has taken.
+    #[serde(default, rename = "identity")]
+    identity: u64,
 }
 
 #[methods]
 impl Notices {}
 
+/// The end of each cursor.
+fn signature() -> String {
+    format!("{:016x}", crate::digest(&vatkeep_sdk::address()))
+}
+
 impl Notices {
+    pub(super) fn new() -> Self {
+        Self { identity: random(), ..Self::default() }
+    }
+
+    /// Stands for this vat in this history.
+    pub(super) fn history(&self) -> u64 {
+        self.identity ^ incarnation()
+    }
+
     pub(super) fn add(&mut self, payment: Option<&Payment>, request: Option<&RequestStatus>) {
         self.last += 1;
         let notice =
             Notice { number: self.last, at: now(), payment: payment.cloned(), request: request.cloned() };
         self.rows.insert(&self.last, &notice);
-        self.ends.insert(&incarnation(), &self.last);
+        self.ends.insert(&self.history(), &self.last);
         self.news.ring();
     }
 
@@ -48,9 +65,16 @@ impl Notices {
 
     /// A cursor is a history and a number. A restore uses numbers again, so it counts only as far as that history is kept.
     fn start(&mut self, after: Option<&str>) -> Result<u64> {
-        if !self.ends.contains(&incarnation()) {
-            self.ends.insert(&incarnation(), &self.last);
+        if !self.ends.contains(&self.history()) {
+            self.ends.insert(&self.history(), &self.last);
         }
+        let after = match after.and_then(|it| it.split_once('.')) {
+            Some((_, whose)) if whose != signature() => {
+                return Err(crate::refusal("bad_cursor", "this cursor is not of this bank's notices"));
+            }
+            Some((place, _)) => Some(place),
+            None => after,
+        };
         let (history, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
         let start = self.ends.get(&history).filter(|_| after.is_some()).map(|end| number.min(end));
         let pruned = self.rows.iter().next().map_or(self.last, |(first, _)| first - 1);
@@ -82,6 +106,10 @@ pub(super) async fn follow(
     }
     Ok(notices.read(|notices| {
         let Page { rows, next, more } = Page::of(notices.rows.iter_after(Some(&start)), limit);
-        Page { rows, next: Some(format!("{}-{}", incarnation(), next.unwrap_or(notices.last))), more }
+        Page {
+            rows,
+            next: Some(format!("{}-{}.{}", notices.history(), next.unwrap_or(notices.last), signature())),
+            more,
+        }
     }))
 }

@@ -4,7 +4,7 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, NO_HUB, THE_HUB,
+    Bank, Line, NO_HUB, THE_HUB, log,
     sendings::{IdState, id_state, prospect},
 };
 use crate::{
@@ -180,15 +180,29 @@ impl Bank {
         let was_open = kept.payment.is_open();
         kept.payment = Payment { outcome, code, reason, ..kept.payment };
         if !is_another {
-            self.orders.insert(&key, &kept);
-            self.note_end(Some(key.0), &key.1);
+            self.keep_end(&kept, was_open);
         }
         if was_open && !is_another {
             self.dequeue(&kept);
-            self.notices.update(|notices| notices.add(Some(&kept.payment), None));
             self.prompt_payee(&kept.payment);
+            // The ledger has a final outcome, and of a commit the terms too.
+            let subject = &log::of_order(&key);
+            if outcome == Outcome::Committed || outcome.is_final() && self.is_recorded(subject) {
+                self.unrecorded.remove(subject);
+                _ = self.mention(subject);
+            } else {
+                self.record(subject);
+            }
         }
         kept.payment
+    }
+
+    pub(super) fn keep_end(&mut self, kept: &Kept, was_open: bool) {
+        self.orders.insert(&kept.payment.key(), kept);
+        self.note_end(Some(kept.payment.account), &kept.payment.id);
+        if was_open {
+            self.notices.update(|notices| notices.add(Some(&kept.payment), None));
+        }
     }
 
     /// Ends an order whose answer was lost, as in a restore.
@@ -204,6 +218,7 @@ impl Bank {
     pub(super) fn forget_order(&mut self, key: &OrderKey) {
         if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) && !self.is_in_doubt(key) {
             self.orders.remove(key);
+            self.unrecorded.remove(&log::of_order(key));
             self.sendings.remove(key);
         }
     }
@@ -216,11 +231,15 @@ impl Bank {
     fn dispatch(&mut self, kept: &Kept, mode: Mode) -> Result<Promise<Status>> {
         let Payment { id, account, payee, amount, reference, deadline, outcome, .. } = kept.payment.clone();
         let (key, hub) = (kept.payment.key(), self.hub.clone().ok_or(NO_HUB)?);
-        let is_over = self.voided.contains(&key) || deadline.is_some_and(|deadline| deadline <= now());
-        let mode = if is_over { Mode::Void } else { mode };
         let stored = self.order(&key).filter(|it| it.payment.outcome != Outcome::Refused);
+        let has_ended = kept.payment.is_open()
+            && stored.as_ref().is_some_and(|it| it.payment.outcome == Outcome::Refunded);
+        let is_over =
+            has_ended || self.voided.contains(&key) || deadline.is_some_and(|deadline| deadline <= now());
+        let mode = if is_over { Mode::Void } else { mode };
         if outcome == Outcome::Pending && stored.is_none() {
             self.orders.insert(&key, kept);
+            self.unrecorded.remove(&log::of_order(&key));
         } else if kept.payment.is_open() && stored.is_none_or(|it| it.serial != kept.serial) {
             // It has been refused since it was read.
             return Err(under_way(&id));
@@ -273,7 +292,7 @@ pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Pay
     Ok(bank.update(|bank| bank.end_order(kept, status.clone())))
 }
 
-fn refund(code: &str) -> Status {
+pub(super) fn refund(code: &str) -> Status {
     Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason: None }
 }
 
@@ -285,7 +304,16 @@ pub(super) fn paid_before(Payment { id, amount, payee: Side { ledger, account },
 pub(super) fn refuse(bank: Ref<Bank>, kept: &Kept, error: &Error) {
     let (code, reason) = (error.data::<Refusal>().map(|it| it.code), Some(error.message().to_owned()));
     let status = Status { outcome: Outcome::Refused, code, reason };
-    bank.update(|bank| bank.end_order(kept, status.clone()));
+    bank.update(|bank| {
+        // It may have been refused, and given anew.
+        if bank
+            .orders
+            .get(&kept.payment.key())
+            .is_some_and(|it| it.serial == kept.serial && it.payment.is_open())
+        {
+            bank.end_order(kept, status.clone());
+        }
+    });
 }
 
 /// Pays or voids an order, out of its turn. Returns only a final outcome.
@@ -312,7 +340,11 @@ async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: 
     match send(bank, &kept, mode).await {
         // No hub takes it, so it ends here.
         Err(error) if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE]) => {
-            Ok(bank.update(|bank| bank.end_order(&kept, refund(VOIDED))))
+            Ok(bank.update(|bank| {
+                let payment = bank.end_order(&kept, refund(VOIDED));
+                bank.record(&log::of_order(key));
+                payment
+            }))
         }
         answer => answer,
     }

@@ -4,9 +4,9 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, Payment, RELAYED, THE_HUB, aliases,
-    errand::{Errand, Task},
-    funds,
+    Bank, Line, Note, Payment, RELAYED, THE_HUB, aliases,
+    errand::Task,
+    funds, log,
     orders::{check_terms, other_terms},
     queue::check_deadline,
     sendings::{IdState, id_state},
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
-    companion::catch_up,
+    companion::{catch_up, write},
     for_now, has_code,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
@@ -90,7 +90,12 @@ async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
     let (alias, bank) = aliases::split(&payer)?;
     let demand =
         Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires, sender: None };
-    let state = match switch(this).await {
+    let subject = &[log::of_request(&request.id)];
+    let hub = switch(this).await;
+    log::recorded(this, subject).await?;
+    // Another call may have found that it has no payer, which frees its ID.
+    this.read(|bank| bank.sent_before(request))?.ok_or_else(|| crate::under_way(&request.id))?;
+    let state = match hub {
         Ok(hub) => answer(THE_HUB, RELAYED, hub.with_expiry(PATIENCE).present(bank, demand)).await,
         Err(error) => Err(error),
     };
@@ -99,7 +104,7 @@ async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
     }
-    status
+    log::recorded(this, subject).await.and(status)
 }
 
 /// Returns whether the request is still open.
@@ -142,9 +147,14 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
         });
     }
     let payment = this.update(|bank| {
-        origin.as_ref().inspect(|origin| bank.first_names.insert(*origin, from));
+        // The request's own note follows this one, and is waited for.
+        if let Some(origin) = origin.as_ref().filter(|it| !bank.first_names.contains(*it)) {
+            bank.first_names.insert(origin, from);
+            _ = write(bank.place.party, random(), &Note::FirstName(origin.clone(), from.clone()));
+        }
         bank.take_request(this, &id, &payee, demand)
     })?;
+    log::recorded(this, &[log::of_order(&payment.key())]).await?;
     match (&payment.payee, payment.amount) == (&payee, demand.amount) {
         true => Ok(state(&payment)),
         false => Err(other_terms(&demand.id)),
@@ -180,11 +190,42 @@ impl Bank {
         {
             return Err(other_terms(id));
         }
-        let status = RequestStatus { state: RequestState::Open, terms: request.clone() };
-        self.sent.insert(id, &status);
+        self.check_informed()?;
         self.unpresented.insert(id, &());
-        Errand::begin(this, Task::Chase(id.clone(), 0));
+        let status = self.open_request(this, request);
+        self.record(&log::of_request(id));
         Ok(status)
+    }
+
+    fn open_request(&mut self, this: Ref<Self>, request: &Request) -> RequestStatus {
+        let status = RequestStatus { state: RequestState::Open, terms: request.clone() };
+        self.sent.insert(&request.id, &status);
+        self.begin_errand(this, Task::Chase(request.id.clone(), 0));
+        status
+    }
+
+    /// Takes a request's state from the log.
+    pub(super) fn recover_request(
+        &mut self,
+        this: Ref<Self>,
+        request: &Request,
+        state: RequestState,
+        is_presented: bool,
+    ) {
+        let id = &request.id;
+        if !self.pruned_requests.contains(id) && (!self.sent.contains(id) || self.unpresented.contains(id)) {
+            self.unpresented.insert(id, &());
+            self.open_request(this, request);
+        }
+        if is_presented {
+            self.unpresented.remove(id);
+        }
+        self.change_request(id, state);
+    }
+
+    /// Frees its ID, unless a payer's bank has had it.
+    pub(super) fn withdraw_request(&mut self, id: &str) -> bool {
+        self.unpresented.remove(id).and_then(|()| self.sent.remove(id)).is_some()
     }
 
     fn is_paid(&self, request: &Request) -> bool {
@@ -202,14 +243,16 @@ impl Bank {
         match answer {
             Ok(state) => {
                 self.keep_request(this, request)?;
-                self.unpresented.remove(id);
+                if self.unpresented.remove(id).is_some() {
+                    self.record(&log::of_request(id));
+                }
                 self.end_request(id, if self.is_paid(request) { RequestState::Paid } else { *state });
             }
             Err(error) if !is_lasting(error) || self.sent_before(request)?.is_none() => {
                 return Err(error.clone());
             }
-            Err(error) if self.unpresented.remove(id).is_some() => {
-                self.sent.remove(id);
+            Err(error) if self.withdraw_request(id) => {
+                self.record(&log::of_request(id));
                 return Err(error.clone());
             }
             // These would say that the ID is unused.
@@ -221,23 +264,31 @@ impl Bank {
 
     pub(super) fn prune_request(&mut self, id: &str) {
         if let Some(RequestStatus { state, terms }) = self.sent.remove(id) {
+            self.unrecorded.remove(&log::of_request(id));
             let terms = Request { reference: None, name: None, ..terms };
             self.pruned_requests.insert(id, &RequestStatus { state, terms });
         }
     }
 
-    /// A line that shows it paid counts for more than anything that was said before.
+    /// If its note is lost, the payer's bank says the same again.
     fn end_request(&mut self, id: &str, state: RequestState) {
+        if self.change_request(id, state) {
+            _ = self.mention(&log::of_request(id));
+        }
+    }
+
+    /// A line that shows it paid counts for more than anything that was said before.
+    fn change_request(&mut self, id: &str, state: RequestState) -> bool {
         let may_change = |it: &RequestStatus| {
             it.state != state && (it.state == RequestState::Open || state == RequestState::Paid)
         };
-        if let Some(status) = self.sent.get(id).filter(may_change) {
-            let status = RequestStatus { state, ..status };
-            self.sent.insert(id, &status);
-            self.unpresented.remove(id);
-            self.note_end(None, id);
-            self.notices.update(|notices| notices.add(None, Some(&status)));
-        }
+        let Some(status) = self.sent.get(id).filter(may_change) else { return false };
+        let status = RequestStatus { state, ..status };
+        self.sent.insert(id, &status);
+        self.unpresented.remove(id);
+        self.note_end(None, id);
+        self.notices.update(|notices| notices.add(None, Some(&status)));
+        true
     }
 
     fn take_request(&mut self, this: Ref<Self>, id: &str, payee: &Side, demand: &Demand) -> Result<Payment> {
@@ -259,7 +310,6 @@ impl Bank {
                 format_args!("that account has {MOST_OPEN} open requests from this bank"),
             ));
         }
-        self.payers.insert(id, &key.0);
         let payment = Payment::new(key, payee.clone(), demand.amount, demand.reference.clone())?;
         let payment = Payment {
             outcome: Outcome::Requested,
@@ -267,8 +317,7 @@ impl Bank {
             deadline: Some(demand.expires),
             ..payment
         };
-        self.notices.update(|notices| notices.add(Some(&payment), None));
-        Ok(self.open_order(this, payment.into()))
+        self.open_order(this, payment.into())
     }
 
     fn requested_after(&self, account: u64, after: &str) -> impl Iterator<Item = String> + use<'_> {

@@ -5,7 +5,7 @@
 mod transfers;
 mod windows;
 
-use vatkeep_sdk::{caller, granted, prelude::*};
+use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 use windows::{Closed, Decided, Windows};
 pub use windows::{Netted, Position, Window};
 
@@ -60,7 +60,7 @@ impl Companion for Hub {
         &mut self.place
     }
 
-    fn take_note(&mut self, note: Note) {
+    fn take_note(&mut self, _: Ref<Self>, note: Note) {
         match note {
             Note::Member(name, address) => {
                 if let Some(former) = self.banks.remove(&name) {
@@ -83,7 +83,8 @@ impl Companion for Hub {
     }
 
     fn lack_rows(&mut self, through: u64) {
-        self.windows.update(|windows| windows.begin_after(through));
+        let has_members = self.banks.iter().next().is_some();
+        self.windows.update(|windows| windows.begin_after(through, has_members));
     }
 
     fn has_revoked(&self, reader: u64) -> bool {
@@ -92,6 +93,8 @@ impl Companion for Hub {
 }
 
 impl Vat for Hub {
+    const TAKE_OVER: Option<TakeOver> = Some(companion::take_over);
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let place = Place::new(args.take("escrow")?);
         args.finish()?;
@@ -101,6 +104,19 @@ impl Vat for Hub {
         Ref::new(Switch { hub: this }).grant_as(GRANT);
         this.wake_at_group_end();
         Ok(this)
+    }
+
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        this.wake_at_group_end();
+        args.finish()
+    }
+
+    fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
+        match call.method {
+            "work" => this.wake_at_group_end(),
+            method => return Err(crate::cancelled(method)),
+        }
+        Ok(Reply::new(&()))
     }
 }
 
@@ -174,14 +190,17 @@ impl Hub {
     /// Each round is a new call, so an upgrade's code takes over at the next.
     #[on_group_end]
     async fn work(this: Ref<Self>) {
-        if !windows::list_pending(this).await {
-            let mut reading = companion::read(this).await;
+        let round = this.update(|hub| hub.place.begin_round());
+        if !windows::list_pending(this, round).await {
+            let mut reading = companion::read(this, round).await;
             if matches!(reading, Reading::Busy | Reading::Quiet) {
-                reading = windows::go_on(this).await.unwrap_or(reading);
+                reading = windows::go_on(this, round).await.unwrap_or(reading);
             }
-            companion::rest(this, reading).await;
+            companion::rest(this, round, reading).await;
         }
-        this.wake_at_group_end();
+        if companion::is_latest(this, round) {
+            this.wake_at_group_end();
+        }
     }
 }
 

@@ -233,8 +233,8 @@ impl Windows {
         sums.map(|((_, ledger), net)| Position { ledger, currency: None, net }).collect()
     }
 
-    pub(super) fn begin_after(&mut self, pruned: u64) {
-        if self.recorded > 0 || self.placed.iter().next().is_some() {
+    pub(super) fn begin_after(&mut self, pruned: u64, has_members: bool) {
+        if has_members || self.recorded > 0 || self.placed.iter().next().is_some() {
             MISSED.raise(self.recorded + 1);
         }
         self.origin = pruned;
@@ -403,16 +403,18 @@ enum Step {
 }
 
 /// Lists a page of the settlements that are pending at a cut. Returns false if no cut is being made.
-pub(super) async fn list_pending(hub: Ref<Hub>) -> bool {
+pub(super) async fn list_pending(hub: Ref<Hub>, round: u64) -> bool {
     let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
     let Some((_, after)) = windows.read(|windows| windows.listing) else { return false };
     let page = escrow.call::<Page<Unfinished, u64>>("unfinished", (after,)).await.ok();
-    windows.update(|windows| windows.take_pending(page.as_ref()));
+    if companion::is_latest(hub, round) {
+        windows.update(|windows| windows.take_pending(page.as_ref()));
+    }
     true
 }
 
 /// Takes the next step in closing a window, if there is one. Returns how to rest after it.
-pub(super) async fn go_on(hub: Ref<Hub>) -> Option<Reading> {
+pub(super) async fn go_on(hub: Ref<Hub>, round: u64) -> Option<Reading> {
     let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
     match windows.update(Windows::next_step)? {
         Step::Again => {}
@@ -429,12 +431,16 @@ pub(super) async fn go_on(hub: Ref<Hub>) -> Option<Reading> {
                 after = page.next;
             }
             ledgers.sort_by(|one, other| one.ledger.cmp(&other.ledger));
-            windows.update(|windows| windows.seal(&ledgers));
+            if companion::is_latest(hub, round) {
+                windows.update(|windows| windows.seal(&ledgers));
+            }
         }
         Step::Record => {
             let closed = windows.read(Windows::unrecorded).expect("it has been sealed");
             let number = closed.window.number;
-            if timeout(RECORDING, companion::write(hub, number, &Note::Closed(closed))).await != Ok(Ok(())) {
+            if timeout(RECORDING, companion::write(escrow, number, &Note::Closed(closed))).await != Ok(Ok(()))
+                || !companion::is_latest(hub, round)
+            {
                 return Some(Reading::Unsure);
             }
             windows.update(|windows| {

@@ -121,3 +121,52 @@ fn a_cancellation_waits_for_an_offer_that_is_under_way() {
     world.heal();
     assert_eq!(fate(cancelling.wait()), "refunded cancelled");
 }
+
+#[test]
+fn a_clock_that_is_set_back_does_not_stop_a_queue() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let limit = |limit| {
+        scheme.ledgers[0]
+            .mandate("hub", Terms { debit: Accounts::all(), credit: None, limit })
+            .wait()
+            .unwrap()
+    };
+    limit(1);
+    world.skew_clock(scheme.kernels[0], 1_800_000);
+    scheme.queue("x", "bo@south", 10, 0);
+    assert_eq!(scheme.fates(["x"]), ["queued"]);
+    world.skew_clock(scheme.kernels[0], 0);
+    limit(100);
+    assert_eq!(scheme.fates(["x"]), ["committed"]);
+}
+
+#[test]
+fn what_passes_a_payment_leaves_it_its_funds() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.cut(scheme.kernels[1], scheme.directory);
+    scheme.restore(&scheme.back_up(SOUTH));
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 9 });
+    scheme.banks[0].pay(Order { queue, ..order_to("wages", "south", 1, 990) }).wait().unwrap();
+    for id in ["fits", "waits"] {
+        scheme.queue(id, "cy@west", 10, 0);
+    }
+    assert_eq!(scheme.fates(["wages", "fits", "waits"]), ["queued", "committed", "queued"]);
+    world.heal();
+    assert_eq!(scheme.fates(["wages", "waits"]), ["committed", "queued"]);
+}
+
+#[test]
+fn an_overdue_payment_to_an_absent_bank_holds_up_no_other() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.cut(scheme.centre.kernel, scheme.kernels[1]);
+    let queue = Some(Queueing { deadline: world.now() + A_WHILE / 4, priority: 9 });
+    scheme.banks[0].pay(Order { queue, ..order_to("late", "south", 1, 5000) }).wait().unwrap();
+    world.advance(A_WHILE);
+    scheme.queue("x", "cy@west", 10, 0);
+    assert_eq!(scheme.fates(["x"]), ["committed"]);
+    world.heal();
+    assert_eq!(scheme.fates(["late"]), ["refunded expired"]);
+}

@@ -35,12 +35,18 @@ const COMMITTED: Status = Status { outcome: crate::Outcome::Committed };
 
 impl Vat for StandIn {
     fn start(_: Args) -> Result<Ref<Self>> {
-        Ok(Ref::new(Self { was_asked: false, notes: Vec::new() }))
+        let this = Ref::new(Self { was_asked: false, notes: Vec::new() });
+        this.grant_as("ledger");
+        Ok(this)
     }
 }
 
 #[methods]
 impl StandIn {
+    pub fn keep_memo(&self, _id: String, _text: String, _until: Time) -> bool {
+        true
+    }
+
     pub fn note(&mut self, _id: u64, note: Bytes) {
         self.notes.push(note);
     }
@@ -99,8 +105,18 @@ fn a_second_attempt_does_not_displace_an_agreed_exchange() {
     let [first, _, last] = [("a", 1), ("b", 1), ("a", 2)].map(|(attempt, account)| {
         let (currency, payer, payee, reference) = Default::default();
         let (id, attempt, legs) = ("x".into(), attempt.into(), vec![ProposedLeg { account, amount: 5 }]);
-        let proposal =
-            Proposal { id, attempt, currency, legs, leg_count: 4, payer, payee, reference, timeout_ms: 9000 };
+        let proposal = Proposal {
+            id,
+            attempt,
+            currency,
+            legs,
+            leg_count: 4,
+            payer,
+            payee,
+            reference,
+            timeout_ms: 9000,
+            memo: None,
+        };
         ledger.propose(kernel.address_of("screen"), proposal)
     });
     assert_eq!([first.wait().unwrap(), last.wait().unwrap()], [Verdict::Accept, Verdict::Accept]);

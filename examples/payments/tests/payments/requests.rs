@@ -1,6 +1,6 @@
 use crate::*;
 
-fn request(id: &str, amount: i64, expires: Time) -> Request {
+pub fn request(id: &str, amount: i64, expires: Time) -> Request {
     Request {
         id: id.into(),
         account: 1,
@@ -69,12 +69,7 @@ fn a_request_is_paid_once_and_stays_declined_after_any_loss() {
         payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
         assert_eq!(ask("a"), RequestState::Paid, "{lost}");
         assert_eq!(fate(payer.accept(1, full("a")).wait()), "committed");
-        let is_forgotten = lost & (NORTH | SOUTH) == NORTH && !is_backed_up;
-        let declined = fate(payer.accept(1, full("b")).wait());
-        assert!(
-            declined.starts_with(if is_forgotten { "error: no_payment" } else { "refunded" }),
-            "{lost}: {declined}"
-        );
+        assert_eq!(fate(payer.accept(1, full("b")).wait()), "refunded request_declined", "{lost}");
         assert_eq!(ask("b"), RequestState::Declined);
         assert_eq!(scheme.balances(), [990, 1010, 1000]);
     }
@@ -91,7 +86,7 @@ fn a_payers_bank_gets_back_a_request_that_it_lost_and_its_follower_misses_no_not
     payee.request(request("new", 10, scheme.in_an_hour())).wait().unwrap();
     world.advance(3 * A_WHILE);
     let told = payer.follow(cursor, None).wait().unwrap().rows.into_iter().map(|it| it.payment.unwrap().id);
-    assert_eq!(Vec::from_iter(told), ["new", "lost"].map(full));
+    assert_eq!(Vec::from_iter(told), ["lost", "new"].map(full));
 }
 
 #[test]

@@ -14,7 +14,7 @@ pub(super) struct Account {
     #[serde(default, skip_serializing_if = "is_default")]
     incoming: i64,
     #[serde(default, skip_serializing_if = "is_default")]
-    unlimited: bool,
+    pub unlimited: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controls: Option<Controls>,
 }

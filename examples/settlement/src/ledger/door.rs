@@ -131,6 +131,12 @@ impl Door {
         self.ledger.update(|ledger| ledger.exchange(&key, &batch)).map(wire::answer)
     }
 
+    /// For the ledger's hook, which gets `text` back with each proposal of `id`, at least until that time and through any restore.
+    pub async fn keep_memo(this: Ref<Self>, id: String, text: String, until: Time) -> Result<bool> {
+        let key = (caller().ok_or(BY_GRANT)?, id);
+        super::screening::keep_memo(this.read(|door| door.ledger), &key, &text, until).await
+    }
+
     /// For a try that is being screened. It answers as `exchange` would for that reserve alone.
     pub async fn vote(this: Ref<Self>, name: String, number: u64) -> Result<Option<Bytes>> {
         let tie = (caller().ok_or(BY_GRANT)?, name);

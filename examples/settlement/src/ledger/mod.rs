@@ -133,6 +133,11 @@ pub struct Ledger {
     screening: Map<u8, Screening>,
     #[map(name = "unscreened")]
     unscreened: Map<TryName, Unscreened>,
+    /// What hooks have left here, and the same by when it may go.
+    #[map(name = "memos")]
+    memos: Map<screening::MemoKey, (String, Time)>,
+    #[map(name = "memo_ends")]
+    memo_ends: Map<(Time, String, String), ()>,
     marks: Map<MarkKey, Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
@@ -541,6 +546,11 @@ impl Ledger {
     /// For that vat. It outlasts the ID's line.
     pub fn id_state(&self, account: u64, id: String) -> Result<IdState> {
         self.state_of_id(account, &id)
+    }
+
+    /// For that vat. Whether the account may be overdrawn.
+    pub fn is_unlimited(&self, account: u64) -> bool {
+        self.accounts.get(&account).is_some_and(|it| it.unlimited)
     }
 
     /// For that vat. The address of the ledger that a line names, which only the line's escrow knows.

@@ -19,6 +19,11 @@ pub const SCREEN_GRANT: &str = "screen";
 /// A hook that must know which ledgers use it grants this too.
 const USERS_GRANT: &str = "screen-users";
 
+const MAX_MEMO_BYTES: usize = 64 << 10;
+
+/// A hook's address, and a settlement's ID.
+pub(super) type MemoKey = (String, String);
+
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +55,9 @@ pub struct Proposal {
     pub reference: Option<String>,
     /// How long the ledger waits.
     pub timeout_ms: u64,
+    /// What the hook has left here under this ID, and until when.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memo: Option<(String, Time)>,
 }
 
 #[record]
@@ -95,6 +103,28 @@ pub(super) async fn change(this: Ref<Ledger>, screening: Option<Screening>) -> R
     recorded(this).await
 }
 
+/// Returns false if the hook has another under that ID, whose time has yet to come.
+pub(super) async fn keep_memo(this: Ref<Ledger>, key: &MemoKey, text: &str, until: Time) -> Result<bool> {
+    super::check_id(&key.1)?;
+    ensure!(text.len() <= MAX_MEMO_BYTES, "a memo is at most {MAX_MEMO_BYTES} bytes");
+    let is_kept = this.update(|ledger| {
+        if !ledger.is_sure() {
+            return Err(
+                Cause::LedgerUnavailable.refusal("the ledger was restored, and waits for its directory")
+            );
+        }
+        let is_hook = ledger.screening.get(&0).is_some_and(|it| it.hook == key.0);
+        ensure!(is_hook, "{} has another hook, or none; call its `screen`", vatkeep_sdk::address());
+        if let Some(earlier) = ledger.memos.get(key).filter(|it| it.1 > now()) {
+            return Ok(earlier.0 == text && earlier.1 == until);
+        }
+        ledger.set_memo(key, text, until);
+        ledger.log(&Act::Memo(key.clone(), text.to_owned(), until.0));
+        Ok(true)
+    })?;
+    recorded(this).await.map(|()| is_kept).map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))
+}
+
 /// Returns the ledger's objection to a try that it holds, once the hook has answered or the time is up.
 pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<Option<Objection>> {
     let (hook, proposal) = ledger.read(|ledger| ledger.propose(tie, number))?;
@@ -121,6 +151,20 @@ pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<
 }
 
 impl Ledger {
+    /// Each takes away up to two whose time has come.
+    pub(super) fn set_memo(&mut self, key: &MemoKey, text: &str, until: Time) {
+        for (end, ()) in Vec::from_iter(self.memo_ends.iter().take_while(|(end, ())| end.0 <= now()).take(2))
+        {
+            self.memo_ends.remove(&end);
+            let old = (end.1, end.2);
+            if self.memos.get(&old).is_some_and(|it| it.1 == end.0) {
+                self.memos.remove(&old);
+            }
+        }
+        self.memos.insert(key, &(text.to_owned(), until));
+        self.memo_ends.insert(&(until, key.0.clone(), key.1.clone()), &());
+    }
+
     pub(super) fn set_screening(&mut self, screening: Option<&Screening>) {
         self.has_screened |= screening.is_some();
         if let Some(Screening { hook, credits, debits }) = screening {
@@ -164,6 +208,7 @@ impl Ledger {
             share.moves.iter().filter(|it| screening.as_ref().is_some_and(|screening| screening.covers(it)));
         let proposal = Proposal {
             id: share.id.to_string(),
+            memo: screening.as_ref().and_then(|it| self.memos.get(&(it.hook.clone(), share.id.to_string()))),
             attempt: format!("{}/{number}", tie.0),
             currency: self.currency.clone(),
             legs: screened.map(|&Move { account, amount, .. }| ProposedLeg { account, amount }).collect(),

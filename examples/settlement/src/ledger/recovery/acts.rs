@@ -47,6 +47,7 @@ pub(crate) enum Act {
     KnowsCurrency(Tie, u64),
     /// Whether a member's mandate follows the acceptance.
     Accepted(String, bool),
+    Memo((String, String), String, u64),
 }
 
 impl From<Note> for Act {
@@ -84,6 +85,7 @@ impl Ledger {
                 );
                 self.review_funds(&[Move { leg: 0, account, amount: 0 }]);
             }
+            Act::Memo(key, text, until) => self.set_memo(&key, &text, Time(until)),
             Act::Screen(screening) => self.set_screening(screening.as_ref()),
             Act::Currency(currency) => {
                 let own = self.currency.get_or_insert_with(|| currency.clone());

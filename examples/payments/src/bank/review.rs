@@ -1,0 +1,50 @@
+//! A refund has no line, and its note may have been lost. So a restored bank asks its ledger about each open order.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Bank, orders::refund, sendings::IdState};
+use crate::{
+    SLICE_ROWS,
+    companion::{Companion, Reading},
+    messages::{REFUNDED_BEFORE, VOIDED},
+};
+
+#[record]
+#[derive(Default)]
+pub(super) struct Review {
+    history: u64,
+    /// The last that it has asked about, until it has ended.
+    after: Option<super::queue::Due>,
+}
+
+impl Review {
+    pub fn has_ended(&self) -> bool {
+        self.history == incarnation() && self.after.is_none()
+    }
+}
+
+/// Reviews a slice, if any is left. Returns how to rest after it.
+pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
+    let (history, ledger, slice) = bank.read(|bank| {
+        let after = bank.review.after.as_ref().filter(|_| bank.review.history == incarnation());
+        let slice = || Vec::from_iter(bank.deadlines.iter_after(after).take(SLICE_ROWS));
+        (!bank.is_ready()).then(|| (incarnation(), bank.place.party, slice()))
+    })?;
+    let asked = Vec::from_iter(slice.iter().map(|(due, id)| ledger.call::<IdState>("id_state", (due.0, id))));
+    let Ok(states) = join_all(&asked).await.into_iter().collect::<Result<Vec<_>>>() else {
+        return Some(Reading::Unsure);
+    };
+    bank.update(|bank| {
+        for ((due, id), state) in slice.iter().zip(&states) {
+            let key = (due.0, id.clone());
+            let is_voided = bank.voided.contains(&key);
+            if let Some(kept) = bank.orders.get(&key).filter(|it| it.payment.is_open())
+                && *state == IdState::Refunded
+            {
+                bank.end_order(&kept, refund(if is_voided { VOIDED } else { REFUNDED_BEFORE }));
+            }
+        }
+        bank.review = Review { history, after: slice.get(SLICE_ROWS - 1).map(|(due, _)| *due) };
+    });
+    Some(Reading::Behind)
+}
