@@ -11,7 +11,7 @@ pub struct Step {
     pub step: String,
     /// When the escrow read the answer.
     pub ms: u64,
-    /// For an end, when the last vote before it was read. That is zero if none was slow.
+    /// For an end, when the escrow decided, or read the last vote before it. That is zero if neither was slow.
     #[serde(default)]
     pub began_ms: u64,
 }
@@ -21,9 +21,11 @@ impl Step {
         let (mut steps, mut voted_ms) =
             (Vec::<Self>::deserialize(&evidence["timeline"]).unwrap_or_default(), 0);
         steps.sort_by_key(|step| (step.ms, step.step != "reserve"));
+        let decided_ms = evidence["decided_ms"].as_u64().unwrap_or(0);
         for step in &mut steps {
             match &*step.step {
                 "reserve" => voted_ms = step.ms,
+                _ if decided_ms <= step.ms => step.began_ms = voted_ms.max(decided_ms),
                 _ => step.began_ms = voted_ms,
             }
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
-use vatkeep_kernel::admin::{Action, Command, Head, Page};
+use vatkeep_kernel::admin::{Action, Command, Head, Page, RESTORED};
 use vatkeep_node::Statement;
 
 use crate::console::Console;
@@ -66,13 +66,21 @@ impl ActionVerb {
                         .with_context(|| path.display().to_string())?,
                     None => read_kernel(&Console::open(global).await?, |line| chain.take(line)).await?,
                 }
+                let restores = std::mem::take(&mut chain.restores);
+                let verdict = match &restores[..] {
+                    [] => "The record is whole".to_owned(),
+                    ids => format!(
+                        "The kernel was restored at the actions {ids:?}. What was done between each backup and its restore has no line, \
+                         though a vat may have redone it.\nThe rest is unchanged"
+                    ),
+                };
                 let (statement, head) = chain.finish()?;
                 if file.is_some() || signer.is_given() {
                     signer.check(&statement)?;
                 }
                 global.output().either(
-                    &json!({ "actions": head.id, "hash": head.hash, "key": statement.key, "claims": statement.claims }),
-                    format_args!("The record is whole: {}, ending in {}.\n{}", count(head.id, "action"), head.hash, signed_by(&statement)),
+                    &json!({ "actions": head.id, "hash": head.hash, "restores": restores, "key": statement.key, "claims": statement.claims }),
+                    format_args!("{verdict}: {}, ending in {}.\n{}", count(head.id, "action"), head.hash, signed_by(&statement)),
                 )
             }
         }
@@ -119,10 +127,14 @@ struct Chain {
     /// On the last line so far.
     signature: Option<String>,
     unseen: Option<String>,
+    /// The actions that may follow a gap.
+    restores: Vec<u64>,
 }
 
 impl Chain {
     fn take(&mut self, Line { action: Action { id, at, by, what, hash }, signature }: Line) -> Result<()> {
+        ensure!(self.signature.is_none(), "action {} has a signature, and is not the last", self.head.id);
+        self.restores.extend((what == RESTORED).then_some(id));
         let expected = self.head.append(at, by, what);
         ensure!(id == expected.id, "action {} is missing, and {id} is in its place", expected.id);
         ensure!(hash == expected.hash, "action {id} has been changed");

@@ -29,6 +29,7 @@ mod promise;
 mod proof;
 mod records;
 mod remote;
+mod shown;
 mod source;
 mod status;
 mod trail;
@@ -208,14 +209,15 @@ fn main() -> ExitCode {
         error.exit()
     });
     let typed = Typed::new(&definition, &matches);
+    global.trail.follow(&typed.name);
     let outcome = match command.start(&global, &typed) {
         Err(error) if error.is::<NeedsDirectory>() => block_on(async {
             typed.run_there(&global.remote.admin()?.expect("only --remote causes that"), global.json).await
         }),
         outcome => outcome.map(|exit| exit as u8),
     };
-    if let Err(error) = block_on(trail::record(&global, &typed.name, outcome.is_ok())) {
-        eprintln!("Note: this command is not in the record of actions: {error:#}");
+    if outcome.is_err() {
+        global.trail.note_failure(&vatkeep_node::Dir::new(&global.dir));
     }
     ExitCode::from(outcome.unwrap_or_else(|error| report(&global, &error) as u8))
 }
@@ -241,6 +243,10 @@ impl Command {
         ensure!(
             !(is_afar && typed.has("dir")),
             "-d and --remote name two kernels; leave out one, or unset VATKEEP_REMOTE"
+        );
+        ensure!(
+            !(typed.inherits("dir") && typed.inherits("access_file")),
+            "VATKEEP_DIR and VATKEEP_REMOTE name two kernels; unset one"
         );
         ensure!(!(global.remote.is_set() && sent_folder().is_some()), "a command is not sent on again");
         global.remote.check_copy_is_chosen(&typed.name)?;

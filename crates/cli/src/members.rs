@@ -228,12 +228,27 @@ impl Change {
 
 /// A roster's file, or what `member card` printed, with or without `--json`.
 pub fn read_cards(path: &Path) -> Result<Roster> {
-    let (path, text) = (files::input(path), files::read_text(path)?);
-    if !files::is_json(&text) {
-        return Roster::parse(path, &text);
+    parse_cards(files::input(path), &files::read_text(path)?)
+}
+
+/// Only what one `member card` printed. A roster's file has a version, or several members.
+pub fn read_card(path: &Path) -> Result<Member> {
+    let text = files::read_text(path)?;
+    let mut cards = parse_cards(files::input(path), &text)?.members;
+    let has_version = text.parse::<toml::Table>().is_ok_and(|file| file.contains_key("version"));
+    ensure!(
+        cards.len() == 1 && !has_version && !path.ends_with("roster.toml"),
+        "a roster's file may list keys that were withdrawn; give the signer's `member card`"
+    );
+    Ok(cards.remove(0))
+}
+
+fn parse_cards(path: &Path, text: &str) -> Result<Roster> {
+    if !files::is_json(text) {
+        return Roster::parse(path, text);
     }
     let cards = Roster::new(vec![
-        serde_json::from_str(&text).with_context(|| format!("{} is not a card", path.display()))?,
+        serde_json::from_str(text).with_context(|| format!("{} is not a card", path.display()))?,
     ]);
     cards.check().with_context(|| path.display().to_string())?;
     Ok(cards)

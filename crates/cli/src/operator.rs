@@ -81,7 +81,7 @@ impl Operator {
     pub fn open(global: &Global) -> Result<Self> {
         ensure!(!global.remote.is_set(), NeedsDirectory);
         let ((dir, config), output) = (global.kernel()?, global.output());
-        global.trail.has_opened.set(true);
+        global.trail.note_opening(&dir);
         Ok(Self { console: Console::here(&dir, output), dir, config, output, trail: global.trail.clone() })
     }
 
@@ -146,10 +146,10 @@ impl Operator {
 
     /// The one way to change the files that a running kernel reads. It takes them in however `edit` ends.
     pub async fn edit(&self, edit: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        self.trail.note_change(&self.dir);
         let _editing = Editing::begin(&self.dir)?;
         self.ask_node(NodeCommand::ReloadAfterEdits).await?;
         edit().await?;
-        self.trail.has_edited.set(true);
         self.reload().await
     }
 

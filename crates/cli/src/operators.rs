@@ -13,6 +13,7 @@ use crate::Exit;
 use crate::console::Console;
 use crate::operator::{Global, Operator};
 use crate::output::cells;
+use crate::shown::Shown;
 
 #[derive(clap::Subcommand)]
 pub enum OperatorVerb {
@@ -26,10 +27,12 @@ pub enum OperatorVerb {
         #[arg(long)]
         role: Role,
     },
-    /// Refuse an operator's keys for good, and end the commands that they are running
+    /// Refuse an operator's keys for good, end the commands that they are running, and revoke the URLs that they were shown
     Withdraw {
         /// A name, or just one key
         operator: String,
+        #[command(flatten)]
+        shown: Shown,
     },
     /// List the operators, withdrawn ones too
     List,
@@ -44,7 +47,7 @@ pub enum OperatorVerb {
 impl OperatorVerb {
     pub async fn run(self, global: &Global) -> Result<Exit> {
         let (output, known) = (global.output(), async || merge(global, Vec::new()).await.map(|(all, _)| all));
-        let (changes, done) = match self {
+        let (changes, shown, done) = match self {
             Self::Keygen { file } => {
                 ensure!(!file.exists(), "{} already exists", file.display());
                 let key = Key::generate();
@@ -69,26 +72,32 @@ impl OperatorVerb {
                     ensure!(was.name == pass.name, "that key is {}'s", was.name);
                     pass.changes = was.changes.saturating_add(1);
                 }
-                (vec![pass.clone()], format!("{} has the role {role}.", pass.name))
+                (vec![pass.clone()], None, format!("{} has the role {role}.", pass.name))
             }
-            Self::Withdraw { operator } => {
+            Self::Withdraw { operator, shown } => {
                 let mut passes = known().await?;
                 passes.retain(|pass| pass.name == operator || pass.key.eq_ignore_ascii_case(&operator));
                 ensure!(!passes.is_empty(), "there is no operator {operator}; see `vatkeep operator list`");
                 passes.iter_mut().for_each(|pass| pass.withdrawn = true);
-                eprintln!(
-                    "Any URL that they were given still works: see `vatkeep action list` and `vatkeep url list`."
-                );
-                (passes, format!("Withdrew {operator}."))
+                (passes, Some(shown), format!("Withdrew {operator}."))
             }
         };
-        match merge(global, changes).await?.1 {
-            None => output.done(done).map(Exit::from),
-            Some(why) => {
-                let text = format!("It is in force at this copy, but {why}. Repeat it until it succeeds.");
-                output.either(&json!({ "unfinished": text }), &text).map(|()| Exit::Unfinished)
-            }
+        let unfinished =
+            |text: String| output.either(&json!({ "unfinished": text }), &text).map(|()| Exit::Unfinished);
+        if let Some(why) = merge(global, changes.clone()).await?.1 {
+            return unfinished(format!(
+                "It is in force at this copy, but {why}. Repeat it until it succeeds."
+            ));
         }
+        if let Some(shown) = shown
+            && (global.remote.is_set() || global.kernel()?.0.may_have_run()?)
+            && let Err(why) = async { shown.revoke(&Console::open(global).await?, &changes).await }.await
+        {
+            return unfinished(format!(
+                "The key is refused, but URLs that they were shown may still work, so repeat this: {why:#}."
+            ));
+        }
+        output.done(done).map(Exit::from)
     }
 }
 

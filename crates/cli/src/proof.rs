@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use vatkeep_abi::Time;
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
 use vatkeep_client::{Address, Ref, Trust};
-use vatkeep_node::{PublicKey, Roster, Statement};
+use vatkeep_node::{PublicKey, Statement};
 
 use crate::console::Console;
 use crate::files;
@@ -59,13 +59,10 @@ impl Signer {
     pub fn check(&self, Statement { key, claims }: &Statement) -> Result<()> {
         ensure!(self.is_given(), "anyone can sign, so say who must have: give --card FILE or --key KEY");
         let is_expected = match &self.card {
-            Some(path) if path.ends_with("roster.toml") => {
-                bail!("a roster's file may list keys that were withdrawn; give the signer's `member card`")
+            Some(path) => {
+                let card = crate::members::read_card(path)?;
+                card.keys.contains(key) && claims["iss"] == json!(card.id)
             }
-            Some(path) => Roster::load(path)?
-                .members
-                .iter()
-                .any(|it| it.keys.contains(key) && claims["iss"] == json!(it.id)),
             None => self.key == Some(*key),
         };
         ensure!(
@@ -113,6 +110,13 @@ pub async fn by_name(console: &Console, vat: &str, id: &str, payer: Option<Strin
     }
 }
 
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Answer {
+    Proof(String),
+    Error(vatkeep_client::Error),
+}
+
 async fn by_url(url: &str, id: &str, payer: Option<&str>, trust: Option<Trust>) -> Result<String> {
     let (address, target): (Address, Ref) = (url.parse()?, url.parse()?);
     let url = reqwest::Url::parse_with_params(
@@ -125,12 +129,6 @@ async fn by_url(url: &str, id: &str, payer: Option<&str>, trust: Option<Trust>) 
         .await
         .map_err(reqwest::Error::without_url)
         .with_context(|| format!("cannot reach {address}"))?;
-    #[derive(serde::Deserialize)]
-    #[serde(rename_all = "snake_case")]
-    enum Answer {
-        Proof(String),
-        Error(vatkeep_client::Error),
-    }
     match serde_json::from_slice(&body).with_context(|| format!("{address} is not a kernel"))? {
         Answer::Proof(proof) => Ok(proof),
         Answer::Error(error) => bail!("{}: {}", error.code, error.message),
@@ -157,9 +155,15 @@ impl ProofVerb {
             }
             Self::Verify { file, signer } => {
                 let saved = files::read_text(&file)?;
-                let wrapped: Value = serde_json::from_str(&saved).unwrap_or_default();
+                let bare = match serde_json::from_str(&saved) {
+                    Ok(Answer::Proof(proof)) => proof,
+                    _ if files::is_json(&saved) => {
+                        bail!("{} has something other than a proof", file.display())
+                    }
+                    _ => saved,
+                };
                 // Mail may have broken it into lines.
-                let proof: String = wrapped["proof"].as_str().unwrap_or(&saved).split_whitespace().collect();
+                let proof: String = bare.split_whitespace().collect();
                 let statement = Statement::read(&proof).with_context(|| file.display().to_string())?;
                 signer.check(&statement)?;
                 let settlement =

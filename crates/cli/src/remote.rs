@@ -140,6 +140,10 @@ impl<'a> Typed<'a> {
         self.matches.value_source(argument) == Some(ValueSource::CommandLine)
     }
 
+    pub fn inherits(&self, argument: &str) -> bool {
+        self.matches.value_source(argument) == Some(ValueSource::EnvVariable)
+    }
+
     fn pack(&self, json: bool) -> Result<(Invocation, Vec<Mirrored>)> {
         let mut sent =
             Invocation { command: self.name.clone(), number: fastrand::u64(..), ..Invocation::default() };

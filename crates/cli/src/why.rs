@@ -42,7 +42,13 @@ impl Why {
             if chain.is_empty() {
                 continue;
             }
-            lines.push(format!("{} has been open {}.", printable(&self.text), since(&call)));
+            // The kernel finds a call by its text alone.
+            lines.push(printable(&match self.payer {
+                Some(_) => {
+                    format!("A call with {}, by this payer or another, is open {}.", self.text, since(&call))
+                }
+                None => format!("{} has been open {}.", self.text, since(&call)),
+            }));
             lines.extend(chain.iter().map(|promise| describe(operator, promise)));
             calls.push(chain);
         }
@@ -53,14 +59,17 @@ impl Why {
             for id in &call.waits_on {
                 waits.extend(chain(operator, *id).await?);
             }
-            lines.push(printable(&format!("{} is open in {}.", self.text, describe_call(call))));
+            let whose = if self.payer.is_some() { ", of this payer or another," } else { "" };
+            lines.push(printable(&format!("{}{whose} is open in {}.", self.text, describe_call(call))));
             lines.extend(waits.iter().map(|promise| describe(operator, promise)));
             calls.push(waits);
         }
-        let ended = ended(operator, &self.text, self.payer.as_ref()).await?;
+        let (ended, is_pending) = ended(operator, &self.text, self.payer.as_ref()).await?;
         lines.extend(ended.iter().flat_map(describe_ended));
-        let is_found = !calls.is_empty() || !ended.is_empty();
-        if !is_found {
+        let is_found = !ended.is_empty() || !calls.is_empty() && (is_pending || self.payer.is_none());
+        if !is_found && !calls.is_empty() {
+            lines.insert(0, "No escrow here has that ID from that payer.".into());
+        } else if !is_found {
             let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome, and a bank's payment needs --payer. \
                 Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
             lines.push(format!(
@@ -79,14 +88,18 @@ impl Why {
     }
 }
 
-/// What each escrow has of a settlement with this ID and an outcome.
-async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<Vec<Value>> {
-    let mut found = Vec::new();
+/// What each escrow has of a settlement with this ID and an outcome, and whether one has it with none.
+async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<(Vec<Value>, bool)> {
+    let (mut found, mut is_pending) = (Vec::new(), false);
     for vat in console.admin.vats().await?.iter().filter(|vat| vat.has_evidence) {
         match tokio::time::timeout(VAT_PATIENCE, proof::by_name(console, &vat.name, id, payer.cloned())).await
         {
             Ok(Ok(proof)) => found.push(Statement::read(&proof)?.claims["settlement"].take()),
-            Ok(Err(error)) if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::UnknownKey) => {}
+            Ok(Err(ref error))
+                if let Some(Error { code: Code::UnknownKey, retry, .. }) = error.downcast_ref() =>
+            {
+                is_pending |= retry
+            }
             Ok(Err(error)) => eprintln!(
                 "The vat {} cannot say if it has ended: {}",
                 vat.name,
@@ -95,7 +108,7 @@ async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<Ve
             Err(_) => eprintln!("The vat {} has not said if it has ended.", vat.name),
         }
     }
-    Ok(found)
+    Ok((found, is_pending))
 }
 
 fn describe_ended(settlement: &Value) -> Vec<String> {
@@ -109,6 +122,10 @@ fn describe_ended(settlement: &Value) -> Vec<String> {
         lines.push(format!("{}{}.", proof::leg(leg), String::from_iter(times)));
     }
     lines.push(match steps.iter().max_by_key(|step| step.ms.saturating_sub(step.began_ms)) {
+        _ if let Some(ledgers) = settlement["awaits"].as_array() => {
+            let names = Vec::from_iter(ledgers.iter().filter_map(Value::as_str));
+            printable(&format!("It still waits for {} to answer.", names.join(" and ")))
+        }
         None => "It has no timeline; the escrow keeps one only for those that take 250 ms.".into(),
         Some(Step { ledger, step, ms, began_ms }) => printable(&format!(
             "The longest wait was {} ms, for {ledger} to answer the {step}.",

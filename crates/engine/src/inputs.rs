@@ -72,6 +72,14 @@ impl Engine {
         self.kernel_mut().set_roster_amendments(bytes);
     }
 
+    pub fn recorded_files(&mut self) -> Option<&[u8]> {
+        self.kernel.recorded_files()
+    }
+
+    pub fn set_recorded_files(&mut self, bytes: Vec<u8>) {
+        self.kernel_mut().set_recorded_files(bytes);
+    }
+
     pub fn set_names(&mut self, members: &[(KernelId, &str)]) {
         self.kernel_mut().set_names(members);
     }

@@ -37,7 +37,7 @@ pub trait Backend: Send + Sync + 'static {
         Box::pin(async move {
             loop {
                 let request = Console::next_request(&mut socket, vatkeep_api::admin::MAX_FRAME_BYTES).await?;
-                console.respond("the owner", request, &mut socket).await?;
+                console.respond("the owner", false, request, &mut socket).await?;
             }
         })
     }

@@ -13,8 +13,9 @@ use vatkeep_api::{
 };
 use vatkeep_kernel::{
     Reply, Request,
-    admin::{Answer, Command},
+    admin::{Answer, Command, Origin, SHOWN, UrlId},
 };
+use vatkeep_wire::Token;
 
 use crate::{
     Backend, Port,
@@ -23,6 +24,18 @@ use crate::{
     requests::{self, bad, too_large},
     session::{Context, Session},
 };
+
+const URLS_IN_A_LINE: usize = 32;
+
+fn urls_in(answer: &Answer) -> Vec<Token> {
+    let of = |it: &Origin| Vec::from_iter(it.url.into_iter().chain(it.calling.as_ref().map(|call| call.1)));
+    match answer {
+        Answer::Url(url) | Answer::UrlOf(Some(url)) => vec![*url],
+        Answer::Origin(info) => of(&info.origin),
+        Answer::Recorded(origin) => of(origin),
+        _ => Vec::new(),
+    }
+}
 
 impl Context {
     /// Operators are served however busy clients keep the gateway.
@@ -64,10 +77,17 @@ impl Console {
         }
     }
 
-    pub async fn respond(&self, by: &str, request: AdminRequest, socket: &mut impl Socket) -> io::Result<()> {
+    /// One who `is_remote` can be withdrawn, so the record gets each URL before they do.
+    pub async fn respond(
+        &self,
+        by: &str,
+        is_remote: bool,
+        request: AdminRequest,
+        socket: &mut impl Socket,
+    ) -> io::Result<()> {
         let answer = tokio::select! {
             biased;
-            answer = self.answer(by, request) => answer,
+            answer = self.answer(by, is_remote, request) => answer,
             // An audit may wait for days, and should not outlast its operator's Ctrl-C.
             _ = socket.read_u8() => return Err(ErrorKind::ConnectionAborted.into()),
         };
@@ -82,10 +102,27 @@ impl Console {
         self.0.answer_to(Request::By((by.into(), Request::Admin(command.into())).into())).await
     }
 
-    async fn answer(&self, by: &str, request: AdminRequest) -> Result<AdminAnswer, Error> {
+    async fn note_shown(&self, by: &str, urls: &[Token]) -> Result<(), Error> {
+        for urls in urls.chunks(URLS_IN_A_LINE) {
+            let ids = Vec::from_iter(urls.iter().map(|url| UrlId::of(*url).to_string())).join(" ");
+            self.command(by, Command::Note { what: format!("{SHOWN}{ids}") })
+                .await
+                .map_err(Error::in_doubt)?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, by: &str, is_remote: bool, request: AdminRequest) -> Result<AdminAnswer, Error> {
         match request {
-            AdminRequest::Kernel(command) => self.command(by, command).await.map(AdminAnswer::Kernel),
-            AdminRequest::Line(line) => self.line(by, &line).await.map(AdminAnswer::Line),
+            AdminRequest::Kernel(command) => {
+                let may_show = is_remote && !matches!(command, Command::Root { stand_in: true, .. });
+                let answer = self.command(by, command).await?;
+                if may_show {
+                    self.note_shown(by, &urls_in(&answer)).await?;
+                }
+                Ok(AdminAnswer::Kernel(answer))
+            }
+            AdminRequest::Line(line) => self.line(by, is_remote, &line).await.map(AdminAnswer::Line),
             AdminRequest::SignRecord => proofs::of_record(&self.0).await.map(AdminAnswer::Signed),
             AdminRequest::Prove { vat, id, payer } => {
                 proofs::at_root(&self.0, vat, &id, payer.as_deref()).await.map(AdminAnswer::Signed)
@@ -102,7 +139,7 @@ impl Console {
         }
     }
 
-    async fn line(&self, by: &str, text: &str) -> Result<String, Error> {
+    async fn line(&self, by: &str, is_remote: bool, text: &str) -> Result<String, Error> {
         self.check_serving()?;
         if text.len() > MAX_REQUEST_BYTES {
             return Err(too_large());
@@ -118,6 +155,9 @@ impl Console {
                 ..self.0.ask(Request::By((by.into(), request).into())).await?
             }
         };
+        if is_remote && let Ok(Reply::Outcome(Ok(value))) = &outcome.reply {
+            self.note_shown(by, &value.refs).await?;
+        }
         outcome.write(&self.0.shared, Some(id), "", &mut answer);
         Ok(String::from_utf8(answer).expect("JSON is UTF-8"))
     }

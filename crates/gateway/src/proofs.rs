@@ -26,6 +26,13 @@ pub(crate) async fn at_root(
     id: &str,
     payer: Option<&str>,
 ) -> Result<String, Error> {
+    let Answer::Vats(vats) = context.command(Command::Vats).await? else { unreachable!("asked for vats") };
+    // An auditor may ask for this, and may change nothing.
+    if vats.iter().any(|it| it.name == vat && !it.has_evidence) {
+        return Err(bad(format!(
+            "the vat {vat} is no escrow: it does not list `{EVIDENCE}` among its reads"
+        )));
+    }
     let root = context.command(Command::Root { vat, for_key: false, stand_in: false }).await?;
     let Answer::Url(root) = root else { unreachable!("asked for a URL") };
     of_settlement(context, root, id, payer).await

@@ -221,6 +221,7 @@ impl Recovery {
         };
         kernel.db.anchor.keep_resident(&0);
         kernel.operator.load();
+        kernel.clients.watch(kernel.operator.open_calls());
         kernel.with_vats(|vats| vats.load(&meta));
         kernel
             .vats

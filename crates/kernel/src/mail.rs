@@ -211,6 +211,8 @@ pub(crate) struct ToClients {
 pub(crate) enum ToKernel {
     Job(Work),
     Deed(Box<crate::operate::Deed>),
+    /// Who has made the recorded call with this result, or `None` at its end.
+    Watch(PromiseId, Option<Box<str>>),
     /// The kernel has been fenced, and must be cut off from everyone.
     Fence,
     /// What it wants of any member may have changed.

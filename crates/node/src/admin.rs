@@ -145,7 +145,7 @@ impl Shared {
                     if matches!(request, AdminRequest::Node(NodeCommand::Stop)) && !is_remote {
                         self.note(by, "ask for Stop").await;
                     }
-                    console.respond(by, request, &mut socket).await?;
+                    console.respond(by, is_remote, request, &mut socket).await?;
                     continue;
                 }
             };
@@ -160,11 +160,11 @@ impl Shared {
             self.note_seldom(by, format!("was refused {kind}"));
             return Err(refusal(format!("{by} has the role {role}, and this needs {needed}")));
         }
+        self.confirm_passes().await?;
         if needed <= Role::Auditor {
             self.note_seldom(by, format!("read {kind}"));
             return Ok(());
         }
-        self.confirm_passes().await?;
         match request {
             AdminRequest::Run(it) => {
                 self.note(by, &format!("run {} {}", it.command, it.arguments.join(" "))).await

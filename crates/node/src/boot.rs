@@ -194,7 +194,7 @@ pub(crate) fn boot(
         other => anyhow!("cannot use the store in {}: {other}", dir.store_path().display()),
     })?;
     if is_copied {
-        kernel.record_action("start on a backup or a copy of the store".to_owned());
+        kernel.record_action(vatkeep_kernel::admin::RESTORED.to_owned());
     }
     if start == afresh {
         kernel.greet_every_member();

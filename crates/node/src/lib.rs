@@ -37,6 +37,7 @@ mod outlets;
 mod pipe;
 mod process;
 mod queries;
+mod recorded;
 mod relay;
 mod relief;
 mod revocations;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
-pub use crate::record::{Action, Head, UrlId, UrlInfo};
+pub use crate::record::{Action, Head, RESTORED, SHOWN, UrlId, UrlInfo};
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
 

@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::Time;
 use vatkeep_wire::{KernelId, Token};
 
+/// The first action after a restore.
+pub const RESTORED: &str = "start on a backup or a copy of the store";
+/// Comes before the IDs of URLs that a remote operator has been given.
+pub const SHOWN: &str = "was shown ";
+
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Action {
     /// From 1, with no gaps.

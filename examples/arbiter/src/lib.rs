@@ -12,6 +12,7 @@ use vatkeep_settlement::{
 
 vat!(Arbiter, Buyer, Seller, Verdicts);
 export!(run);
+vatkeep_sdk::routine! { payments: [open], reads: [deal, outcome] }
 
 pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
 

@@ -7,6 +7,7 @@ use vatkeep_sdk::prelude::*;
 
 vat!(Questions, Asker, Worker, Timekeeper);
 export!(run);
+vatkeep_sdk::routine! { payments: [ask], reads: [] }
 
 const PAGE_ROWS: usize = 100;
 const MAX_TEXT_BYTES: usize = 4096;

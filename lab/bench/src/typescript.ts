@@ -4,6 +4,8 @@ import { E, notify, Stored, type Ref, type SendFailure } from "@vatkeep/vat";
 const EDITION = 0;
 
 export default class Counter extends Stored {
+  static routine = { payments: ["*"] };
+
   private total = 0;
   private begun = 0;
   private finished = 0;

@@ -52,6 +52,7 @@ async fn every_way_to_create_money_is_recorded_and_no_edit_of_an_export_passes()
         ([&lines[..2], &lines[3..]].concat().join("\n"), "action 3 is missing"),
         (lines[..lines.len() - 1].join("\n"), "cut short"),
         (export.replacen('{', r#"{"note":"approved","#, 1), "line 1 is not a chained action"),
+        (export.replacen('{', r#"{"signature":"approved","#, 1), "is not the last"),
         (rechained, "not the one that was signed"),
         (peer.ok("action export").await, "not that kernel's key"),
     ] {
@@ -136,7 +137,11 @@ async fn known_issue_whoever_can_read_the_live_store_has_its_urls() {
 async fn a_peers_call_by_name_on_a_root_is_recorded() {
     let world = crate::harness::World::new().await;
     for kernel in 0..2 {
-        world.network.deploy(kernel, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+        world
+            .network
+            .deploy(kernel, "probe", &crate::record::unlisted_probe(), serde_json::json!([]))
+            .await
+            .unwrap();
     }
     let address = world.at(0).call(r#"probe grant '"root"'"#).await;
 

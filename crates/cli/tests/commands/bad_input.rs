@@ -13,6 +13,13 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
         let mut actions = at.rows("action list").await;
         // A call is recorded though it fails.
         actions.retain(|action| !action["what"].as_str().unwrap().starts_with("call "));
+        // So is a command, with a line that says so.
+        let says =
+            |action: &serde_json::Value, verb| action["what"].as_str()?.strip_prefix(verb).map(str::to_owned);
+        let failed = Vec::from_iter(actions.iter().filter_map(|it| says(it, "did not finish ")));
+        actions.retain(|it| {
+            says(it, "run ").or(says(it, "did not finish ")).is_none_or(|it| !failed.contains(&it))
+        });
         (at.ok("call ledger summary").await, actions, at.ok("member list").await)
     };
     let before = state().await;

@@ -23,6 +23,7 @@ mod money;
 mod network_file;
 mod operators;
 mod reapply;
+mod record;
 mod recovery;
 mod remote;
 mod roster;

@@ -168,7 +168,7 @@ async fn a_network_file_is_applied_from_afar_with_its_modules_and_references() {
 }
 
 #[tokio::test]
-async fn any_copy_takes_commands_and_one_that_missed_a_withdrawal_changes_nothing() {
+async fn any_copy_takes_commands_and_one_that_missed_a_withdrawal_answers_nothing() {
     let mut shop = Workshop::new();
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
     let (slots, at) = (network.slots(), |slot: Slot| At(network.dir(slot)));
@@ -198,7 +198,12 @@ async fn any_copy_takes_commands_and_one_that_missed_a_withdrawal_changes_nothin
     let others = || slots.iter().copied().filter(|slot| *slot != follower);
     others().for_each(|slot| network.kill(slot));
     network.start(follower).unwrap();
-    ada.0.until(Person::line(format_args!("{via} key show")), "ed25519").await;
+    eventually("it refused even a read", async || {
+        let ran = ada.run(format_args!("{via} key show")).await;
+        assert_ne!(ran.code, Some(0));
+        ran.err.contains("reaches no other")
+    })
+    .await;
     assert!(!is_sound(place));
     let key = ada.0.ok("operator keygen second.pem").await;
     ada.refuses(format_args!("{via} operator add mallory {key} --role admin"), "reaches no other").await;
@@ -223,4 +228,60 @@ async fn each_line_of_a_json_log_is_an_object_down_to_the_last_error() {
     let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_eq!([&lines[0]["level"], &lines[lines.len() - 1]["level"]], ["INFO", "ERROR"], "{log}");
     assert!(log.contains("cannot listen for monitors"));
+}
+
+#[tokio::test]
+async fn a_withdrawal_is_not_done_while_a_url_that_the_operator_was_shown_works() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    let url = |mut answer: serde_json::Value| answer["result"]["$ref"].take().as_str().unwrap().to_owned();
+    let root = ada.ok("vat deploy ledger example:ledger").await;
+    let reader = url(ada.0.json(Person::line("call ledger reader")).await);
+    let services = url(ada.0.json(Person::line("call ledger reader")).await);
+    let owners = url(bank.json("call ledger reader").await);
+    let kept = vatkeep_kernel::admin::UrlId::of(services.parse::<vatkeep_client::Ref>().unwrap().0);
+
+    drop(running);
+    assert_eq!(bank.run("operator withdraw ada --yes").await.code, Some(3));
+    let _running = shop.run(&bank).await;
+    let unasked = bank.run("operator withdraw ada").await;
+    assert!(unasked.code == Some(3) && unasked.err.contains(&kept.to_string()), "{unasked:?}");
+    ada.refuses("status", "has been withdrawn").await;
+    bank.ok(format_args!("call {root} summary")).await;
+
+    bank.ok(format_args!("operator withdraw ada --yes --keep {kept}")).await;
+    for (revoked, left) in [(root, services), (reader, owners)] {
+        bank.refuses(format_args!("call {revoked} summary"), "UrlRevoked").await;
+        bank.ok(format_args!("call {left} summary")).await;
+    }
+}
+
+#[tokio::test]
+async fn an_auditor_makes_no_call_on_a_vat_that_is_no_escrow() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    bank.ok("vat deploy ledger example:ledger").await;
+    let audrey = Person::admit(&shop, &bank, "audrey", "auditor", &port).await;
+    audrey.refuses("proof get ledger anything", "is no escrow").await;
+    assert!(!bank.ok("action export").await.contains("anything"));
+}
+
+#[tokio::test]
+async fn a_command_is_refused_if_its_variables_name_two_kernels() {
+    let mut shop = Workshop::new();
+    let (north, south) = (shop.init("north").await, shop.init("south").await);
+    let port = [open_port(&mut shop, &north)];
+    let _running = shop.run(&north).await;
+    let ada = Person::admit(&shop, &north, "ada", "admin", &port).await;
+    let mut status = std::process::Command::new(VATKEEP);
+    status.arg("status").current_dir(ada.0.0.parent().unwrap()).env_remove("VATKEEP_DIR");
+    status.env("VATKEEP_REMOTE", "access.toml").env("VATKEEP_IDENTITY", "me.pem");
+    assert!(status.output().unwrap().status.success());
+    let both = status.env("VATKEEP_DIR", &south.0).output().unwrap();
+    assert!(!both.status.success() && String::from_utf8_lossy(&both.stderr).contains("name two kernels"));
 }

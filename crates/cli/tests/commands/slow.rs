@@ -92,6 +92,7 @@ async fn a_slow_settlement_is_explained_traced_and_proved_after_it_has_ended() {
     let claims_of = |proof: &str| proof.split('.').nth(1).unwrap().to_owned();
     for (text, why) in [
         (proof.replace(&claims_of(&proof), &claims_of(&forged)), "signature is wrong"),
+        (json!({ "proof": proof, "outcome": "refunded" }).to_string(), "other than a proof"),
         (forged, "not that kernel's"),
     ] {
         hub.put("proof", text);
@@ -103,4 +104,26 @@ async fn a_slow_settlement_is_explained_traced_and_proved_after_it_has_ended() {
             .await
             .contains("slow was committed by the vat escrow.\n  Leg 0, -5")
     );
+}
+
+#[tokio::test]
+async fn a_timeout_is_blamed_on_the_ledger_that_is_away_and_an_open_payment_only_on_its_payer() {
+    let world = World::new().await;
+    let hub = world.at(0);
+    world.network.kill(2);
+    let mut terms = world.terms("rent", 5);
+    (terms["timeout_ms"], terms["id_per_payer"]) = (2000.into(), true.into());
+    let (client, escrow) = (world.network.client(0), world.example.escrow);
+    let settling = tokio::spawn(async move { client.call::<Value>(escrow, "settle", &(terms,)).await });
+
+    let said = hub.until("why rent --payer a:1", "was refunded").await.out;
+    assert!(said.contains("It still waits for b to answer.") && !said.contains("for a to answer"), "{said}");
+    let others = hub.run("why rent --payer a:2").await;
+    assert!(others.code == Some(1) && others.out.starts_with("No escrow here has"), "{others:?}");
+
+    world.restart(2).await;
+    settling.await.unwrap().unwrap();
+    let steps = vatkeep_api::timeline::Step::all_of(&hub.json("why rent --payer a:1").await["ended"][0]);
+    let end = steps.iter().find(|it| it.ledger == "a" && it.step == "end").unwrap();
+    assert!(end.began_ms >= 2000, "{steps:?}");
 }

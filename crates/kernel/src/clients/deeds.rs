@@ -14,18 +14,20 @@ use crate::{
     without_secrets,
 };
 
-/// A call with no key whose caller has gone ends unseen, so those that are watched are forgotten at this many.
-const MOST_WATCHED: usize = 4096;
-
 #[derive(Default)]
 pub(super) struct Deeds {
     /// Who made each request of an operator's that has yet to be served.
     operators: Lookup<RequestId, String>,
     /// Who made each recorded call that is open.
-    watched: Lookup<PromiseId, String>,
+    pub watched: Lookup<PromiseId, String>,
 }
 
 impl Deeds {
+    #[inline]
+    pub fn watches(&self, promise: PromiseId) -> bool {
+        !self.watched.is_empty() && self.watched.contains_key(&promise)
+    }
+
     #[inline]
     pub fn take_operator(&mut self, id: RequestId) -> Option<String> {
         if self.operators.is_empty() { None } else { self.operators.remove(&id) }
@@ -92,20 +94,19 @@ impl ClientStep<'_> {
         };
         let what = format!("call {}: {target}.{}", result.0, describe_call(call));
         let counted = root.filter(|_| operator.is_none()).map(|root| (root, call.method.clone()));
-        let (by, watched) = (operator.unwrap_or_else(|| holder_of(url)), &mut self.clients.deeds.watched);
-        if watched.len() == MOST_WATCHED {
-            watched.clear();
-        }
-        watched.insert(result, by.clone());
+        let by = operator.unwrap_or_else(|| holder_of(url));
+        self.clients.deeds.watched.insert(result, by.clone());
+        self.mail.kernel.push_back(ToKernel::Watch(result, Some(by.as_str().into())));
         self.post_deed(Deed { by, what, call: counted });
     }
 
     #[inline]
     pub(super) fn note_end(&mut self, result: PromiseId, failure: Option<&Rejection>) {
-        let watched = &mut self.clients.deeds.watched;
-        if !watched.is_empty()
-            && let Some((by, error)) = watched.remove(&result).zip(failure)
-        {
+        if !self.clients.deeds.watches(result) {
+            return;
+        }
+        self.mail.kernel.push_back(ToKernel::Watch(result, None));
+        if let Some((by, error)) = self.clients.deeds.watched.remove(&result).zip(failure) {
             let what = format!("call {} failed: {}", result.0, without_secrets(&error.to_string(), ""));
             self.post_deed(Deed { by, what, call: None });
         }

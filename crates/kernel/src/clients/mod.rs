@@ -67,6 +67,11 @@ impl ClientPart {
         self.db.rows()
     }
 
+    /// At a boot: the recorded calls that are open, and who made them.
+    pub fn watch(&mut self, calls: Vec<(PromiseId, String)>) {
+        self.clients.deeds.watched.extend(calls);
+    }
+
     /// The client has gone. Its call carries on.
     pub fn cancel(&mut self, id: RequestId) {
         self.clients.waiters.close(id);
@@ -115,7 +120,7 @@ impl Clients {
     }
 
     pub fn awaits(&self, promise: PromiseId) -> bool {
-        self.waiters.awaits(promise)
+        self.waiters.awaits(promise) || self.deeds.watches(promise)
     }
 }
 

@@ -383,6 +383,15 @@ impl Kernel {
         self.operator.db.roster.put(0, bytes.into());
     }
 
+    /// What [`Kernel::set_recorded_files`] last stored.
+    pub fn recorded_files(&mut self) -> Option<&[u8]> {
+        self.operator.db.roster.get(&2).map(|bytes| &bytes[..])
+    }
+
+    pub fn set_recorded_files(&mut self, bytes: Vec<u8>) {
+        self.operator.db.roster.put(2, bytes.into());
+    }
+
     pub fn status(&mut self) -> Status {
         let drained_per_s = PairStep::of(self).sample_drain_rate();
         let mut alarms = VatStep::of(self).describe_alarms();

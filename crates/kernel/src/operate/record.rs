@@ -5,7 +5,7 @@ use smol_str::SmolStr;
 
 use super::{Operator, routine::RECORDED_CALLS};
 use crate::{
-    state::{Call, EarlierAction, Message, ObjectId},
+    state::{Call, EarlierAction, Message, ObjectId, PromiseId},
     without_secrets,
 };
 
@@ -13,6 +13,8 @@ use crate::{
 pub(super) const OWNER: &str = "the owner";
 /// Longer arguments are recorded by their hash.
 const SHOWN_BYTES: usize = 64 << 10;
+/// Open calls share the table of routines, from here on, so that a copy that runs 0.6 can read the log.
+const OPEN_CALLS: u64 = 1 << 63;
 
 /// An action that a step has seen.
 pub(crate) struct Deed {
@@ -66,6 +68,20 @@ impl Operator {
             let EarlierAction { at, what, .. } = self.db.earlier_actions.remove(&id).expect("it was listed");
             self.append(at, OWNER.into(), what);
         }
+    }
+
+    pub fn set_caller(&mut self, result: PromiseId, by: Option<Box<str>>) {
+        let key = ObjectId(OPEN_CALLS + result.0);
+        match by {
+            Some(by) => self.db.routines.create(key, by.into()),
+            None => _ = self.db.routines.remove(&key),
+        }
+    }
+
+    pub fn open_calls(&mut self) -> Vec<(PromiseId, String)> {
+        let keys = self.db.routines.keys(&ObjectId(OPEN_CALLS), usize::MAX, |_| true);
+        let call = |key: ObjectId| Some((PromiseId(key.0 - OPEN_CALLS), self.db.routines.get(&key)?.clone()));
+        keys.into_iter().filter_map(call).collect()
     }
 
     fn append(&mut self, at: vatkeep_abi::Time, by: String, what: String) {

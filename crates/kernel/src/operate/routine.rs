@@ -1,7 +1,8 @@
 //! Which calls on a vat's root are routine, and so are left out of the record of actions.
 //!
 //! A module lists its payments and its reads in the name of an export, and every other call is recorded, however many there
-//! are. Any method of a module with no list may be its main traffic, so each is recorded only until it proves to be.
+//! are. A module with no list that was installed before 0.7 was promised that its traffic would not fill the disk, so each of
+//! its methods is recorded only until it proves to be traffic.
 
 use smol_str::SmolStr;
 
@@ -68,10 +69,8 @@ impl Operator {
             str::from_utf8(&rest[..memchr::memchr(b';', rest)?]).ok()
         });
         // A vat that runs natively, in a test, has no exports to list anything in.
-        match if module.starts_with(b"\0asm") { listed } else { Some("*|") } {
-            Some(text) => self.db.routines.put(root, text.into()),
-            None => self.db.routines.remove(&root),
-        };
+        let text = if module.starts_with(b"\0asm") { listed.unwrap_or("|") } else { "*|" };
+        self.db.routines.put(root, text.into());
         self.recall_routine(root);
     }
 

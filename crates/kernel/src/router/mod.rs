@@ -109,6 +109,7 @@ impl Kernel {
         match mail {
             ToKernel::Job(work) => self.add_job(work),
             ToKernel::Deed(deed) => self.record(*deed),
+            ToKernel::Watch(result, by) => self.operator.set_caller(result, by),
             ToKernel::Fence => {
                 PairStep::of(self).close_every_link();
                 ClientStep::of(self).refuse_open_requests();

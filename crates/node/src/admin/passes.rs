@@ -1,8 +1,8 @@
 //! The operators' keys, in `operators.toml`.
 //!
 //! The list is not in the store, since it is needed when no copy leads and must not go back with a backup. Copies merge
-//! theirs instead, and a withdrawal wins every merge. A change is done once all but one have saved it, and a copy lets an
-//! operator change something only after it has merged with another. So none acts for an operator whose withdrawal is done.
+//! theirs instead, and a withdrawal wins every merge. A change is done once all but one have saved it, and a copy
+//! answers an operator only after it has merged with another. So none serves an operator whose withdrawal is done.
 
 use std::{cmp::Reverse, fs::File, sync::Arc, time::Duration};
 
@@ -110,9 +110,15 @@ fn is_widely_saved(answers: &[Option<bool>]) -> bool {
 }
 
 impl Shared {
+    pub fn operators(&self) -> Vec<Pass> {
+        self.office.passes.borrow().all.clone()
+    }
+
     /// They are in force at once, even if they cannot be saved.
     async fn take_passes(self: &Arc<Self>, passes: &Passes) -> Result<()> {
-        self.office.passes.send_if_modified(|known| known.merge(passes));
+        if self.office.passes.send_if_modified(|known| known.merge(passes)) {
+            self.mailbox.send(crate::mailbox::Input::Reloaded);
+        }
         let (dir, known) = (self.dir.clone(), self.office.passes.borrow().clone());
         let saved = self.side.spawn_blocking(move || known.save(&dir)).await?;
         let text = |error| format!("a change to the operators is not saved at this copy: {error:#}");

@@ -79,7 +79,7 @@ impl Shared {
             let (listener, shared, places) = (open("operators", address)?, self.clone(), Places::default());
             tokio::spawn(self.clone().keep_merging_passes());
             tokio::spawn(async move {
-                // A copy that is cut off can still be looked at.
+                // It may have missed the adding of an operator.
                 drop(shared.confirm_passes().await);
                 accept_each(listener, |socket| shared.clone().greet_operator(socket, places.clone())).await;
             });

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     Config, CopyMember, Dir, Key, Members, PublicKey,
     mailbox::Input,
+    recorded::Recorded,
     shared::{Condition, Shared, lock},
 };
 
@@ -370,6 +371,7 @@ pub(crate) struct Row {
     unlogged: Option<u64>,
     /// The roster whose names the kernel has.
     named: std::sync::Weak<Members>,
+    recorded: Option<Recorded>,
 }
 
 impl Row {
@@ -398,6 +400,7 @@ impl Row {
         }
         let amendments = shared.roster.amendments();
         amendments.retired.iter().for_each(|peer| engine.recall_retirement(*peer));
+        self.recorded.get_or_insert_with(|| Recorded::read(engine)).catch_up(shared, engine);
         if *stored != amendments {
             // A running kernel records each change as it comes into force.
             let unrecorded = if is_boot { amendments.changes_since(stored) } else { Vec::new() };

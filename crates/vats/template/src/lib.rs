@@ -3,6 +3,8 @@ use vatkeep_sdk::prelude::*;
 // Every object type of the vat, the root first.
 vat!(Counter);
 export!(run);
+// Any other call on the root gets a line in the record of actions, for good.
+vatkeep_sdk::routine! { payments: [add, add_to_both], reads: [total, reached] }
 
 /// An object's fields are durable. A `Map` is stored entry by entry, so it can be any size.
 #[object]

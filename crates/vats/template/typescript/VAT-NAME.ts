@@ -2,6 +2,9 @@ import { E, Stored, StoredMap, type Ref } from "@vatkeep/vat";
 
 /** The vat's root. A stored object's fields are durable. A `StoredMap` is stored entry by entry, so it can be any size. */
 export default class Counter extends Stored {
+  /** Any other call on the root gets a line in the record of actions, for good. */
+  static routine = { payments: ["add", "addToBoth"], reads: ["total", "reached"] };
+
   private sum = 0;
   private history = new StoredMap<number, number>();
 

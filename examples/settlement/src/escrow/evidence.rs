@@ -13,6 +13,8 @@ use crate::{Side, id::Id};
 /// An answer that comes sooner than this after its settlement is not noted.
 const SLOW_MS: u64 = 250;
 const MOST_DELAYS: usize = 32;
+/// In place of a part: the escrow decided the try then. It comes first in the timeline.
+const DECISION: usize = u32::MAX as usize;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Delay {
@@ -33,6 +35,12 @@ pub struct Evidence {
     pub settled_by: Option<String>,
     pub legs: Vec<Posting>,
     pub timeline: Vec<SlowAnswer>,
+    /// When the ends left, if that was late.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decided_ms: Option<u64>,
+    /// The ledgers that have yet to answer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaits: Vec<String>,
 }
 
 /// When the escrow read a ledger's answer, counted from the settlement's submission.
@@ -46,6 +54,16 @@ pub struct SlowAnswer {
 }
 
 impl Try {
+    /// Notes the time, if `change` decides the try.
+    pub fn timing<R>(&mut self, now: Moment, change: impl FnOnce(&mut Self) -> R) -> R {
+        let (was_open, ms) = (self.end.is_none(), now.0.saturating_sub(self.begun.0));
+        let result = change(self);
+        if ms >= SLOW_MS && was_open && self.end.is_some() {
+            self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms });
+        }
+        result
+    }
+
     /// Comes before the answer is heard.
     pub fn time_answer(&mut self, part: usize, now: Moment) {
         let ms = now.0.saturating_sub(self.begun.0);
@@ -70,18 +88,33 @@ impl Escrow {
             match self.find_by(id, &Id::of(id), payer)? {
                 Found::Kept(kept) => kept,
                 Found::Pruned(status) => {
-                    let (submitted, reference, settled_by, legs, timeline) = Default::default();
-                    return Some(Evidence { status, submitted, reference, settled_by, legs, timeline });
+                    let (submitted, reference, settled_by, legs, timeline, decided_ms, awaits) =
+                        Default::default();
+                    return Some(Evidence {
+                        status,
+                        submitted,
+                        reference,
+                        settled_by,
+                        legs,
+                        timeline,
+                        decided_ms,
+                        awaits,
+                    });
                 }
             };
-        let timeline = self.attempt(number).map_or(Vec::new(), |attempt| {
-            let show = |&Delay { part, is_end, ms }: &Delay| SlowAnswer {
-                ledger: attempt.terms.parts[part].name().clone(),
-                step: if is_end { "end" } else { "reserve" }.to_owned(),
-                ms,
-            };
-            attempt.timeline.iter().map(show).collect()
-        });
-        Some(Evidence { status, submitted, reference, settled_by, legs, timeline })
+        let (mut timeline, mut decided_ms, mut awaits) = (Vec::new(), None, Vec::new());
+        if let Some(attempt) = self.attempt(number) {
+            let name = |part: usize| attempt.terms.parts[part].name().clone();
+            for &Delay { part, is_end, ms } in &attempt.timeline {
+                let step = if is_end { "end" } else { "reserve" }.to_owned();
+                match part {
+                    DECISION => decided_ms = Some(ms),
+                    _ => timeline.push(SlowAnswer { ledger: name(part), step, ms }),
+                }
+            }
+            awaits
+                .extend((0..attempt.progress.len()).filter(|&part| attempt.progress[part].is_sent).map(name));
+        }
+        Some(Evidence { status, submitted, reference, settled_by, legs, timeline, decided_ms, awaits })
     }
 }

@@ -372,7 +372,7 @@ impl Escrow {
         let all = sent.chain(timeouts.iter().map(|(number, _)| *number)).chain(client).collect();
         let (mut round, aloft) = self.read_answers(this, flight, all);
         for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
-            it.attempt.cancel();
+            it.attempt.timing(Moment::now(), Try::cancel);
         }
         self.advance(&mut round);
         self.gather(this, &round);

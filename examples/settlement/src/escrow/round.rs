@@ -60,7 +60,8 @@ impl Escrow {
     pub(super) fn advance(&self, round: &mut Round) {
         let now = Moment::now();
         for it in round {
-            it.attempt.advance((it.attempt.end.is_none() && self.may_decide(it.number)).then_some(now));
+            let moment = (it.attempt.end.is_none() && self.may_decide(it.number)).then_some(now);
+            it.attempt.timing(now, |attempt| attempt.advance(moment));
         }
     }
 
@@ -72,7 +73,7 @@ impl Escrow {
         change: impl FnOnce(&mut Try) -> R,
     ) -> Option<R> {
         let mut round = vec![self.in_hand(number)?];
-        let result = change(&mut round[0].attempt);
+        let result = round[0].attempt.timing(Moment::now(), change);
         self.advance(&mut round);
         self.gather(this, &round);
         self.put_down(&mut round);

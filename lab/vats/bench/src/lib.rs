@@ -66,3 +66,4 @@ impl Vat for Bench {
 
 vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper);
 export!(run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }

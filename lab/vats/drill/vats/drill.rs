@@ -1,1 +1,2 @@
 vatkeep_sdk::export!(vatkeep_drill_vat::run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }

@@ -1,1 +1,2 @@
 vatkeep_sdk::export!(vatkeep_holds::run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }

@@ -4,6 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 vat!(Books);
 export!(run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }
 
 #[record]
 #[rustfmt::skip]

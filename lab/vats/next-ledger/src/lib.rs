@@ -5,6 +5,7 @@ use vatkeep_settlement::wire::{self, End, Item, Share};
 
 vat!(Ledger, Teller, Door);
 export!(run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }
 
 #[record]
 #[derive(Clone, PartialEq, Debug)]

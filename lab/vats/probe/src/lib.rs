@@ -9,6 +9,7 @@ use vatkeep_sdk::prelude::*;
 
 vat!(Probe, replays::Replays, replays::Noted, batches::Batcher);
 export!(run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }
 
 const TROUBLE: Alarm = Alarm::new("trouble", "The probe was asked to raise this.");
 

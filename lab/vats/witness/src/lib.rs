@@ -7,6 +7,7 @@ use vatkeep_sdk::prelude::*;
 
 vat!(Actor, Coin);
 export!(run);
+vatkeep_sdk::routine! { payments: [*], reads: [] }
 
 const SHELF_PLACES: u64 = 8;
 const PAGE_LINES: usize = 1000;

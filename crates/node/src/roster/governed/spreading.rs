@@ -301,17 +301,13 @@ impl Shared {
         let Some(mut charter) = before.as_deref().cloned().or_else(first) else { return Vec::new() };
         let taken = charter.take(statements);
         match &before {
-            None => self.record(format!("joined the network {}", charter.network())),
+            None => tracing::info!("joined the network {}", charter.network()),
             Some(_) if taken.new.is_empty() => return taken.refused,
             Some(before) if before.term() < charter.term() => self.alarm(Condition::RivalCharter, None),
             Some(_) => {}
         }
         for signed in &taken.new {
-            let signers = charter.signers(signed).join(", ");
-            let signers = if signed.change().author().is_some() { "the member" } else { &signers };
-            self.record(
-                format!("charter: {}; signed by {signers}", signed.change()).escape_debug().to_string(),
-            );
+            tracing::info!("{}", crate::recorded::describe(&charter, signed));
         }
         lock(&spreading.concerned)
             .extend(taken.new.iter().rev().filter_map(|signed| signed.change().member()));
