@@ -1,0 +1,27 @@
+# Promises that were narrowed by design
+
+A reading of the history up to 0.6.0 found sixteen promises whose wording had been narrowed, and many duties that the documents hand to the user.
+These are the ones that stay on purpose, judged by reading. The rest are bugs: the fixed ones are in [bugs](bugs), and the [known issues](../docs/known-issues.md) are the place for the others.
+
+| It used to say | Now | Why no user is harmed |
+|---|---|---|
+| A settlement whose hold is lost does not commit. | It may. | The restored ledger pays nothing until it has that leg back, so the money cannot be spent twice. |
+| A closed window keeps its payments. | It does, but the next may take one back. | That is only for a payment which every party lost, and which is undone everywhere. Otherwise banks would settle up for money that did not move. |
+| A full link gives 429. | For 60 ms after a reserve, the call is taken. | It shares the next message, and gets a true outcome like any other. |
+| After an error nothing is held. | A lost ledger frees its hold once it is back. | No one can spend from that ledger meanwhile. |
+| A promise's 60 s count from when its links are up. | A dormant one's count from when it is wanted. | Until then no one waits for it. Merging such promises had let a holder decide another's. |
+| A lost peer's objects are kept until each member has answered or been retired. | One that is gone must be retired by all. | A member that only some have retired may still hand a reference on. The price is memory, and the kernel names whom it waits for. |
+| A read stores nothing. | A root's may be recorded. | The kernel cannot tell that it is a read unless the vat lists it. The answer is the same. |
+| Back up more often than settlements are kept. | The outage counts too. | The old advice was wrong, and the rule is the same. Nothing is pruned unasked. |
+| Two escrows' IDs do not collide. | They do if the payer is the same. | That is what makes a repeat at another escrow safe. |
+| Only given references work. | Any vat can call a grant. | A vat has none until it makes one, and is told who calls. |
+| HTTP calls keep their order. | Only those of one method do. | Calls that overlap in time never had a sure order on the network. A stream keeps its own. |
+
+| A duty that stays | Why no default can take it over |
+|---|---|
+| Give a call its key, and a payment its ID, before the first try. | Only the client knows that two requests are one. |
+| Repeat a vat's refusal under a new key. | A key has one outcome, rejections included. The payment's ID prevents a second payment. |
+| Keep the recovery key, and give the directory its own kernel. | What a recovery needs cannot be on the disk that was lost. |
+| Prune, and choose `keep_for`. | Only the operator knows what has been exported, and how old the backups are. |
+| Decide on `open_without` and `gone`. | They give up safety for service, so nothing does them unasked. |
+| Compare `incarnation()` in a vat that must not decide twice. | Only the vat knows what a restore means for its work. |
