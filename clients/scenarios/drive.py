@@ -36,8 +36,8 @@ class Failed(Exception):
 
 
 class Driver:
-    def __init__(self, stack, language, addresses, timeout_s=PATIENCE_S, authority=""):
-        command = [*COMMANDS[language], str(int(1000 * timeout_s)), authority, *addresses]
+    def __init__(self, stack, language, addresses, timeout_s=PATIENCE_S, authority="", under=()):
+        command = [*under, *COMMANDS[language], str(int(1000 * timeout_s)), authority, *addresses]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         stack.callback(self.process.wait)
         stack.callback(self.process.kill)

@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+import time
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
@@ -11,7 +12,7 @@ from urllib.parse import urlsplit
 class Proxy:
     """Passes bytes to `target`. While `passes` is clear it passes none, and closes nothing."""
 
-    def __init__(self, stack, target):
+    def __init__(self, stack, target, host="127.0.0.1"):
         self.target = urlsplit(target)
         self.passes = threading.Event()
         self.passes.set()
@@ -19,10 +20,16 @@ class Proxy:
         self.pages = []
         # So many answers with a result or an error are lost, each with its connection.
         self.losses = 0
-        server = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=512))
+        # How fast each connection's requests are passed on, and how much of them has been in all.
+        self.bytes_a_second, self.sent = 0, 0
+        # The connections that are open when this grows pass nothing more, and stay open.
+        self.cuts = 0
+        self.over = threading.Event()
+        stack.callback(self.over.set)
+        server = stack.enter_context(socket.create_server((host, 0), backlog=512))
         stack.callback(server.shutdown, socket.SHUT_RDWR)
         stack.callback(self.passes.set)
-        self.address = f"http://127.0.0.1:{server.getsockname()[1]}"
+        self.address = f"{self.target.scheme}://{host}:{server.getsockname()[1]}"
         _start(self.accept, server)
 
     def accept(self, server):
@@ -30,9 +37,10 @@ class Proxy:
             _start(self.serve, server.accept()[0])
 
     def serve(self, near):
+        cuts = self.cuts
         with near, socket.create_connection((self.target.hostname, self.target.port)) as far:
-            _start(self.ask, near, far)
-            while (data := far.recv(1 << 16)) and self.passes.wait():
+            _start(self.ask, near, far, cuts)
+            while data := self.take(far, cuts):
                 if self.pages:
                     status, body = self.pages.pop()
                     head = f"HTTP/1.1 {status} Proxy\r\nConnection: close\r\nContent-Length: {len(body)}"
@@ -43,9 +51,20 @@ class Proxy:
                 near.sendall(data)
             near.shutdown(socket.SHUT_RDWR)
 
-    def ask(self, near, far):
-        while (data := near.recv(1 << 16)) and self.passes.wait():
+    def ask(self, near, far, cuts):
+        while data := self.take(near, cuts):
             far.sendall(data)
+            self.sent += len(data)
+            if self.bytes_a_second:
+                time.sleep(len(data) / self.bytes_a_second)
+        far.shutdown(socket.SHUT_RDWR)
+
+    def take(self, source: socket.socket, cuts: int) -> bytes:
+        data = b""
+        with suppress(OSError):
+            data = source.recv(1 << 14)
+        (self.passes if cuts == self.cuts else self.over).wait()
+        return data
 
 
 class Collector:

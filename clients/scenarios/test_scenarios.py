@@ -68,6 +68,21 @@ def test_typed_methods_move_an_amount_with_every_digit(tmp_path, language):
             assert bank.do("statement", ledger, page["next"])["rows"] == []
 
 
+def test_a_statement_shows_a_payer_whose_account_is_past_63_bits(kernel, language):
+    client, large = Driver(kernel, language, kernel.addresses()), 2**64 - 2
+    escrow = Ref(kernel.operate(0, "vat", "deploy", "escrow", "example:escrow"))
+    legs = []
+    for name, account, amount in [("north", large, -1), ("south", 1, 1)]:
+        ledger = Ref(kernel.operate(0, "vat", "deploy", name, "example:ledger"))
+        client.call(ledger, "open_accounts", account, 1, 5)
+        mandate = client.call(ledger, "mandate", "hub", {"debit": [[account, account]], "limit": 5})
+        legs += [
+            {"ledger": client.do("connect", escrow, name, mandate), "account": account, "amount": amount}
+        ]
+    assert client.call(escrow, "settle", {"id": "a", "legs": legs})["outcome"] == "committed"
+    assert client.do("statement", ledger, None)["rows"][-1]["payer"] == {"ledger": "north", "account": large}
+
+
 def test_values_come_back_unchanged(kernel, language):
     client, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
     sample = {

@@ -33,7 +33,7 @@ def copy(term: int, elected: threading.Event, called: threading.Event, answers: 
                 self.wfile.write(json.dumps(body).encode())
 
         def do_GET(self) -> None:
-            (elected if int(self.path.rpartition("=")[2]) < term else over).wait()
+            (elected if int(self.path.partition("=")[2] or 0) < term else over).wait()
             self.answer({"term": term})
 
         def do_POST(self) -> None:
@@ -90,7 +90,7 @@ class Copies:
         link.sock, link.resets = socket.socket(), self.resets
 
     def respond(self, link: Any) -> SimpleNamespace:
-        after = int(link.path.rpartition("=")[2]) if "leader" in link.path else None
+        after = int(link.path.partition("=")[2] or 0) if "leader" in link.path else None
         if after is None and self.calls_to_reset:
             self.calls_to_reset -= 1
             raise ConnectionResetError
@@ -103,7 +103,7 @@ class Copies:
                 raise ConnectionResetError
             time.sleep(0.002)
         body = json.dumps({"term": self.term, "result": link.port}).encode()
-        return SimpleNamespace(status=200, read=lambda: body)
+        return SimpleNamespace(status=200, read=lambda: body, getheader=lambda *_: "")
 
     def await_standbys(self) -> None:
         self.standing_by.clear()
@@ -169,7 +169,7 @@ def test_a_standby_that_is_redirected_learns_of_the_third_copy(
     copies.await_standbys()
     refusal = {"code": "NotLeader", "effect": "did_not_run", "message": "", "retry": True}
     redirect = json.dumps({"error": refusal | {"leader": "http://127.0.0.1:3"}}).encode()
-    answer = SimpleNamespace(status=307, read=lambda: redirect)
+    answer = SimpleNamespace(status=307, read=lambda: redirect, getheader=lambda *_: "")
     monkeypatch.setattr(_Link, "getresponse", lambda link: answer if link.port == 2 else copies.respond(link))
     copies.leader, copies.term, copies.resets = 3, 12, 1
     assert served_by(client) == 3

@@ -63,7 +63,10 @@ def test_a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it(
     away = failure(503, "Unavailable", effect)
     assert isinstance(call_until_it_fails(monkeypatch, repeat(away), "saved")[0], OutcomeUnknown)
     error, _ = call_until_it_fails(monkeypatch, repeat(away))
-    assert (type(error), error.effect) == (Refused if effect is Effect.DID_NOT_RUN else OutcomeUnknown, effect)
+    assert (type(error), error.effect) == (
+        Refused if effect is Effect.DID_NOT_RUN else OutcomeUnknown,
+        effect,
+    )
     busy = chain([away], repeat(failure(429, "OutboxFull")))
     assert isinstance(call_until_it_fails(monkeypatch, busy, "saved")[0], Refused)
 
@@ -125,6 +128,11 @@ def test_a_read_has_all_of_its_time_limit_in_one_try(monkeypatch: pytest.MonkeyP
     assert Client("127.0.0.1:1", timeout_s=500).read(Ref("0" * 32), "report") >= 500
 
 
+def test_no_try_is_given_much_more_than_the_time_limit(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Transport, "exchange", lambda *given: Answer(200, {"result": given[4]}))
+    assert Client("127.0.0.1:1", timeout_s=0.25).call(Ref("0" * 32), "pay") <= 0.75
+
+
 def test_an_idle_connection_is_probed_within_seconds() -> None:
     with socket.create_server(("127.0.0.1", 0)) as server:
         link = _Link(Address(False, *server.getsockname()), None)
@@ -150,10 +158,10 @@ def test_what_is_not_acknowledged_is_given_up_within_seconds() -> None:
 def test_a_far_copy_is_given_time_to_connect(
     monkeypatch: pytest.MonkeyPatch, try_s: int, connect_s: int
 ) -> None:
-    def connect(sock: socket.socket, _: object) -> None:
-        raise TimeoutError(f"after {sock.gettimeout()} s")
+    def connect(_host: str, _port: int, timeout_s: float, _: object) -> None:
+        raise TimeoutError(f"after {float(timeout_s)} s")
 
-    monkeypatch.setattr(socket.socket, "connect", connect)
+    monkeypatch.setattr("vatkeep._sockets.connect", connect)
     answer = Transport(["127.0.0.1:1"], None).exchange("GET", "/", None, try_s)
     assert answer.body["error"]["message"].endswith(f"after {connect_s}.0 s")
 

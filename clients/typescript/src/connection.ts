@@ -10,12 +10,9 @@ import { decode } from "./values.js";
 const MAX_UNSENT_LENGTH = 64 << 20;
 /** While requests are open and nothing arrives, the gateway is pinged this often. */
 const PING_MS = 100;
-/** A stream that answers no ping for this long is doubted, and then given up. */
+/** A stream that brings no answer and no pulse for this long is doubted, and then given up. */
 export const DOUBTED_MS = 1_000;
 const DEAD_MS = 15_000;
-/** Pings queue behind a request, so a long one has this much more, which is what the gateway allows it. */
-const LONG_REQUEST_MS = 30_000;
-const LONG_REQUEST_LENGTH = 64 << 10;
 
 export interface Answer {
   id?: number;
@@ -30,7 +27,6 @@ export class Connection {
   isDoubted = false;
   readonly #open = new Map<number, (answer: Answer) => void>();
   #lastId = 0;
-  #longId = 0;
   #unsent = "";
   #unread = "";
   /** Counted in pings, so that a pause of this process is not taken for the kernel's. */
@@ -54,7 +50,6 @@ export class Connection {
     } else if (this.#unsent.length + this.stream.socket.writableLength > MAX_UNSENT_LENGTH) {
       answer({ error: unsent("Unavailable", "requests are made faster than the kernel reads them", true) });
     } else {
-      if (fields.length > LONG_REQUEST_LENGTH) this.#longId = id;
       this.#open.set(id, answer);
       this.#pinger ??= setInterval(() => this.#ping(), PING_MS).unref();
       this.#write(id, fields);
@@ -113,9 +108,8 @@ export class Connection {
       this.#pinger = undefined;
       return;
     }
-    const overdueMs = this.#silentMs - (this.#open.has(this.#longId) ? LONG_REQUEST_MS : 0);
-    if (overdueMs > DEAD_MS) return this.close(`it has been silent for ${this.#silentMs / 1000} s`);
-    this.isDoubted = overdueMs > DOUBTED_MS;
+    if (this.#silentMs > DEAD_MS) return this.close(`it has been silent for ${this.#silentMs / 1000} s`);
+    this.isDoubted = this.#silentMs > DOUBTED_MS;
     if (this.#silentMs > 0) this.#write(0, '"op":"ping"');
     this.#silentMs += PING_MS;
   }

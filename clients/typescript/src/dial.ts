@@ -25,12 +25,16 @@ export interface Ask {
   after?: number;
   /** A follower carries the stream to the leader. */
   isRelayed?: boolean;
+  /** Any other kernel refuses. */
+  kernel?: string | undefined;
 }
 
 export interface Stream {
   address: string;
   term: number;
   isRelayed: boolean;
+  /** The kernel's ID and then its copies' addresses, if it has copies. */
+  copies: string[];
   socket: Socket;
   /** A plain close would let the system go on sending, and a request that was given up would run later. */
   reset(): void;
@@ -39,7 +43,7 @@ export interface Stream {
 export function dial(
   address: string,
   trust: tls.ConnectionOptions | undefined,
-  { after, isRelayed = false }: Ask,
+  { after, isRelayed = false, kernel }: Ask,
   signal: AbortSignal,
 ): Promise<Stream | Failure> {
   const url = new URL(address);
@@ -85,6 +89,8 @@ export function dial(
       connection: "upgrade",
       upgrade: "vatkeep-stream/1",
       "vatkeep-order": "method",
+      "vatkeep-pulse": "1",
+      "vatkeep-copies": kernel ?? "*",
     };
     // Each of a name's addresses is tried with a new handle, which neither TLS nor `unref` would follow.
     tcp.once("connect", () => {
@@ -99,7 +105,8 @@ export function dial(
         headers: isRelayed ? { ...headers, "vatkeep-relay": "1" } : headers,
       })
         .on("upgrade", ({ headers }) => {
-          end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, socket, reset });
+          const copies = headers["vatkeep-copies"]?.toString().split(" ") ?? [];
+          end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, copies, socket, reset });
         })
         .on("response", (response) => {
           readRefusal(response).then(end, () => fail(`it is not a kernel: HTTP ${response.statusCode}`));

@@ -28,6 +28,8 @@ export class Leader {
   /** Why there is no connection yet. */
   failure = NO_ANSWER;
   readonly #addresses: Set<string>;
+  /** For each address that a kernel has listed, that kernel's ID. From here, the address may lead to another. */
+  readonly #kernels = new Map<string, string | undefined>();
   readonly #trust: ConnectionOptions | undefined;
   readonly #waiters = new Set<Waiter>();
   /** Those that this search has found no use in asking again, as for a bad certificate. */
@@ -92,12 +94,12 @@ export class Leader {
     this.failure = failure;
     this.#hopeless[failure.retry ? "delete" : "add"](address);
     if (this.#hopeless.size === this.#addresses.size) return this.#endSearch(failure);
-    const named = this.#learn(address, failure);
+    const named = this.#learn(address, failure.leader);
     if (named) void this.#probe(named, signal);
   }
 
-  /** The address that a redirect names, if it is new. Tokens that travel under TLS never go on without it. */
-  #learn(source: string, { leader }: Failure): string | undefined {
+  /** An address that a copy names, if it is new. Tokens that travel under TLS never go on without it. */
+  #learn(source: string, leader: unknown): string | undefined {
     const safe = source.startsWith("https:") ? /^https:\/\// : /^https?:\/\//;
     if (typeof leader !== "string" || !safe.test(leader) || !URL.canParse(leader)) return undefined;
     const named = origin(leader);
@@ -107,7 +109,7 @@ export class Leader {
   }
 
   async #ask(address: string, ask: Ask, signal: AbortSignal): Promise<Failure | undefined> {
-    const result = await dial(address, this.#trust, ask, signal);
+    const result = await dial(address, this.#trust, { ...ask, kernel: this.#kernels.get(address) }, signal);
     if ("code" in result) return signal.aborted ? undefined : result;
     const connection = new Connection(result);
     // A leader that had only stalled answers the old connection too.
@@ -126,7 +128,7 @@ export class Leader {
   }
 
   #adopt(connection: Connection): void {
-    const [old, { address, term, isRelayed }] = [this.connection, connection.stream];
+    const [old, { address, term, copies }] = [this.connection, connection.stream];
     this.#current = connection;
     this.failure = NO_ANSWER;
     if (old?.stream.isRelayed && old.stream.term === term && !old.isDoubted) {
@@ -137,26 +139,32 @@ export class Leader {
     this.#endSearch(connection);
     this.#standbys?.abort();
     const { signal } = (this.#standbys = newTasks());
-    for (const other of [...this.#addresses].filter((other) => other !== address)) {
-      // A relay makes way for a direct stream in the same term.
-      void this.#standBy(other, Math.max(0, term - Number(isRelayed)), signal);
-      void this.#goRound(other, connection, signal);
+    for (const copy of copies.slice(1)) {
+      const named = this.#learn(address, copy);
+      if (named) this.#kernels.set(named, copies[0]);
     }
+    this.#addresses.forEach((other) => void this.#standBy(other, connection, signal));
   }
 
-  async #standBy(address: string, after: number, signal: AbortSignal): Promise<void> {
-    while (!signal.aborted) {
+  async #standBy(address: string, connection: Connection, signal: AbortSignal): Promise<void> {
+    void this.#goRound(address, connection, signal);
+    const { stream } = connection;
+    // A relay makes way for a direct stream in the same term.
+    const after = Math.max(0, stream.term - Number(stream.isRelayed));
+    while (!signal.aborted && address !== stream.address) {
       const began = performance.now();
       const failure = await this.#ask(address, { after }, signal);
-      const named = failure && this.#learn(address, failure);
-      if (named) void this.#standBy(named, after, signal);
+      const named = this.#learn(address, failure?.leader);
+      if (named) void this.#standBy(named, connection, signal);
       await pause(Math.max(1, began + STANDBY_GAP_MS - performance.now()));
     }
   }
 
+  /** The address in use is asked too, since a balancer there may have found a later leader. */
   async #goRound(address: string, connection: Connection, signal: AbortSignal): Promise<void> {
+    const isRelayed = address !== connection.stream.address;
     while (!signal.aborted && !connection.isClosed) {
-      if (connection.isDoubted) await this.#ask(address, { isRelayed: true }, signal);
+      if (connection.isDoubted) await this.#ask(address, { isRelayed }, signal);
       await pause(STANDBY_GAP_MS);
     }
   }

@@ -18,6 +18,16 @@ pub const TERM_HEADER: &str = "vatkeep-term";
 pub const ORDER_HEADER: &str = "vatkeep-order";
 /// With this header, any request that a follower would redirect is passed on to the leader.
 pub const RELAY_HEADER: &str = "vatkeep-relay";
+/// A stream that is opened with this header gets a space every [`PULSE`] or two while its bytes are coming, or wait for room,
+/// and there is nothing to answer. So silence means a cut, even if pings are queued behind requests.
+pub const PULSE_HEADER: &str = "vatkeep-pulse";
+pub const PULSE: Duration = Duration::from_millis(100);
+/// In a request, the ID of the only kernel that may serve it, or [`ANY_KERNEL`]. The answer of a kernel that has copies
+/// then gives its ID and their addresses, apart by spaces.
+pub const COPIES_HEADER: &str = "vatkeep-copies";
+pub const ANY_KERNEL: &str = "*";
+/// A process that serves also answers [`COPIES_HEADER`] with this, which is new each time that it starts.
+pub const START_HEADER: &str = "vatkeep-start";
 /// How long a request with `after=TERM` waits for its copy to serve in a later term.
 pub const STANDBY: Duration = Duration::from_secs(20);
 

@@ -54,14 +54,18 @@ pub struct Target {
     /// The certificate authority of an https kernel, in PEM
     #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
     ca: Option<PathBuf>,
+    /// Another copy's client address, in case the URL's is down at the start. It may be repeated
+    #[arg(long, value_name = "URL")]
+    also_at: Vec<Address>,
 }
 
 impl Target {
     /// `key` is one that the user has given, which may have been used before.
     pub async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
-        let mut earlier = None;
+        let (mut earlier, mut others) = (None, &[][..]);
         let (address, mut target): (Address, Ref) = if text.contains("://") && !global.remote.is_set() {
+            others = &self.also_at;
             (text.parse()?, text.parse()?)
         } else {
             let console = Console::open(global).await?;
@@ -80,7 +84,7 @@ impl Target {
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
-        let client = Client::with_options(std::slice::from_ref(&address), options);
+        let client = Client::with_options(&[std::slice::from_ref(&address), others].concat(), options);
         if let Some((earlier, key)) = earlier.zip(key)
             && client.outcome::<Json>(target, key).await.is_err_and(|error| !error.is_outcome())
         {

@@ -23,19 +23,16 @@ use vatkeep_api::{
 
 use crate::{
     Address, Reply, Request, Trust,
-    dial::{Ask, dial},
+    dial::{Ask, Greeting, dial},
 };
 
 /// Requests past this much unwritten text are refused as [`Code::Busy`].
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// While requests are open and nothing arrives, the gateway is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(100);
-/// A stream that answers no ping for this long is doubted, and then given up.
+/// A stream that brings no answer and no pulse for this long is doubted, and then given up.
 pub(crate) const DOUBTED_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(15);
-/// Pings queue behind a request, so one that is long has this much more, which is what the gateway allows it.
-const LONG_REQUEST_TIME: Duration = Duration::from_secs(30);
-const LONG_REQUEST_BYTES: usize = 64 << 10;
 /// Requests are numbered from 1.
 const PING_ID: u64 = 0;
 
@@ -57,7 +54,7 @@ struct Shared {
     state: Mutex<State>,
     has_unsent: Notify,
     has_open: Notify,
-    term: Option<u64>,
+    greeting: Greeting,
     is_relayed: bool,
     /// See [`Connection::doubts`].
     is_doubted: watch::Sender<bool>,
@@ -70,8 +67,6 @@ struct State {
     unsent: Vec<u8>,
     open: HashMap<u64, oneshot::Sender<Result<Reply, Error>>>,
     heard: bool,
-    /// The newest long request, which may still be on its way while it is open.
-    long_id: u64,
     is_silent: bool,
     closed: bool,
 }
@@ -79,18 +74,23 @@ struct State {
 impl Connection {
     /// Fails as [`Code::NotLeader`] or [`Code::Unavailable`] unless that copy is serving.
     pub async fn open(address: &Address, trust: Option<&Trust>) -> Result<Self, Error> {
-        Self::open_as(address, trust, Ask::Now).await
+        Self::open_as(address, None, trust, Ask::Now).await
     }
 
-    pub(crate) async fn open_as(address: &Address, trust: Option<&Trust>, ask: Ask) -> Result<Self, Error> {
-        let (socket, term) = dial(address, trust, ask).await?;
+    pub(crate) async fn open_as(
+        address: &Address,
+        kernel: Option<&str>,
+        trust: Option<&Trust>,
+        ask: Ask,
+    ) -> Result<Self, Error> {
+        let (socket, greeting) = dial(address, kernel, trust, ask).await?;
         let (reader, writer) = tokio::io::split(socket);
         let shared = Arc::new(Shared {
             address: address.clone(),
             state: Mutex::default(),
             has_unsent: Notify::new(),
             has_open: Notify::new(),
-            term,
+            greeting,
             is_relayed: ask == Ask::Relayed,
             is_doubted: watch::Sender::new(false),
             is_closed: watch::Sender::new(false),
@@ -139,7 +139,11 @@ impl Connection {
     }
 
     pub(crate) fn term(&self) -> Option<u64> {
-        self.shared().term
+        self.shared().greeting.term
+    }
+
+    pub(crate) fn copies(&self) -> &[String] {
+        &self.shared().greeting.copies
     }
 
     pub(crate) fn close(&self, why: &str) {
@@ -193,9 +197,6 @@ impl State {
                 Code::TooLarge,
                 format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"),
             ));
-        }
-        if self.unsent.len() - start > LONG_REQUEST_BYTES {
-            self.long_id = self.last_id;
         }
         Ok(self.last_id)
     }
@@ -299,14 +300,11 @@ impl Shared {
                 pinged_at = None;
                 continue;
             }
-            let is_sending = state.open.contains_key(&state.long_id);
-            let allowance = if is_sending { LONG_REQUEST_TIME } else { Duration::ZERO };
-            let patience = DEAD_AFTER + allowance;
-            self.set_doubted(pinged_at.is_some_and(|at| at.elapsed() >= DOUBTED_AFTER + allowance));
+            self.set_doubted(pinged_at.is_some_and(|at| at.elapsed() >= DOUBTED_AFTER));
             match pinged_at {
                 None => pinged_at = Some(Instant::now()),
-                Some(at) if at.elapsed() < patience => state.is_silent = true,
-                Some(_) => return format!("it has been silent for {} s", patience.as_secs()),
+                Some(at) if at.elapsed() < DEAD_AFTER => state.is_silent = true,
+                Some(_) => return format!("it has been silent for {} s", DEAD_AFTER.as_secs()),
             }
             // Writing again is what draws a reset from a machine that has rebooted.
             state.queue(&RequestLine::bare(PING_ID, Op::Ping));

@@ -6,8 +6,9 @@ use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
+    net::{TcpStream, lookup_host},
+    task::JoinSet,
+    time::{sleep, timeout},
 };
 use vatkeep_api::{Code, Error, admin::Socket, stream};
 
@@ -15,6 +16,8 @@ use crate::Address;
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each of a name's addresses is tried this long after the last.
+const HEAD_START: Duration = Duration::from_millis(100);
 /// A standby writes nothing while it waits, so only a probe draws a reset from a machine that has rebooted.
 const PROBES: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(1))
@@ -45,8 +48,15 @@ impl Trust {
     }
 }
 
-/// A stream, and the term in which its copy serves, if it says.
-type Upgraded = (Box<dyn Socket>, Option<u64>);
+type Upgraded = (Box<dyn Socket>, Greeting);
+
+/// What a copy says as it grants a stream.
+#[derive(Default)]
+pub(crate) struct Greeting {
+    pub term: Option<u64>,
+    /// The kernel's ID and then its copies' addresses, if it has copies.
+    pub copies: Vec<String>,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ask {
@@ -57,12 +67,18 @@ pub(crate) enum Ask {
     Relayed,
 }
 
-pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> Result<Upgraded, Error> {
+/// With `kernel`, one that has another ID refuses.
+pub(crate) async fn dial(
+    address: &Address,
+    kernel: Option<&str>,
+    trust: Option<&Trust>,
+    ask: Ask,
+) -> Result<Upgraded, Error> {
     if let Some(admin) = &address.admin {
         match admin.stream().await {
             // A kernel that has yet to be restarted with this program takes calls only at its client port.
             Err(error) if error.code == Code::BadRequest => {}
-            stream => return Ok((Box::new(stream?), None)),
+            stream => return Ok((Box::new(stream?), Greeting::default())),
         }
     }
     if address.tls && trust.is_none() {
@@ -73,7 +89,7 @@ pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> 
             ),
         ));
     }
-    upgrade(address, trust.filter(|_| address.tls), ask).await.unwrap_or_else(|error| {
+    upgrade(address, kernel.unwrap_or(stream::ANY_KERNEL), trust.filter(|_| address.tls), ask).await.unwrap_or_else(|error| {
         let untrusted = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
         let mut why = format!("cannot reach {address}: {error}");
         if why.contains("CaUsedAsEndEntity") {
@@ -83,8 +99,26 @@ pub(crate) async fn dial(address: &Address, trust: Option<&Trust>, ask: Ask) -> 
     })
 }
 
+async fn first_to_answer(address: &Address) -> io::Result<TcpStream> {
+    let mut untried = lookup_host((address.bare_host(), address.port)).await?.peekable();
+    let (mut trying, mut failure) = (JoinSet::new(), io::Error::other("its name has no address"));
+    loop {
+        if let Some(target) = untried.next() {
+            trying.spawn(TcpStream::connect(target));
+        }
+        tokio::select! {
+            Some(ended) = trying.join_next() => match ended? {
+                Ok(tcp) => return Ok(tcp),
+                Err(error) => failure = error,
+            },
+            () = sleep(HEAD_START), if untried.peek().is_some() => {}
+            else => return Err(failure),
+        }
+    }
+}
+
 async fn connect(address: &Address, is_standby: bool) -> io::Result<TcpStream> {
-    let connecting = TcpStream::connect((address.bare_host(), address.port));
+    let connecting = first_to_answer(address);
     // During a cut the system tries ever more seldom.
     let tcp = if is_standby { timeout(CONNECT_TIMEOUT, connecting).await?? } else { connecting.await? };
     tcp.set_nodelay(true)?;
@@ -96,7 +130,12 @@ async fn connect(address: &Address, is_standby: bool) -> io::Result<TcpStream> {
     Ok(tcp)
 }
 
-async fn upgrade(address: &Address, trust: Option<&Trust>, ask: Ask) -> io::Result<Result<Upgraded, Error>> {
+async fn upgrade(
+    address: &Address,
+    kernel: &str,
+    trust: Option<&Trust>,
+    ask: Ask,
+) -> io::Result<Result<Upgraded, Error>> {
     let tcp = connect(address, matches!(ask, Ask::After(_))).await?;
     let mut socket: Box<dyn Socket> = match trust {
         Some(Trust(config)) => {
@@ -111,23 +150,27 @@ async fn upgrade(address: &Address, trust: Option<&Trust>, ask: Ask) -> io::Resu
         Ask::After(term) => (format!("?after={term}"), String::new()),
         Ask::Relayed => (String::new(), format!("{}: 1\r\n", stream::RELAY_HEADER)),
     };
+    let wishes = format!("{}: 1\r\n{}: {kernel}\r\n{relay}", stream::PULSE_HEADER, stream::COPIES_HEADER);
     let request = format!(
-        "GET {path}{query} HTTP/1.1\r\nHost: {host}:{port}\r\n{relay}Connection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
+        "GET {path}{query} HTTP/1.1\r\nHost: {host}:{port}\r\n{wishes}Connection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;
 
     let mut response = Vec::with_capacity(1024);
     while response.len() < MAX_RESPONSE_BYTES && socket.read_buf(&mut response).await? > 0 {
-        let mut headers = [httparse::EMPTY_HEADER; 32];
+        let mut headers = [httparse::EMPTY_HEADER; 128];
         let mut head = httparse::Response::new(&mut headers);
         let httparse::Status::Complete(length) = head.parse(&response).map_err(io::Error::other)? else {
             continue;
         };
         if head.code == Some(101) {
-            let term =
-                head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(stream::TERM_HEADER));
-            return Ok(Ok((socket, term.and_then(|term| str::from_utf8(term.value).ok()?.parse().ok()))));
+            let header = |name| {
+                let found = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+                found.and_then(|header| str::from_utf8(header.value).ok()).unwrap_or_default()
+            };
+            let copies = header(stream::COPIES_HEADER).split_whitespace().map(str::to_owned).collect();
+            return Ok(Ok((socket, Greeting { term: header(stream::TERM_HEADER).parse().ok(), copies })));
         }
         match serde_json::from_slice::<stream::AnswerLine>(&response[length..]) {
             Ok(stream::AnswerLine { error: Some(error), .. }) => return Ok(Err(error)),

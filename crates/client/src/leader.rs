@@ -36,25 +36,39 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
 const STANDBY_GAP: Duration = Duration::from_millis(200);
 /// A relay that is no longer needed has this long to bring its last answers.
 const RELAY_GRACE: Duration = Duration::from_secs(2);
-/// Addresses learned from redirects are added up to this many in all.
+/// Addresses that copies name are added up to this many in all.
 const MAX_ADDRESSES: usize = 16;
 
-pub(crate) struct Leader {
-    addresses: Mutex<Vec<Address>>,
+/// How to reach one copy.
+#[derive(Clone)]
+struct Way {
+    address: Address,
+    /// The ID of the kernel that listed the address. From here, that may lead to another.
+    kernel: Option<String>,
     trust: Option<Trust>,
+}
+
+impl Way {
+    async fn open(&self, ask: Ask) -> Result<Connection, Error> {
+        Connection::open_as(&self.address, self.kernel.as_deref(), self.trust.as_ref(), ask).await
+    }
+}
+
+pub(crate) struct Leader {
+    ways: Mutex<Vec<Way>>,
     current: watch::Sender<Option<Connection>>,
     standbys: Mutex<JoinSet<()>>,
-    last_failure: tokio::sync::Mutex<Option<(Instant, Error)>>,
+    last_failure: Arc<tokio::sync::Mutex<Option<(Instant, Error)>>>,
 }
 
 impl Leader {
     pub fn new(addresses: Vec<Address>, trust: Option<Trust>) -> Arc<Self> {
+        let way = |address| Way { address, kernel: None, trust: trust.clone() };
         Arc::new(Self {
-            addresses: addresses.into(),
-            trust,
+            ways: Mutex::new(addresses.into_iter().map(way).collect()),
             current: watch::Sender::new(None),
             standbys: Mutex::default(),
-            last_failure: None.into(),
+            last_failure: Arc::default(),
         })
     }
 
@@ -83,19 +97,24 @@ impl Leader {
 
     async fn reconnect(self: &Arc<Self>) -> Result<Connection, Error> {
         let asked = Instant::now();
-        let mut last_failure = self.last_failure.lock().await;
+        let mut last_failure = self.last_failure.clone().lock_owned().await;
         if let Some(connection) = self.current() {
             return Ok(connection);
         }
         if let Some((_, error)) = last_failure.as_ref().filter(|(ended, _)| asked < *ended + SEARCH_GAP) {
             return Err(error.clone());
         }
-        let found = tokio::select! {
-            found = self.search() => found,
-            connection = self.found() => return Ok(connection),
-        };
-        *last_failure = found.as_ref().err().map(|error| (Instant::now(), error.clone()));
-        found.map(|connection| self.adopt(connection))
+        // It outlasts the request that began it, so that calls with a short time limit still come to a relay.
+        let leader = self.clone();
+        let search = tokio::spawn(async move {
+            let found = tokio::select! {
+                found = leader.search() => found,
+                connection = leader.found() => return Ok(connection),
+            };
+            *last_failure = found.as_ref().err().map(|error| (Instant::now(), error.clone()));
+            found.map(|connection| leader.adopt(connection))
+        });
+        search.await.map_err(|error| Error::refused(Code::Unavailable, error.to_string()))?
     }
 
     /// Moves to this connection, unless an open one is to a later leader, or as good a way to the same. Returns the one in use.
@@ -125,42 +144,54 @@ impl Leader {
             }
             old => old.iter().for_each(|old| old.close("another copy has taken over")),
         }
-        // A relay makes way for a direct stream in the same term.
-        let after = connection.term().unwrap_or(0).saturating_sub(connection.is_relayed().into());
-        for address in
-            self.addresses.lock().expect("not poisoned").iter().filter(|it| *it != connection.address())
-        {
-            let (leader, trust) = (Arc::downgrade(self), self.trust.clone());
-            standbys.spawn(Self::stand_by(leader.clone(), address.clone(), trust.clone(), after));
-            standbys.spawn(Self::go_round(leader, address.clone(), trust, connection.doubts()));
+        if let [kernel, copies @ ..] = connection.copies() {
+            copies.iter().for_each(|url| drop(self.learn(url, Some(kernel))));
+        }
+        for way in self.ways.lock().expect("not poisoned").iter() {
+            self.watch(&mut standbys, way.clone(), &connection);
         }
         connection
     }
 
+    /// Looks out there for something better than `current`.
+    fn watch(self: &Arc<Self>, standbys: &mut JoinSet<()>, way: Way, current: &Connection) {
+        let leader = Arc::downgrade(self);
+        if way.address != *current.address() {
+            // A relay makes way for a direct stream in the same term.
+            let after = current.term().unwrap_or(0).saturating_sub(current.is_relayed().into());
+            standbys.spawn(Self::stand_by(leader.clone(), way.clone(), after));
+            standbys.spawn(Self::go_round(leader, way, Ask::Relayed, current.doubts()));
+        } else if current.term().is_some() {
+            // A balancer there may have found a later leader.
+            standbys.spawn(Self::go_round(leader, way, Ask::Now, current.doubts()));
+        }
+    }
+
     /// Runs until another connection is adopted, or the client is dropped.
-    async fn stand_by(leader: Weak<Self>, address: Address, trust: Option<Trust>, after: u64) {
+    async fn stand_by(leader: Weak<Self>, way: Way, after: u64) {
         loop {
             let began = Instant::now();
-            let opening = Connection::open_as(&address, trust.as_ref(), Ask::After(after));
-            if let Ok(Ok(connection)) = timeout(STANDBY + CONNECT_TIMEOUT, opening).await
-                && let Some(leader) = leader.upgrade()
-            {
-                leader.adopt(connection);
+            let opened = timeout(STANDBY + CONNECT_TIMEOUT, way.open(Ask::After(after))).await;
+            match (opened, leader.upgrade()) {
+                (Ok(Ok(connection)), Some(leader)) => drop(leader.adopt(connection)),
+                (Ok(Err(Error { leader: Some(url), .. })), Some(leader)) => {
+                    let mut standbys = leader.standbys.lock().expect("not poisoned");
+                    if let Some(current) = leader.current()
+                        && let Some(named) = leader.learn(&url, None)
+                    {
+                        leader.watch(&mut standbys, named, &current);
+                    }
+                }
+                _ => {}
             }
             sleep(STANDBY_GAP.saturating_sub(began.elapsed())).await;
         }
     }
 
-    /// Asks this copy for a relay whenever the connection in use is doubted. It runs as long as `stand_by`.
-    async fn go_round(
-        leader: Weak<Self>,
-        address: Address,
-        trust: Option<Trust>,
-        mut doubts: watch::Receiver<bool>,
-    ) {
+    /// Asks for another stream whenever the connection in use is doubted. It runs as long as `stand_by`.
+    async fn go_round(leader: Weak<Self>, way: Way, ask: Ask, mut doubts: watch::Receiver<bool>) {
         while doubts.wait_for(|&is_doubted| is_doubted).await.is_ok() {
-            let opening = Connection::open_as(&address, trust.as_ref(), Ask::Relayed);
-            let opened = timeout(CONNECT_TIMEOUT, opening).await;
+            let opened = timeout(CONNECT_TIMEOUT, way.open(ask)).await;
             // A leader that had only stalled answers the old connection too.
             sleep(STANDBY_GAP).await;
             if let Ok(Ok(connection)) = opened
@@ -174,18 +205,18 @@ impl Leader {
     /// Asks every copy at once, since a dead machine may not answer at all.
     async fn search(&self) -> Result<Connection, Error> {
         let mut dials = JoinSet::new();
-        let start = |dials: &mut JoinSet<_>, address: Address, delay: Duration, ask: Ask| {
-            let trust = self.trust.clone();
+        let start = |dials: &mut JoinSet<_>, way: Way, delay: Duration, ask: Ask| {
             dials.spawn(async move {
                 if !delay.is_zero() {
                     sleep(delay).await;
                 }
-                let opened = Connection::open_as(&address, trust.as_ref(), ask).await;
-                (address, opened)
+                let opened = way.open(ask).await;
+                (way, opened)
             });
         };
-        let mut unheard = self.addresses.lock().expect("not poisoned").clone();
-        unheard.iter().for_each(|address| start(&mut dials, address.clone(), Duration::ZERO, Ask::Now));
+        let ways = self.ways.lock().expect("not poisoned").clone();
+        let mut unheard: Vec<_> = ways.iter().map(|way| way.address.clone()).collect();
+        ways.into_iter().for_each(|way| start(&mut dials, way, Duration::ZERO, Ask::Now));
 
         let began = Instant::now();
         let (deadline, has_copies) = (began + CONNECT_TIMEOUT, unheard.len() > 1);
@@ -196,18 +227,19 @@ impl Leader {
             || (has_copies && failure.retry && began.elapsed() < ELECTION_PATIENCE)
             || redirected_at.is_some_and(|at| asked_to_relay.is_empty() && at.elapsed() < 2 * DOUBTED_AFTER)
         {
-            let Ok(Some(Ok((address, opened)))) = timeout_at(deadline, dials.join_next()).await else {
+            let Ok(Some(Ok((way, opened)))) = timeout_at(deadline, dials.join_next()).await else {
                 break;
             };
             let error = match opened {
                 Ok(connection) => return Ok(connection),
                 Err(error) => error,
             };
-            unheard.retain(|other| *other != address);
-            let leader = self.learn(&error);
+            let address = &way.address;
+            unheard.retain(|other| other != address);
+            let leader = error.leader.as_ref().and_then(|url| self.learn(url, None));
             let is_cut_off = error.code == Code::NotLeader
                 && redirected_at.get_or_insert_with(Instant::now).elapsed() >= DOUBTED_AFTER;
-            if is_cut_off && !asked_to_relay.contains(&address) {
+            if is_cut_off && !asked_to_relay.contains(address) {
                 asked_to_relay.push(address.clone());
                 unheard.push(address.clone());
             }
@@ -217,22 +249,23 @@ impl Leader {
                 failure = error;
             }
             if let Some(leader) = leader {
-                unheard.push(leader.clone());
+                unheard.push(leader.address.clone());
                 start(&mut dials, leader, Duration::ZERO, Ask::Now);
             }
-            start(&mut dials, address, PROBE_GAP, if is_cut_off { Ask::Relayed } else { Ask::Now });
+            start(&mut dials, way, PROBE_GAP, if is_cut_off { Ask::Relayed } else { Ask::Now });
         }
         Err(failure)
     }
 
-    /// The address that a redirect names, if it is new. A client that uses TLS never follows one to plain HTTP.
-    fn learn(&self, redirect: &Error) -> Option<Address> {
-        let leader: Address = redirect.leader.as_ref()?.parse().ok()?;
-        let mut known = self.addresses.lock().expect("not poisoned");
-        let safe = leader.tls || known.iter().any(|address| !address.tls);
-        (safe && known.len() < MAX_ADDRESSES && !known.contains(&leader)).then(|| {
-            known.push(leader.clone());
-            leader
+    /// An address that a copy names, if it is new. A client that uses TLS never goes on to plain HTTP.
+    fn learn(&self, url: &str, kernel: Option<&String>) -> Option<Way> {
+        let address: Address = url.parse().ok()?;
+        let mut known = self.ways.lock().expect("not poisoned");
+        let safe = address.tls || known.iter().any(|way| !way.address.tls);
+        (safe && known.len() < MAX_ADDRESSES && known.iter().all(|way| way.address != address)).then(|| {
+            let way = Way { address, kernel: kernel.cloned(), trust: known[0].trust.clone() };
+            known.push(way.clone());
+            way
         })
     }
 }

@@ -20,7 +20,7 @@ use tokio::{
 };
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
-    stream::{ORDER_HEADER, PROTOCOL, TERM_HEADER},
+    stream::{ANY_KERNEL, COPIES_HEADER, ORDER_HEADER, PROTOCOL, PULSE_HEADER, START_HEADER, TERM_HEADER},
 };
 use vatkeep_kernel::{Refusal, Reply, Request, is_one_key, plain_key};
 use vatkeep_wire::Token;
@@ -68,13 +68,40 @@ impl Http {
                 };
                 tokio::select! {
                     biased;
-                    response = self.clone().respond(request, &staged) => drop(answerer.send(response)),
+                    response = self.clone().greet(request, &staged) => drop(answerer.send(response)),
                     () = given_up => {}
                 }
             };
             self.place.hold(serve).await;
         });
         answer
+    }
+
+    /// An address that one kernel lists may lead to another, as a loopback one does from another machine.
+    async fn greet(self: Arc<Self>, request: hyper::Request<Incoming>, staged: &Notify) -> Response {
+        let (shared, meant) = (&self.place.context.shared, request.headers().get(COPIES_HEADER));
+        let copies = meant.map(|_| shared.copies.lock().clone());
+        if let Some((meant, [id, ..])) = meant.zip(copies.as_deref())
+            && meant != ANY_KERNEL
+            && meant != id
+        {
+            let (head, body) = request.into_parts();
+            discard(body);
+            let error = Error::refused(Code::Unavailable, "another kernel has this copy's address");
+            return self.json(&head, refusal(&head, error));
+        }
+        let mut response = self.clone().respond(request, staged).await;
+        if let Some(copies) = copies {
+            if copies.len() > 1
+                && let Ok(listed) = copies.join(" ").try_into()
+            {
+                response.headers_mut().insert(COPIES_HEADER, listed);
+            }
+            if shared.serving_term(None).await.is_ok() {
+                response.headers_mut().insert(START_HEADER, shared.start.into());
+            }
+        }
+        response
     }
 
     async fn respond(self: Arc<Self>, request: hyper::Request<Incoming>, staged: &Notify) -> Response {
@@ -151,7 +178,7 @@ impl Http {
             Some(order) if order != "method" => return Err(bad("`Vatkeep-Order` can only be `method`")),
             order => order.is_none(),
         };
-        let uri = request.uri().clone();
+        let (uri, wants_pulse) = (request.uri().clone(), request.headers().contains_key(PULSE_HEADER));
         self.serving_term(&uri).await?;
         let stops = self.place.context.shared.stops.subscribe();
         let term = self.place.context.shared.serving_term(None).await?;
@@ -160,7 +187,13 @@ impl Http {
         home.spawn(roaming.serve(Box::pin(async move {
             if let Ok(socket) = upgraded.await {
                 self.place
-                    .hold(stream::serve(&self.place, TokioIo::new(socket), stops, order_spans_methods))
+                    .hold(stream::serve(
+                        &self.place,
+                        TokioIo::new(socket),
+                        stops,
+                        order_spans_methods,
+                        wants_pulse,
+                    ))
                     .await;
             }
         })));

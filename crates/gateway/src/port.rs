@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{BuildHasher, RandomState},
     mem,
     sync::{
         Arc,
@@ -20,7 +21,8 @@ use tokio::{
     time::timeout,
 };
 use vatkeep_api::{Code, Error, stream::STANDBY};
-use vatkeep_kernel::{Reply, RequestId};
+use vatkeep_kernel::{Refusal, Reply, RequestId};
+use vatkeep_wire::KernelId;
 
 use crate::{Limits, Role, health::Scrapes, places::Places, roaming::Roaming, throttle::Throttle};
 
@@ -115,6 +117,8 @@ impl Waiter {
 struct Table {
     role: Role,
     term: u64,
+    /// Why the kernel, though it takes requests, refuses all of its clients'.
+    refusal: Option<Error>,
     last_id: u64,
     waiters: HashMap<RequestId, Waiter>,
 }
@@ -126,6 +130,9 @@ pub(crate) struct Shared {
     pub stops: watch::Sender<()>,
     /// The term in which this copy serves, while it does.
     serving: watch::Sender<Option<u64>>,
+    /// The kernel's ID, and then its copies' addresses.
+    pub copies: Mutex<Vec<String>>,
+    pub start: u64,
     pub open_requests: Meter,
     pub untaken_bytes: Meter,
     pub reply_bytes: Meter,
@@ -148,10 +155,18 @@ impl Port {
     pub(crate) fn new(limits: Limits) -> Self {
         let role = Role::Unavailable("the kernel is starting".into());
         Self(Arc::new(Shared {
-            table: Mutex::new(Table { role, term: 0, last_id: 0, waiters: HashMap::default() }),
+            table: Mutex::new(Table {
+                role,
+                term: 0,
+                refusal: None,
+                last_id: 0,
+                waiters: HashMap::default(),
+            }),
             limits,
             stops: watch::Sender::new(()),
             serving: watch::Sender::new(None),
+            copies: Mutex::default(),
+            start: RandomState::new().hash_one(()),
             open_requests: Meter::default(),
             untaken_bytes: Meter::default(),
             reply_bytes: Meter::default(),
@@ -202,8 +217,24 @@ impl Port {
             }
             self.0.stops.send_replace(());
         }
-        self.0.serving.send_replace((role == Role::Serving).then_some(table.term));
         table.role = role;
+        self.0.serving.send_replace(table.serving_term().ok());
+    }
+
+    /// While the kernel refuses every client, as when it is fenced, it has no streams and does not claim to lead. Otherwise
+    /// it would keep clients from a process that can serve them.
+    pub fn set_refusal(&self, refusal: Option<Refusal>) {
+        let mut table = self.0.table.lock();
+        table.refusal = refusal.map(Error::from);
+        if table.refusal.is_some() {
+            self.0.stops.send_replace(());
+        }
+        self.0.serving.send_replace(table.serving_term().ok());
+    }
+
+    /// `addresses` are where clients reach the kernel's copies, if it has any.
+    pub fn set_copies(&self, kernel: KernelId, addresses: Vec<String>) {
+        *self.0.copies.lock() = [vec![kernel.to_string()], addresses].concat();
     }
 
     /// Has these runtimes serve clients' connections, or with none, the gateway's own. They must outlast the gateway.
@@ -218,6 +249,10 @@ impl Port {
 }
 
 impl Table {
+    fn serving_term(&self) -> Result<u64, Error> {
+        self.check_serving().and(self.refusal.clone().map_or(Ok(self.term), Err))
+    }
+
     fn check_serving(&self) -> Result<(), Error> {
         match &self.role {
             Role::Serving => Ok(()),
@@ -243,8 +278,7 @@ impl Shared {
         if after.is_some() {
             drop(timeout(STANDBY, self.serving.subscribe().wait_for(|term| *term > after)).await);
         }
-        let table = self.table.lock();
-        table.check_serving().map(|()| table.term)
+        self.table.lock().serving_term()
     }
 
     /// Strangers give way at half the limit, so that they never bring the port to it.

@@ -15,10 +15,10 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tokio::io::copy_bidirectional;
+use tokio::{io::copy_bidirectional, sync::oneshot, time::sleep};
 use vatkeep_api::{Code, stream::RELAY_HEADER};
 
-use crate::http::Http;
+use crate::{http::Http, patience::PATIENCE};
 
 type Answer = Result<Response<Either<Full<Bytes>, Incoming>>, Box<dyn std::error::Error + Send + Sync>>;
 
@@ -35,21 +35,41 @@ impl Route {
         Arc::new(Self { http: http.into(), client, onward: Mutex::new(None) })
     }
 
-    /// A request that this copy answers itself has begun when this returns.
+    /// The request has begun when this returns.
     pub fn start(self: Arc<Self>, mut request: Request<Incoming>) -> impl Future<Output = Answer> {
         let follows = || {
             self.http.place.context.shared.check_serving().is_err_and(|error| error.code == Code::NotLeader)
         };
         let own = match request.headers_mut().remove(RELAY_HEADER).is_some() && follows() {
-            true => Err(Box::pin(self.pass_on(request))),
+            true => Err(self.start_passing_on(request)),
             false => Ok(self.http.clone().start(request)),
         };
         async {
             match own {
                 Ok(response) => Ok(response.await?.map(Either::Left)),
-                Err(passing_on) => passing_on.await,
+                Err(passing_on) => passing_on.await?,
             }
         }
+    }
+
+    /// A change must reach the leader even if its client hangs up.
+    fn start_passing_on(self: Arc<Self>, request: Request<Incoming>) -> oneshot::Receiver<Answer> {
+        let ((mut answerer, answer), is_change) = (oneshot::channel(), !request.method().is_safe());
+        let http = self.http.clone();
+        let pass_on = async move {
+            let given_up = async {
+                answerer.closed().await;
+                if is_change {
+                    sleep(PATIENCE).await;
+                }
+            };
+            tokio::select! {
+                answer = self.pass_on(request) => drop(answerer.send(answer)),
+                () = given_up => {}
+            }
+        };
+        tokio::spawn(async move { http.place.hold(pass_on).await });
+        answer
     }
 
     async fn pass_on(self: Arc<Self>, mut request: Request<Incoming>) -> Answer {

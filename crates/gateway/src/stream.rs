@@ -4,7 +4,7 @@
 //! A client that does not read its answers is not read from, so a stream holds at most one long request, and one
 //! long answer past [`FULL_OUTPUT_BYTES`].
 
-use std::io;
+use std::{io, mem, pin::pin};
 
 use serde::Deserialize;
 use tokio::{
@@ -14,7 +14,7 @@ use tokio::{
 };
 use vatkeep_api::{
     Error, MAX_REQUEST_BYTES, Ref,
-    stream::{Op, RequestLine},
+    stream::{Op, PULSE, RequestLine},
 };
 use vatkeep_kernel::{Refusal, Reply};
 use vatkeep_wire::Token;
@@ -42,6 +42,7 @@ pub(crate) async fn serve(
     socket: impl AsyncRead + AsyncWrite,
     mut stops: watch::Receiver<()>,
     order_spans_methods: bool,
+    wants_pulse: bool,
 ) {
     let (mut reader, mut writer) = tokio::io::split(socket);
     let mut input = Input::default();
@@ -49,6 +50,7 @@ pub(crate) async fn serve(
     let session = Session::for_stream(context.clone(), order_spans_methods);
     let mut stream =
         Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
+    let (mut pulse, mut is_pulse_due, mut has_written) = (pin!(sleep(PULSE)), false, false);
     let last_word = loop {
         let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
         if !has_room && place.is_stranger() && context.shared.has_too_many_unread(true) {
@@ -63,6 +65,7 @@ pub(crate) async fn serve(
                 if written.is_err() {
                     return;
                 }
+                has_written = true;
             }
             (tag, outcome) = stream.session.next(), if has_room => {
                 stream.answer(Some(tag), outcome);
@@ -74,16 +77,26 @@ pub(crate) async fn serve(
                 }
             }
             _ = stops.changed() => break None,
+            () = &mut pulse, if is_pulse_due && has_room => {
+                if !mem::take(&mut has_written) {
+                    stream.output.bytes.push(b' ');
+                }
+                is_pulse_due = !input.awaits_client;
+                pulse.set(sleep(PULSE));
+            }
             read = input.read(place, stream.account.paused_until, &mut reader), if may_read => {
                 let handled = match read {
                     Ok(0) | Err(_) => return,
                     Ok(count) => input.lines(count, |line| stream.handle(line)),
                 };
                 stream.session.submit();
+                if wants_pulse && !mem::replace(&mut is_pulse_due, true) {
+                    pulse.set(sleep(PULSE));
+                }
                 if let Err(error) = handled {
                     break Some(error);
                 }
-                place.show(&std::mem::take(&mut stream.shown)).await;
+                place.show(&mem::take(&mut stream.shown)).await;
                 // The kernel may share this thread, and a busy socket is always readable.
                 if input.filled_read {
                     tokio::task::yield_now().await;
@@ -92,9 +105,10 @@ pub(crate) async fn serve(
         }
     };
     stream.answer_ready();
-    if let Some(error) = last_word {
+    match last_word {
         // The line may have repeated a call that ran.
-        stream.answer(None, Outcome::of(Err(error), Asked::KeyedCall));
+        Some(error) => stream.answer(None, Outcome::of(Err(error), Asked::KeyedCall)),
+        None => drop(timeout(LINGER, stream.answer_open()).await),
     }
     let Stream { session, output, .. } = stream;
     drop((session, input));
@@ -112,6 +126,8 @@ struct Input {
     /// While a long line is being read.
     long: Option<Upload>,
     filled_read: bool,
+    /// There is room for more, and none has come.
+    awaits_client: bool,
 }
 
 impl Input {
@@ -122,6 +138,7 @@ impl Input {
         not_before: Option<Instant>,
         socket: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<usize> {
+        self.awaits_client = false;
         if let Some(at) = not_before.filter(|at| *at > Instant::now()) {
             sleep_until(at).await;
         }
@@ -137,6 +154,7 @@ impl Input {
         let most_bytes = if place.is_stranger() || was_paused { STRANGERS_READ_BYTES } else { READ_BYTES };
         self.bytes.reserve(most_bytes);
         let mut socket = socket.take(most_bytes as u64);
+        self.awaits_client = true;
         match &mut self.long {
             Some(upload) => {
                 upload.attend(socket.read_buf(&mut self.bytes)).await.ok_or(io::ErrorKind::TimedOut)?
@@ -158,6 +176,7 @@ impl Input {
         count: usize,
         mut handle: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.awaits_client = false;
         self.filled_read = count == READ_BYTES || count == STRANGERS_READ_BYTES;
         let old = self.bytes.len() - count;
         let mut start = 0;
@@ -226,6 +245,14 @@ impl Stream<'_> {
         while self.output.bytes.len() < FULL_OUTPUT_BYTES
             && let Some((tag, outcome)) = self.session.take()
         {
+            self.answer(Some(tag), outcome);
+        }
+    }
+
+    /// A kernel that has begun to refuse its clients still says which of their calls it had admitted.
+    async fn answer_open(&mut self) {
+        while self.session.open_requests() > 0 && self.output.bytes.len() < FULL_OUTPUT_BYTES {
+            let (tag, outcome) = self.session.next().await;
             self.answer(Some(tag), outcome);
         }
     }

@@ -44,6 +44,8 @@ pub(crate) struct EventLoop {
     step_aside_at_us: u64,
     /// The other copy that leads.
     leader: Option<u64>,
+    /// As the port was last told.
+    refusal: Option<vatkeep_kernel::Refusal>,
     load: Load,
     /// Last, so that the gateway outlasts the store.
     home: Home,
@@ -52,7 +54,7 @@ pub(crate) struct EventLoop {
 impl EventLoop {
     pub fn new(shared: Arc<Shared>, home: Home, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
         let keeper = Some(Keeper::start(&shared, disk.clone(), false)?);
-        Ok(Self {
+        let this = Self {
             _last_entries: LastEntries(shared.clone()),
             shared,
             port,
@@ -66,9 +68,12 @@ impl EventLoop {
             is_handing_over: false,
             step_aside_at_us: 0,
             leader: None,
+            refusal: None,
             load: Load::default(),
             home,
-        })
+        };
+        this.list_copies();
+        Ok(this)
     }
 
     /// Runs until it has stopped, or has a sync for its own thread to make. After that, call it again.
@@ -110,7 +115,22 @@ impl EventLoop {
             self.home.run_tasks();
         }
         self.running.iter_mut().for_each(Running::flush);
+        self.review_refusal();
         Ok(())
+    }
+
+    fn review_refusal(&mut self) {
+        let refusal = self.running.as_ref().and_then(|it| it.engine.kernel().refusal_of_clients());
+        if refusal != self.refusal {
+            self.port.set_refusal(refusal.clone());
+            self.refusal = refusal;
+        }
+    }
+
+    fn list_copies(&self) {
+        let members = lock(&self.shared.copies).clone().map(|copies| copies.members).unwrap_or_default();
+        let urls = members.into_iter().map(|member| self.shared.roster.client_url(member));
+        self.port.set_copies(self.shared.config.id, urls.collect());
     }
 
     fn has_stopped(&self) -> bool {
@@ -245,6 +265,7 @@ impl EventLoop {
         self.shared.alarm(Condition::Store, None);
         self.set_space_low(is_space_low);
         self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));
+        self.review_refusal();
         self.port.set_role(Role::Serving);
         self.shared.relays.set_lead(Lead::Here);
         Ok(())
@@ -280,6 +301,7 @@ impl EventLoop {
     fn reload(&mut self) -> Result<()> {
         // It was begun with the old key.
         self.standby = None;
+        self.list_copies();
         if let Some(running) = &mut self.running {
             running.reload();
         } else if self.leader.is_some() {

@@ -22,6 +22,8 @@ from ._values import REFS_PATH, Ref, dumps
 _WAIT_S = 1.0
 # How much longer than its wait a first try is given. A try that runs out of time doubles it.
 _OVERRUN_S = 2.0
+# The last try's answer has this long past the time limit to come.
+_LAST_OVERRUN_S = 0.5
 # A call with no key cannot be found again, so it is waited for in one go.
 _LONGEST_READ_S = 3600.0
 _FIRST_BACKOFF_S = 0.005
@@ -52,10 +54,10 @@ def new_key() -> str:
 class Client:
     """A client of one kernel, which threads may share. A forked process makes connections of its own.
 
-    `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries; `None` waits
-    for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities,
-    and those in the file that `VATKEEP_CA` names. `traceparent` gives the W3C header of the code that
-    calls, if any, so that each call joins its trace.
+    `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries, to within half a
+    second; `None` waits for ever. `tls` says whom to trust at `https` addresses; the default is the system's
+    authorities, and those in the file that `VATKEEP_CA` names. `traceparent` gives the W3C header of the
+    code that calls, if any, so that each call joins its trace.
     """
 
     def __init__(
@@ -152,7 +154,7 @@ class Client:
             query = {"key": key, "wait": wait_s if wait else None}
             path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
             path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
-            allowed_s = min(wait_s + overrun_s, left_s + _OVERRUN_S)
+            allowed_s = min(wait_s + overrun_s, left_s + _LAST_OVERRUN_S)
             status, answer = self._transport.exchange(verb, path, body, allowed_s, parent)
             if time.monotonic() - began >= allowed_s:
                 overrun_s *= 2
@@ -182,7 +184,8 @@ class Client:
             may_be_repeat |= verb == "POST" and effect is not Effect.DID_NOT_RUN and code in _TURNED_AWAY_NOW
             if not error["retry"] or time.monotonic() >= deadline:
                 doubted |= may_be_repeat or (is_given and code in _TURNED_AWAY)
-                raise _unanswered(code, message, key, doubted)
+                is_late = code == "Interrupted" and time.monotonic() >= deadline + _LAST_OVERRUN_S
+                raise _unanswered("TimedOut" if is_late else code, message, key, doubted)
             backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
             pause = time.sleep if status == 429 else self._transport.await_leader
             pause(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))

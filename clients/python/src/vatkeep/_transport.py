@@ -6,12 +6,14 @@ Terms begin again after a restore, so they are compared only among the answers s
 
 A leader that does not answer this client, but does through a follower, is used that way until it answers
 directly.
+
+A proxy may keep open a connection whose far half has died. So a read is broken off once another process is
+found to serve, or the same one after a long silence.
 """
 
 import os
 import socket
 import ssl
-import struct
 import sys
 import threading
 import time
@@ -22,6 +24,7 @@ from http.client import HTTPConnection, HTTPException
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
+from . import _sockets
 from ._errors import Effect
 from ._values import loads
 
@@ -35,8 +38,7 @@ _STANDBY_TIMEOUT_S = 25.0
 _STANDBY_GAP_S = 0.2
 # After this long with no answer the leader is asked whether it serves, and has as long again to say so.
 _DOUBT_S = 1.0
-# A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
-_KEEPALIVE = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 10}
+_DEAD_S = 15.0
 # There are no probes while something is unacknowledged, and the system resends that ever more seldom.
 _UNACKNOWLEDGED_S = 10
 # A larger body may have to wait for room, for as long as the gateway allows for one.
@@ -92,12 +94,25 @@ def _read_answer(verb: str, path: str, status: int, text: bytes) -> Answer:
 class _Link(HTTPConnection):
     """A connection that another thread can break off at any step, connecting included."""
 
-    def __init__(self, address: Address, tls: ssl.SSLContext | None, is_relayed: bool = False) -> None:
+    def __init__(
+        self,
+        address: Address,
+        tls: ssl.SSLContext | None,
+        is_relayed: bool = False,
+        kernel: str | None = None,
+    ) -> None:
         super().__init__(address.host, address.port, _CONNECT_TIMEOUT_S)
         self.address = address
         self.is_relayed = is_relayed
         self.is_broken = False
         self.is_untrusted = False
+        # What its last answer gave: the kernel's ID, and then its copies' addresses.
+        self.copies: list[str] = []
+        self.start: str | None = None
+        # Whether its request has no short wait of its own.
+        self.is_patient = False
+        # Any other refuses.
+        self._kernel = kernel
         self._tls = tls
 
     def disown(self) -> None:
@@ -109,41 +124,27 @@ class _Link(HTTPConnection):
         self.is_broken = True
         if (sock := self.sock) is not None:
             with suppress(OSError):
-                # An `SSLSocket`'s own method would unwrap it under the thread that is reading.
-                socket.socket.shutdown(sock, socket.SHUT_RDWR)
+                sock.shutdown(socket.SHUT_RDWR)
 
     def connect(self) -> None:
-        failure = OSError("another copy has taken over")
-        for family, kind, _, _, target in socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM):
-            try:
-                sock = socket.socket(family, kind)
-            except OSError as error:
-                # The system may lack the address's family, as with IPv6 turned off.
-                failure = error
-                continue
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            # Otherwise the system goes on sending after a close, and a request that was given up runs later.
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            for option in _KEEPALIVE.keys() & vars(socket):
-                sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _KEEPALIVE[option])
-            sock.settimeout(self.timeout)
-            self.sock = self._tls.wrap_socket(sock, server_hostname=self.host) if self._tls else sock
+        self.sock = _sockets.connect(self.host, self.port, self.timeout or 0, lambda: self.is_broken)
+        try:
+            if self._tls:
+                self.sock = _sockets.TlsSocket(self.sock, self._tls, self.host)
             if self.is_broken:
-                break
-            try:
-                return self.sock.connect(target)
-            except OSError as error:
-                failure = error
-                self.close()
-                if isinstance(error, ssl.SSLError):
-                    break
-        raise failure
+                raise OSError("another copy has taken over")
+            if isinstance(self.sock, _sockets.TlsSocket):
+                self.sock.do_handshake()
+        except OSError:
+            self.close()
+            raise
 
     def exchange(
         self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
     ) -> Answer:
         where = f"{self.host}:{self.port}"
+        self.start = None
+        copies = {"Vatkeep-Copies": self._kernel or "*"} if self.sock is None else {}
         try:
             if self.sock is None:
                 self.timeout = min(timeout_s, _CONNECT_TIMEOUT_S)
@@ -160,8 +161,10 @@ class _Link(HTTPConnection):
                 self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
             relay = {"Vatkeep-Relay": "1"} if self.is_relayed else {}
             trace = {"traceparent": traceparent} if traceparent else {}
-            self.request(verb, path, body, {"Content-Type": "application/json", **relay, **trace})
+            self.request(verb, path, body, {"Content-Type": "application/json", **relay, **trace, **copies})
             response = self.getresponse()
+            self.copies = response.getheader("Vatkeep-Copies", "").split()
+            self.start = response.getheader("Vatkeep-Start")
             return _read_answer(verb, path, response.status, response.read())
         except (OSError, HTTPException, ValueError) as error:
             self.close()
@@ -176,6 +179,9 @@ class Transport:
             raise ValueError("a client needs at least one address")
         self._addresses = [Address.parse(address) for address in addresses]
         self._current = self._addresses[0]
+        self._has_copies = len(self._addresses) > 1
+        # The ID of the kernel that listed an address. From here, that may lead to another.
+        self._kernels: dict[Address, str | None] = {}
         self._tls = tls
         # Those whose certificates have been refused since the last try that ended otherwise.
         self._untrusted: set[Address] = set()
@@ -196,6 +202,9 @@ class Transport:
         self._is_relayed = False
         # Whether a thread looks out for silence, and what has happened since its last look.
         self._is_watched = self._was_tried = self._was_answered = False
+        # That of the process which serves. It is empty if connections to that may have died.
+        self._start: str | None = None
+        self._silent_s = 0.0
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
         self._standbys.clear()
@@ -217,6 +226,7 @@ class Transport:
     ) -> Answer:
         """A failure to send or to hear back is returned as an answer, like the gateway's own."""
         link, finds = self._take()
+        link.is_patient = verb == "POST" and "wait=" not in path
         try:
             answer = link.exchange(verb, path, body, timeout_s, traceparent)
         finally:
@@ -227,6 +237,8 @@ class Transport:
             if self._untrusted.issuperset(self._addresses):
                 self._untrusted.clear()
                 answer.body["error"]["retry"] = False
+            self._learn_copies(link)
+            self._note_start(link)
             if (link.address, link.is_relayed) != (self._current, self._is_relayed) or link.is_broken:
                 link.close()
             elif answer.status in (307, 503):
@@ -250,11 +262,11 @@ class Transport:
 
     def _link(self, address: Address, is_relayed: bool = False) -> _Link:
         if address.tls and self._tls is None:
-            self._tls = _default_trust()
-        return _Link(address, self._tls if address.tls else None, is_relayed)
+            self._tls = _sockets.default_trust()
+        return _Link(address, self._tls if address.tls else None, is_relayed, self._kernels.get(address))
 
     def _post_standbys(self) -> None:
-        if len(self._standbys) < len(self._addresses) > 1:
+        if self._has_copies and len(self._standbys) < len(self._addresses):
             for address in set(self._addresses) - self._standbys.keys():
                 self._standbys[address] = self._link(address)
                 arguments = (weakref.ref(self), self._standbys[address])
@@ -270,7 +282,7 @@ class Transport:
                 link = self._link(self._current, self._is_relayed)
             self._busy.add(link)
             self._was_tried = True
-            if self._standbys and not self._is_watched:
+            if not self._is_watched:
                 self._is_watched = True
                 threading.Thread(target=_watch, args=[weakref.ref(self)], daemon=True).start()
             return link, self._finds
@@ -278,48 +290,63 @@ class Transport:
     def _look(self) -> bool:
         """Finds a relay, if one is needed. Returns whether to look again."""
         with self._changed:
-            self._is_watched = bool(self._standbys and (self._busy or self._was_tried))
-            is_silent = not self._was_answered
+            self._is_watched = bool(self._busy or self._was_tried)
+            is_silent = self._standbys and not self._was_answered
             self._was_tried = self._was_answered = False
-            if not (self._is_watched and is_silent):
+            if not (self._is_watched and (is_silent or any(link.is_patient for link in self._busy))):
                 return self._is_watched
             leader, finds = self._named or self._current, self._finds
-            others = (
-                self._link(address, is_relayed=True) for address in self._addresses if address != leader
-            )
-            ways = [self._link(leader), *others]
+            relays = sorted(self._addresses, key=lambda address: address == leader) if self._standbys else []
+            ways = [self._link(leader), *(self._link(address, is_relayed=True) for address in relays)]
+        began = time.monotonic()
         for way in ways:
-            status, answer = way.exchange("GET", f"{_LEADER_PATH}?after=0", None, _DOUBT_S)
+            status, answer = way.exchange("GET", _LEADER_PATH, None, _DOUBT_S)
             way.close()
             if status == 200:
                 with self._changed:
-                    if way.is_relayed and finds == self._finds and self._standbys and not self._was_answered:
+                    self._note_start(way)
+                    # A balancer may have found a later leader at the same address.
+                    is_new = way.is_relayed or answer["term"] != self._term
+                    if is_new and finds == self._finds and self._standbys and not self._was_answered:
                         self._move_to(way, answer["term"])
                         _dismiss(self._standbys)
                         self._post_standbys()
-                break
+                return True
+        with self._changed:
+            self._silent_s += _DOUBT_S + time.monotonic() - began
+            if self._start is None or self._silent_s > _DEAD_S:
+                self._start = ""
         return True
+
+    def _note_start(self, way: _Link) -> None:
+        if way.start:
+            for link in self._busy:
+                if link.is_patient and self._start not in (None, way.start):
+                    link.break_off()
+            self._start, self._silent_s = way.start, 0.0
 
     def _hear(self, standby: _Link, term: int | None, leader: str | None) -> None:
         """A copy has said that it serves in `term`, or with `None` has not, and may have named a `leader`."""
         with self._changed:
             if standby.is_broken:
                 return
+            self._learn_copies(standby)
             if term is None:
                 if standby.address == self._current and not self._is_relayed:
                     self._lose_leader()
-                if self._learn(leader, standby.address):
-                    self._post_standbys()
+                self._named = self._learn(leader, standby.address) or self._named
             elif self._term is None or term > self._term or (term == self._term and self._is_relayed):
                 self._named = standby.address
                 self._move_to(standby, term)
+            self._post_standbys()
 
     def _move_to(self, way: _Link, term: int) -> None:
-        if (way.address, way.is_relayed) != (self._current, self._is_relayed):
+        is_later = self._term is not None and term > self._term
+        if is_later or (way.address, way.is_relayed) != (self._current, self._is_relayed):
             self._close_idle()
         for link in self._busy:
             # A relay to the same leader still works.
-            if link.address != way.address and (term != self._term or way.is_relayed):
+            if is_later or (link.address != way.address and (term != self._term or way.is_relayed)):
                 link.break_off()
         self._current, self._is_relayed, self._term = way.address, way.is_relayed, term
         self._finds += 1
@@ -332,23 +359,27 @@ class Transport:
             _dismiss(self._standbys)
             self._post_standbys()
 
-    def _learn(self, leader: str | None, source: Address) -> Address | None:
-        """The copy that a redirect from `source` names, if it may be used."""
-        named = Address.parse(leader) if leader else None
+    def _learn_copies(self, link: _Link) -> None:
+        for url in link.copies[1:]:
+            with suppress(ValueError):
+                self._learn(url, link.address, link.copies[0])
+
+    def _learn(self, url: str | None, source: Address, kernel: str | None = None) -> Address | None:
+        """The copy that `source` names, if it may be used."""
+        named = Address.parse(url) if url else None
+        self._has_copies |= named is not None
         # Tokens that travel under TLS are never sent on without it.
         safe = named is not None and (named.tls or not source.tls)
         if named and safe and named not in self._addresses and len(self._addresses) < _MAX_ADDRESSES:
             self._addresses.append(named)
-        if named not in self._addresses:
-            return None
-        self._named = named
-        return named
+            self._kernels[named] = kernel
+        return named if named in self._addresses else None
 
     def _move_on(self, leader: str | None) -> None:
         self._close_idle()
         self._lose_leader()
         named = self._learn(leader, self._current)
-        self._is_relayed = False
+        self._named, self._is_relayed = named or self._named, False
         self._current = (
             named or self._addresses[(self._addresses.index(self._current) + 1) % len(self._addresses)]
         )
@@ -369,6 +400,8 @@ def _stand_by(owner: "weakref.ref[Transport]", link: _Link) -> None:
             transport._hear(link, term if status == 200 else None, answer.get("error", {}).get("leader"))
             del transport
         if status != 200:
+            # Only a new connection says which kernel it means.
+            link.close()
             time.sleep(max(0.0, began + _STANDBY_GAP_S - time.monotonic()))
     link.close()
 
@@ -395,10 +428,3 @@ def _leave_parent() -> None:
 _TRANSPORTS: "weakref.WeakSet[Transport]" = weakref.WeakSet()
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_leave_parent)
-
-
-def _default_trust() -> ssl.SSLContext:
-    trust = ssl.create_default_context()
-    if authorities := os.environ.get("VATKEEP_CA"):
-        trust.load_verify_locations(authorities)
-    return trust

@@ -108,6 +108,22 @@ async fn no_two_events_share_a_key_whatever_their_escrows_call_their_ledgers() {
 }
 
 #[tokio::test]
+async fn a_worker_starts_at_another_address_if_that_of_its_url_is_down() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "ledger", 1).await;
+    let (usual, receiver) = worker(&shop, &at, "ledger", "http").await;
+    let mut args: Vec<_> = usual.get_args().map(|it| it.to_str().unwrap()).collect();
+    let (address, token) = args[2].split_once("/v1/refs/").unwrap();
+    let down = format!("http://127.0.0.1:{}/v1/refs/{token}", shop.ports(1));
+    args[2] = &down;
+    let mut worker = Command::new(VATKEEP);
+    let _worker = start(&shop, worker.args(args).args(["--also-at", address]).current_dir(shop.dir.path()));
+    assert_eq!(Post::next(&receiver).await.body["type"], "rows");
+}
+
+#[tokio::test]
 async fn a_page_that_its_receiver_will_not_take_is_sent_in_parts() {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;

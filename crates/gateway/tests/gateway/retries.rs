@@ -272,7 +272,7 @@ async fn a_copy_that_cannot_be_trusted_fails_no_call_while_another_may_serve() {
 }
 
 #[tokio::test]
-async fn a_stream_is_not_given_up_while_a_long_request_may_be_on_its_way() {
+async fn a_stream_is_not_given_up_while_a_long_request_is_on_its_way() {
     let (mut stage, listener) = (Stage::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().into();
     let opening = tokio::spawn(async move { Connection::open(&address, None).await.unwrap() });
@@ -284,9 +284,19 @@ async fn a_stream_is_not_given_up_while_a_long_request_may_be_on_its_way() {
     };
     let answer =
         connection.send(&Request::call(TARGET, "m", Json::of(&("x".repeat(1 << 20),)).unwrap(), None));
-    tokio::time::pause();
-    tokio::time::sleep(Duration::from_secs(25)).await;
-    tokio::time::resume();
+    let ((mut asked, mut to_client), (mut said, mut to_gateway)) = (near.split(), far.split());
+    let trickle = async {
+        let began = std::time::Instant::now();
+        while began.elapsed() < Duration::from_secs(25) {
+            let mut part = tokio::io::AsyncReadExt::take(&mut asked, 100);
+            tokio::io::copy(&mut part, &mut to_gateway).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = tokio::io::copy(&mut said, &mut to_client) => panic!("the stream ended"),
+        () = trickle => {}
+    }
     assert!(!connection.is_closed());
 
     tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });

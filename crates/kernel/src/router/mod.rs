@@ -225,6 +225,11 @@ impl Kernel {
             || self.door_overdue_at_us().is_some_and(|at_us| at_us <= self.clock.now.steady_us)
     }
 
+    /// What every client is told, while the kernel is fenced or unconfirmed.
+    pub fn refusal_of_clients(&self) -> Option<crate::Refusal> {
+        self.past().unavailable()
+    }
+
     /// Whether to give up promptness for speed.
     pub fn clients_are_queueing(&self) -> bool {
         self.clients.are_queueing(self.clock.now.steady_us)

@@ -135,12 +135,7 @@ public final class Client implements AutoCloseable {
     boolean isLookUp = line.op().equals("outcome");
     Tries tries =
         new Tries(new Tries.Request(Values.encode(line), line.key(), isKeyGiven, isLookUp), route);
-    Reply<T> reply = new Reply<>();
-    tries.answer
-        .handleAsync((answer, error) -> error == null
-            ? reply.complete(read.apply(answer))
-            : reply.completeExceptionally(error), Threads.CALLBACKS)
-        .exceptionally(reply::completeExceptionally);
+    Reply<T> reply = new Reply<>(tries.answer, read);
     Threads.LOOP.execute(tries::begin);
     return reply;
   }

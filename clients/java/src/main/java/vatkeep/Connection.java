@@ -21,14 +21,11 @@ import java.util.function.Consumer;
  * answer. When the stream ends, those still open fail as in doubt.
  */
 final class Connection {
-  /** A stream that answers no ping for this long is doubted, and then given up. */
+  /** A stream that brings no answer and no pulse for this long is doubted, and then given up. */
   static final long DOUBTED_MS = 1_000;
   private static final long DEAD_MS = 15_000;
   /** While requests are open and nothing arrives, the gateway is pinged this often. */
   private static final long PING_MS = 100;
-  /** Pings queue behind a request, so a long one has as much more as the gateway allows it. */
-  private static final long LONG_REQUEST_MS = 30_000;
-  private static final int LONG_REQUEST_BYTES = 64 << 10;
   private static final long MAX_UNSENT_BYTES = 64 << 20;
   private static final byte[] PING = Values.encode(Map.of("op", "ping"));
   private static final byte[] CANCEL = Values.encode(Map.of("op", "cancel"));
@@ -46,7 +43,6 @@ final class Connection {
   private final BlockingQueue<Line> unsent = new LinkedBlockingQueue<>();
   private final AtomicLong unsentBytes = new AtomicLong();
   private long lastId;
-  private long longId;
   /** Counted in pings, so that a pause of this process is not taken for the kernel's. */
   private long silentMs;
   private boolean isPinging;
@@ -65,7 +61,6 @@ final class Connection {
       String why = "requests are made faster than the kernel reads them";
       Threads.LOOP.execute(() -> pass(new Answer(id, null, null, Failure.unavailable(why, true))));
     } else {
-      longId = request.length > LONG_REQUEST_BYTES ? id : longId;
       queue(id, request);
     }
     if (!isPinging) {
@@ -106,13 +101,12 @@ final class Connection {
   }
 
   private void ping() {
-    long overdueMs = silentMs - (open.containsKey(longId) ? LONG_REQUEST_MS : 0);
     if (isClosed || (open.isEmpty() && silentMs == 0)) {
       isPinging = false;
-    } else if (overdueMs > DEAD_MS) {
+    } else if (silentMs > DEAD_MS) {
       close("it has been silent for " + silentMs / 1000 + " s");
     } else {
-      isDoubted = overdueMs > DOUBTED_MS;
+      isDoubted = silentMs > DOUBTED_MS;
       if (silentMs > 0) {
         queue(0, PING);
       }

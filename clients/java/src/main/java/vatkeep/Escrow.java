@@ -11,7 +11,11 @@ import java.util.List;
 public record Escrow(Client client, Ref ref) implements Recovering {
   /** The ledger is a teller. A negative amount pays, and a positive one receives. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Leg(Ref ledger, long account, long amount, byte[] memo, String currency) {
+  public record Leg(Ref ledger, BigInteger account, long amount, byte[] memo, String currency) {
+    public Leg(Ref ledger, long account, long amount, byte[] memo, String currency) {
+      this(ledger, BigInteger.valueOf(account), amount, memo, currency);
+    }
+
     public Leg(Ref ledger, long account, long amount) {
       this(ledger, account, amount, null, null);
     }
@@ -55,7 +59,11 @@ public record Escrow(Client client, Ref ref) implements Recovering {
   /** The ledger is a place in its file's ledgers. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   @JsonPropertyOrder({"ledger", "account", "amount", "reference"})
-  public record Item(int ledger, long account, long amount, String reference) {}
+  public record Item(int ledger, BigInteger account, long amount, String reference) {
+    public Item(int ledger, long account, long amount, String reference) {
+      this(ledger, BigInteger.valueOf(account), amount, reference);
+    }
+  }
 
   /** One account pays many. A part of a file gives the whole count, and its first item's place. */
   public record PaymentFile(

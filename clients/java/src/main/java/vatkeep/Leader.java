@@ -32,6 +32,8 @@ final class Leader {
   /** Why there is no connection yet. */
   Failure failure = NO_ANSWER;
   private final Set<Address> addresses;
+  /** The ID of the kernel that listed an address. From here, that may lead to another. */
+  private final Map<Address, String> kernels = new HashMap<>();
   private final Supplier<SSLSocketFactory> trust;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   /** Those that this search has found no use in asking again, as for a bad certificate. */
@@ -102,7 +104,7 @@ final class Leader {
     if (refusal.code().equals("NotLeader")) {
       redirectedAt.putIfAbsent(address, Threads.nowMs());
     }
-    learn(address, refusal).ifPresent(named -> probe(named, PROBE_GAP_MS, Threads.nowMs()));
+    learn(address, refusal.leader()).ifPresent(it -> probe(it, PROBE_GAP_MS, Threads.nowMs()));
     if (refusal.retry()) {
       hopeless.remove(address);
     } else if (hopeless.add(address) && hopeless.size() == addresses.size()) {
@@ -110,9 +112,9 @@ final class Leader {
     }
   }
 
-  /** The address that a redirect names, if it is new. Tokens never go on from TLS without it. */
-  private Optional<Address> learn(Address source, Failure refusal) {
-    return Optional.ofNullable(refusal.leader())
+  /** An address that a copy names, if it is new. Tokens never go on from TLS without it. */
+  private Optional<Address> learn(Address source, String url) {
+    return Optional.ofNullable(url)
         .flatMap(Address::tryParse)
         .filter(named -> (named.isTls() || !source.isTls()) && addresses.size() < MAX_ADDRESSES)
         .filter(addresses::add);
@@ -139,27 +141,34 @@ final class Leader {
     endSearch();
     standbys.end();
     standbys = new Dials();
-    for (Address other : addresses) {
-      if (!other.equals(stream.address)) {
-        // A relay makes way for a direct stream in the same term.
-        standBy(other, Math.max(0, stream.term - (stream.isRelayed ? 1 : 0)));
-        goRound(other);
-      }
+    stream.copies.stream().skip(1).forEach(url ->
+        learn(stream.address, url).ifPresent(it -> kernels.put(it, stream.copies.get(0))));
+    addresses.forEach(this::watch);
+  }
+
+  private void watch(Address address) {
+    Stream stream = current.stream;
+    if (!address.equals(stream.address)) {
+      // A relay makes way for a direct stream in the same term.
+      standBy(address, Math.max(0, stream.term - (stream.isRelayed ? 1 : 0)));
     }
+    goRound(address);
   }
 
   private void standBy(Address address, long after) {
     long next = Threads.nowMs() + STANDBY_GAP_MS;
     standbys.ask(new Stream(address, false), after, refusal -> {
-      learn(address, refusal).ifPresent(named -> standBy(named, after));
+      learn(address, refusal.leader()).ifPresent(this::watch);
       standbys.after(next - Threads.nowMs(), () -> standBy(address, after));
     });
   }
 
+  /** The address in use is asked too, since a balancer there may have found a later leader. */
   private void goRound(Address address) {
     standbys.after(STANDBY_GAP_MS, () -> {
       if (current.isDoubted && !current.isClosed) {
-        standbys.ask(new Stream(address, true), Stream.NOW, refusal -> goRound(address));
+        boolean isRelayed = !address.equals(current.stream.address);
+        standbys.ask(new Stream(address, isRelayed), Stream.NOW, refusal -> goRound(address));
       } else if (!current.isClosed) {
         goRound(address);
       }
@@ -175,8 +184,9 @@ final class Leader {
       opening.add(stream);
       // A leader that had only stalled answers the old connection too.
       long pauseMs = stream.isRelayed && connection() != null ? STANDBY_GAP_MS : 0;
+      String kernel = kernels.getOrDefault(stream.address, "*");
       Threads.SOCKETS.execute(() -> {
-        Failure refusal = stream.open(term, trust);
+        Failure refusal = stream.open(term, kernel, trust);
         after(pauseMs, () -> {
           opening.remove(stream);
           if (refusal == null && isBetter(stream)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import java.math.BigInteger;
 import java.util.List;
 
 /** Typed methods for the shipped ledger's root, or one of its readers. */
@@ -16,8 +17,12 @@ public record Ledger(Client client, Ref ref) implements Recovering {
       long number, Long at, long account, long amount, long balance, String id,
       Party payer, Party payee, String reference) {}
 
-  /** An account at a named ledger. */
-  public record Party(String ledger, long account) {}
+  /** An account at a named ledger. Another bank's may be past the range of a long. */
+  public record Party(String ledger, BigInteger account) {
+    public Party(String ledger, long account) {
+      this(ledger, BigInteger.valueOf(account));
+    }
+  }
 
   /** Part of a statement. Pass next back for the rest. */
   public record Statement(List<Entry> rows, String next, boolean more) {}

@@ -7,22 +7,20 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
-import jdk.net.ExtendedSocketOptions;
 
 /** A socket to one copy, upgraded to a stream. Only a copy that is serving agrees, or a relay. */
 final class Stream {
   static final long NOW = -1;
-  private static final int CONNECT_MS = 5_000;
   /** A copy holds a standby's request for this long. */
   private static final int STANDBY_MS = 20_000;
   private static final int MAX_RESPONSE_BYTES = 64 << 10;
@@ -30,33 +28,31 @@ final class Stream {
   final Address address;
   final boolean isRelayed;
   long term;
+  /** The kernel's ID and then its copies' addresses, if it has copies. */
+  List<String> copies;
   InputStream input;
   OutputStream output;
-  private final Socket tcp = new Socket();
+  private final Dial dial = new Dial();
 
   Stream(Address address, boolean isRelayed) {
     this.address = address;
     this.isRelayed = isRelayed;
   }
 
-  /** Returns why not, or null. Unless after is NOW, the copy waits for a later term. */
-  Failure open(long after, Supplier<SSLSocketFactory> trust) {
+  /**
+   * Returns why not, or null. Unless after is NOW, the copy waits for a later term. Unless kernel
+   * is "*", one with another ID refuses.
+   */
+  Failure open(long after, String kernel, Supplier<SSLSocketFactory> trust) {
     try {
-      tcp.setTcpNoDelay(true);
-      // Or the system goes on sending after a close, and a request that was given up runs later.
-      tcp.setSoLinger(true, 0);
-      // A standby writes nothing, so only a probe draws a reset from a machine that has rebooted.
-      tcp.setKeepAlive(true);
-      if (tcp.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
-        tcp.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 1);
-        tcp.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1);
-      }
-      tcp.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MS);
-      tcp.setSoTimeout(CONNECT_MS + (after == NOW ? 0 : STANDBY_MS));
-      Socket socket = address.isTls() ? secure(trust.get()) : tcp;
+      Socket tcp = dial.connect(address);
+      tcp.setSoTimeout(Dial.CONNECT_MS + (after == NOW ? 0 : STANDBY_MS));
+      Socket socket = address.isTls() ? secure(tcp, trust.get()) : tcp;
       input = new BufferedInputStream(socket.getInputStream());
       output = new BufferedOutputStream(socket.getOutputStream(), 32 << 10);
-      return upgrade(after);
+      Failure refusal = upgrade(after, kernel);
+      tcp.setSoTimeout(0);
+      return refusal;
     } catch (IOException | IllegalArgumentException e) {
       boolean isUntrusted = e.getCause() instanceof CertificateException;
       String what = isUntrusted ? "cannot trust " : "cannot reach ";
@@ -66,14 +62,10 @@ final class Stream {
 
   /** Also wakes the threads that use it. */
   void reset() {
-    try {
-      tcp.close();
-    } catch (IOException e) {
-      // It is closed all the same.
-    }
+    dial.reset();
   }
 
-  private Socket secure(SSLSocketFactory trust) throws IOException {
+  private Socket secure(Socket tcp, SSLSocketFactory trust) throws IOException {
     SSLSocket socket = (SSLSocket) trust.createSocket(tcp, address.host(), address.port(), true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -82,20 +74,21 @@ final class Stream {
     return socket;
   }
 
-  private Failure upgrade(long after) throws IOException {
+  private Failure upgrade(long after, String kernel) throws IOException {
     String request = "GET /v1/stream" + (after == NOW ? "" : "?after=" + after) + " HTTP/1.1\r\n"
         + "Host: " + address + "\r\n"
         + (isRelayed ? "Vatkeep-Relay: 1\r\n" : "")
+        + "Vatkeep-Pulse: 1\r\nVatkeep-Copies: " + kernel + "\r\n"
         + "Vatkeep-Order: method\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n";
     output.write(request.getBytes(StandardCharsets.UTF_8));
     output.flush();
     String head = readHead();
     if (head.startsWith("HTTP/1.1 101")) {
-      term = header(head, "vatkeep-term");
-      tcp.setSoTimeout(0);
+      term = number(head, "vatkeep-term");
+      copies = List.of(header(head, "vatkeep-copies", ".*").split(" "));
       return null;
     }
-    int length = (int) Math.min(header(head, "content-length"), MAX_RESPONSE_BYTES);
+    int length = (int) Math.min(number(head, "content-length"), MAX_RESPONSE_BYTES);
     try {
       JsonNode body = Values.JSON.readTree(input.readNBytes(length));
       if (body.path("error").isObject()) {
@@ -119,8 +112,12 @@ final class Stream {
     return head.toString();
   }
 
-  private static long header(String head, String name) {
-    Matcher match = Pattern.compile("(?im)^" + name + ":\\s*(\\d{1,18})").matcher(head);
-    return match.find() ? Long.parseLong(match.group(1)) : 0;
+  private static long number(String head, String name) {
+    return Long.parseLong("0" + header(head, name, "\\d{1,18}"));
+  }
+
+  private static String header(String head, String name, String form) {
+    Matcher match = Pattern.compile("(?im)^" + name + ":\\s*(" + form + ")").matcher(head);
+    return match.find() ? match.group(1) : "";
   }
 }

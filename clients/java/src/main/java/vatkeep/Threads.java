@@ -2,7 +2,6 @@ package vatkeep;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -14,14 +13,13 @@ import java.util.concurrent.TimeUnit;
  * It never blocks, and never runs a caller's code.
  */
 final class Threads {
-  /** For blocking on sockets. */
+  /** For blocking on sockets, and whatever else must have a thread at once. */
   static final Executor SOCKETS = Executors.newCachedThreadPool(Threads::daemon);
-  /** For completing futures. It grows while a callback waits for another future. */
-  static final Executor CALLBACKS = new ForkJoinPool(
-      Math.max(2, Runtime.getRuntime().availableProcessors()),
-      ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+  static final Executor CALLBACKS = new Callbacks();
   static final ScheduledThreadPoolExecutor LOOP =
       new ScheduledThreadPoolExecutor(1, Threads::daemon);
+  /** The loop compares due times by subtraction, so one that is much later would come first. */
+  private static final long LONGEST_MS = TimeUnit.DAYS.toMillis(100 * 365);
 
   static {
     LOOP.setRemoveOnCancelPolicy(true);
@@ -32,7 +30,7 @@ final class Threads {
   private Threads() {}
 
   static Future<?> after(long ms, Runnable task) {
-    return LOOP.schedule(task, ms, TimeUnit.MILLISECONDS);
+    return LOOP.schedule(task, Math.min(ms, LONGEST_MS), TimeUnit.MILLISECONDS);
   }
 
   static long nowMs() {

@@ -1,0 +1,139 @@
+"""Connecting to whichever of a name's addresses answers, and TLS that a fork never cuts in two."""
+
+# `getaddrinfo` would import it at first use, and a child that is forked during an import inherits its lock.
+import encodings.idna  # noqa: F401
+import os
+import selectors
+import socket
+import ssl
+import struct
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from typing import Any, TypeVar
+
+_HEAD_START_S = 0.1
+# A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
+_KEEPALIVE = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 10}
+# A child would share the default one with its parent.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+T = TypeVar("T")
+
+
+def connect(host: str, port: int, timeout_s: float, is_given_up: Callable[[], bool]) -> socket.socket:
+    deadline = time.monotonic() + timeout_s
+    untried = list(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    failure = OSError("it has no address")
+    with ExitStack() as opened, _Selector() as trying:
+        while untried or trying.get_map():
+            if is_given_up() or time.monotonic() >= deadline:
+                raise TimeoutError("it did not answer in time")
+            if untried:
+                family, kind, _, _, target = untried.pop(0)
+                try:
+                    # The system may lack the address's family, as with IPv6 turned off.
+                    sock = opened.enter_context(socket.socket(family, kind))
+                    _set_options(sock)
+                    with suppress(BlockingIOError):
+                        sock.connect(target)
+                except OSError as error:
+                    failure = error
+                    continue
+                trying.register(sock, selectors.EVENT_WRITE, sock)
+            for key, _ in trying.select(_HEAD_START_S):
+                sock = trying.unregister(key.fileobj).data
+                if not (code := sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                    sock = socket.socket(fileno=sock.detach())
+                    sock.settimeout(max(deadline - time.monotonic(), _HEAD_START_S))
+                    return sock
+                failure = OSError(code, os.strerror(code))
+    raise failure
+
+
+def _set_options(sock: socket.socket) -> None:
+    sock.setblocking(False)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Otherwise the system goes on sending after a close, and a request that was given up runs later.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in _KEEPALIVE.keys() & vars(socket):
+        sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _KEEPALIVE[option])
+
+
+class TlsSocket(socket.socket):
+    """Has what `http.client` needs.
+
+    A child that is forked while a thread is in OpenSSL may inherit one of its locks, held. So a fork waits
+    for each such step, and no step waits for the network.
+    """
+
+    def __init__(self, plain: socket.socket, trust: ssl.SSLContext, host: str) -> None:
+        super().__init__(fileno=plain.detach())
+        self.settimeout(plain.gettimeout())
+        self._received, self._unsent = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._no_fork = threading.RLock()
+        with _NO_FORK:
+            self._tls = trust.wrap_bio(self._received, self._unsent, server_hostname=host)
+            _LOCKS.add(self._no_fork)
+
+    def do_handshake(self) -> None:
+        self._finish(self._tls.do_handshake)
+
+    def sendall(self, data: Any, flags: int = 0) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self._finish(self._tls.write, rest) :]
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        try:
+            data = self._finish(self._tls.read, min(nbytes or len(buffer), 1 << 16))
+        except ssl.SSLEOFError:
+            return 0
+        buffer[: len(data)] = data
+        return len(data)
+
+    def _finish(self, step: Callable[..., T], *args: object) -> T:
+        while True:
+            with suppress(ssl.SSLWantReadError):
+                with self._no_fork:
+                    result = step(*args)
+                self._flush()
+                return result
+            self._flush()
+            if data := super().recv(1 << 16):
+                self._received.write(data)
+            else:
+                self._received.write_eof()
+
+    def _flush(self) -> None:
+        if self._unsent.pending:
+            super().sendall(self._unsent.read())
+
+
+def default_trust() -> ssl.SSLContext:
+    with _NO_FORK:
+        trust = ssl.create_default_context()
+        if authorities := os.environ.get("VATKEEP_CA"):
+            trust.load_verify_locations(authorities)
+    return trust
+
+
+def _before_fork() -> None:
+    _NO_FORK.acquire()
+    for lock in _LOCKS:
+        _HELD.enter_context(lock)
+
+
+def _after_fork() -> None:
+    _HELD.close()
+    _NO_FORK.release()
+
+
+_NO_FORK = threading.RLock()
+_LOCKS: "weakref.WeakSet[threading.RLock]" = weakref.WeakSet()
+_HELD = ExitStack()
+if sys.platform != "win32":
+    os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork)

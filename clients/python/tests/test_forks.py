@@ -1,0 +1,44 @@
+"""A fork while another thread is in OpenSSL, whose locks the child would inherit."""
+
+import os
+import socket
+import ssl
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import PATIENCE_S
+
+from vatkeep._transport import Address, _Link
+
+
+def fork() -> None:
+    if not (child := os.fork()):
+        os._exit(0)
+    os.waitpid(child, 0)
+
+
+def test_a_fork_waits_for_a_step_of_tls_but_not_for_the_network(monkeypatch: pytest.MonkeyPatch) -> None:
+    entered, left = threading.Event(), threading.Event()
+
+    def step(_: object) -> None:
+        entered.set()
+        time.sleep(0 if left.is_set() else 0.5)
+        if left.is_set():
+            raise ssl.SSLEOFError
+        left.set()
+        raise ssl.SSLWantReadError
+
+    for kind in (ssl.SSLObject, ssl.SSLSocket):
+        monkeypatch.setattr(kind, "do_handshake", step)
+    with socket.create_server(("127.0.0.1", 0)) as silent, ThreadPoolExecutor() as threads:
+        link = _Link(Address(True, *silent.getsockname()), ssl.create_default_context())
+        link.timeout = PATIENCE_S
+        connecting = threads.submit(link.connect)
+        assert entered.wait(PATIENCE_S)
+        fork()
+        assert left.is_set()
+        fork()
+        link.break_off()
+        assert isinstance(connecting.exception(PATIENCE_S), ssl.SSLEOFError)
