@@ -67,6 +67,8 @@ class Ledger:
             incarnation += 1
         self.now = replace(then, incarnation=incarnation)
         self.start()
+        if not self.client.read(self.root, "recovery")["open"]:
+            self.client.call(self.root, "open_without", "directory")
 
     def start(self) -> None:
         self.cluster.restart(0)
