@@ -47,7 +47,8 @@ groups:
         # Set the limit to what your payments need, and leave out any other method that is meant to wait.
         expr: >
           histogram_quantile(0.99,
-            sum by (kernel, vat, method, le) (rate(vatkeep_call_wait_seconds_bucket{method!~"follow|next"}[5m]))) > 0.5
+            sum by (kernel, vat, method, le) (
+              rate(vatkeep_call_wait_seconds_bucket{method!~"follow|next|payment|file_outcomes"}[5m]))) > 0.5
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -60,10 +61,14 @@ groups:
           summary: "The clients' certificate of {{ $labels.instance }} is about to expire, or has."
 
       - alert: VatkeepNewDeadLetters
-        # Only the copy that leads has the series, so a failover begins a new one.
+        # Only the copy that leads has the series, so a failover begins a new one. A kernel may also have been down
+        # for the whole hour, so the last count before that is compared too.
         expr: >
           max by (kernel) (vatkeep_rows{kind="dead_letters"})
             > min by (kernel) (min_over_time(vatkeep_rows{kind="dead_letters"}[1h]))
+          or (max by (kernel) (vatkeep_rows{kind="dead_letters"}) > 0
+            unless max by (kernel) (vatkeep_rows{kind="dead_letters"})
+              <= last_over_time((max by (kernel) (vatkeep_rows{kind="dead_letters"}))[1d:1m] offset 1h))
         labels: { severity: critical }
         annotations:
           summary: "Messages from {{ $labels.kernel }} could not be delivered. Settlements may be in doubt."

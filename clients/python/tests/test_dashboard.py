@@ -1,15 +1,17 @@
 """The dashboard, in Chromium."""
 
 import json
+import re
 import shutil
 import socket
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pytest
-from cluster import PATIENCE_S, Cluster, eventually
+from cluster import PATIENCE_S, PROGRAM, ROOT, Cluster, eventually
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
 from vatkeep import OutcomeUnknown, Ref
@@ -67,6 +69,22 @@ def test_a_vats_alarm_is_critical_and_comes_before_a_warning(cluster: Cluster, p
     expect(page.locator("#kernels tr").nth(2)).to_contain_text("k0attention")
     expect(page.locator("#kernels tr").nth(1)).to_contain_text("k2critical")
     expect(page.locator("#kernels .bad")).to_have_text("critical")
+
+
+def test_a_kernel_that_runs_no_new_calls_is_critical(cluster: Cluster, page: Page) -> None:
+    for command in [
+        "req -newkey ed25519 -nodes -keyout port.key -out port.csr -subj /CN=port",
+        "x509 -req -in port.csr -key port.key -out port.crt -days 0 -extfile /dev/stdin",
+    ]:
+        extension = b"basicConstraints=CA:FALSE"
+        subprocess.run(
+            ["openssl", *command.split()], cwd=cluster.slots[2]["dir"], input=extension, check=True
+        )
+    cluster.kill(2)
+    cluster.restart(2, '[client_tls]\ncertificate = "port.crt"\nkey = "port.key"')
+    page.goto(dashboard(cluster))
+    expect(page.locator("#kernels tr").nth(1)).to_contain_text("k2critical")
+    expect(page.locator("#kernels tr").nth(1)).to_contain_text("new calls are not run")
 
 
 def test_a_viewer_sees_every_kernel_and_copy_through_one_admin_port_of_each(
@@ -127,6 +145,12 @@ def test_the_p99_leaves_out_long_polls(cluster: Cluster) -> None:
 
     eventually(lambda: client.read(reader, "follow") and len(p99s()) >= 2)
     assert set(p99s()) == {None}
+
+
+def test_it_leaves_out_the_same_long_polls_as_the_alert() -> None:
+    [methods] = re.findall('method!~"(.*?)"', (ROOT / "deploy/alerts/vatkeep.rules.yml").read_text())
+    usage = subprocess.check_output([PROGRAM, "dashboard", "--help"], text=True)
+    assert f"[default: {methods.replace('|', ',')}]" in usage
 
 
 def test_600_kernels_fit_one_screen_and_text_stays_text(cluster: Cluster, page: Page) -> None:

@@ -24,7 +24,12 @@ pub struct Dashboard {
     #[arg(long, default_value = "127.0.0.1:7399", value_name = "ADDRESS")]
     listen: SocketAddr,
     /// Methods that are meant to wait, which the p99 leaves out
-    #[arg(long, default_value = "follow,next", value_delimiter = ',', value_name = "METHODS")]
+    #[arg(
+        long,
+        default_value = "follow,next,payment,file_outcomes",
+        value_delimiter = ',',
+        value_name = "METHODS"
+    )]
     long_polls: Vec<String>,
 }
 

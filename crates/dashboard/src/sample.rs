@@ -28,8 +28,8 @@ use crate::Source;
 const PERIOD: Duration = Duration::from_secs(2);
 /// Half an hour.
 const HISTORY_POINTS: usize = 900;
-/// Each takes up to 15 sockets, and the usual limit is 1,024 open files.
-const ASKED_AT_ONCE: usize = 56;
+/// Each takes up to 18 sockets, and the usual limit is 1,024 open files.
+const ASKED_AT_ONCE: usize = 48;
 pub(crate) const OLDEST_PROMISES: usize = 10;
 /// The kernel remembers the settled promises that it has passed, so the next search gets further.
 const PROMISE_SEARCH: Duration = Duration::from_millis(500);
@@ -56,6 +56,8 @@ pub(crate) struct Kernel {
 pub(crate) struct Sample {
     pub status: Status,
     pub alarms: Vec<String>,
+    /// Why new calls are not run.
+    pub hindrance: Option<String>,
     pub peers: Vec<PeerInfo>,
     /// Empty unless it was needed: the listing has a row for every member of the network.
     pub links: Vec<LinkInfo>,
@@ -194,8 +196,14 @@ async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Resu
     let began = Instant::now();
     // Each answer waits for a sync or two, so they are asked for together.
     let first_page = admin.promises(Paging { from: 0, limit: OLDEST_PROMISES as u32 });
-    let (status, peers, info, first_page, histograms) =
-        tokio::join!(admin.status(), admin.peers(), admin.info(), first_page, admin.waits());
+    let (status, peers, info, first_page, histograms, hindrance) = tokio::join!(
+        admin.status(),
+        admin.peers(),
+        admin.info(),
+        first_page,
+        admin.waits(),
+        admin.hindrance()
+    );
     let (status, peers, alarms, first_page) = (status?, peers?, info?.alarms, first_page?);
     let links = if needs_names || peers.iter().any(is_cut) { admin.links().await? } else { Vec::new() };
     let (mut promises, mut next) = (first_page.rows, first_page.next);
@@ -209,7 +217,7 @@ async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Resu
     // A kernel that has yet to be upgraded keeps none.
     let histograms = histograms.unwrap_or_default();
     histograms.iter().filter(|it| !long_polls.contains(&it.method)).for_each(|it| waits += &it.waits);
-    Ok(Sample { status, alarms, peers, links, promises, waits })
+    Ok(Sample { status, alarms, hindrance: hindrance.unwrap_or_default(), peers, links, promises, waits })
 }
 
 #[cfg(test)]
@@ -223,7 +231,7 @@ mod tests {
         let silent = tokio::net::UnixListener::bind(&socket).unwrap();
         tokio::spawn(ask(Admin::new(socket), false, Arc::default()));
         let mut questions = Vec::new();
-        while questions.len() < 5 {
+        while questions.len() < 6 {
             questions.push(timeout(10 * PERIOD, silent.accept()).await.expect("it is waiting for an answer"));
         }
     }

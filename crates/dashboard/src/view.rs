@@ -198,6 +198,7 @@ fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
     let mut notes = Vec::from_iter(status.alarms.iter().map(ToString::to_string));
     notes.extend((status.outbox_percent >= Some(100)).then(|| "its outboxes are full".into()));
     notes.extend(counted([(full as u64, "full link"), (given_up as u64, "long-unreachable peer")]));
+    notes.extend(sample.hindrance.iter().map(|why| format!("new calls are not run: {why}")));
     let is_critical = !notes.is_empty() || copies.is_some_and(|(sound, _)| sound < 2);
     notes.extend(
         copies

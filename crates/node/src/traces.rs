@@ -18,6 +18,7 @@ use crate::{Config, http_client};
 
 const QUEUED_SPANS: usize = 8192;
 const BATCH_SPANS: usize = 512;
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 const GATHERING: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// OTLP's numbers for two kinds of span, and for two statuses.
@@ -75,17 +76,33 @@ async fn keep_sending(
             json!({ "resourceSpans": [{ "resource": { "attributes": resource }, "scopeSpans": spans }] });
         let request = http.post(url.clone()).header(CONTENT_TYPE, "application/json").timeout(PATIENCE);
         let sent = request.body(body.to_string()).send().await.and_then(Response::error_for_status);
-        if let Err(error) = &sent {
-            dropped.fetch_add(count, Relaxed);
-            if !was_failing {
-                tracing::warn!("spans are dropped until the collector takes them: {error}");
-            }
+        let (lost, why) = match sent {
+            Ok(response) => rejected(response).await,
+            Err(error) => (count, error.to_string()),
+        };
+        dropped.fetch_add(lost.min(count), Relaxed);
+        if lost > 0 && !was_failing {
+            tracing::warn!("spans are dropped until the collector takes them: {why:.500}");
         }
-        was_failing = sent.is_err();
+        was_failing = lost > 0;
         if queued.len() < BATCH_SPANS {
             sleep(GATHERING).await;
         }
     }
+}
+
+/// How many spans a success leaves out, and why.
+async fn rejected(mut response: Response) -> (usize, String) {
+    let mut body = Vec::new();
+    while body.len() < MAX_ANSWER_BYTES
+        && let Ok(Some(part)) = response.chunk().await
+    {
+        body.extend(part);
+    }
+    let partial = &serde_json::from_slice::<Value>(&body).unwrap_or_default()["partialSuccess"];
+    // OTLP allows the number with or without quotes.
+    let count = partial["rejectedSpans"].to_string().trim_matches('"').parse();
+    (count.unwrap_or(0), partial["errorMessage"].to_string())
 }
 
 fn attributes(pairs: &[(&str, String)]) -> Value {

@@ -8,11 +8,11 @@ use tokio::net::TcpListener;
 use vatkeep_local::Network;
 use vatkeep_node::{Key, Statement};
 
-use crate::harness::{At, PATIENCE, World};
+use crate::harness::{At, PATIENCE, Workshop, World, eventually};
 use crate::remote::configure;
 
 /// Plays a collector until it has a span with this name.
-async fn spans_until(collector: &TcpListener, name: &str) -> Vec<Value> {
+async fn spans_until(collector: &TcpListener, name: &str, answer: &str) -> Vec<Value> {
     let mut spans = Vec::<Value>::new();
     while spans.iter().all(|span| span["name"] != name) {
         let (mut socket, mut request) = (collector.accept().await.unwrap().0, Vec::new());
@@ -24,13 +24,33 @@ async fn spans_until(collector: &TcpListener, name: &str) -> Vec<Value> {
             }
         };
         assert!(request.starts_with(b"POST /v1/traces "));
-        socket
-            .write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}")
-            .await
-            .unwrap();
+        let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}", answer.len());
+        socket.write_all(format!("{head}\r\n\r\n{answer}").as_bytes()).await.unwrap();
         spans.extend(body["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap().clone());
     }
     spans
+}
+
+#[tokio::test]
+async fn spans_that_a_collector_rejects_in_a_success_are_counted_as_dropped() {
+    let (mut shop, collector) = (Workshop::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (at, address) = (shop.init("bank").await, collector.local_addr().unwrap());
+    configure(&at, |config| config.traces_url = Some(format!("http://{address}")));
+    let _kernel = shop.run(&at).await;
+    let ledger = at.ok("vat deploy ledger example:ledger").await;
+    let url = format!("{}/summary", ledger.trim()).parse().unwrap();
+    let http = vatkeep_node::http_client(&url, None).unwrap();
+    for (total, count) in [(1, json!(1)), (2, json!("1"))] {
+        let parent = format!("00-{}-{}-01", "ab".repeat(16), "cd".repeat(8));
+        http.post(url.clone()).header("traceparent", parent).send().await.unwrap();
+        let answer = json!({ "partialSuccess": { "rejectedSpans": count } });
+        spans_until(&collector, "summary", &answer.to_string()).await;
+        eventually("the span is counted", async || {
+            let metrics = http.get(url.join("/metrics").unwrap()).send().await.unwrap();
+            metrics.text().await.unwrap().contains(&format!("vatkeep_spans_dropped_total {total}\n"))
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
@@ -61,8 +81,9 @@ async fn a_slow_settlement_is_explained_traced_and_proved_after_it_has_ended() {
     let said = hub.ok("why slow").await;
     assert!(said.contains(&format!("5 in account 1 at {late}; its reserve was answered by")), "{said}");
 
-    let spans =
-        tokio::time::timeout(PATIENCE, spans_until(&collector, &format!("reserve {late}"))).await.unwrap();
+    let spans = tokio::time::timeout(PATIENCE, spans_until(&collector, &format!("reserve {late}"), "{}"))
+        .await
+        .unwrap();
     let named = |name: &str| spans.iter().find(|span| span["name"] == name).unwrap();
     let [call, quick, late] = ["settle", &format!("reserve {quick}"), &format!("reserve {late}")].map(named);
     assert!(spans.iter().all(|span| span["traceId"] == trace));
