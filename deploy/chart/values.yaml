@@ -17,6 +17,9 @@ clientUrls: []
 # More tables for kernel.toml, such as [archive] or [limits].
 extraConfig: ""
 
+# Pods that start while this is true run no kernel, so that `restore` and `incarnation new` can be run in them.
+stopped: false
+
 # Each copy gets a Service of this type, such as LoadBalancer, for peers and clients outside the cluster.
 publicServiceType: ""
 

@@ -171,12 +171,22 @@ fn follow(path: &Path) -> Result<PathBuf> {
     bail!("its symbolic links go round in a circle")
 }
 
+/// NFS gives an exclusive lock only on a file that is open for writing, and a shared one only if it is for reading.
+pub(crate) fn open_to_lock(path: &Path) -> std::io::Result<File> {
+    File::options().read(true).write(true).open(path).or_else(|_| File::open(path))
+}
+
 /// Waits for a lock, which lasts until the file is closed. Another user may have made the file.
 pub fn lock(path: &Path, take: fn(&File) -> std::io::Result<()>) -> Result<File> {
     let create = |_| {
-        File::create(path).and_then(|file| file.set_permissions(Permissions::from_mode(0o644)).map(|()| file))
+        File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(path)
+            .and_then(|file| file.set_permissions(Permissions::from_mode(0o644)).map(|()| file))
     };
-    let file = File::open(path).or_else(create);
+    let file = open_to_lock(path).or_else(create);
     file.and_then(|file| take(&file).map(|()| file))
         .with_context(|| format!("cannot lock {}", path.display()))
 }
@@ -191,7 +201,19 @@ pub(crate) fn parent(path: &Path) -> &Path {
 
 #[cfg(test)]
 mod tests {
-    use super::is_private;
+    use std::io::{Read, Write};
+
+    use super::{File, is_private, lock};
+
+    #[test]
+    fn a_lock_is_open_both_ways_as_nfs_needs_whether_or_not_it_is_new() {
+        let folder = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            let mut file = lock(&folder.path().join("lock"), File::lock).unwrap();
+            file.read_to_end(&mut Vec::new()).unwrap();
+            file.write_all(b"x").unwrap();
+        }
+    }
 
     #[test]
     fn only_root_may_share_a_secret_and_only_for_a_group_to_read() {

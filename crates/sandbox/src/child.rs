@@ -62,6 +62,10 @@ fn serve() -> Result<Vec<u8>, String> {
     }
     let mut module = Vec::new();
     io::stdin().read_to_end(&mut module).map_err(failed)?;
+    // An empty one is only `check`, which must get its refusal.
+    if !module.is_empty() {
+        crate::scarcity::give_way();
+    }
     native_code(&module, std::env::var(THREADS).is_ok_and(|threads| threads != "1"))
 }
 

@@ -19,6 +19,7 @@ mod pages;
 mod places;
 mod program;
 mod rewrite;
+mod scarcity;
 mod seals;
 
 pub use child::compile_in_children;

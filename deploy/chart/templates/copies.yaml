@@ -7,14 +7,13 @@ spec:
   replicas: 3
   serviceName: {{ .Release.Name }}
   podManagementPolicy: Parallel
-  minReadySeconds: 5
+  # A rolling update would stop one copy while another is down, and the leader at any point. The script `restart` does neither.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: {{- include "vatkeep.labels" . | nindent 6 }}
   template:
     metadata:
       labels: {{- include "vatkeep.labels" . | nindent 8 }}
-      annotations:
-        checksum/config: {{ include (print .Template.BasePath "/config.yaml") . | sha256sum | quote }}
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -40,12 +39,14 @@ spec:
             - { name: VATKEEP_DIR, value: /var/lib/vatkeep/kernel }
             - { name: VATKEEP_LOG_FORMAT, value: json }
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: STOPPED, value: {{ .Values.stopped | toString | quote }} }
           ports:
             - { name: monitor, containerPort: 7403 }
-          # A follower that has caught up is sound, so a rolling restart goes on only when it can spare the next copy.
+          # A follower that has caught up is sound, so a drain goes on only when it can spare the next copy.
           readinessProbe:
             httpGet: { path: /health/sound, port: 7403 }
             periodSeconds: 2
+          {{- if ne (toString .Values.stopped) "true" }}
           startupProbe:
             httpGet: { path: /health/live, port: 7403 }
             periodSeconds: 2
@@ -54,6 +55,7 @@ spec:
             httpGet: { path: /health/live, port: 7403 }
             timeoutSeconds: 10
             failureThreshold: 6
+          {{- end }}
           resources: {{ toJson .Values.resources }}
           securityContext:
             allowPrivilegeEscalation: false

@@ -25,7 +25,7 @@ impl Shared {
     pub fn reload_after_edits(self: &Arc<Self>) {
         let shared = self.clone();
         self.side.spawn_blocking(move || {
-            if File::open(shared.dir.editing_path()).and_then(|file| file.lock()).is_ok() {
+            if files::open_to_lock(&shared.dir.editing_path()).and_then(|file| file.lock()).is_ok() {
                 // A failure has raised an alarm.
                 drop(shared.reload());
             }

@@ -366,7 +366,7 @@ fn digest(text: &str) -> String {
 /// Kernels that share a roster's file each have their own history and lock, so their commands lock the file itself.
 fn take_turn(path: &Path) -> std::io::Result<File> {
     loop {
-        let file = File::open(path)?;
+        let file = files::open_to_lock(path)?;
         file.lock()?;
         if file.metadata()?.ino() == path.metadata()?.ino() {
             return Ok(file);
