@@ -108,6 +108,8 @@ pub trait Host {
     fn now(&mut self) -> Time;
     /// Fixed for the whole crank.
     fn moment(&mut self) -> Moment;
+    /// At most this many more milliseconds have passed since then than the steady clock has counted.
+    fn uncounted_ms(&mut self, since: Moment) -> u64;
     /// Unpredictable to other vats and kernels.
     fn random(&mut self) -> u64;
     /// The mark of the vat's history. If it has changed, the vat's state came from a backup or a copied store.

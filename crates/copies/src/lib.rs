@@ -93,6 +93,8 @@ pub enum Output {
         tenure: u64,
         store: Store,
         copied: bool,
+        /// The log's last record was written no earlier, if this copy saw it come.
+        last_record_us: Option<u64>,
     },
     Written {
         ticket: u64,

@@ -8,6 +8,7 @@ mod choosing;
 mod electing;
 mod fetching;
 mod flow;
+mod freshness;
 mod handing_over;
 mod health;
 mod hearing;
@@ -138,6 +139,7 @@ pub(crate) struct Running {
     sparing: sparing::Sparing,
     held_back: VecDeque<holding_back::HeldBack>,
     standing_by: standing_by::StandingBy,
+    freshness: freshness::Freshness,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -224,6 +226,7 @@ impl Running {
             sparing: Default::default(),
             held_back: VecDeque::new(),
             standing_by: Default::default(),
+            freshness: freshness::Freshness::new(context),
         };
         if running.has_joined() {
             running.stand_soon(context);

@@ -304,13 +304,15 @@ impl Shared {
                 Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Errand(bytes) => self.post.errand(bytes),
                 Output::Incarnation(number) => (self.events)(Event::Incarnation(number)),
-                Output::Lead { tenure, store, copied } => {
+                Output::Lead { tenure, store, copied, last_record_us } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure {
                         store,
                         copied,
                         is_space_low: false,
+                        last_record: last_record_us
+                            .map(|us| self.began + std::time::Duration::from_micros(us)),
                         log: Box::new(log),
                     }));
                 }

@@ -68,12 +68,21 @@ pub struct WasmHost {
     now: Option<u64>,
     moment: Option<u64>,
     incarnation: Option<u64>,
+    /// All time since this moment is known to have been counted.
+    counted_from: u64,
 }
 
 impl WasmHost {
     #[inline(always)]
     fn new() -> Self {
-        Self { reply: Inbox::new(), rejection: None, now: None, moment: None, incarnation: None }
+        Self {
+            reply: Inbox::new(),
+            rejection: None,
+            now: None,
+            moment: None,
+            incarnation: None,
+            counted_from: u64::MAX,
+        }
     }
 }
 
@@ -86,6 +95,15 @@ impl Host for WasmHost {
     #[inline]
     fn moment(&mut self) -> Moment {
         Moment(*self.moment.get_or_insert_with(|| imports::moment()))
+    }
+
+    #[inline]
+    fn uncounted_ms(&mut self, Moment(since): Moment) -> u64 {
+        let ms = if since < self.counted_from { imports::uncounted_ms(since) } else { 0 };
+        if ms == 0 {
+            self.counted_from = self.counted_from.min(since);
+        }
+        ms
     }
 
     #[inline]

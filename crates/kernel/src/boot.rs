@@ -41,6 +41,7 @@ pub struct Recovery {
     limits: Limits,
     boot: Boot,
     machine: Option<MachineTime>,
+    last_record_ms: Option<u64>,
     secrets: Secrets,
     meta: Result<(Meta, Vec<u64>), BootError>,
 }
@@ -111,6 +112,7 @@ impl Recovery {
             limits,
             boot,
             machine: None,
+            last_record_ms: None,
             secrets,
             meta,
         }
@@ -120,6 +122,12 @@ impl Recovery {
     #[must_use]
     pub fn on_machine(self, machine: Option<MachineTime>) -> Self {
         Self { machine, ..self }
+    }
+
+    /// Says how long before `boot.now` the log's last record was written, at the most.
+    #[must_use]
+    pub fn last_record_within(self, span: Option<std::time::Duration>) -> Self {
+        Self { last_record_ms: span.map(|span| span.as_millis() as u64 + 1), ..self }
     }
 
     /// For a recovery that began long before its boot: replaces what [`Boot`] said of these.
@@ -184,6 +192,7 @@ impl Recovery {
             limits,
             boot,
             machine,
+            last_record_ms,
             mut secrets,
             ..
         } = self;
@@ -191,7 +200,8 @@ impl Recovery {
         let mut last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
-        let (clock, anchor) = Clock::resume(boot.now, machine, meta.uptime_ms, last_anchor);
+        let last_record_ms = last_record_ms.filter(|_| boot.start == Start::Resume);
+        let (clock, anchor) = Clock::resume(boot.now, machine, last_record_ms, meta.uptime_ms, last_anchor);
         db.anchor.put(0, anchor);
 
         let mut kernel = Kernel {

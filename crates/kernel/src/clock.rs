@@ -6,7 +6,8 @@
 //! | Steady | programs' spans, and the ages of entries | runs on if the next boot can measure that; never jumps |
 //! | Uptime | leases, idempotency keys and the default life of a promise | stands still |
 //!
-//! Neither of the last two ever runs faster than real time, so nothing that they time ends early.
+//! Neither of the last two ever runs faster than real time, so nothing that they time ends early. The steady clock keeps a
+//! list of the time that it may have missed, for what must not happen late.
 
 use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Deadline, Moment, Time};
@@ -21,6 +22,24 @@ pub struct MachineTime {
     pub us: u64,
 }
 
+/// The wall clock and the machine's agree if they differ by no more.
+const AGREEMENT_MS: u64 = 1000;
+/// No boot is quicker. It keeps the moments before a gap apart from those after, though both are rounded up.
+const LEAST_GAP_MS: u64 = 2;
+
+/// The last boots at which time may have passed uncounted, oldest first: the moment after each, and how much at the most.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Gaps([(Moment, u64); 8]);
+
+impl Gaps {
+    /// The oldest is put down to the one after it, which can only overstate.
+    fn push(&mut self, after: Moment, most_ms: u64) {
+        self.0[1].1 = self.0[1].1.saturating_add(self.0[0].1);
+        self.0[0] = (after, most_ms);
+        self.0.rotate_left(1);
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Clock {
     pub now: Now,
@@ -30,28 +49,67 @@ pub(crate) struct Clock {
     downtime_ms: u64,
     /// The part of that which came just before this boot.
     last_downtime_ms: u64,
+    anchor: Anchor,
+}
+
+/// The least and the most time that has passed since the moment `saved`, if the machine's clock has run on since `last`.
+fn measure(now: Now, machine: Option<MachineTime>, saved: Moment, last: &Anchor) -> Option<(u64, u64)> {
+    let (then, machine) = last.machine.zip(machine).filter(|(then, now)| then.clock == now.clock)?;
+    let by_machine = (last.moment.0 + machine.us.checked_sub(then.us)? / 1000).saturating_sub(saved.0);
+    let saved_wall = last.wall_lead_ms.map(|lead| saved.0.wrapping_add_signed(lead));
+    // A clone of the machine has a clock of the same name. A wall clock that has gone back is no witness.
+    Some(match saved_wall.and_then(|saved| now.wall.0.checked_sub(saved)) {
+        Some(by_wall) if by_wall.abs_diff(by_machine) > AGREEMENT_MS => {
+            (by_wall.min(by_machine), by_wall.max(by_machine))
+        }
+        _ => (by_machine, by_machine),
+    })
 }
 
 impl Clock {
     /// `uptime_ms` is as last saved, and `last` is of the last boot. Only that one's will do: an earlier one would
     /// give back time that was lost before later spans began, and end those early.
-    pub fn resume(now: Now, machine: Option<MachineTime>, uptime_ms: u64, last: Anchor) -> (Self, Anchor) {
-        let measured_ms = match (last.machine, machine) {
-            (Some(then), Some(now)) if then.clock == now.clock => {
-                last.moment.0 + now.us.saturating_sub(then.us) / 1000
-            }
-            _ => 0,
-        };
-        let downtime_ms = last.downtime_ms.max(measured_ms.saturating_sub(uptime_ms));
+    pub fn resume(
+        now: Now,
+        machine: Option<MachineTime>,
+        last_record_ms: Option<u64>,
+        uptime_ms: u64,
+        last: Anchor,
+    ) -> (Self, Anchor) {
+        let saved = Moment(uptime_ms + last.downtime_ms);
+        let (mut least_ms, most_ms) =
+            measure(now, machine, saved, &last).unwrap_or((0, last_record_ms.unwrap_or(u64::MAX)));
+        let mut gaps = last.gaps;
+        if most_ms > least_ms && saved.0 > 0 {
+            least_ms = least_ms.max(LEAST_GAP_MS);
+            gaps.push(Moment(saved.0 + least_ms), most_ms.saturating_sub(least_ms));
+        }
+        let (downtime_ms, moment) = (last.downtime_ms + least_ms, Moment(saved.0 + least_ms));
+        let wall_lead_ms = Some(now.wall.0.wrapping_sub(moment.0).cast_signed());
+        let anchor = Anchor { machine, moment, downtime_ms, wall_lead_ms, gaps };
         let clock = Self {
             now,
             boot_steady_us: now.steady_us,
             boot_uptime_ms: uptime_ms,
             downtime_ms,
-            last_downtime_ms: downtime_ms - last.downtime_ms,
+            last_downtime_ms: least_ms,
+            anchor,
         };
-        let anchor = Anchor { machine, moment: clock.moment(), downtime_ms };
         (clock, anchor)
+    }
+
+    /// What to save, if the wall clock has jumped since the anchor was last saved.
+    pub fn anchor_after_jump(&mut self) -> Option<Anchor> {
+        let lead_ms = self.now.wall.0.wrapping_sub(self.moment().0).cast_signed();
+        let saved_ms = self.anchor.wall_lead_ms.as_mut()?;
+        (saved_ms.abs_diff(lead_ms) > AGREEMENT_MS / 2).then(|| *saved_ms = lead_ms)?;
+        Some(self.anchor)
+    }
+
+    /// At most this much more time has passed since `moment` than the steady clock has counted.
+    pub fn uncounted_ms(&self, moment: Moment) -> u64 {
+        let later = self.anchor.gaps.0.iter().filter(|(after, _)| moment < *after);
+        later.fold(0, |sum, (_, most_ms)| most_ms.saturating_add(sum))
     }
 
     pub fn since_boot_ms(&self) -> u64 {
@@ -114,6 +172,7 @@ mod tests {
             boot_uptime_ms: 7,
             downtime_ms: 9,
             last_downtime_ms: 9,
+            anchor: Anchor::default(),
         };
         for began_us in [1300, 1301, 2299] {
             let end = Deadline::Steady(Moment(at(began_us).moment_rounded_up().0 + 5));

@@ -276,6 +276,9 @@ impl Kernel {
         (self.meta.open_promises, self.meta.trapped_calls) =
             (self.graph.open_promises, self.vats.trapped_calls);
         self.timers.note_saved(self.clock.uptime_ms());
+        if let Some(anchor) = self.clock.anchor_after_jump() {
+            self.db.anchor.put(0, anchor);
+        }
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (all_tables!(self), log.backing.changed.take());

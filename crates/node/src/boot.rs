@@ -134,6 +134,7 @@ pub(crate) fn boot(
     is_copied: bool,
     copies: Option<vatkeep_copies::Status>,
     mut standby: Option<Standby>,
+    last_record: Option<Instant>,
 ) -> Result<Booted> {
     let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
@@ -174,6 +175,7 @@ pub(crate) fn boot(
             recovery
                 .at(shared.now(), start)
                 .on_machine(machine_time(config.copies.as_ref().map(|it| it.this), &last_move))
+                .last_record_within(last_record.map(|at| at.elapsed()))
                 .boot(&roster)?,
             reader,
         ))

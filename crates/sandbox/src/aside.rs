@@ -351,6 +351,10 @@ impl Host for Asker {
         self.ask(|host| Ok(host.random())).unwrap_or_default()
     }
 
+    fn uncounted_ms(&mut self, since: Moment) -> u64 {
+        self.ask(move |host| Ok(host.uncounted_ms(since))).unwrap_or(u64::MAX)
+    }
+
     fn incarnation(&mut self) -> u64 {
         self.ask(|host| Ok(host.incarnation())).unwrap_or_default()
     }

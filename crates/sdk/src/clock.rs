@@ -50,6 +50,13 @@ impl Moment {
     pub fn elapsed(self) -> Duration {
         Duration::from_millis(Self::now().0.saturating_sub(self.0))
     }
+
+    /// At most this much more has passed. The steady clock misses the length of a failover, and after a reboot or a move
+    /// it may have missed any length.
+    pub fn uncounted(self) -> Duration {
+        let since = vatkeep_abi::Moment(self.0);
+        Duration::from_millis(history::own_step(|| crank::host(|host| Ok(host.uncounted_ms(since)))))
+    }
 }
 
 impl Add<Duration> for Moment {

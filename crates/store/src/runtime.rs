@@ -48,6 +48,8 @@ pub struct Tenure {
     pub copied: bool,
     /// Until an [`Event::SpaceLow`] says otherwise.
     pub is_space_low: bool,
+    /// The log's last record was written no earlier, if this process saw it come.
+    pub last_record: Option<Instant>,
     pub log: Box<dyn Append>,
 }
 
@@ -248,7 +250,7 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
         maintainer: Bell::default(),
     });
     let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
-    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low, store, log }));
+    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low, last_record: None, store, log }));
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
         if let Err(error) = maintain(&its_syncer) {

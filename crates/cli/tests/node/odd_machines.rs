@@ -266,3 +266,25 @@ async fn a_call_waits_while_no_thread_can_be_started() {
 
     assert_eq!(account.unwrap()["balance"], 1_000_000_000);
 }
+
+#[tokio::test]
+async fn an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock() {
+    let bank = bank_on(odd_network(3)).await;
+    bank.pay().await;
+    let leader = whole(&bank, 0).await;
+    let (own, remote): (Vec<_>, Vec<_>) = bank.network.slots().into_iter().partition(|slot| slot.kernel == 0);
+    own.iter().filter(|&&slot| slot != leader).for_each(|&slot| skew_clock(&bank.network, slot, HOUR_S));
+    remote.iter().for_each(|&slot| bank.network.kill(slot));
+    let client = bank.network.client(0);
+    let leg = |ledger: Ref, amount: i64| json!({ "ledger": ledger, "account": 1, "amount": amount });
+    let legs = [leg(bank.remote_ledger, 1), leg(bank.ledgers[0], -1)];
+    let settlement = (json!({ "id": "open", "legs": legs, "timeout_ms": 600_000 }),);
+    let fail_over = async {
+        let holds = async || client.call::<Value>(bank.ledgers[0], "holds", &json!([])).await.unwrap();
+        until(holds, |page| page["rows"][0].is_object()).await;
+        bank.network.kill(leader);
+        remote.iter().for_each(|&slot| bank.network.start(slot).unwrap());
+    };
+    let (status, ()) = tokio::join!(client.call::<Value>(bank.escrow, "settle", &settlement), fail_over);
+    assert_eq!(status.unwrap()["outcome"], "committed");
+}

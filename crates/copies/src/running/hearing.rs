@@ -147,8 +147,13 @@ impl Running {
         };
         // Screening an append may change the log, so that comes last.
         if allowed && (!is_append || self.screen(context, &mut message, proof)) {
+            self.freshness.hear(context, message.msg_type);
+            let (record, commit) = (super::freshness::new_record(&message), message.commit);
             // The only error is an answer from a copy that is no longer a member.
             let _ = self.node.step(message);
+            if let Some(record) = record {
+                self.date_record(record, commit);
+            }
         }
     }
 

@@ -122,7 +122,8 @@ impl Running {
             context.note(format!("leading in term {term}"));
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
-            context.outputs.push_back(Output::Lead { tenure, copied: self.is_backup(context), store });
+            let (copied, last_record_us) = (self.is_backup(context), self.last_record_us(context));
+            context.outputs.push_back(Output::Lead { tenure, copied, store, last_record_us });
             self.tell_of_space(context);
         }
         let committed = self.node.raft.raft_log.committed;

@@ -540,3 +540,21 @@ fn a_connection_is_replaced_if_either_end_hears_nothing_and_not_otherwise() {
     world.run_ms(3000);
     assert_eq!(world.redials, [(2, 3), (3, 2)].into());
 }
+
+#[test]
+fn a_new_leader_is_told_how_old_the_last_record_can_be() {
+    for (seed, paused_ms) in (0..10).flat_map(|seed| [(seed, 0), (seed, 20_000)]) {
+        let mut world = World::with_seed(seed);
+        world.run_ms(3000);
+        let (leader, followers) = (world.leader(), world.followers());
+        followers.into_iter().for_each(|copy| world.machine(copy).paused = paused_ms > 0);
+        world.run_ms(100);
+        world.power_off(leader);
+        let stopped_us = world.now_us;
+        world.run_ms(paused_ms);
+        followers.into_iter().for_each(|copy| world.machine(copy).paused = false);
+        world.run_until("another led", |world| ![0, leader].contains(&world.leader()));
+        let told_us = world.told_last_record_us.unwrap();
+        assert!((stopped_us - 600_000..stopped_us).contains(&told_us), "{told_us} against {stopped_us}");
+    }
+}

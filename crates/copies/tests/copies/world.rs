@@ -50,6 +50,8 @@ pub struct World {
     pub upkeep_us: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
+    /// What the last kernel was told of when its log's last record was written.
+    pub told_last_record_us: Option<u64>,
     /// Times that a kernel was told to refuse work.
     pub told_space_low: u64,
     /// Times that a kernel was told that its log is free.
@@ -177,6 +179,7 @@ impl World {
             leading_delay_us: 0,
             upkeep_us: u64::MAX / 4,
             told_copied: Vec::new(),
+            told_last_record_us: None,
             told_space_low: 0,
             told_written: 0,
             notices: Vec::new(),
@@ -477,7 +480,8 @@ impl World {
                         machine.delay_us + if kernel.is_some() { self.leading_delay_us } else { 0 };
                     self.send(copy, to, bytes, (delay_us, machine.loss_per_mille))
                 }
-                (Output::Lead { tenure, store, copied }, kernel) => {
+                (Output::Lead { tenure, store, copied, last_record_us }, kernel) => {
+                    self.told_last_record_us = last_record_us;
                     self.told_copied.push(copied);
                     // It may have been deposed again within this step.
                     if let Status { role: Role::Leader, term, .. } = core.status() {

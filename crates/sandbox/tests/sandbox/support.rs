@@ -106,6 +106,7 @@ impl Host for OneObject {
     fn moment(&mut self) -> vatkeep_abi::Moment { vatkeep_abi::Moment(1) }
     fn call_expiring(&mut self, _: Handle, _: &str, _: Value<'_>, _: u64) -> Result<Handle, Fault> { refused() }
     fn random(&mut self) -> u64 { 4 }
+    fn uncounted_ms(&mut self, _: vatkeep_abi::Moment) -> u64 { 0 }
     fn incarnation(&mut self) -> u64 { 1 }
     fn log(&mut self, _: Level, _: &str) {}
     fn set_alarm(&mut self, _: AlarmId<'_>, _: &str, _: Raise) -> Result<(), Fault> { refused() }

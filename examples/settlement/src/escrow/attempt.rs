@@ -1,7 +1,7 @@
-//! A try, as its escrow keeps it: one row, and the rules by which its ledgers' answers change that. Nothing here uses the kernel.
+//! A try, as its escrow keeps it: one row, and the rules by which its ledgers' answers change that. It uses only the kernel's clock.
 //!
 //! A try *ends* once. It commits if every ledger holds its share in time. It is refunded if one declines or the time is up,
-//! and dropped if one cannot say whether the ID was paid. That frees every hold at once.
+//! and dropped if one cannot say whether the ID was paid, or the kernel whether the time is up. That frees every hold at once.
 //!
 //! Its *outcome* is only what ledgers have confirmed, since any ID may have been paid through another escrow, and this one
 //! may yet lose its disk. Either needs a ledger at [another kernel](super::beside), and a refund also needs every payer's. A try
@@ -258,12 +258,21 @@ impl Try {
         matches!(self.bar.as_deref(), Some(Bar::Deferred)) && !self.is_refused
     }
 
+    /// Its terms are unpacked only after an outage.
+    fn may_be_late(&self, now: Moment, due: Moment) -> bool {
+        !self.begun.uncounted().is_zero()
+            && now + Moment(due.0.saturating_sub(self.terms.timeout_ms)).uncounted() > due
+    }
+
     /// Does what follows from the answers so far. The clock is read in the crank that decides, since those may have waited
     /// in the vat's queue, through an outage too. With no moment it decides nothing.
     pub fn advance(&mut self, now: Option<Moment>) {
         if let (None, Some(due), Some(now)) = (self.end, self.due, now) {
             if now > due {
                 self.abort(End::Refunded, Reason::timed_out());
+            } else if self.all(Stage::Held) && self.may_be_late(now, due) {
+                let text = "the escrow could not measure an outage, so the timeout may have passed";
+                self.abort(End::Dropped, Reason::new(Cause::Busy, text));
             } else if self.all(Stage::Held) {
                 self.end = Some(End::Committed);
             }

@@ -288,3 +288,53 @@ fn a_field_that_is_null_has_its_default() {
     let spelt = Spelt { id: "x".into(), legs: market.swap("x", 5).legs, ..Spelt::default() };
     assert!(market.escrow.call::<Status>("settle", (spelt,)).wait().unwrap().applied);
 }
+
+/// The hub stops with a settlement open, and `outage` ends with it running again. Returns the settlement's end.
+fn across(timeout_ms: u64, outage: impl FnOnce(&World, vatkeep_testkit::Kernel)) -> Result<Status, Refusal> {
+    let world = World::new();
+    let market = Market::native(&world);
+    let terms = Settlement { timeout_ms: Some(timeout_ms), ..market.swap("x", 5) };
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.escrow.settle(terms.clone());
+    world.run();
+    world.crash(market.hub);
+    world.heal();
+    outage(&world, market.hub);
+    let end = settling.wait().map_err(|error| error.data::<Refusal>().unwrap());
+    market.assert_nothing_frozen();
+    if end.is_err() {
+        assert_eq!(market.escrow.settle(terms).wait().unwrap().outcome, Outcome::Committed);
+    }
+    end
+}
+
+#[test]
+fn a_settlement_does_not_commit_after_an_outage_that_its_kernel_could_not_measure() {
+    // The second wall clock hides the outage.
+    for skew_ms in [0, -20_000] {
+        let end = across(5000, |world, hub| {
+            world.change_machine(hub);
+            world.advance(Duration::from_secs(20));
+            world.skew_clock(hub, skew_ms);
+            world.restart(hub);
+        });
+        assert!(end.unwrap_err().repeat);
+    }
+}
+
+#[test]
+fn a_settlement_goes_on_after_a_restart_unless_the_two_clocks_differ_on_whether_its_time_is_up() {
+    let after = |down_s, skew_ms| {
+        let end = across(3_600_000, |world, hub| {
+            world.advance(Duration::from_secs(down_s));
+            world.skew_clock(hub, skew_ms);
+            world.restart(hub);
+        });
+        end.map(|status| status.outcome).map_err(|refusal| refusal.repeat)
+    };
+    assert_eq!(after(20, 0), Ok(Outcome::Committed));
+    assert_eq!(after(20, 60_000), Ok(Outcome::Committed));
+    assert_eq!(after(7200, 0), Ok(Outcome::Refunded));
+    // As at a clone of the machine, whose clock is two hours further on.
+    assert_eq!(after(7200, -7_199_000), Err(true));
+}

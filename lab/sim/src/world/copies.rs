@@ -157,7 +157,7 @@ impl World {
                 let delay_us = if self.rng.u32(..500) == 0 { self.rng.u64(..100_000) } else { 200 };
                 self.plan(to, delay_us, Chore::Copy(CopyChore::Receive { from: machine, bytes }));
             }
-            Output::Lead { tenure, store, copied } => {
+            Output::Lead { tenure, store, copied, .. } => {
                 self.count("leaders elected");
                 if let Err(error) = self.boot(machine, &store, copied, tenure) {
                     self.core(machine).expect("it has just spoken").fail(tenure, error.clone());

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Incarnation, KernelId};
 
-use crate::{MachineTime, admin::Mode};
+use crate::{MachineTime, admin::Mode, clock::Gaps};
 
 /// In every record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +45,11 @@ pub(crate) struct Anchor {
     pub machine: Option<MachineTime>,
     pub moment: Moment,
     pub downtime_ms: u64,
+    /// How far the wall clock was ahead of it, at the last record. Rows of 0.6 end before this.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub wall_lead_ms: Option<i64>,
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub gaps: Gaps,
 }
 
 /// The history written by one boot: the records after position `start`, up to the next branch's.

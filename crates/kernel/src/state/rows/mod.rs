@@ -19,3 +19,12 @@ pub(crate) use promises::*;
 pub(crate) use room::*;
 pub(crate) use values::*;
 pub(crate) use vats::*;
+
+/// For a last field, which earlier rows lack.
+fn unless_ended<'de, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: serde::Deserialize<'de> + Default,
+{
+    Ok(T::deserialize(from).unwrap_or_default())
+}

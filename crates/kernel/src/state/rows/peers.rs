@@ -100,12 +100,8 @@ pub(crate) struct PairRow {
 pub(crate) struct SavedPair {
     pub row: PairRow,
     /// While it is connected, the marks that it was given since the peer was last heard. Rows before format 5 end without it.
-    #[serde(deserialize_with = "unless_ended")]
+    #[serde(deserialize_with = "super::unless_ended")]
     pub given: Option<Given>,
-}
-
-fn unless_ended<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Given>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or(None))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -232,6 +232,11 @@ impl<G: Ground> Host for Crank<'_, G> {
         self.ground.clock().moment_rounded_up()
     }
 
+    fn uncounted_ms(&mut self, since: Moment) -> u64 {
+        self.draft.questions += 1;
+        self.ground.clock().uncounted_ms(since)
+    }
+
     fn incarnation(&mut self) -> u64 {
         self.draft.questions += 1;
         self.ground.mark()
