@@ -132,6 +132,9 @@ impl Engine {
                 }
                 Ok(Some(Event::Ack(ack))) => {
                     session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
+                    if let Some(rate) = session.link.take_throughput() {
+                        self.kernel.hear_line_rate(peer, rate.bytes_per_s, rate.was_full);
+                    }
                     let taken = self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel);
                     taken.map(|()| self.weigh_acknowledgement(conn, ack))
                 }

@@ -31,6 +31,8 @@ pub(crate) struct Inflow {
     spent: u64,
     spent_at_tick: u64,
     needed_limit: u64,
+    /// The length of the last batch that had to wait for credit. So much of a window may go unused.
+    needed_bytes: u64,
     has_backlog: bool,
     was_streaming: bool,
     /// What the link would like, if the pool allows.
@@ -54,6 +56,7 @@ impl Inflow {
             spent: 0,
             spent_at_tick: 0,
             needed_limit: 0,
+            needed_bytes: 0,
             has_backlog: false,
             was_streaming: false,
             wanted_bytes: settings.base_window_bytes,
@@ -91,7 +94,7 @@ impl Inflow {
         if limit > self.spent + Batch::MAX_BYTES as u64 {
             return Err(Violation::Overdrawn);
         }
-        self.needed_limit = limit;
+        (self.needed_limit, self.needed_bytes) = (limit, limit.saturating_sub(self.spent));
         Ok(())
     }
 
@@ -150,6 +153,9 @@ impl Inflow {
         }
         self.judge_window(inbox_bytes, settings);
         window = window.min(self.wanted_bytes);
+        if window == settings.max_window_bytes && window > base {
+            window += self.needed_bytes.min(settings.pool_bytes.saturating_sub(pool.lent_bytes + window));
+        }
         let mut limit = taken + window;
         let is_blocked = self.needed_limit > self.limit;
         if is_blocked && inbox_bytes == 0 && pool.lent_bytes < 2 * settings.pool_bytes {

@@ -10,6 +10,7 @@ mod pulse;
 mod round_trip;
 mod session;
 mod settings;
+mod throughput;
 
 pub use credit::Pool;
 pub use frame::{Decoder, Frame, Greeting, PREFACE, Serial, Violation};
@@ -17,6 +18,7 @@ pub use gate::{Durable, Gate, Held, Message};
 pub use pulse::{Expired, Interest};
 pub use session::{Event, Link};
 pub use settings::Settings;
+pub use throughput::Throughput;
 
 /// One connection. An engine never uses a number twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]

@@ -13,6 +13,7 @@ use crate::{
     credit::{Inflow, Outflow},
     pulse::Pulse,
     round_trip::RoundTrip,
+    throughput::{Meter, Throughput},
 };
 
 const MAX_REASON_BYTES: usize = 400;
@@ -45,6 +46,7 @@ pub struct Link {
     /// Since when parts of a frame have been arriving with nothing written in return.
     part_since_us: Option<u64>,
     round_trip: RoundTrip,
+    meter: Meter,
     inflow: Inflow,
     outflow: Outflow,
     is_greeted: bool,
@@ -67,6 +69,7 @@ impl Link {
             settings,
             protocol,
             round_trip: RoundTrip::default(),
+            meter: Meter::default(),
             opened_at_us: now_us,
             decoder: Decoder::default(),
             pulse: Pulse::new(now_us),
@@ -100,6 +103,11 @@ impl Link {
     pub fn most_bytes_per_s(&self) -> Option<u64> {
         let window_bytes = self.settings.max_window_bytes.max(Settings::default().max_window_bytes);
         Some(window_bytes * 1_000_000 / self.round_trip.least_us?.max(1))
+    }
+
+    /// What it has been seen to carry since this was last asked.
+    pub fn take_throughput(&mut self) -> Option<Throughput> {
+        self.meter.news.take()
     }
 
     /// What our greeting must offer.
@@ -169,6 +177,7 @@ impl Link {
             }
             Frame::Ack(ack) => {
                 self.last_acknowledged = self.last_acknowledged.max(ack.received);
+                self.meter.hear_ack(now_us, ack.received, self.round_trip.least_us);
                 return Ok(Some(Event::Ack(ack)));
             }
             Frame::Credit { limit } => {
@@ -244,6 +253,7 @@ impl Link {
             self.waiting.pop_front_if(|(batch, _)| self.outflow.spend(batch.entries.len() as u64))
         {
             self.last_sent = batch.first + u64::from(batch.count) - 1;
+            self.meter.note_sent(self.last_sent, batch.entries.len() as u64);
             self.backlog = backlog;
             self.write(&Frame::Batch { batch, backlog });
         }

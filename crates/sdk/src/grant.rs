@@ -21,7 +21,7 @@ impl<T: Object> Ref<T> {
     }
 }
 
-/// Ends a grant, if there is one. Calls that have already arrived still run.
+/// Ends a grant, if there is one. Calls to it that have yet to run fail.
 pub fn withdraw_grant(name: &str) {
     history::trace(|trail| _ = trail.bytes(name.as_bytes()));
     history::unit_step(|| crank::host(|host| host.grant(name, None)));

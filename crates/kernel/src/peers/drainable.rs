@@ -1,7 +1,7 @@
 //! Keeping an outbox to what its link can drain in time.
 //!
-//! A link carries one window in each round trip, however idle both machines are. What was learnt of it is stored, since a
-//! backlog gathers while there is no link to time.
+//! A link carries one window in each round trip, however idle both machines are, and its line may carry less. What was learnt
+//! of it is stored, since a backlog gathers while there is no link to time.
 
 use vatkeep_wire::KernelId;
 
@@ -27,7 +27,7 @@ pub(super) struct DrainRate {
 impl PairStep<'_> {
     pub(super) fn load_drainable(&mut self) {
         self.db.drainable.keep_resident(&PairId(0));
-        self.db.drainable.slice(&PairId(0), usize::MAX, |id, bytes| self.peers[*id].drainable_bytes = *bytes);
+        self.db.drainable.slice(&PairId(0), usize::MAX, |id, bytes| self.peers[*id].drainable = *bytes);
     }
 
     pub fn hear_link_rate(&mut self, peer: KernelId, bytes_per_s: u64) {
@@ -36,9 +36,18 @@ impl PairStep<'_> {
             bytes if bytes < self.limits.peer_outbox_bytes => bytes,
             _ => u64::MAX,
         };
-        if bytes.abs_diff(self.peers[id].drainable_bytes) > bytes / 16 {
-            self.peers[id].drainable_bytes = bytes;
-            self.db.drainable.put(id, bytes);
+        if bytes.abs_diff(self.peers[id].drainable.by_window) > bytes / 16 {
+            self.peers[id].drainable.by_window = bytes;
+            self.db.drainable.put(id, self.peers[id].drainable);
+        }
+    }
+
+    pub fn hear_line_rate(&mut self, peer: KernelId, bytes_per_s: u64, was_full: bool) {
+        let Some(id) = self.peers.live(peer) else { return };
+        let (bytes, drainable) = (bytes_per_s.saturating_mul(DRAIN_S), &mut self.peers[id].drainable);
+        if was_full || drainable.by_line.is_some_and(|known| known < bytes) {
+            drainable.by_line = Some(bytes);
+            self.db.drainable.put(id, *drainable);
         }
     }
 

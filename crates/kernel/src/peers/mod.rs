@@ -47,8 +47,8 @@ use crate::{
     room::long_part,
     schedule::{Pacers, Source},
     state::{
-        Backing, Decider, Given, Group, Kind, Load, Meta, Object, ObjectId, PairId, PairRow, PairTables,
-        PromiseId, SavedPair, Standing, Work,
+        Backing, Decider, Drainable, Given, Group, Kind, Load, Meta, Object, ObjectId, PairId, PairRow,
+        PairTables, PromiseId, SavedPair, Standing, Work,
     },
     step::{ReadOnly, step},
     vats::VatPart,
@@ -124,7 +124,7 @@ pub(crate) struct Pair {
     awaits_trim: bool,
     /// The size of the last send that found no room, unless the outbox has been emptied since.
     pub refused_bytes: std::cell::Cell<u64>,
-    pub drainable_bytes: u64,
+    pub drainable: Drainable,
     /// About how much of its outbox is in long entries, past what a short one takes.
     pub long_bytes: u64,
     pub checks: reconcile::Checks,
@@ -157,7 +157,7 @@ impl Pair {
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
-            drainable_bytes: drainable::UNTIMED_BYTES,
+            drainable: Drainable { by_window: drainable::UNTIMED_BYTES, by_line: None },
             long_bytes: 0,
             checks: Default::default(),
         }
@@ -406,10 +406,10 @@ impl PairStep<'_> {
 
     /// If the member has no pair, it gets one for [`WHOEVER_ANSWERS`].
     fn pair_with_member(&mut self, member: KernelId) -> Result<PairId, Rejection> {
-        if let Some(pair) = self.peers.present(member) {
+        let members = self.history.members();
+        if let Some(pair) = self.peers.present(member).filter(|_| members.is_member(member)) {
             return Ok(pair);
         }
-        let members = self.history.members();
         if members.is_retired(member) || members.has_retired_us(member, members.latest(member)) {
             return Err(crate::graph::broken(Code::PeerRetired));
         }

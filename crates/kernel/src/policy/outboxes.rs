@@ -55,7 +55,8 @@ impl Policy<'_> {
     }
 
     fn most_outbox_bytes(&self, id: PairId) -> u64 {
-        self.limits.peer_outbox_bytes.min(self.peers[id].drainable_bytes)
+        let drainable = self.peers[id].drainable;
+        self.limits.peer_outbox_bytes.min(drainable.by_window).min(drainable.by_line.unwrap_or(u64::MAX))
     }
 
     /// Whether new work for this peer could not be settled in time. A short outbox is never refused because of others.

@@ -82,6 +82,11 @@ impl Kernel {
         self.with_pairs(|pairs| pairs.hear_link_rate(peer, bytes_per_s));
     }
 
+    /// The link has carried so much. Unless it `was_full`, it may be able to carry more.
+    pub fn hear_line_rate(&mut self, peer: KernelId, bytes_per_s: u64, was_full: bool) {
+        self.with_pairs(|pairs| pairs.hear_line_rate(peer, bytes_per_s, was_full));
+    }
+
     /// Bytes received from the peer and not yet taken.
     pub fn inbox_bytes(&self, peer: KernelId) -> usize {
         self.peers.inbox_bytes(peer)

@@ -311,7 +311,7 @@ tables! {
     /// Imports whose first claim is unanswered.
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
     /// The bytes that the pair's link can drain in time, once it has been timed.
-    62 drainable: PairId => u64, ordered false;
+    62 drainable: PairId => Drainable, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
     /// Only release 0.6 stored these, and nothing reads them.

@@ -80,6 +80,11 @@ impl VatStep<'_> {
 
     /// Leaves it to a later step, even after a restart.
     pub(crate) fn put_off(&mut self, consequence: Consequence) {
+        self.store(consequence, None);
+    }
+
+    /// With no place, it goes behind all the others.
+    fn store(&mut self, consequence: Consequence, place: Option<u64>) {
         consequence.each_slot(|slot| self.graph.hold(slot, By::Root));
         match &consequence {
             Consequence::Settle(id, outcome) => {
@@ -96,8 +101,10 @@ impl VatStep<'_> {
             }
             _ => {}
         }
-        let place = self.ids.draw();
-        self.db.consequences.create_new(place, consequence);
+        match place {
+            Some(place) => self.db.consequences.create(place, consequence),
+            None => self.db.consequences.create_new(self.ids.draw(), consequence),
+        }
     }
 
     /// A probe for a step's worth of the stored ones. Returns their places, and whether one ends the sequels.
@@ -114,7 +121,7 @@ impl VatStep<'_> {
         (places, ends_sequels)
     }
 
-    /// Returns whether it is finished.
+    /// It must be the first. Returns whether it is finished, with all that it has set off.
     pub(crate) fn carry_out_stored(&mut self, place: u64) -> bool {
         let consequence = self.db.consequences.remove(&place).expect("it was just listed");
         consequence.each_slot(|slot| self.graph.release(slot, By::Root));
@@ -136,7 +143,15 @@ impl VatStep<'_> {
         } else {
             self.carry_out(consequence);
         }
-        self.agenda.vacant_place.take().is_some()
+        let is_vacant = self.agenda.vacant_place.take().is_some();
+        // These are part of it, so they go ahead of what waits for it. Their promises drew lower IDs, which leaves room.
+        let count = self.agenda.consequences.len() as u64;
+        let first = (place + u64::from(is_vacant)).checked_sub(count);
+        for nth in 0..count {
+            let consequence = self.agenda.consequences.pop_front().expect("it was just counted");
+            self.store(consequence, first.map(|first| first + nth));
+        }
+        is_vacant && count == 0
     }
 
     fn carry_out(&mut self, consequence: Consequence) {

@@ -10,7 +10,8 @@ use crate::{
     graph::{By, Way, undeliverable},
     mail::{Callee, GrantName, Incoming, ToPairs},
     state::{
-        Call, Decider, Kind, Listener, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot, VatId,
+        ByName, Call, Decider, Kind, Listener, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot,
+        VatId,
     },
 };
 
@@ -50,15 +51,15 @@ impl VatStep<'_> {
             {
                 (Err(undeliverable(Code::BadTarget).into()), None)
             }
-            Callee::Slot(slot) => (Ok(slot), None),
+            Callee::Slot(slot) => (Ok((slot, self.way(slot))), None),
             Callee::Grant(grant) => {
-                let (GrantName { vat, name }, caller) = *grant;
-                (self.find_grant(&vat, &name).map(Slot::from).map_err(Box::new), Some(caller))
+                let (GrantName { vat, name }, address) = *grant;
+                let target = self.expect_grant(&vat, &name).map(|(vat, it)| (it.into(), Way::Vat(vat, it)));
+                (target.map_err(Box::new), Some(Box::new(ByName { address, grant: Some(name) })))
             }
             Callee::None(error) => (Err(error), None),
         };
-        let target = target.map_err(|error| self.fail(reply, &method, *error)).ok()?;
-        let mut way = self.way(target);
+        let (target, mut way) = target.map_err(|error| self.fail(reply, &method, *error)).ok()?;
         let reply = match reply {
             ReplyTo::Asker(pair, number) if method.is_empty() || !self.policy().runs_at_once(way) => {
                 ReplyTo::Promise(self.owe_result(pair, number))

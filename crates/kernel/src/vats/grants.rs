@@ -2,7 +2,7 @@
 //!
 //! A grant is an entry in a map of its vat's root, so it is held, rolled back and terminated with the vat's other state.
 //! Nothing is stored for a caller, and nothing names an incarnation. Each call goes to the pair that its member has when
-//! it is sent, and is looked up as it arrives.
+//! it is sent, and is looked up as it runs.
 
 use vatkeep_abi::{Code, Effect, Moment, RESTORE_GRANT, Rejection};
 use vatkeep_wire::KernelId;
@@ -45,14 +45,29 @@ impl Granted {
 }
 
 impl VatStep<'_> {
-    /// It serves as its own probe.
-    pub(crate) fn find_grant(&mut self, vat: &str, name: &str) -> Result<ObjectId, Rejection> {
+    fn granting_vat(&self, vat: &str, name: &str) -> Result<VatId, Rejection> {
         let id =
             *self.vats.by_name.get(vat).ok_or_else(|| no_such_grant("its kernel has no vat of that name"))?;
         if name == RESTORE_GRANT {
             return Err(no_such_grant("its vat grants nothing by that name"));
         }
-        self.grant_of(id, name)
+        Ok(id)
+    }
+
+    /// It serves as its own probe.
+    pub(crate) fn find_grant(&mut self, vat: &str, name: &str) -> Result<ObjectId, Rejection> {
+        self.grant_of(self.granting_vat(vat, name)?, name)
+    }
+
+    /// The target to queue a call with. A task that is ahead of it may yet make the grant.
+    pub(super) fn expect_grant(&mut self, vat: &str, name: &str) -> Result<(VatId, ObjectId), Rejection> {
+        let id = self.granting_vat(vat, name)?;
+        match self.grant_of(id, name) {
+            Err(error) if self.vats[id].queue().entries > 0 => {
+                Ok((id, self.new_object(Kind::Broken(error.code))))
+            }
+            found => Ok((id, found?)),
+        }
     }
 
     /// The mark of the history has changed.
@@ -64,7 +79,8 @@ impl VatStep<'_> {
         }
     }
 
-    fn grant_of(&mut self, id: VatId, name: &str) -> Result<ObjectId, Rejection> {
+    /// It serves as its own probe.
+    pub(super) fn grant_of(&mut self, id: VatId, name: &str) -> Result<ObjectId, Rejection> {
         let object = match &self.vats[id].last_grant {
             Some((last, object)) if last == name => *object,
             _ => {
@@ -91,6 +107,7 @@ impl VatStep<'_> {
             member if member == self.past.party().id => {
                 self.vats.by_name.get(&*granted.vat).copied().map(Queue::Vat)
             }
+            member if !self.past.is_member(member) => None,
             member => self.peers.present(member).map(Queue::Outbox),
         }
     }
@@ -100,14 +117,15 @@ impl VatStep<'_> {
         if let Kind::Granted(it) = &self.graph.objects().get(&id)?.kind { Some((**it).clone()) } else { None }
     }
 
-    pub(super) fn route_to_grant(&mut self, target: Slot, call: Call, expiry: Option<Moment>) {
+    pub(super) fn route_to_grant(&mut self, target: Slot, mut call: Call, expiry: Option<Moment>) {
         let granted = self.stored_grant(target).expect("only a call to a grant is sent with a caller");
         let Some(member) = granted.member else {
             return self.fail(call.reply, &call.method, no_such_grant("an address is KERNEL-ID/VAT"));
         };
         if member == self.past.party().id {
-            return match self.find_grant(&granted.vat, &granted.name) {
-                Ok(target) => self.enqueue(self.vats.by_name[&*granted.vat], Task::Call { target, call }),
+            call.caller.iter_mut().for_each(|caller| caller.grant = Some((*granted.name).into()));
+            return match self.expect_grant(&granted.vat, &granted.name) {
+                Ok((vat, target)) => self.enqueue(vat, Task::Call { target, call }),
                 Err(error) => self.fail(call.reply, &call.method, error),
             };
         }

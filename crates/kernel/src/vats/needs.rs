@@ -195,7 +195,7 @@ impl VatStep<'_> {
 
     /// For taking a task off its queue, and up to the start of its crank.
     pub(crate) fn need_task(&mut self, vat: VatId, place: u64) {
-        let (mut held, mut reply, mut called) = (Slots::new(), None, None);
+        let (mut held, mut reply, mut called, mut grant) = (Slots::new(), None, None, None);
         match self.queued_task(vat, place) {
             Some(&Task::Resume(id)) => {
                 if self.graph.holds_only_warm(id.0) && !self.vats[vat].row.terminated {
@@ -207,6 +207,7 @@ impl VatStep<'_> {
                 task.each_slot(|slot| held.push(slot));
                 if let Task::Call { target, call } = task {
                     (reply, called) = (Some(call.reply), Some((*target, call.method.is_empty())));
+                    grant = call.grant().cloned();
                     if let ReplyTo::Promise(result) = call.reply {
                         held.push(result.into());
                     }
@@ -214,12 +215,14 @@ impl VatStep<'_> {
             }
             None => {}
         }
+        let found = grant.filter(|_| !self.vats[vat].row.terminated).map(|name| self.grant_of(vat, &name));
+        held.extend(found.iter().flatten().map(|target| Slot::from(*target)));
         self.graph.need_all(&held);
         // A crank probes for its own reply, but some tasks are answered without one.
         let has_no_crank = self.vats[vat].row.terminated || called.is_some_and(|(target, is_flush)| {
             let is_broken =
                 matches!(self.graph.objects().get(&target), Some(it) if !matches!(it.kind, Kind::Local(_)));
-            is_flush || is_broken || self.vats[vat].is_swamped()
+            is_flush || is_broken || matches!(found, Some(Err(_))) || self.vats[vat].is_swamped()
         });
         reply.filter(|_| has_no_crank).inspect(|reply| self.need_to_reply(*reply, &[]));
     }

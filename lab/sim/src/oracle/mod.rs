@@ -40,6 +40,8 @@ struct KernelModel {
 pub struct Oracle {
     /// Roots that are called by name, which fails once their vat is gone.
     pub granted: BTreeSet<Id>,
+    /// Those that a scenario has put out of reach of calls by name.
+    pub missing_grants: Vec<Id>,
     kernels: Vec<KernelModel>,
     things: Vec<Thing>,
     waits: Vec<Wait>,

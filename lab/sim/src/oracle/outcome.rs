@@ -251,6 +251,7 @@ impl Oracle {
             {
                 true
             }
+            Code::NoSuchObject if self.missing_grants.contains(&id) => true,
             // Its handoff may have lost its pin.
             Code::NoSuchObject => self.may_be_broken(id),
             _ => false,

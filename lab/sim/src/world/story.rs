@@ -35,6 +35,10 @@ impl World {
         std::iter::repeat_with(|| self.deploy(kernel)).find(|vat| vat.is_slow()).expect("it never ends")
     }
 
+    pub fn expect_missing_grant(&mut self, object: Id) {
+        self.stage.borrow_mut().oracle.missing_grants.push(object);
+    }
+
     pub fn root(&self, vat: Vat) -> Url {
         self.roots().iter().find(|(other, _)| *other == vat).expect("the vat is deployed").1
     }

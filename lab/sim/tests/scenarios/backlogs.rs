@@ -119,3 +119,53 @@ fn a_long_link_is_given_no_more_than_it_can_drain_in_time() {
     let taken = world.status(a.kernel).unwrap().outbox_entries;
     assert!((80..=90).contains(&taken), "{taken} MiB were taken");
 }
+
+/// Sends `first` calls of a length, and then `most` behind a cut. Returns how many of those were taken, once all have run.
+fn drain_in_time(setup: Setup, bytes: u32, (first, most): (usize, usize)) -> u64 {
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let far = world.share_object(b, a);
+    let send = move |vat: &mut Crank<'_>| {
+        let far = vat.get(far);
+        vat.padding = bytes;
+        vat.notify(far, "large", &[], Task::Nothing);
+    };
+    let left = |world: &mut World| world.status(a.kernel).unwrap().outbox_entries;
+    (0..first).for_each(|_| world.crank(a, send));
+    assert!(world.run_until(60_000, |world| left(world) == 0));
+
+    world.cut(a.kernel, b.kernel);
+    world.run_for_ms(1000);
+    world.lose_power_and_recover(a.kernel);
+    (0..most).for_each(|_| world.crank(a, send));
+    let taken = left(&mut world);
+    world.heal();
+    assert!(world.run_until(60_000, |world| left(world) < taken));
+    assert!(world.run_until(55_000, |world| left(world) == 0), "the backlog is late");
+    taken
+}
+
+fn line(latency_us: u64, socket_bytes: usize) -> Setup {
+    let limits = Limits { peer_outbox_bytes: 1 << 30, ..Limits::default() };
+    let mut setup = Setup { latency_us, socket_bytes, ..large(limits) };
+    setup.engine.links.silence_ms = 5000;
+    setup
+}
+
+#[test]
+fn a_slow_line_is_given_no_more_than_it_has_shown_that_it_can_drain() {
+    // It carries a megabyte in a second.
+    let taken = drain_in_time(line(10_000, 10_000), 100_000, (80, 800));
+    assert!(taken > 400, "only {taken} were taken");
+}
+
+#[test]
+#[should_panic = "the backlog is late"]
+fn known_issue_a_slow_line_that_was_never_full_is_given_more_than_it_can_drain() {
+    drain_in_time(line(10_000, 10_000), 100_000, (1, 800));
+}
+
+#[test]
+fn a_long_link_carries_a_whole_window_of_long_messages_in_each_round_trip() {
+    let taken = drain_in_time(line(1_000_000, 16 << 20), 1_400_000, (8, 80));
+    assert!(taken > 60, "only {taken} were taken");
+}

@@ -98,6 +98,30 @@ fn a_dormant_promise_settles_for_a_vat_or_a_client_that_only_polls_it() {
 }
 
 #[test]
+fn a_dormant_promise_settles_for_a_vat_that_fails_whenever_it_finds_it_pending() {
+    for code in [Code::Threw, Code::Trapped] {
+        let (mut world, vats @ [first, .., last]) = World::of::<4>(1);
+        let promise = far_promise(&mut world, &vats);
+        fulfil(&mut world, first, promise, None);
+
+        let polls = [(); 2].map(|()| {
+            let poll = world.script(move |vat| {
+                let promise = vat.get(promise);
+                if vat.has_settled(promise) { Finish::DONE } else { Finish::Fail(code) }
+            });
+            let call = world.crank(last, move |vat| {
+                let call = vat.call(vat.root, "poll", &[], poll);
+                vat.follow(call)
+            });
+            world.run_for_ms(1000);
+            world.outcome(call)
+        });
+
+        assert_eq!(polls, [rejected(code, Effect::DidNotRun), FULFILLED]);
+    }
+}
+
+#[test]
 fn a_dormant_promise_whose_relay_has_lost_its_disk_is_in_doubt() {
     for is_known in [false, true] {
         let (mut world, vats @ [.., relay, last]) = World::of::<4>(1);

@@ -128,3 +128,59 @@ fn calls_that_are_pipelined_on_a_call_by_name_keep_their_order_and_their_expiry(
     assert_eq!(world.deliveries(object), ["open", "put", "total"]);
     assert_eq!(world.outcome(late), rejected(Code::Overdue, Effect::DidNotRun));
 }
+
+#[test]
+fn a_call_by_name_finds_the_grant_as_the_calls_before_it_have_left_it() {
+    for (seed, is_local) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let setup = Setup { cold_percent: seed % 2 * 30, cores: 1 + seed as usize % 3, ..Setup::default() };
+        let (mut world, [a, b]) = World::with_setup(seed, setup);
+        let (from, to) = (if is_local { b } else { a }, world.deploy_slow(b.kernel));
+        let root = world.introduce(to, from);
+        let desks = world.crank(to, |vat| {
+            [(); 3].map(|()| {
+                let desk = vat.create(&[]);
+                vat.keep(desk);
+                desk.id()
+            })
+        });
+        world.expect_missing_grant(desks[2]);
+        let changes = [Some(desks[0]), Some(desks[1]), None].map(|desk| {
+            world.script(move |vat| {
+                let desk = desk.map(|desk| vat.get(desk));
+                vat.grant("desk", desk);
+                Finish::DONE
+            })
+        });
+        let calls = world.crank(from, move |vat| {
+            [0, 1, 2].map(|nth| {
+                let (root, desk) = (vat.get(root), vat.granted(to, "desk", desks[nth]));
+                vat.call(root, "change", &[], changes[nth]);
+                let call = vat.call(desk, "read", &[], Task::Nothing);
+                vat.follow(call)
+            })
+        });
+        let mut events = 0..4 * seed;
+        world.run_until(1000, |_| events.next().is_none());
+        world.lose_power_and_recover(a.kernel + usize::from(!is_local));
+        world.run_until_settled();
+
+        let missing = rejected(Code::NoSuchObject, Effect::DidNotRun);
+        assert_eq!(calls.map(|call| world.outcome(call)), [FULFILLED, FULFILLED, missing]);
+        assert_eq!(desks.map(|desk| world.deliveries(desk).len()), [1, 1, 0]);
+    }
+}
+
+#[test]
+fn a_call_by_name_to_a_member_that_was_removed_fails_at_once() {
+    let (mut world, [a, b]) = World::of(1);
+    let desk = grant_new(&mut world, b);
+    call_desk(&mut world, a, b, desk, "before");
+    world.run_until_settled();
+
+    world.leave_off_roster(a.kernel, Some(b.kernel));
+    world.expect_missing_grant(desk);
+    let call = call_desk(&mut world, a, b, desk, "after");
+    world.run_for_ms(1000);
+
+    assert_eq!(world.outcome(call), rejected(Code::NoSuchObject, Effect::DidNotRun));
+}

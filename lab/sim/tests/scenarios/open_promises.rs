@@ -315,15 +315,28 @@ fn a_call_that_only_returns_the_promise_that_it_opened_has_one_row_and_is_still_
 
 #[test]
 fn a_call_does_not_overtake_the_resolution_of_a_returned_promise() {
+    [1, 300, 1000].into_iter().for_each(resolve_and_call);
+}
+
+fn resolve_and_call(followers: usize) {
     let (mut world, [a, b]) = World::of(1);
     let (price, feed, listener) =
         (open(&mut world, b, Some(DAY_S)), world.introduce(b, a), world.introduce(a, b));
     let next_price = world.script(move |vat| Finish::with(vat.get(price)));
     let asked = world.crank(a, move |vat| {
         let feed = vat.get(feed);
+        (1..followers).for_each(|_| _ = vat.call(feed, "next_price", &[], next_price));
         let call = vat.call(feed, "next_price", &[], next_price);
         vat.keep(call)
     });
+    assert!(
+        world.run_until(20_000, |world| world
+            .deliveries(feed)
+            .iter()
+            .filter(|it| **it == "next_price")
+            .count()
+            == followers)
+    );
     world.run_for_ms(100);
     let check = world.script(move |vat| {
         let asked = vat.get(asked);

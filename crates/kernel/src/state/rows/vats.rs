@@ -59,8 +59,48 @@ pub(crate) struct Call {
     pub method: SmolStr,
     pub args: Message,
     pub reply: ReplyTo,
-    /// Its sender's address, if it was sent to a grant.
-    pub caller: Option<Box<str>>,
+    /// If it was sent to a grant.
+    pub caller: Option<Box<ByName>>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ByName {
+    /// Its sender's.
+    pub address: Box<str>,
+    /// Once the call has reached the grant's vat.
+    pub grant: Option<SmolStr>,
+}
+
+impl Call {
+    pub fn caller_address(&self) -> Option<&str> {
+        Some(&self.caller.as_ref()?.address)
+    }
+
+    pub fn grant(&self) -> Option<&SmolStr> {
+        self.caller.as_ref()?.grant.as_ref()
+    }
+}
+
+/// A queued call's row ends with the name of its grant, if it has one. Those of 0.6 end before it.
+mod with_grant {
+    use super::{Call, Deserialize, Serialize, SmolStr};
+
+    pub fn serialize<S: serde::Serializer>(call: &Call, to: S) -> Result<S::Ok, S::Error> {
+        match call.grant() {
+            Some(grant) => (call, Some(grant)).serialize(to),
+            None => call.serialize(to),
+        }
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Call, D::Error> {
+        #[derive(Deserialize)]
+        struct Stored(Call, #[serde(deserialize_with = "super::super::unless_ended")] Option<SmolStr>);
+        let Stored(mut call, grant) = Stored::deserialize(from)?;
+        if let Some(caller) = &mut call.caller {
+            caller.grant = grant;
+        }
+        Ok(call)
+    }
 }
 
 /// Stores a call's reply and caller so that the lone [`ReplyTo`] of formats 1 to 4 reads as one.
@@ -74,9 +114,9 @@ enum Sender<Text> {
 
 impl Serialize for Call {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let sender = match (self.reply, &self.caller) {
+        let sender = match (self.reply, self.caller_address()) {
             (ReplyTo::Promise(result), None) => Sender::Promise(result),
-            (reply, caller) => Sender::Any(reply, caller.as_deref()),
+            (reply, caller) => Sender::Any(reply, caller),
         };
         (&self.method, &self.args, sender).serialize(to)
     }
@@ -91,6 +131,7 @@ impl<'de> Deserialize<'de> for Call {
             Sender::Nobody => (ReplyTo::Nobody, None),
             Sender::Any(reply, caller) => (reply, caller),
         };
+        let caller = caller.map(|address| Box::new(ByName { address, grant: None }));
         Ok(Self { method, args, reply, caller })
     }
 }
@@ -98,7 +139,9 @@ impl<'de> Deserialize<'de> for Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
     Call {
+        /// For a call by name, this is only what the grant was as the call arrived.
         target: ObjectId,
+        #[serde(with = "with_grant")]
         call: Call,
     },
     Resume(CallId),

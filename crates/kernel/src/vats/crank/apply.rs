@@ -30,7 +30,6 @@ impl VatStep<'_> {
         reply: ReplyTo,
         method: &str,
     ) {
-        draft.seen_pending.iter().for_each(|id| self.want_outcome(*id));
         if let Ending::Return(value) = &mut ending
             && draft.has_only_read()
             && self.answer_read(value)

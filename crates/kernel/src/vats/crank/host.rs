@@ -155,7 +155,8 @@ impl<G: Ground> Crank<'_, G> {
             }
             _ => None,
         };
-        let caller = (user == Some(self.draft.vat)).then(|| self.own_address());
+        let caller = (user == Some(self.draft.vat))
+            .then(|| Box::new(crate::state::ByName { address: self.own_address(), grant: None }));
         Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody, caller })
     }
 

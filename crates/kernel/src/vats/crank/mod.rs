@@ -40,7 +40,7 @@ use self::{
 use super::{VatStep, group_end, sent_method, suspend::Joins};
 use crate::{
     Lookup, Output, clipped,
-    graph::broken,
+    graph::{Way, broken},
     policy::OutboxPressure,
     schedule::extra_calls,
     state::{CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
@@ -175,7 +175,18 @@ impl VatStep<'_> {
     pub(crate) fn try_task(&mut self, vat: VatId, task: &Task) -> Result<(), Obstacle> {
         let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
         match *task {
-            Task::Call { target, ref call } => {
+            Task::Call { target: expected, ref call } => {
+                let target = match call.grant().filter(|_| !terminated).map(|name| self.grant_of(vat, name)) {
+                    None => expected,
+                    Some(Ok(target)) => target,
+                    Some(Err(error)) => {
+                        self.fail(call.reply, &call.method, error);
+                        return Ok(());
+                    }
+                };
+                if target != expected {
+                    self.end_stint(vat);
+                }
                 let ran = match (self.breakage(target), call.reply) {
                     (Some(code), _) => Err(broken(code)),
                     (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
@@ -187,11 +198,15 @@ impl VatStep<'_> {
                             target,
                             method: &call.method,
                             args: &call.args,
-                            caller: call.caller.as_deref(),
+                            caller: call.caller_address(),
                         };
                         self.crank(vat, code, cause, call.reply)?
                     }
                 };
+                if target != expected {
+                    let by = |_: &Self| format!("vat {}", call.caller_address().unwrap_or_default());
+                    self.note_call(Way::Vat(vat, target), call, by);
+                }
                 ran.unwrap_or_else(|error| self.fail(call.reply, &call.method, error));
             }
             Task::Resume(id) => {
@@ -352,6 +367,8 @@ impl VatStep<'_> {
             return Err(obstacle);
         }
         self.counters.cranks += 1;
+        // Even if it is rolled back, which may be for want of one of these.
+        draft.seen_pending.iter().for_each(|id| self.want_outcome(*id));
         let ran_away = is_out_of_fuel || is_out_of_memory || draft.bytes > self.limits.crank_bytes;
         let extra_calls = if concluded.is_ok() { extra_calls(draft.map_writes()) } else { 0 };
         self.charge_crank(vat, cost_ns, extra_calls, ran_away);

@@ -174,7 +174,7 @@ impl Cranks {
                     target,
                     method: &call.method,
                     args: &call.args,
-                    caller: call.caller.as_deref(),
+                    caller: call.caller_address(),
                 };
                 self.run_crank(cause, call.reply, view, vm)
             }
