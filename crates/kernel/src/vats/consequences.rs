@@ -70,7 +70,18 @@ impl VatStep<'_> {
     /// For what a crank did. Even a full step has room for what the crank was charged for.
     pub(crate) fn carry_out_in_turn(&mut self, act: Consequence) {
         let must_wait = self.has_put_off() || self.is_step_full() && self.moves_stored_values(&act);
-        if must_wait { self.put_off(act) } else { self.carry_out(act) }
+        if must_wait && !self.only_answers_a_client(&act) { self.put_off(act) } else { self.carry_out(act) }
+    }
+
+    /// No vat or peer can tell that such an act came early, and the client's next call waits like any step.
+    fn only_answers_a_client(&mut self, act: &Consequence) -> bool {
+        let Consequence::Settle(id, outcome) = act else { return false };
+        self.clients.awaits(*id)
+            && promise_in(outcome).is_none()
+            && matches!(
+                self.graph.pending(*id),
+                Some(Pending { listener: None, more_listeners: 0, queued_calls: 0, .. })
+            )
     }
 
     fn moves_stored_values(&mut self, act: &Consequence) -> bool {

@@ -180,11 +180,14 @@ fn a_cold_key_holds_up_later_calls_to_its_object_and_no_other() {
 
 #[test]
 fn a_module_that_is_being_compiled_holds_up_only_its_own_vats() {
-    let (mut world, [a, slow]) = cold_world();
+    let (mut world, [a, slow]) = freezing_world(Limits { checkpoint_bytes: 2000, ..Limits::default() });
     let ready = world.deploy(slow.kernel);
     let [slow_root, ready_root] = [slow, ready].map(|vat| world.introduce(vat, a));
     world.order_upgrade(slow);
     chill(&mut world, slow);
+    // A boot reads every module.
+    fill_an_epoch(&mut world, ready);
+    world.run_for_ms(10_000);
     assert_eq!(ping(&mut world, a, ready_root), FULFILLED);
 
     world.hold_errands(slow.kernel);

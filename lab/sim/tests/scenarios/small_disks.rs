@@ -627,7 +627,7 @@ fn long_answers_for_a_peer_that_acknowledges_nothing_are_bounded_in_bytes() {
 
 /// Each entry has references of its own, and nothing may overtake it.
 #[test]
-#[should_panic(expected = "k0 never answered")]
+#[should_panic(expected = "the kernel has stalled")]
 fn known_issue_megabytes_of_references_for_a_peer_that_is_away_stall_the_kernel() {
     let (mut world, [a, b, c]) = small_disks(1);
     let root = world.introduce(a, c);
