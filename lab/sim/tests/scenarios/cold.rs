@@ -185,9 +185,11 @@ fn a_module_that_is_being_compiled_holds_up_only_its_own_vats() {
     let [slow_root, ready_root] = [slow, ready].map(|vat| world.introduce(vat, a));
     world.order_upgrade(slow);
     chill(&mut world, slow);
-    // A boot reads every module.
+    // A boot reads every module, so this pushes them out of memory again.
+    world.set_row_cache_bytes(slow.kernel, 1);
     fill_an_epoch(&mut world, ready);
     world.run_for_ms(10_000);
+    world.set_row_cache_bytes(slow.kernel, 64 << 20);
     assert_eq!(ping(&mut world, a, ready_root), FULFILLED);
 
     world.hold_errands(slow.kernel);
