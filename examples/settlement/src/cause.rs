@@ -82,11 +82,6 @@ impl Reason {
         Self::new(self.code, format!("leg {leg}: {}", self.text))
     }
 
-    /// Undoes `at`, for an escrow that adds the leg itself.
-    pub(crate) fn bare(self) -> Self {
-        Self::new(self.code, self.text.split_once(": ").map_or(&*self.text, |(_, rest)| rest))
-    }
-
     pub(crate) fn timed_out() -> Self {
         Self::new(Cause::TimedOut, "timed out")
     }

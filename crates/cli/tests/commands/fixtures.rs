@@ -179,12 +179,22 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
 #[tokio::test]
 async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() {
     for_each_archive(async |(copies, archive)| {
-        let (world, _scratch) = unpack(&archive, copies);
+        let (mut world, _scratch) = unpack(&archive, copies);
         world.network.start_all().await.unwrap();
+        if is_before(&archive, "0.6") {
+            for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
+                let checked = world.at(world.network.ready(kernel).await.unwrap()).run("check").await;
+                assert!(checked.out.contains("is stopped until"), "{checked:?}");
+                upgrade(&world, kernel, vat).await;
+            }
+        }
         let client = world.network.client(0);
         for id in ["checkpointed", "logged", "stranded"] {
             let outcome: Value = client.await_outcome(world.example.escrow, id).await.unwrap();
             assert_eq!(outcome, committed(id), "{}", archive.display());
+        }
+        if is_before(&archive, "0.5") {
+            connect(&mut world).await;
         }
         world.settle("new", 100).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
@@ -250,12 +260,13 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         upgrade(&world, 1, "ledger").await;
         upgrade(&world, 0, "escrow").await;
         let (client, escrow) = (world.network.client(0), world.example.escrow);
+        // An earlier ledger is stopped, and before 0.4 there were no mandates.
+        if !is_before(&archive, "0.6") {
+            world.settle("mixed", 100).await;
+        }
+        upgrade(&world, 2, "ledger").await;
         let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
         assert_eq!(stranded, committed("stranded"), "{}", archive.display());
-        // An earlier ledger is no partner, and before 0.4 there were no mandates.
-        let mixed = client.call::<Value>(escrow, "settle", &(world.terms("mixed", 100),)).await;
-        assert_eq!(mixed.is_err(), is_before(&archive, "0.6"), "{mixed:?}");
-        upgrade(&world, 2, "ledger").await;
         if is_before(&archive, "0.5") {
             connect(&mut world).await;
         }
@@ -296,7 +307,7 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         let leader = world.at(world.network.ready(1).await.unwrap());
         let checked = leader.run("check").await;
         let name = archive.file_name().unwrap().to_str().unwrap();
-        let is_old_code = is_before(&archive, "0.5");
+        let is_old_code = is_before(&archive, "0.6");
         assert_eq!(checked.out.contains("is stopped until"), is_old_code, "{name}: {}", checked.out);
         assert_eq!(leader.run("vat list").await.out.contains("until `vat upgrade`"), is_old_code, "{name}");
         if is_old_code {
@@ -376,8 +387,8 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
 
     await_confirmation(&world).await;
     at.put("old.wasm", include_bytes!("../../../../examples/settlement/tests/0.4.0/ledger.wasm"));
-    at.refuses("vat upgrade ledger old.wasm", "from before 0.5").await;
-    at.refuses("vat deploy another old.wasm", "from before 0.5").await;
+    at.refuses("vat upgrade ledger old.wasm", "from before 0.6").await;
+    at.refuses("vat deploy another old.wasm", "from before 0.6").await;
     assert!(has_alarm().await);
 
     upgrade(&world, 1, "ledger").await;

@@ -4,7 +4,10 @@
 //! may have seen, and a ledger of that time would let the money of a lost leg be spent again. So there the vat is *stopped*: it is
 //! parked until its operator upgrades it. Its tasks wait in order, and only clients' new calls, which nothing has saved, are refused.
 //!
-//! The example escrows, ledgers and arbiters of that time can pay twice, so they are never installed, or kept after a restore.
+//! The example escrows, ledgers and arbiters from before 0.6 can pay twice, or call a paid ID refunded. They are never installed,
+//! and are stopped at every boot.
+
+use std::collections::BTreeMap;
 
 use vatkeep_abi::LATER_HISTORY;
 
@@ -24,12 +27,12 @@ const STOPPED: [u8; 32] = [0xfe; 32];
 const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
     say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/reference/operations.md. To keep \
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
-pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since its code is from before 0.5 and the kernel \
-    has begun a new incarnation. What it had begun waits. Upgrade it, and follow docs/reference/operations.md. To let its code go on from the \
-    older state, give that command the module that it has. That is refused for an escrow, a ledger or an arbiter.";
+pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since it is an escrow, a ledger or an arbiter \
+    from before 0.6, or its code is from before 0.5 and the kernel has begun a new incarnation. What it had begun waits. Upgrade it, and \
+    follow docs/reference/operations.md. To let any other code go on from the older state, give that command the module that it has.";
 
 pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
-    module.windows(text.len()).any(|window| window == text)
+    memchr::memmem::find(module, text).is_some()
 }
 
 /// Whether it was built with an SDK that has no alarm for a restore.
@@ -38,10 +41,20 @@ fn is_old(module: &[u8]) -> bool {
 }
 
 /// A module names its source files, for the sake of its panics.
+fn is_withdrawn(module: &[u8]) -> bool {
+    let is_arbiter = has(module, b"examples/arbiter/src/");
+    let of_0_5 =
+        ["examples/settlement/src/escrow/restores.rs", "examples/settlement/src/ledger/newcomers.rs"];
+    (is_arbiter || has(module, b"examples/settlement/src/"))
+        && (is_old(module)
+            || is_arbiter && has(module, b"never_restored")
+            || of_0_5.iter().any(|it| has(module, it.as_bytes())))
+}
+
 pub(super) fn check_not_withdrawn(module: &[u8]) -> Result<(), AdminError> {
-    if is_old(module) && (has(module, b"examples/settlement/src/") || has(module, b"examples/arbiter/src/")) {
+    if is_withdrawn(module) {
         return refuse(
-            "this is an escrow, a ledger or an arbiter from before 0.5, which can pay twice; give this release's module, such as \
+            "this is an escrow, a ledger or an arbiter from before 0.6, which no longer runs; give this release's module, such as \
              example:ledger",
         );
     }
@@ -70,6 +83,7 @@ impl Operator {
         is_new_incarnation: bool,
     ) -> Vec<VatId> {
         let mut all = Vec::from_iter(vats.by_name.values().copied());
+        let mut withdrawn = BTreeMap::new();
         all.retain(|&vat| {
             // A program before 0.5 left no note of a module, though that may be a later one.
             if self.is_restored_on_old_code(past, vat)
@@ -81,18 +95,27 @@ impl Operator {
             if is_new_incarnation && self.is_restored_on_old_code(past, vat) {
                 self.db.installs.put((vat, OLD_CODE), STOPPED);
             }
+            let code = vats[vat].row.code;
             self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED)
+                || *withdrawn.entry(code.0).or_insert_with(|| {
+                    db.rows().modules.get(&code).is_some_and(|module| is_withdrawn(module))
+                })
         });
         all
     }
 
     pub(super) fn alarms_for_old_code(&mut self, past: Past<'_>, all: &Vats) -> Vec<VatAlarm> {
         let mut vats = all.by_name.clone();
-        vats.retain(|_, vat| self.is_restored_on_old_code(past, *vat));
+        vats.retain(|_, vat| all[*vat].is_stopped() || self.is_restored_on_old_code(past, *vat));
         let alarm = |(vat, id): (String, VatId)| VatAlarm {
             subjects: vec![vat.clone()],
             vat,
-            name: "restored_on_old_code".to_owned(),
+            name: if self.is_restored_on_old_code(past, id) {
+                "restored_on_old_code"
+            } else {
+                "withdrawn_code"
+            }
+            .to_owned(),
             advice: if all[id].is_stopped() { STOPPED_ADVICE } else { ADVICE }.to_owned(),
             count: 1,
         };

@@ -63,6 +63,7 @@ impl Ledger {
             self.check_marks(id, account, except)?;
         }
         if is_deal
+            && self.predates_keys()
             && let Some(deal) = id.as_earlier_deal()
             && self.key_of(&deal, account).is_some_and(|key| key != Key::EarlierDeal)
         {
@@ -97,7 +98,10 @@ impl Ledger {
 
     pub(super) fn take_key(&mut self, id: &Id, account: u64, key: Key, is_deal: bool) {
         self.keys.insert(&self.key_name(id, account), &pack(&key));
-        if is_deal && let Some(deal) = id.as_earlier_deal() {
+        if is_deal
+            && self.predates_keys()
+            && let Some(deal) = id.as_earlier_deal()
+        {
             self.take_key(&deal, account, Key::EarlierDeal, false);
         }
     }

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Hold, Ledger, Recalled, Request};
+use super::{Act, Ledger, Recalled, earlier::too_old};
 use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default, party::Role};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
@@ -283,47 +283,39 @@ impl Mandate {
         self.check_current().map(|()| vatkeep_sdk::address())
     }
 
-    /// As [`Ledger::reserve`], within the mandate's terms.
-    #[expect(clippy::too_many_arguments, reason = "as for `Ledger::reserve`")]
+    /// This and the next are as the [ledger's](Ledger::reserve).
+    #[expect(clippy::too_many_arguments, reason = "that version sends these")]
     pub fn reserve(
         &self,
-        id: String,
-        leg: u32,
-        account: u64,
-        amount: i64,
-        witness: Ref,
-        _memo: Option<Bytes>,
-        escrow: Option<String>,
-        currency: Option<String>,
-        timeout_ms: Option<u64>,
-        legs: Option<u32>,
-    ) -> Result<Ref<Hold>> {
-        let (mandate, escrow) = (Some(self.name.as_deref().unwrap_or(OLD_TELLERS)), escrow.as_deref());
-        let currency = currency.as_deref();
-        let request =
-            Request { id: &id, leg, account, amount, witness, escrow, currency, timeout_ms, legs, mandate };
-        self.ledger.update(|ledger| ledger.hold(self.ledger, request))
+        _id: Option<Any>,
+        _leg: Option<Any>,
+        _account: Option<Any>,
+        _amount: Option<Any>,
+        _witness: Option<Any>,
+        _memo: Option<Any>,
+        _escrow: Option<Any>,
+        _currency: Option<Any>,
+        _timeout_ms: Option<Any>,
+        _legs: Option<Any>,
+    ) -> Result<()> {
+        Err(too_old())
+    }
+
+    pub fn greet(
+        &self,
+        _escrow: Option<Any>,
+        _is_ready: Option<Any>,
+        _has_met: Option<Any>,
+        _is_vouched_for: Option<Any>,
+        _witness: Option<Any>,
+        _knows_as: Option<Any>,
+    ) -> Result<()> {
+        Err(too_old())
     }
 
     /// As [`Ledger::receipt`].
     pub fn receipt(&self, _id: String, _leg: u32, _note: Option<Bytes>) {
         self.ledger.update(|ledger| ledger.counts.receipts += 1);
-    }
-
-    /// As [`Ledger::greet`].
-    pub fn greet(
-        &self,
-        escrow: String,
-        is_ready: Option<bool>,
-        has_met: Option<bool>,
-        is_vouched_for: Option<bool>,
-        witness: Option<Ref>,
-        knows_as: Option<String>,
-    ) -> Result<Option<String>> {
-        self.check_current()?;
-        self.ledger.update(|ledger| {
-            ledger.greet(escrow.clone(), is_ready, has_met, is_vouched_for, witness, knows_as.clone())
-        })
     }
 
     /// As [`Ledger::recall`], which shows no account or amount outside the mandate.

@@ -26,7 +26,7 @@ use controls::Control;
 pub use controls::{Controls, Freeze, Limits};
 use door::{Connection, ConnectionNo};
 pub use door::{Door, DoorCalls, Welcome};
-use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Request, Reserved};
+use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Reserved, too_old};
 pub use earlier::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
 pub use holds::OpenHold;
 pub use inquiries::IdState;
@@ -229,6 +229,13 @@ pub struct Summary {
     pub receipts: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub currency: Option<String>,
+}
+
+impl Ledger {
+    /// For a vat that has a ledger inside it. No log has the account, so a restore does not give it back.
+    pub fn open_unlogged(&mut self, account: u64, balance: i64) {
+        self.open_range(account..account + 1, balance, false);
+    }
 }
 
 impl Vat for Ledger {
@@ -590,28 +597,6 @@ impl Ledger {
         self.list_mandates(after.as_ref(), limit)
     }
 
-    /// For an escrow of version 0.5. Notes its name, and returns the ledger's currency. It `has_met` the ledger if it was
-    /// connected to one that it `knows_as` this before, or may have forgotten that.
-    pub fn greet(
-        &mut self,
-        escrow: String,
-        _is_ready: Option<bool>,
-        has_met: Option<bool>,
-        _is_vouched_for: Option<bool>,
-        _witness: Option<Ref>,
-        knows_as: Option<String>,
-    ) -> Result<Option<String>> {
-        let alias = knows_as.ok_or("the escrow is older than version 0.5; upgrade it")?;
-        check_name(&alias, "a ledger's")?;
-        let connection = (self.meet_escrow(&escrow)?, alias);
-        ensure!(
-            has_met != Some(true) || self.predates_keys() || self.aliases.contains(&connection),
-            "this ledger may be taking a lost one's place; upgrade the escrow"
-        );
-        self.aliases.insert(&connection, &());
-        Ok(self.currency.clone())
-    }
-
     /// Whether a version before 0.6 has run it.
     fn predates_keys(&self) -> bool {
         self.unkeyed.is_some()
@@ -619,7 +604,7 @@ impl Ledger {
 
     /// Version 0.5 put some reserves off by sending itself this. One that an upgrade finds would take no key.
     pub async fn reserve_after_roll_call(_this: Ref<Self>, _reserve: Option<Any>) -> Result<()> {
-        Err(earlier::for_now("the ledger was upgraded meanwhile".to_owned()))
+        Err(too_old())
     }
 
     /// The legs that it holds or has applied under the ID of an escrow before version 0.6. `terms` are the accounts and amounts that the
@@ -637,33 +622,34 @@ impl Ledger {
         Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open() })
     }
 
-    /// For an escrow of version 0.5. Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
-    /// the caller's: when its reference breaks, the caller's holds are listed as in doubt. `escrow` is the caller's
-    /// lasting name. The timeout only sets an alarm. `legs` is how many the settlement has, by which a
-    /// statement shows after a restore that others are missing.
-    #[expect(
-        clippy::too_many_arguments,
-        reason = "this message is sent often, and a struct would add field names"
-    )]
+    /// This and the next refuse an escrow of version 0.5. It would take any other failure for a reason to refund.
+    #[expect(clippy::too_many_arguments, reason = "that version sends these")]
     pub fn reserve(
-        &mut self,
-        this: Ref<Self>,
-        id: String,
-        leg: u32,
-        account: u64,
-        amount: i64,
-        witness: Ref,
-        _memo: Option<Bytes>,
-        escrow: Option<String>,
-        currency: Option<String>,
-        timeout_ms: Option<u64>,
-        legs: Option<u32>,
-    ) -> Result<Ref<Hold>> {
-        let (id, escrow, currency) = (&id[..], escrow.as_deref(), currency.as_deref());
-        self.hold(
-            this,
-            Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, legs, mandate: None },
-        )
+        &self,
+        _id: Option<Any>,
+        _leg: Option<Any>,
+        _account: Option<Any>,
+        _amount: Option<Any>,
+        _witness: Option<Any>,
+        _memo: Option<Any>,
+        _escrow: Option<Any>,
+        _currency: Option<Any>,
+        _timeout_ms: Option<Any>,
+        _legs: Option<Any>,
+    ) -> Result<()> {
+        Err(too_old())
+    }
+
+    pub fn greet(
+        &self,
+        _escrow: Option<Any>,
+        _is_ready: Option<Any>,
+        _has_met: Option<Any>,
+        _is_vouched_for: Option<Any>,
+        _witness: Option<Any>,
+        _knows_as: Option<Any>,
+    ) -> Result<()> {
+        Err(too_old())
     }
 
     /// An escrow of version 0.5 has seen every leg of the settlement committed.

@@ -26,7 +26,7 @@ fn a_hold_past_its_time_raises_an_alarm_until_it_ends() {
 #[test]
 fn holds_that_wait_for_a_condition_raise_none_until_their_escrow_of_0_5_is_lost() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, ledger::run);
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
     let when = Some(market.condition("never"));
     let legs = [(0, 1, -1), (1, 2, 1)]
         .map(|(side, account, amount)| Leg::new(market.tellers[side], account, amount));
@@ -34,6 +34,8 @@ fn holds_that_wait_for_a_condition_raise_none_until_their_escrow_of_0_5_is_lost(
         let legs = legs.iter().cycle().take(700).cloned().collect();
         market.escrow.settle(Settlement { when, ..Settlement::new(id, legs) });
     }
+    world.run();
+    _ = [1, 2].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(600));
     assert_eq!((market.open_holds(0), market.alarms(market.banks[0])), (700, vec![]));
     world.wipe(market.hub);

@@ -76,10 +76,10 @@ fn a_thousand_connections_fit_in_three_cranks_of_the_escrow() {
 #[test]
 fn what_0_5_had_connected_may_be_named_by_its_mandate_after_the_upgrade() {
     let world = sandboxed();
-    let mut market = Market::new(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
+    let mut market = Market::new(&world, escrow_0_5(), ledger_0_5());
     market.tellers = market.ledgers.map(|it| it.mandate("hub", any_terms()).wait().unwrap().cast());
     let paid = market.settle("x", 1).wait().unwrap();
-    market.upgrade(0);
+    _ = [1, 2, 0].map(|part| market.upgrade(part));
     assert_eq!(market.settle("x", 1).wait(), Ok(paid));
     market.settle("y", 1).wait().unwrap();
     assert_eq!(market.balances(), [OPENING - 2, OPENING + 2]);
@@ -89,7 +89,7 @@ fn what_0_5_had_connected_may_be_named_by_its_mandate_after_the_upgrade() {
 fn a_deal_that_0_5_funded_at_unconnected_ledgers_commits_only_if_they_all_answer() {
     for (is_silent, outcome) in [(false, Outcome::Committed), (true, Outcome::Refunded)] {
         let world = sandboxed();
-        let market = Market::direct(&world, ESCROW_0_5, LEDGER_0_5);
+        let market = Market::direct(&world, escrow_0_5(), ledger_0_5());
         let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
         let when = Some(keeper.open().wait().unwrap().0);
         market.escrow.settle(Settlement { when, ..market.swap("x", 250) });

@@ -25,11 +25,14 @@ impl Vm for Stalling {
 #[test]
 fn answers_that_wait_in_the_escrows_queue_past_the_timeout_commit_nothing() {
     // The module of 0.5 shows that the kernel's own timer is not what refunds it.
-    for (escrow, outcome) in [(ESCROW_0_5, Outcome::Committed), (vatkeep_vats::ESCROW, Outcome::Refunded)] {
+    for (escrow, ledger, outcome) in [
+        (escrow_0_5(), ledger_0_5(), Outcome::Committed),
+        (vatkeep_vats::ESCROW, vatkeep_vats::LEDGER, Outcome::Refunded),
+    ] {
         let is_stalled = Rc::new(Cell::new(false));
         let shared = is_stalled.clone();
         let world = World::new().with_vm(move || Box::new(Stalling(sandbox(), shared.clone())));
-        let market = Market::new(&world, escrow, ledger::run);
+        let market = Market::new(&world, escrow, ledger);
         is_stalled.set(true);
         let settling = market.escrow.settle(Settlement { timeout_ms: Some(1000), ..market.swap("x", 1) });
         world.advance(Duration::from_millis(250));

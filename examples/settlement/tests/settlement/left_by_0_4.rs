@@ -16,7 +16,7 @@ fn no_kernel_deploys_one_or_upgrades_a_vat_to_one() {
         let deploy =
             Command::Deploy { vat: "new".to_owned(), module: module.to_vec(), args: Default::default() };
         for refusal in [world.admin(bank, deploy).err(), world.upgrade(bank, "ledger", module, ()).err()] {
-            assert!(refusal.unwrap().message().contains("from before 0.5"));
+            assert!(refusal.unwrap().message().contains("from before 0.6"));
         }
     }
 }
@@ -28,7 +28,8 @@ fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_on
         let market = Market::new(&world, escrow_0_4(), ledger_0_4());
         first.iter().for_each(|&part| market.upgrade(part));
         let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
-        assert!(market.escrow.connect("north", mandate).wait().unwrap_err().message().contains("older than"));
+        let refusal = market.escrow.connect("north", mandate).wait().unwrap_err();
+        assert!(["older than", "upgrade the escrow"].iter().any(|it| refusal.message().contains(it)), "{refusal}");
         let answer = market.settle("x", 250).wait();
         assert!(format!("{answer:?}").contains("upgrade"), "{answer:?}");
         assert_eq!(market.balances(), [OPENING; 2]);

@@ -54,65 +54,28 @@ fn prune_if_it_can(market: &Market<'_>) {
 }
 
 #[test]
-fn an_escrow_of_0_5_gets_an_error_from_an_upgraded_ledger_for_anothers_id() {
+fn an_upgraded_ledger_holds_nothing_for_an_escrow_of_0_5_which_leaves_the_id_unused() {
     let world = sandboxed();
-    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
-    let spare = first.spare(ESCROW_0_5);
-    first.settle("before", 100).wait().unwrap();
-    _ = [1, 2].map(|part| first.upgrade(part));
-    first.settle("after", 100).wait().unwrap();
-    _ = ["before", "after"].map(|id| spare.settle(id, 100).wait().unwrap_err());
-    assert_eq!(spare.balances(), [800, 1200]);
-    spare.assert_nothing_frozen();
-}
-
-#[test]
-fn no_ledgers_answer_makes_an_escrow_of_0_5_call_refunded_what_an_upgraded_one_paid() {
-    let world = sandboxed();
-    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
-    let spare = first.spare(ESCROW_0_5);
-    _ = [1, 2, 0].map(|part| first.upgrade(part));
-    world.advance(Duration::from_secs(5));
-    let other = || Accounts::range(3, 3);
-    for (id, side, terms) in [
-        ("limit", 1, Terms { limit: 100, ..any_terms() }),
-        ("credit", 1, Terms { credit: Some(other()), ..any_terms() }),
-        ("debit", 0, Terms { debit: other(), ..any_terms() }),
-    ] {
-        assert_eq!(first.settle(id, 100).wait().unwrap().outcome, Outcome::Committed);
-        first.ledgers[side].mandate("hub", terms).wait().unwrap();
-        world.cut(spare.hub, spare.banks[1 - side]);
-        let repeat = spare.settle(id, 100);
-        world.run();
-        world.heal();
-        assert!(repeat.wait().is_err(), "{id}");
-        first.ledgers[side].mandate("hub", any_terms()).wait().unwrap();
-    }
-    spare.assert_nothing_frozen();
-}
-
-#[test]
-#[should_panic = "it was paid"]
-fn known_issue_an_escrow_of_0_5_that_hears_from_no_ledger_calls_refunded_what_an_upgraded_one_paid() {
-    let world = sandboxed();
-    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
-    let spare = first.spare(ESCROW_0_5);
-    _ = [1, 2, 0].map(|part| first.upgrade(part));
-    world.advance(Duration::from_secs(5));
-    assert_eq!(first.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
-    spare.cut_off_the_hub();
-    let repeat = spare.escrow.settle(Settlement { timeout_ms: Some(1000), ..spare.swap("x", 100) });
-    world.advance(Duration::from_secs(2));
-    world.heal();
-    assert!(!repeat.wait().is_ok_and(|it| it.outcome == Outcome::Refunded), "it was paid");
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
+    _ = [1, 2].map(|part| market.upgrade(part));
+    assert!(market.settle("x", 100).wait().unwrap_err().message().contains("upgrade the escrow"));
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    assert!(
+        market.escrow.connect("new", mandate).wait().unwrap_err().message().contains("upgrade the escrow")
+    );
+    let mint = ("y", 0, 1, 999, mandate, (), "escrow", (), 60_000, 2);
+    assert!(market.ledgers[0].call::<Any>("reserve", mint).wait().is_err());
+    market.assert_nothing_frozen();
+    market.upgrade(0);
+    assert_eq!(market.settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
 }
 
 #[test]
 fn a_refund_does_not_hide_what_0_5_let_another_escrow_pay_under_the_same_key() {
     let world = sandboxed();
-    let first = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let first = Market::new(&world, escrow_0_5(), ledger_0_5());
     first.escrow.settle(Settlement { when: Some(first.condition("when")), ..first.swap("x", 100) });
-    assert_eq!(first.spare(ESCROW_0_5).settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(first.spare(escrow_0_5()).settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
     _ = [1, 2, 0].map(|part| first.upgrade(part));
     world.advance(Duration::from_secs(7200));
     assert_eq!(first.spare(ESCROW).settle("x", 100).wait().unwrap().outcome, Outcome::Committed);
@@ -123,17 +86,17 @@ fn a_refund_does_not_hide_what_0_5_let_another_escrow_pay_under_the_same_key() {
 #[test]
 fn a_reserve_that_0_5_had_put_off_takes_no_hold_after_the_upgrade() {
     let world = sandboxed();
-    let mut market = Market::direct(&world, ESCROW_0_5, LEDGER_0_5);
+    let mut market = Market::direct(&world, escrow_0_5(), ledger_0_5());
     market.settle("x", 100).wait().unwrap();
     market.cut_off_the_hub();
     [market.hub] = world.kernels();
-    market.escrow = world.deploy(market.hub, "escrow", ESCROW_0_5, ());
+    market.escrow = world.deploy(market.hub, "escrow", escrow_0_5(), ());
     let repeat = market.settle("x", 100);
     world.run();
     assert_ne!(world.suspended_calls(market.banks[0]), []);
     _ = [1, 2].map(|part| market.upgrade(part));
     world.heal();
-    assert!(repeat.wait().unwrap_err().message().contains("upgraded meanwhile"));
+    assert!(repeat.wait().unwrap_err().message().contains("upgrade the escrow"));
     assert_eq!(market.balances(), [900, 1100]);
 }
 
@@ -143,7 +106,7 @@ fn an_escrow_that_0_5_left_with_no_name_gets_one() {
     let mut market = Market::built(&world);
     market.settle("first", 1).wait().unwrap();
     world.wipe(market.hub);
-    market.escrow = world.deploy(market.hub, "another", ESCROW_0_5, ());
+    market.escrow = world.deploy(market.hub, "another", escrow_0_5(), ());
     world.upgrade(market.hub, "another", ESCROW, ()).unwrap();
     market.escrow.open_without("directory").wait().unwrap();
     market.tellers = market.connect(market.escrow);
@@ -155,7 +118,7 @@ fn an_escrow_that_0_5_left_with_no_name_gets_one() {
 fn a_ruling_contradicts_neither_the_outcome_nor_the_ledgers() {
     for (was_paid, is_pruned) in [(false, false), (true, false), (true, true)] {
         let world = sandboxed();
-        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let market = Market::new(&world, escrow_0_5(), ledger_0_5());
         world.cut(market.hub, market.banks[1]);
         let settling = market.settle("x", 250);
         world.run();
@@ -206,7 +169,7 @@ impl<'w> Market<'w> {
 
 /// Each is an arbiter, an escrow and a ledger.
 fn with_arbiters() -> [[&'static [u8]; 3]; 2] {
-    [[arbiter_0_4(), escrow_0_4(), ledger_0_4()], [ARBITER_0_5, ESCROW_0_5, LEDGER_0_5]]
+    [[arbiter_0_4(), escrow_0_4(), ledger_0_4()], [arbiter_0_5(), escrow_0_5(), ledger_0_5()]]
 }
 
 #[test]
@@ -273,9 +236,9 @@ fn an_arbiter_that_may_lack_a_deal_of_an_earlier_version_opens_none_until_those_
 #[test]
 fn nor_does_an_upgraded_one_pay_a_deal_that_another_opened() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
     let [_, second] = ["first", "second"].map(|name| {
-        let arbiter = market.arbiter(name, ARBITER_0_5);
+        let arbiter = market.arbiter(name, arbiter_0_5());
         arbiter.call::<()>("never_restored", ()).wait().unwrap();
         market.pay_deal(arbiter, name).unwrap();
         arbiter
@@ -289,7 +252,7 @@ fn nor_does_an_upgraded_one_pay_a_deal_that_another_opened() {
 #[test]
 fn a_ledger_of_0_5_that_a_backup_brings_back_takes_nothing_from_an_upgraded_escrow() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
     market.settle("x", 100).wait().unwrap();
     let backup = world.backup(market.banks[0]);
     _ = [1, 2, 0].map(|part| market.upgrade(part));
@@ -306,11 +269,13 @@ fn a_ledger_of_0_5_that_a_backup_brings_back_takes_nothing_from_an_upgraded_escr
 
 #[test]
 fn an_arbiter_that_is_not_upgraded_and_a_new_one_pay_a_deal_once_between_them() {
-    for module in [arbiter_0_4(), ARBITER_0_5] {
+    for module in [arbiter_0_4(), arbiter_0_5()] {
         let world = sandboxed();
-        let market = Market::built(&world);
+        let market = Market::new(&world, escrow_0_5(), ledger_0_5());
+        _ = [1, 2, 0].map(|part| market.upgrade(part));
         let (old, new) = (market.arbiter("old", module), market.arbiter("new", ARBITER));
         _ = old.call::<()>("never_restored", ()).wait();
+        new.call::<()>("exclude", (Vec::<String>::new(),)).wait().unwrap();
         for (id, first, second) in [("x", new, old), ("y", old, new)] {
             market.pay_deal(first, id).unwrap();
             _ = market.pay_deal(second, id);
@@ -321,11 +286,12 @@ fn an_arbiter_that_is_not_upgraded_and_a_new_one_pay_a_deal_once_between_them() 
 }
 
 #[test]
-fn an_escrow_of_0_5_uses_up_no_id_of_a_try_that_meets_a_closed_ledger() {
+fn a_ledger_that_never_ran_0_5_takes_no_id_for_an_earlier_arbiters() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, vatkeep_vats::LEDGER);
-    world.restore(market.banks[1], &world.backup(market.banks[1]));
-    market.connect(market.escrow);
-    assert!(market.settle("x", 100).wait().unwrap_err().message().contains("may be repeated"));
-    assert_eq!(market.exchange("x", &[(0, 1, -5), (0, 2, 5)]).wait().unwrap().outcome, Outcome::Committed);
+    let market = Market::built(&world);
+    market.escrow.settle(Settlement {
+        when: Some(market.condition("when")),
+        ..market.swap("bike-3f9c2a7d41b0e865", 1)
+    });
+    market.pay_deal(market.arbiter("arbiter", ARBITER), "bike").unwrap();
 }

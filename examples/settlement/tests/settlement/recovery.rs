@@ -419,7 +419,7 @@ fn an_answer_at_the_decision_outlasts_the_loss_of_the_escrow() {
 #[test]
 fn a_ledger_gets_back_what_it_settled_under_version_0_5() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
     market.pay("kept", 1);
     let backups = back_up(&world, &[market.banks[0]]);
     market.pay("x", 10);

@@ -2,17 +2,17 @@
 
 pub const ESCROW_0_6: &[u8] = include_bytes!("../0.6.0/escrow.wasm");
 pub const LEDGER_0_6: &[u8] = include_bytes!("../0.6.0/ledger.wasm");
-pub const ESCROW_0_5: &[u8] = include_bytes!("../0.5.0/escrow.wasm");
-pub const LEDGER_0_5: &[u8] = include_bytes!("../0.5.0/ledger.wasm");
-pub const ARBITER_0_5: &[u8] = include_bytes!("../0.5.0/arbiter.wasm");
 
 /// No kernel installs these any more.
-pub const WITHDRAWN: [&[u8]; 5] = [
+pub const WITHDRAWN: [&[u8]; 8] = [
     include_bytes!("../0.3.0/escrow.wasm"),
     include_bytes!("../0.3.0/ledger.wasm"),
     include_bytes!("../0.4.0/escrow.wasm"),
     include_bytes!("../0.4.0/ledger.wasm"),
     include_bytes!("../0.4.0/arbiter.wasm"),
+    include_bytes!("../0.5.0/escrow.wasm"),
+    include_bytes!("../0.5.0/ledger.wasm"),
+    include_bytes!("../0.5.0/arbiter.wasm"),
 ];
 
 /// Stands for one that an earlier kernel installed. Only the names of its source files differ.
@@ -42,4 +42,16 @@ pub fn ledger_0_4() -> &'static [u8] {
 
 pub fn arbiter_0_4() -> &'static [u8] {
     installed(WITHDRAWN[4])
+}
+
+pub fn escrow_0_5() -> &'static [u8] {
+    installed(WITHDRAWN[5])
+}
+
+pub fn ledger_0_5() -> &'static [u8] {
+    installed(WITHDRAWN[6])
+}
+
+pub fn arbiter_0_5() -> &'static [u8] {
+    installed(WITHDRAWN[7])
 }

@@ -95,26 +95,12 @@ fn bad_terms_are_refused_and_not_recorded() {
 
 #[test]
 fn a_hold_of_0_5_ends_once_however_often_it_is_told() {
-    let world = World::new();
-    let market = Market::native(&world);
+    let world = sandboxed();
+    let market = Market::deployed(&world, escrow_0_5(), ledger_0_5());
     let ledger = market.ledgers[0];
-    let hold = world.remote(
-        ledger
-            .reserve(
-                "x",
-                0,
-                1,
-                -10,
-                ledger.reference().cast(),
-                None,
-                Some("own".to_owned()),
-                None,
-                None,
-                Some(1),
-            )
-            .wait()
-            .unwrap(),
-    );
+    let leg = ("x", 0, 1, -10, ledger.reference(), (), "own", (), (), 1);
+    let hold = world.remote(ledger.call::<Ref<Hold>>("reserve", leg).wait().unwrap());
+    market.upgrade(1);
     assert_eq!([hold.commit(None).wait(), hold.commit(None).wait()], [Ok(()), Ok(())]);
     assert_eq!(hold.release(None).wait().unwrap_err().message(), "hold 1 has been committed");
     assert_eq!(market.balances()[0], 990);

@@ -23,7 +23,7 @@ fn assert_waits_idle(world: &World, kernel: Kernel, name: &str) {
 
 /// A ledger beside the escrow has forgotten that it paid all of account 1 away. Returns it, and the `connect` that a second payment would need.
 fn spend_twice(world: &World) -> (Market<'_>, Remote<'_, Ledger>, Pending<'_, Ref<Teller>>) {
-    let market = Market::new(world, ESCROW_0_5, LEDGER);
+    let market = Market::new(world, escrow_0_5(), ledger_0_5());
     market.escrow.call::<()>("never_restored", ()).wait().unwrap();
     let own = world.deploy::<Ledger>(market.hub, "ledger", ledger_0_4(), ());
     own.open_accounts(1, 2, OPENING, None).wait().unwrap();
@@ -46,7 +46,10 @@ fn a_restored_ledger_of_0_4_takes_no_direct_leg() {
     let world = sandboxed();
     let (market, own, second) = spend_twice(&world);
     world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
-    let teller = second.wait().unwrap();
+    second.wait().unwrap_err();
+    market.upgrade(0);
+    market.escrow.open_without("directory").wait().unwrap();
+    let teller = own.reference().cast();
     let again = Market { tellers: [teller; 2], ..market }.settle("y", OPENING);
     assert!(again.wait().is_err(), "the money was spent twice");
     world.run();
@@ -98,7 +101,7 @@ fn a_stop_is_told_and_lasts_through_a_restart_a_move_and_a_failed_upgrade() {
 fn calls_wait_idle_at_a_stopped_vat_and_then_run_on_the_code_that_its_operator_keeps() {
     let world = sandboxed();
     let [hub, bank] = world.kernels();
-    let escrow = world.deploy::<Escrow>(hub, "escrow", ESCROW_0_5, ());
+    let escrow = world.deploy::<Escrow>(hub, "escrow", escrow_0_5(), ());
     escrow.call::<()>("never_restored", ()).wait().unwrap();
     let ledger = world.deploy::<Ledger>(bank, "ledger", ledger_0_4(), ());
     ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();

@@ -44,9 +44,9 @@ fn an_upgrade_to_the_wrong_module_changes_nothing() {
 
 #[test]
 fn open_settlements_carry_on_through_a_rolling_upgrade() {
-    for order in [[1, 2, 0], [2, 1, 0]] {
+    for order in [[1, 2, 0], [2, 1, 0], [0, 1, 2]] {
         let world = sandboxed();
-        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let market = Market::new(&world, ESCROW_0_6, LEDGER_0_6);
         for part in order {
             market.commit(&format!("before {part}"), 1);
             world.cut(market.hub, market.banks[1]);
@@ -74,10 +74,33 @@ fn open_settlements_carry_on_through_a_rolling_upgrade() {
 }
 
 #[test]
+fn what_0_5_had_begun_ends_once_in_whichever_order_its_vats_are_upgraded() {
+    for order in [[1, 2, 0], [2, 0, 1], [0, 1, 2]] {
+        let world = sandboxed();
+        let market = Market::new(&world, escrow_0_5(), ledger_0_5());
+        market.commit("before", 1);
+        world.cut(market.hub, market.banks[1]);
+        let terms = [("small", 10), ("large", 5000)];
+        let open = terms.map(|(id, amount)| market.settle(id, amount));
+        world.run();
+        _ = order.map(|part| market.upgrade(part));
+        world.heal();
+        world.advance(Duration::from_secs(120));
+        let first = open.map(|it| it.wait().ok().map(|it| it.outcome));
+        let repeats = terms.map(|(id, amount)| market.settle(id, amount).wait().unwrap().outcome);
+        assert!(first.iter().zip(repeats).all(|(first, repeat)| first.is_none_or(|it| it == repeat)));
+        assert_eq!(repeats, [Outcome::Committed, Outcome::Refunded], "{order:?} {first:?}");
+        market.commit("before", 1);
+        assert_eq!(market.balances(), [989, 1011]);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
 fn no_settlement_fails_while_each_vat_is_upgraded_under_load() {
     for steps in 1..4 {
         let world = sandboxed();
-        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let market = Market::new(&world, ESCROW_0_6, LEDGER_0_6);
         let readers = (
             world.remote(market.escrow.reader().wait().unwrap()),
             world.remote(market.ledgers[0].reader().wait().unwrap()),
@@ -108,7 +131,7 @@ fn no_settlement_fails_while_each_vat_is_upgraded_under_load() {
 fn an_escrow_that_is_upgraded_before_a_ledger_refuses_its_settlements_until_that_follows() {
     for side in [0, 1] {
         let world = sandboxed();
-        let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+        let market = Market::new(&world, escrow_0_5(), ledger_0_5());
         let begun = market.commit_one_leg("begun", 1);
         _ = [0, 2 - side].map(|part| market.upgrade(part));
         world.heal();
@@ -127,7 +150,7 @@ fn an_escrow_that_is_upgraded_before_a_ledger_refuses_its_settlements_until_that
 #[test]
 fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_or_cancelled() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
     let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
     let [cancelled, paid] = ["cancelled", "paid"].map(|id| {
         market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, 5) })
@@ -280,14 +303,15 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_doubts_raise_alarms() {
 #[test]
 fn a_deal_of_the_last_version_in_a_currency_can_be_cancelled() {
     let world = sandboxed();
-    let market = Market::new(&world, ESCROW_0_5, LEDGER_0_5);
-    let euros = world.deploy::<Ledger>(market.banks[0], "euros", LEDGER, ("EUR",));
+    let market = Market::new(&world, escrow_0_5(), ledger_0_5());
+    let euros = world.deploy::<Ledger>(market.banks[0], "euros", ledger_0_5(), ("EUR",));
     euros.open_accounts(1, 2, OPENING, None).wait().unwrap();
     let mandate = euros.mandate("hub", any_terms()).wait().unwrap();
     let market = Market { tellers: [market.escrow.connect("euros", mandate).wait().unwrap(); 2], ..market };
     let deal =
         market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
     world.run();
+    world.upgrade(market.banks[0], "euros", LEDGER, ()).unwrap();
     market.upgrade(0);
     world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
     assert_eq!(deal.wait().unwrap().outcome, Outcome::Refunded);
@@ -313,7 +337,7 @@ fn a_sound_deal_of_0_4_stays_funded_though_its_escrow_was_once_restored() {
 pub const EARLIER: [for<'w> fn(&'w World) -> Market<'w>; 3] = [
     |world| Market::old(world),
     |world| Market::new(world, escrow_0_4(), ledger_0_4()),
-    |world| Market::new(world, ESCROW_0_5, LEDGER_0_5),
+    |world| Market::new(world, escrow_0_5(), ledger_0_5()),
 ];
 
 #[test]
@@ -457,7 +481,7 @@ fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_o
 fn a_deal_with_direct_legs_that_is_taken_over_needs_every_ledgers_word_to_commit() {
     for escrow in [escrow_0_3(), escrow_0_4()] {
         let world = sandboxed();
-        let market = Market::direct(&world, escrow, LEDGER_0_5);
+        let market = Market::direct(&world, escrow, ledger_0_5());
         let backup = world.backup(market.banks[0]);
         let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
         market
@@ -509,7 +533,7 @@ fn vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored() {
 #[test]
 fn a_hold_of_0_4_that_is_restored_beside_its_escrow_is_listed() {
     let world = sandboxed();
-    let market = Market::new(&world, escrow_0_4(), LEDGER_0_5);
+    let market = Market::new(&world, escrow_0_4(), ledger_0_5());
     let own = world.deploy::<Ledger>(market.hub, "ledger", ledger_0_4(), ());
     own.open_accounts(1, 1, OPENING, None).wait().unwrap();
     let connect =

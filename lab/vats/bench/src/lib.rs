@@ -33,8 +33,8 @@ impl Bench {
         Ref::new(Source::new(sink, payload_bytes))
     }
 
-    pub fn payer(&self, ledger: Ref, memo_bytes: u32) -> Ref<Payer> {
-        Ref::new(Payer::new(ledger, memo_bytes))
+    pub async fn payer(_this: Ref<Self>, ledger: Ref, memo_bytes: u32) -> Result<Ref<Payer>> {
+        payments::join(ledger.cast(), memo_bytes).await
     }
 
     pub fn hog(&self) -> Ref<Hog> {

@@ -100,26 +100,7 @@ impl Station {
         origin: Ref<Origin>,
         _payload: Option<Bytes>,
     ) -> Result<()> {
-        let reserve = |leg: u32| {
-            self.ledger.update(|ledger| {
-                let (id, name) = (id.clone(), Some(format!("thrower {leg}")));
-                ledger.reserve(
-                    self.ledger,
-                    id,
-                    leg,
-                    account,
-                    amount,
-                    origin.cast(),
-                    None,
-                    name,
-                    None,
-                    None,
-                    Some(2),
-                )
-            })
-        };
-        reserve(0)?.read(|hold| hold.commit(None))?;
-        reserve(1)?;
+        self.ledger.update(|ledger| ledger.open_unlogged(u64::MAX / 2 + account, amount.abs()));
         origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
         bail!("{THROWN}")
     }

@@ -126,14 +126,10 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
     stage.expect(Authority, "settlements at once fill a mandate's limit, and no more", got, [-480, 480]);
 
     // Its holder reserves and commits with no other leg.
+    let holder = site.deploy(A, "holder", vatkeep_vats::BENCH).await?;
+    let payer = site.get_url(&holder, "payer", json!([mandate.argument(), 0])).await?;
     let alone = async |id: &str, amount: i64| {
-        let args = json!([id, 0, 3, amount, mandate.argument(), null, "alone", null, null, 1]);
-        match stage.site.call(&mandate, "reserve", args).await? {
-            Answer::Result(hold) => {
-                stage.site.change(&mandate.beside(&hold)?, "commit", json!([])).await.map(|_| true)
-            }
-            _ => Ok(false),
-        }
+        stage.site.change(&payer, "pay", json!([[id, 3, amount]])).await.map(|is_paid| is_paid == true)
     };
     let got = [alone("a", FORTUNE).await?, alone("b", 480 + LIMIT - 10).await?, alone("c", 11).await?];
     let site = &stage.site;

@@ -1,11 +1,11 @@
 //! What versions before 0.6 stored, and the protocol of their escrows, in which a hold is an object and each leg has a mark.
-//! Ledgers are upgraded before escrows, so a ledger serves escrows of 0.5 too.
+//! No such hold is made any more, but those that are stored still end.
 
 mod hold;
 mod once;
 mod upkeep;
 
-pub(super) use hold::{Caller, Request, Reserved, for_now};
+pub(super) use hold::{Caller, Reserved, too_old};
 pub use hold::{Hold, HoldCalls, HoldResolution, Standing};
 use once::UNNAMED;
 pub use once::{Earlier, Recalled, Trace};

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Reserved, for_now};
+use super::Reserved;
 use crate::{
     Cause, Decision,
     cause::Reason,
@@ -322,50 +322,6 @@ impl Ledger {
         }
     }
 
-    /// A settlement reserves all its legs through one witness before any is applied, so a mark at another place is
-    /// a sibling's only if it is a hold of the same `witness`.
-    fn is_sibling(&self, (place, mark): (u32, Mark), leg: u32, witness: Option<u64>) -> bool {
-        place != leg && mark < 0 && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.witness) == witness
-    }
-
-    /// The leg among `marks` that a reserve repeats.
-    fn repeated(&self, marks: &Marks, leg: u32, terms: (u64, i64), witness: Option<u64>) -> Option<Match> {
-        if let Some(&(_, mark)) = marks.iter().find(|(place, _)| *place == leg) {
-            return Some(self.compare(mark, terms));
-        }
-        // No new mark joins those of an earlier try, so the first tells for all.
-        let &(_, mark) = marks.first().filter(|&&first| !self.is_sibling(first, leg, witness))?;
-        Some(Match { same_terms: false, ..self.compare(mark, terms) })
-    }
-
-    /// Refuses a leg that is already on hold or has been applied. Returns whether its row has other marks.
-    pub(in crate::ledger) fn check_new(
-        &self,
-        name: LegName<'_>,
-        terms: (u64, i64),
-        witness: Option<u64>,
-    ) -> Result<bool> {
-        let marks = self.marks.get(&self.key(name));
-        let mut found = marks.as_ref().and_then(|marks| self.repeated(marks, name.leg, terms, witness));
-        if found.is_none() && self.has_unnamed {
-            let mut marks = self.unnamed_marks(name.id);
-            marks.sort_by_key(|(place, _)| *place != name.leg);
-            let earlier = marks.into_iter().filter(|&mark| !self.is_sibling(mark, name.leg, witness));
-            found = earlier.map(|(_, mark)| self.compare(mark, terms)).find(|other| other.same_terms);
-        }
-        found.map_or(Ok(marks.is_some()), |earlier| Err(earlier.into_error(name)))
-    }
-
-    /// Marks a new leg as this hold's.
-    pub(in crate::ledger) fn mark_new(&mut self, name: LegName<'_>, hold: u64, is_sole: bool) {
-        let mark = -hold.cast_signed();
-        if is_sole {
-            self.marks.insert(&self.key(name), &vec![(name.leg, mark)]);
-        } else {
-            self.mark(name, None, Some(mark));
-        }
-    }
-
     /// Makes a hold's mark that of its entry, or removes it.
     pub(in crate::ledger) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
         match (hold.has_sole_mark.then(|| self.key(hold.name())), entry.map(u64::cast_signed)) {
@@ -391,10 +347,5 @@ impl Ledger {
     pub(in crate::ledger) fn check_marked(&self) -> Result<()> {
         ensure!(self.unmarked == 0 && self.unreviewed.is_none(), "{STILL_READING}");
         Ok(())
-    }
-
-    /// A repeat of what version 0.3 applied can be told only once that has its marks.
-    pub(in crate::ledger) fn check_statement_is_read(&self) -> Result<()> {
-        if self.unmarked == 0 { Ok(()) } else { Err(for_now(STILL_READING.to_owned())) }
     }
 }
