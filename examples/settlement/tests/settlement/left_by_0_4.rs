@@ -29,7 +29,10 @@ fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_on
         first.iter().for_each(|&part| market.upgrade(part));
         let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
         let refusal = market.escrow.connect("north", mandate).wait().unwrap_err();
-        assert!(["older than", "upgrade the escrow"].iter().any(|it| refusal.message().contains(it)), "{refusal}");
+        assert!(
+            ["older than", "upgrade the escrow"].iter().any(|it| refusal.message().contains(it)),
+            "{refusal}"
+        );
         let answer = market.settle("x", 250).wait();
         assert!(format!("{answer:?}").contains("upgrade"), "{answer:?}");
         assert_eq!(market.balances(), [OPENING; 2]);
