@@ -11,7 +11,7 @@ use super::{
     A, B, Stage,
     market::{Condition, Market, PAYEE, PAYER, leg, open_ledger, wide_terms},
 };
-use crate::{Promise::Authority, record::Answer, site::Url};
+use crate::{Promise::Authority, site::Url};
 
 const FORTUNE: i64 = 1_000_000_000_000_000;
 
@@ -126,8 +126,8 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
     stage.expect(Authority, "settlements at once fill a mandate's limit, and no more", got, [-480, 480]);
 
     // Its holder reserves and commits with no other leg.
-    let holder = site.deploy(A, "holder", vatkeep_vats::BENCH).await?;
-    let payer = site.get_url(&holder, "payer", json!([mandate.argument(), 0])).await?;
+    let holder = stage.site.deploy(A, "holder", vatkeep_vats::BENCH).await?;
+    let payer = stage.site.get_url(&holder, "payer", json!([mandate.argument(), 0])).await?;
     let alone = async |id: &str, amount: i64| {
         stage.site.change(&payer, "pay", json!([[id, 3, amount]])).await.map(|is_paid| is_paid == true)
     };
