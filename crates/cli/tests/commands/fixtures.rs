@@ -121,6 +121,27 @@ async fn connect(world: &mut World) {
     }
 }
 
+/// Sees the stored settlement end, and returns the ID under which its money is paid. No ledger makes a hold in the way of 0.5
+/// any more, so one of that time which lacks a hold moves nothing, and is sent anew.
+async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
+    let end = world.network.client(0).await_outcome::<Value>(world.example.escrow, "stranded").await;
+    if is_before(archive, "0.5") {
+        connect(world).await;
+    }
+    if is_before(archive, "0.6") && end != Ok(committed("stranded")) {
+        assert!(
+            format!("{end:?}").contains("serves no escrow from before"),
+            "{}: {end:?}",
+            archive.display()
+        );
+        assert_eq!((world.account(0).await, world.account(1).await), ((-12, 0), (12, 0)));
+        world.settle("anew", 40).await;
+        return "anew";
+    }
+    assert_eq!(end, Ok(committed("stranded")), "{}", archive.display());
+    "stranded"
+}
+
 async fn open_parties(world: &World) {
     for (kernel, vat) in [(0, "escrow"), (1, "ledger"), (2, "ledger")] {
         world.at(world.network.ready(kernel).await.unwrap()).open(vat).await;
@@ -189,13 +210,11 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
             }
         }
         let client = world.network.client(0);
-        for id in ["checkpointed", "logged", "stranded"] {
+        for id in ["checkpointed", "logged"] {
             let outcome: Value = client.await_outcome(world.example.escrow, id).await.unwrap();
             assert_eq!(outcome, committed(id), "{}", archive.display());
         }
-        if is_before(&archive, "0.5") {
-            connect(&mut world).await;
-        }
+        finish_stranded(&mut world, &archive).await;
         world.settle("new", 100).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
         audit(&world).await;
@@ -265,18 +284,14 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
             world.settle("mixed", 100).await;
         }
         upgrade(&world, 2, "ledger").await;
-        let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
-        assert_eq!(stranded, committed("stranded"), "{}", archive.display());
-        if is_before(&archive, "0.5") {
-            connect(&mut world).await;
-        }
+        let stranded = finish_stranded(&mut world, &archive).await;
         world.settle("mixed", 100).await;
         world.settle("new", 1000).await;
 
         // A spare has only the ledgers' word.
         let spare = world.network.deploy(0, "spare", vatkeep_vats::ESCROW, json!([])).await.unwrap();
         for next in [Ref(spare), escrow] {
-            for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("mixed", 100)] {
+            for (id, amount) in [("checkpointed", 5), ("logged", 7), (stranded, 40), ("mixed", 100)] {
                 match client.call::<Value>(world.example.escrow, "settle", &(world.terms(id, amount),)).await
                 {
                     Ok(status) => assert_eq!(status, committed(id)),
@@ -288,7 +303,9 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         }
         assert_eq!((world.account(0).await, world.account(1).await), ((-1152, 0), (1152, 0)));
         let outcomes = async || client.call::<Value>(escrow, "outcomes", &()).await.unwrap()["rows"].take();
-        eventually("every outcome was listed", async || outcomes().await.as_array().unwrap().len() == 5)
+        let status: Value = client.call(escrow, "status", &("stranded",)).await.unwrap();
+        let count = 5 + usize::from(status["outcome"] == "refunded");
+        eventually("every outcome was listed", async || outcomes().await.as_array().unwrap().len() == count)
             .await;
     })
     .await;
