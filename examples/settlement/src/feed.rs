@@ -86,16 +86,35 @@ struct Tip {
 }
 
 /// A cursor, taken apart: `NUMBER-TIME`, `.BEHIND` if the row's stamp has that, and `-MARK.START` for each branch up to
-/// that row.
+/// that row. Then come its [`source`], unless it is from before version 0.7, and perhaps [`FILTERED`].
 struct Place {
     number: u64,
     stamp: Stamp,
     branches: Vec<Branch>,
 }
 
+const FILTERED: &str = "_filtered";
+const FOREIGN: &str = "this cursor is from another vat's pages";
+
+/// Tells this vat's cursors from another's.
+fn source() -> String {
+    format!("_{:08x}", siphasher::sip::SipHasher24::new().hash(vatkeep_sdk::address().as_bytes()) as u32)
+}
+
+impl Cursor {
+    /// For a page that may have passed over rows.
+    pub(crate) fn filtered(self) -> Self {
+        if let Self::Text(text) = self { Self::Text(text + FILTERED) } else { self }
+    }
+
+    pub(crate) fn is_filtered(&self) -> bool {
+        matches!(self, Self::Text(text) if text.ends_with(FILTERED))
+    }
+}
+
 impl Place {
     fn parse(text: &str) -> Option<Self> {
-        let mut parts = text.split('-');
+        let mut parts = text.split('_').next()?.split('-');
         let (number, time) = (parts.next()?.parse().ok()?, parts.next()?);
         let (at, behind) = time.split_once('.').unwrap_or((time, "0"));
         let stamp = Stamp(Time(at.parse().ok()?), behind.parse().ok()?);
@@ -119,6 +138,11 @@ impl Feed {
 
     pub fn pruned(&self) -> u64 {
         self.tip.pruned
+    }
+
+    /// Than that of the latest row.
+    pub fn is_another_second(&self) -> bool {
+        now().0 / 1000 != self.tip.latest.0 / 1000
     }
 
     fn branches(&self) -> Vec<Branch> {
@@ -167,7 +191,7 @@ impl Feed {
         for (incarnation, start) in self.branches().into_iter().take_while(|(_, start)| *start < number) {
             _ = write!(text, "-{incarnation}.{start}");
         }
-        Cursor::Text(text)
+        Cursor::Text(text + &source())
     }
 
     /// The cursor after which the oldest row that is kept comes.
@@ -195,6 +219,7 @@ impl Feed {
             own.push((incarnation(), self.tip.last));
         }
         let Place { number, stamp: Stamp(at, behind), branches } = match *cursor {
+            Cursor::Text(ref text) if text.contains('_') && !text.contains(&source()) => bail!("{FOREIGN}"),
             Cursor::Text(ref text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
             Cursor::Number(number) => {
                 // A history that wrote no row before its backup has left no branch.
@@ -215,6 +240,7 @@ impl Feed {
         if shared == number {
             return Ok(number);
         }
+        ensure!(vatkeep_sdk::kernel_may_have_lost_state(), "{FOREIGN}");
         let message = format!(
             "this cursor is from a history that was lost in a restore; the two part after number {shared}"
         );

@@ -15,15 +15,48 @@ pub(crate) struct Retention {
     pub floor: Time,
 }
 
+/// The least by which the wall clock has been ahead of the steady one as a try ended: `since` then, and in the period before.
+#[record(packed)]
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Lead {
+    since: Moment,
+    least: i64,
+    earlier: i64,
+}
+
+/// One row.
+pub(crate) type Clocks = Map<u8, Lead>;
+
 impl Retention {
-    /// What ended by then may go.
-    pub fn horizon(&self) -> Time {
-        Time(now().0.saturating_sub(self.keep_ms.unwrap_or(DEFAULT_MS)))
+    /// For each second in which a try may end.
+    pub fn read_clocks(&self, clocks: &mut Clocks) -> Lead {
+        let since = Moment::now();
+        let least = now().0.wrapping_sub(since.0) as i64;
+        let known = clocks.get(&0);
+        let mut lead = known.unwrap_or(Lead { since, least, earlier: least });
+        if since.0.saturating_sub(lead.since.0) > self.keep_ms.unwrap_or(0).max(DEFAULT_MS) {
+            lead = Lead { since, least, earlier: lead.least };
+        }
+        lead.least = lead.least.min(least);
+        if known != Some(lead) {
+            clocks.insert(&0, &lead);
+        }
+        lead
+    }
+
+    /// What ended by then may go, since it is old enough by both clocks.
+    pub fn horizon(&self, clocks: &mut Clocks) -> Time {
+        let Lead { least, earlier, .. } = self.read_clocks(clocks);
+        let steady = Moment::now().0.saturating_add_signed(least.min(earlier));
+        match self.keep_ms.unwrap_or(DEFAULT_MS) {
+            0 => now(),
+            keep_ms => Time(now().0.min(steady).saturating_sub(keep_ms)),
+        }
     }
 
     /// Whether the ID's keys may go. If so it is refused from now on.
-    pub fn forget(&mut self, id: &Id) -> bool {
-        let date = id.date().filter(|date| *date <= self.horizon());
+    pub fn forget(&mut self, id: &Id, horizon: Time) -> bool {
+        let date = id.date().filter(|date| *date <= horizon);
         date.inspect(|date| self.floor = self.floor.max(*date)).is_some()
     }
 

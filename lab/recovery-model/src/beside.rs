@@ -15,6 +15,8 @@ pub enum Errand {
     Confirm,
     /// Commits a credit beside the escrow.
     Credit,
+    /// Gives a ledger elsewhere the end of a try that has none there, or the mark of such a deal.
+    Witness,
 }
 
 impl Model<'_> {
@@ -22,10 +24,24 @@ impl Model<'_> {
         self.scenario.kernels.contains(&(escrow as usize, ledger))
     }
 
+    pub fn is_inside(&self, escrow: u8, t: usize) -> bool {
+        self.ledgers(t).iter().all(|it| self.is_beside(escrow, it))
+    }
+
+    fn needs_witness(&self, escrow: u8, t: usize) -> bool {
+        self.is_inside(escrow, t) && self.keeps(Rule::InsideHasAWitness)
+    }
+
+    /// The ledgers that may have a record of the try.
+    pub fn keepers(&self, escrow: u8, t: usize) -> Set {
+        if self.needs_witness(escrow, t) { Set::of(A..PARTIES) } else { self.ledgers(t) }
+    }
+
     pub fn commits_last(&self, w: &World, t: usize, ledger: usize) -> bool {
-        self.keeps(Rule::CreditBesideCommitsLast)
-            && self.is_beside(w.tries[t].escrow, ledger)
-            && self.amount(t, ledger) > 0
+        self.needs_witness(w.tries[t].escrow, t)
+            || self.keeps(Rule::CreditBesideCommitsLast)
+                && self.is_beside(w.tries[t].escrow, ledger)
+                && self.amount(t, ledger) > 0
     }
 
     /// The ledgers that must confirm a deal of which none has an end. There are none if it cannot go on, or needs none.
@@ -50,20 +66,38 @@ impl Model<'_> {
         };
         match me.store.records[t] {
             _ if !have_met => None,
+            record if !ledgers.has(ledger) => {
+                let is_new = match record {
+                    Nothing => false,
+                    Held => me.yes[t] == ledgers && needs_mark() && !me.store.marks.has(t),
+                    _ => me.store.witnesses[t].is_empty(),
+                };
+                (is_new && other.open).then_some(Errand::Witness)
+            }
             Held if me.revived[t].has(ledger) && other.open && other.is_whole_for(me.name as usize) => {
                 Some(Errand::Confirm)
             }
             Held if me.yes[t] == ledgers && !other.store.marks.has(t) && needs_mark() => Some(Errand::Mark),
-            Committed if self.commits_last(w, t, ledger) && other.store.records[t] == Held => {
-                ledgers.iter().any(|it| w.slots[it].store.records[t] == Committed).then_some(Errand::Credit)
-            }
+            Committed if self.commits_last(w, t, ledger) && other.store.records[t] == Held => self
+                .keepers(me.name, t)
+                .iter()
+                .any(|it| w.slots[it].store.records[t] == Committed)
+                .then_some(Errand::Credit),
             _ => None,
         }
     }
 
     pub fn run_errand(&self, w: &mut World, slot: usize, t: usize, ledger: usize, errand: Errand) {
         match errand {
-            Errand::Mark => [slot, ledger].into_iter().for_each(|it| w.slots[it].store.marks.add(t)),
+            Errand::Witness if w.slots[slot].store.records[t] > Held => {
+                w.slots[slot].store.witnesses[t].add(ledger);
+                if w.slots[ledger].store.records[t] == Nothing {
+                    w.slots[ledger].store.records[t] = w.slots[slot].store.records[t];
+                }
+            }
+            Errand::Mark | Errand::Witness => {
+                [slot, ledger].into_iter().for_each(|it| w.slots[it].store.marks.add(t))
+            }
             Errand::Credit => w.slots[ledger].store.records[t] = Committed,
             Errand::Confirm => {
                 let me = &w.slots[ledger];

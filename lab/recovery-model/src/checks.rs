@@ -26,12 +26,15 @@ impl Model<'_> {
                 (0..PARTIES).any(|party| has(party, end))
                     || end == Committed && request.mode == Mode::Early && ledgers.iter().all(holds)
             };
-            let is_apart = |ledger: usize| !self.scenario.kernels.contains(&(escrow, ledger));
-            let is_refund_safe = ledgers.iter().any(|it| is_apart(it) && has(it, Refunded));
+            let keepers = self.keepers(escrow as u8, t);
+            let is_unwitnessed = self.is_inside(escrow as u8, t) && keepers == ledgers;
+            let is_apart =
+                |ledger: usize| is_unwitnessed || !self.scenario.kernels.contains(&(escrow, ledger));
+            let is_refund_safe = keepers.iter().any(|it| is_apart(it) && has(it, Refunded));
             let has_mark =
                 |it: usize| w.slots[it].store.marks.has(t) || !self.keeps(Rule::FundedIsMarkedElsewhere);
             let is_marked =
-                request.mode == Mode::When && ledgers.iter().any(|it| is_apart(it) && has_mark(it));
+                request.mode == Mode::When && keepers.iter().any(|it| is_apart(it) && has_mark(it));
             for (slot, me) in w.slots.iter().enumerate().filter(|(_, it)| it.open) {
                 let (party, record) = (me.name as usize, me.store.records[t]);
                 if record > Held && !ghost.ends[t].has(record as usize) {

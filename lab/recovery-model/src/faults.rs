@@ -155,7 +155,7 @@ impl Model<'_> {
                 let due = |ledger| {
                     Some(Action::Errand { slot, t, ledger, errand: self.errand(w, slot, t, ledger)? })
                 };
-                out.extend(self.ledgers(t).iter().filter_map(due));
+                out.extend(self.keepers(me.name, t).iter().filter_map(due));
             }
             for t in (0..TRIES).filter(|&t| me.store.records[t] == Held && !me.doubts.has(t)) {
                 out.push(Action::Decide { slot, t, end: Refunded });

@@ -19,6 +19,9 @@ pub enum Rule {
     DecidedIsSaidElsewhere,
     CreditBesideCommitsLast,
     FundedIsMarkedElsewhere,
+    InsideHasAWitness,
+    InsideAwaitsEveryReport,
+    WitnessIsBooked,
     DealIsRevived,
     RevivedHoldIsChecked,
     LossBeginsAnEpoch,
@@ -223,7 +226,8 @@ impl Model<'_> {
     fn verdict(&self, me: &Process, t: usize) -> Record {
         let ledgers = self.ledgers(t).iter();
         let mut reports = ledgers.clone().map(|ledger| me.reports[ledger][t]);
-        if let Some(end) = reports.clone().find(|&it| it > Held && self.keeps(Rule::AnyEndStands)) {
+        let mut kept = self.keepers(me.name, t).iter().map(|ledger| me.reports[ledger][t]);
+        if let Some(end) = kept.find(|&it| it > Held && self.keeps(Rule::AnyEndStands)) {
             return end;
         }
         let all_hold = reports.all(|it| it == Held) || !self.keeps(Rule::GoingOnNeedsEveryHold);
@@ -240,6 +244,9 @@ impl Model<'_> {
 
     fn book_for(&self, me: &Process, ledger: usize) -> Records {
         std::array::from_fn(|t| match me.store.get(t) {
+            end if me.store.witnesses[t].has(ledger) && self.keeps(Rule::WitnessIsBooked) => {
+                end.max(me.reports[ledger][t])
+            }
             _ if self.amount(t, ledger) == 0 => Nothing,
             Nothing => Nothing,
             _ if self.scenario.rewriter == Some(me.name as usize) => Dropped,
@@ -308,7 +315,12 @@ impl Model<'_> {
     /// Amendment 3. Each try waits only for its own ledgers.
     fn take_first_report(&self, w: &mut World, slot: usize, from: usize, mut report: Message) {
         let me = &mut w.slots[slot];
-        (0..TRIES).filter(|&t| !me.store.asks_for(t, from)).for_each(|t| report.records[t] = Nothing);
+        let is_unwitnessed = |t: usize| {
+            !self.ledgers(t).has(from) && me.store.records[t] > Held && me.store.witnesses[t].is_empty()
+        };
+        (0..TRIES)
+            .filter(|&t| !me.store.asks_for(t, from) && !is_unwitnessed(t))
+            .for_each(|t| report.records[t] = Nothing);
         me.awaits.remove(from);
         if me.awaits.is_empty() {
             me.store.lacks_from = [0; PARTIES];
@@ -322,12 +334,27 @@ impl Model<'_> {
         }
         for t in 0..TRIES {
             let me = &mut w.slots[slot];
-            if report.records[t] != Nothing && me.store.get(t) == Nothing && !self.ignores(me.store, t) {
+            let is_witness = !self.ledgers(t).has(from);
+            if is_witness && report.records[t] > Held {
+                me.store.witnesses[t].add(from);
+            }
+            if (report.records[t] != Nothing || is_witness && report.marks.has(t))
+                && me.store.get(t) == Nothing
+                && !self.ignores(me.store, t)
+            {
                 me.store.pruned.remove(t);
                 me.store.records[t] = Held;
                 me.doubts.add(t);
             }
-            if me.doubts.has(t) && !(me.awaits.meets(self.ledgers(t)) && self.keeps(Rule::EveryReport)) {
+            if is_witness && report.records[t] > Held && me.doubts.has(t) {
+                me.store.records[t] = report.records[t];
+            }
+            let awaited = if self.keeps(Rule::InsideAwaitsEveryReport) {
+                self.keepers(me.name, t)
+            } else {
+                self.ledgers(t)
+            };
+            if me.doubts.has(t) && !(me.awaits.meets(awaited) && self.keeps(Rule::EveryReport)) {
                 me.doubts.remove(t);
                 match self.verdict(me, t) {
                     Held => {

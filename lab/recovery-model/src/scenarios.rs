@@ -92,6 +92,7 @@ const WHEN: Request = Request { mode: Mode::When, ..PAY };
 const CHANGED: Request = Request { legs: [-1, 0, 1], ..REPEAT };
 /// It pays another account at A, which the model leaves out.
 const INSIDE: Request = Request { legs: [-1, 0, 0], at: &[F], ..PAY };
+const WITHIN: Request = Request { at: &[E], ..INSIDE };
 const SPEND: Request = Request { id: 'y', legs: [-2, 2, 0], ..REPEAT };
 const ONWARD: Request = Request { id: 'z', legs: [0, -2, 2], ..REPEAT };
 const BACK: Request = Request { id: 'w', legs: [2, -2, 0], at: &[F], ..PAY };
@@ -212,6 +213,15 @@ pub fn exhaustive() -> Vec<Scenario> {
         in_turn(mesh(new("mesh-early", HUB, &[EARLY, ASIDE], &[&[E]]))),
         in_turn(mesh(new("mesh-credit", HUB, &[PULL, PASS_ON], &[&[E]]))),
         in_turn(mesh(new("mesh-deal-3", ONE, &[WHEN], &[&[E], &[B], &[E]]))),
+        in_turn(mesh(new("inside-1", HUB, &[WITHIN, WITHIN], &[&[E]]))),
+        in_turn(mesh(new("inside-spend", HUB, &[WITHIN, ASIDE], &[&[E]]))),
+        in_turn(mesh(new("inside-3", HUB, &[WITHIN], &[&[E], &[C], &[E]]))),
+        in_turn(mesh(new(
+            "inside-deal-3",
+            HUB,
+            &[Request { mode: Mode::When, ..WITHIN }],
+            &[&[E], &[C], &[E]],
+        ))),
         in_turn(mesh(new("mesh-deal-repeat", TWO, &[WHEN, REPEAT], &[&[E]]))),
         Scenario { absent: &[F, B], ..hasty(in_turn(mesh(new("mesh-down", TWO, &[PAY, BACK], &[&[E]])))) },
         Scenario {
@@ -302,6 +312,9 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::DecidedIsSaidElsewhere, "amendment 6", "mesh-early"),
     (Rule::CreditBesideCommitsLast, "amendment 6", "mesh-credit"),
     (Rule::FundedIsMarkedElsewhere, "amendment 6", "mesh-when"),
+    (Rule::InsideHasAWitness, "amendment 6", "inside-1"),
+    (Rule::InsideAwaitsEveryReport, "amendment 6", "inside-1"),
+    (Rule::WitnessIsBooked, "amendment 6", "inside-3"),
     (Rule::DealIsRevived, "amendment 6", "mesh-when"),
     (Rule::RevivedHoldIsChecked, "amendment 6", "mesh-when"),
     (Rule::OldIdIsRefused, "amendment 7", "prune-repeat-1"),

@@ -75,6 +75,8 @@ pub struct Store {
     pub pruned: Set,
     /// The deals to which it knows that the ledger beside their escrow has agreed.
     pub marks: Set,
+    /// An escrow's: who has the end of each try that has no ledger elsewhere.
+    pub witnesses: [Set; TRIES],
     /// For each counterparty whose records it has yet to get, one more than the first try that it may lack.
     pub lacks_from: [u8; PARTIES],
 }

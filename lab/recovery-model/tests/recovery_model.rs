@@ -16,6 +16,9 @@ fn the_small_scenarios_have_no_violation() {
         "mesh-when",
         "mesh-credit",
         "mesh-deal-3",
+        "inside-1",
+        "inside-3",
+        "inside-deal-3",
         "directory-2",
     ]);
 }
@@ -44,6 +47,9 @@ fn each_rule_for_parties_that_share_a_kernel_is_needed() {
         "DecidedIsSaidElsewhere",
         "CreditBesideCommitsLast",
         "FundedIsMarkedElsewhere",
+        "InsideHasAWitness",
+        "InsideAwaitsEveryReport",
+        "WitnessIsBooked",
         "DealIsRevived",
         "RevivedHoldIsChecked",
     ]);

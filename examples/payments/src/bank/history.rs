@@ -3,7 +3,11 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, funds, parse_cursor};
-use crate::{Page, SLICE_ROWS, companion::catch_up, messages::Side, refusal};
+use crate::{Page, SLICE_ROWS, companion::catch_up, digest, messages::Side, refusal};
+
+/// Of one settlement.
+const MOST_LEGS: usize = 1000;
+const SUMMED_AT_ONCE: usize = 10 * SLICE_ROWS;
 
 #[record(compact)]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -71,11 +75,34 @@ pub struct Statement {
     pub whole_since: Option<Time>,
 }
 
+/// Which of an account's lines under one ID.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind<'a> {
+    Debits,
+    /// From this payer, or from any.
+    Credits(Option<&'a Side>),
+}
+
+impl<'a> Kind<'a> {
+    fn of(line: &'a Line) -> Self {
+        if line.amount < 0 { Self::Debits } else { Self::Credits(line.payer.as_ref()) }
+    }
+
+    fn digest(self) -> u64 {
+        match self {
+            Self::Debits => 0,
+            Self::Credits(None) => 1,
+            Self::Credits(Some(Side { ledger, account })) => digest(&format!("{account}/{ledger}")) | 2,
+        }
+    }
+}
+
 #[object]
 #[derive(Default)]
 pub struct History {
-    /// By account, time and number. These times never fall, though the clock may.
+    /// By account, time and number.
     lines: Map<(u64, Time, u64), Line>,
+    /// Only version 0.6 wrote this.
     by_id: Map<(String, u64, u64), Time>,
     by_number: Map<u64, (u64, Time)>,
     /// The escrow of each credit, unless version 0.6 read it.
@@ -84,6 +111,12 @@ pub struct History {
     /// The credits whose settlement had legs enough for a payer in another currency, whom no line shows.
     #[map(name = "wide")]
     pub(super) wide: Map<u64, ()>,
+    /// By ID, account, [kind](Kind::digest) and number.
+    #[map(name = "by_kind")]
+    by_kind: Map<((String, u64), u64, u64), Time>,
+    /// The number and the balance of each account's last line that has an earlier time than one before it.
+    #[map(name = "last_fall")]
+    last_fall: Map<u64, (u64, i64)>,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
@@ -99,14 +132,18 @@ impl History {
             self.wide.insert(&line.number, &());
         }
         escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
-        self.latest = self.latest.max(line.at.unwrap_or_default());
-        if std::mem::take(&mut self.is_after_gap) {
-            self.whole_since = Some(Time(self.latest.0 + 1));
+        let at = line.at.unwrap_or(self.latest);
+        self.latest = self.latest.max(at);
+        if at < self.latest && self.lines_from(line.account, Time(at.0 + 1), 0).next().is_some() {
+            self.last_fall.insert(&line.account, &(line.number, line.balance));
         }
-        self.lines.insert(&(line.account, self.latest, line.number), line);
-        self.by_number.insert(&line.number, &(line.account, self.latest));
-        if let Some(id) = &line.id {
-            self.by_id.insert(&(id.clone(), line.account, line.number), &self.latest);
+        if std::mem::take(&mut self.is_after_gap) {
+            self.whole_since = Some(Time(at.0 + 1));
+        }
+        self.lines.insert(&(line.account, at, line.number), line);
+        self.by_number.insert(&line.number, &(line.account, at));
+        if let Some(id) = line.id.clone().filter(|_| line.amount != 0) {
+            self.by_kind.insert(&((id, line.account), Kind::of(line).digest(), line.number), &at);
         }
     }
 
@@ -156,11 +193,19 @@ impl History {
         keys.filter_map(|(number, (account, time))| self.lines.get(&(account, time, number))).collect()
     }
 
-    /// The lines of a settlement's ID, at one account or at any.
-    pub(super) fn lines_of(&self, id: &str, account: Option<u64>) -> Vec<Line> {
-        let keys = self.by_id.iter_from(&(id.to_owned(), account.unwrap_or(0), 0));
-        let keys = keys.take_while(|(key, _)| key.0 == id && account.is_none_or(|account| account == key.1));
-        keys.filter_map(|((_, account, number), time)| self.lines.get(&(account, time, number))).collect()
+    /// An account's lines under a settlement's ID. Of any payer's credits, it gives enough to show that several have paid.
+    pub(super) fn lines_of(&self, id: &str, account: u64, kind: Kind) -> Vec<Line> {
+        let (name, digest, is_any) = ((id.to_owned(), account), kind.digest(), kind == Kind::Credits(None));
+        let earlier = self.by_id.iter_from(&(id.to_owned(), account, 0));
+        let earlier =
+            earlier.map_while(|(key, time)| (key.0 == id && key.1 == account).then_some((time, key.2)));
+        let later = self.by_kind.iter_from(&(name.clone(), digest, 0));
+        let later = later
+            .map_while(|(key, time)| (key.0 == name && (is_any || key.1 == digest)).then_some((time, key.2)));
+        let lines =
+            earlier.chain(later).filter_map(|(time, number)| self.lines.get(&(account, time, number)));
+        let is_wanted = |line: &Line| line.amount != 0 && Kind::of(line) == kind || is_any && line.amount > 0;
+        lines.filter(is_wanted).take(MOST_LEGS).collect()
     }
 
     /// Returns whether there was nothing to delete.
@@ -171,7 +216,10 @@ impl History {
         for &(number, (account, time)) in &old {
             self.by_number.remove(&number);
             self.escrows.remove(&number);
-            if let Some(id) = self.lines.remove(&(account, time, number)).and_then(|line| line.id) {
+            if let Some(line) = self.lines.remove(&(account, time, number))
+                && let Some(id) = line.id.clone()
+            {
+                self.by_kind.remove(&((id.clone(), account), Kind::of(&line).digest(), number));
                 self.by_id.remove(&(id, account, number));
             }
             self.whole_since = self.whole_since.max(Some(Time(time.0 + 1)));
@@ -185,12 +233,29 @@ pub(super) async fn balance_at(bank: Ref<Bank>, account: u64, time: Time) -> Res
     catch_up(bank).await?;
     let present = funds(bank, account).await?.balance;
     catch_up(bank).await?;
-    bank.read(|bank| bank.history).read(|history| {
-        let after = Time(time.0.saturating_add(1));
-        history.check_kept(after)?;
-        Ok(history
-            .lines_from(account, after, 0)
-            .next()
-            .map_or(present, |(_, next)| next.balance - next.amount))
-    })
+    let (history, after) = (bank.read(|bank| bank.history), Time(time.0.saturating_add(1)));
+    let (next, fall) = history.read(|history| {
+        history
+            .check_kept(after)
+            .map(|()| (history.lines_from(account, after, 0).next(), history.last_fall.get(&account)))
+    })?;
+    let Some((_, next)) = next else { return Ok(present) };
+    let Some((last, mut balance)) = fall.filter(|(last, _)| next.number <= *last) else {
+        return Ok(next.balance - next.amount);
+    };
+    // Up to the last fall of the clock, a line's balance may count later times, so it takes back each of those.
+    let mut place = (after, 0);
+    loop {
+        let (sum, end) = history.read(|history| {
+            let lines =
+                history.lines_from(account, place.0, place.1).take_while(|(_, line)| line.number <= last);
+            let add = |(sum, _): (i64, _), (time, line): (Time, Line)| {
+                (sum.wrapping_add(line.amount), Some((time, line.number + 1)))
+            };
+            history.check_kept(after).map(|()| lines.take(SUMMED_AT_ONCE).fold((0, None), add))
+        })?;
+        let Some(end) = end else { return Ok(balance) };
+        (balance, place) = (balance.wrapping_sub(sum), end);
+        sleep(Duration::ZERO).await;
+    }
 }

@@ -401,8 +401,8 @@ impl Bank {
     /// A payment that has ended for good, by this vat's record or by the statement.
     pub(super) fn known_outcome(&self, key: &OrderKey) -> Option<Payment> {
         self.orders.get(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final()).or_else(|| {
-            let mut debits = self.history.read(|history| history.lines_of(&key.1, Some(key.0)));
-            debits.retain(|line| line.amount < 0);
+            let mut debits =
+                self.history.read(|history| history.lines_of(&key.1, key.0, super::history::Kind::Debits));
             let amount = debits.iter().try_fold(0_i64, |sum, line| sum.checked_sub(line.amount))?;
             let line = debits.pop()?;
             let payment = Payment::new(key.clone(), line.payee?, amount, line.reference).ok()?;

@@ -56,9 +56,9 @@ impl Bank {
     }
 
     fn credits(&self, Return { payment, account, payer, .. }: &Return) -> Vec<super::Line> {
-        let mut lines = self.history.read(|history| history.lines_of(payment, Some(*account)));
-        lines.retain(|line| line.amount > 0 && (payer.is_none() || line.payer == *payer));
-        lines
+        self.history.read(|history| {
+            history.lines_of(payment, *account, super::history::Kind::Credits(payer.as_ref()))
+        })
     }
 
     /// The payer's ledger, according to each of the payment's lines.

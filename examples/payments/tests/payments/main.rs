@@ -1,6 +1,7 @@
 mod accounts;
 mod aliases;
 mod answers;
+mod history;
 mod losses;
 mod queues;
 mod races;

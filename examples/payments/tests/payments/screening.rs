@@ -173,3 +173,24 @@ fn an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency() {
         assert_eq!(status.code, (!is_honest).then_some(Cause::Screened));
     }
 }
+
+#[test]
+fn a_vote_that_finds_no_room_puts_nothing_in_doubt() {
+    let limits =
+        vatkeep_testkit::Limits { peer_outbox_entries: 16, vat_overdraft_entries: 4, ..Default::default() };
+    let world = World::with_limits(limits);
+    let scheme = Scheme::new(&world);
+    scheme.screen_credits();
+    let all = Vec::from_iter((0..90).map(|it| scheme.centre.escrow.settle(scheme.swap(&it.to_string(), 1))));
+    let mut busy = 0;
+    for answer in all {
+        match answer.wait() {
+            Ok(status) => assert_eq!(status.in_doubt, [0; 0]),
+            Err(error) => {
+                assert_eq!(code(error), "later: busy");
+                busy += 1;
+            }
+        }
+    }
+    assert!(busy > 0);
+}

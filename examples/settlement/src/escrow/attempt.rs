@@ -12,7 +12,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{Label, Outcome, Posting, Status, beside::Duties, evidence::Delay};
+use super::{Label, Outcome, Posting, Status, beside::Duties, evidence::Delay, witnessed::Witnessed};
 use crate::{
     Cause, Refusal, Side,
     cause::Reason,
@@ -141,6 +141,7 @@ pub(super) struct Try {
     /// Its ledgers have just agreed to the same legs, or it has only one.
     pub is_firm: bool,
     pub may_wait: bool,
+    pub witnessed: Option<Box<Witnessed>>,
 }
 
 /// What a part's ledger must be sent next.
@@ -168,6 +169,7 @@ impl Try {
             id,
             is_firm: terms.parts.len() == 1,
             may_wait: false,
+            witnessed: None,
             leg_count: terms.parts.iter().map(|part| part.moves.len() as u32).sum(),
             is_early: terms.is_early,
             has_when: terms.has_when,
@@ -217,16 +219,16 @@ impl Try {
         (0..self.progress.len()).any(|part| self.owes(part).is_some())
     }
 
-    fn all(&self, stage: Stage) -> bool {
+    pub fn all(&self, stage: Stage) -> bool {
         self.progress.iter().all(|it| it.stage == stage)
     }
 
     pub fn is_finished(&self) -> bool {
-        self.all(Stage::Done)
+        self.all(Stage::Done) && self.unwitnessed().is_none()
     }
 
     pub fn is_funded(&self) -> bool {
-        self.end.is_none() && self.due.is_none() && self.all(Stage::Held)
+        self.end.is_none() && self.due.is_none() && self.all(Stage::Held) && self.unwitnessed().is_none()
     }
 
     /// Whether its client may be answered at any one ledger's confirmation.
@@ -240,9 +242,10 @@ impl Try {
 
     /// Whether it waits for no ledger but those that are lost.
     fn is_over(&self) -> bool {
-        (0..)
-            .zip(&self.progress)
-            .all(|(part, it)| matches!(it.stage, Stage::Done | Stage::Unknown) || self.waits_to_commit(part))
+        self.unwitnessed().is_none()
+            && (0..).zip(&self.progress).all(|(part, it)| {
+                matches!(it.stage, Stage::Done | Stage::Unknown) || self.waits_to_commit(part)
+            })
     }
 
     /// Ends it without a commit. The first end stands.
@@ -252,6 +255,17 @@ impl Try {
         } else if self.is_deferred() {
             (self.reason, self.bar) = (Some(reason.into()), None);
         }
+    }
+
+    /// Whether it is deferred, and its keys are free for a firm try. A payee's link brings the drop before that one's reserve.
+    pub fn makes_way(&self) -> bool {
+        self.is_deferred()
+            && self
+                .terms
+                .parts
+                .iter()
+                .zip(&self.progress)
+                .all(|(part, it)| it.stage == Stage::Done || !part.pays())
     }
 
     pub fn is_deferred(&self) -> bool {
@@ -378,6 +392,10 @@ impl Try {
     /// Its ledger holds it, whatever became of the call that asked for the vote.
     #[cold]
     pub fn lose_vote(&mut self, part: usize, error: &Error) {
+        if error.is_backpressure() {
+            (self.progress[part].stage, self.progress[part].is_sent) = (Stage::Held, false);
+            return self.abort(End::Dropped, Reason::new(Cause::Busy, error.to_string()));
+        }
         (self.progress[part].stage, self.progress[part].is_sent) = (Stage::Unknown, false);
         self.refuse(part, Reason::new(Cause::LedgerUnavailable, error.to_string()));
     }
@@ -441,10 +459,12 @@ impl Try {
 
     /// What may be said of it. A commit `is_confirmed` once a ledger at another kernel has it.
     pub fn proven_outcome(&self, is_confirmed: bool) -> Outcome {
-        let has_refund = |part: usize| self.progress[part].stage == Stage::Done || !self.keeps_refund(part);
         match (self.end, self.bar.as_deref()) {
-            (Some(End::Committed), _) if is_confirmed || self.is_finished() => Outcome::Committed,
-            (Some(End::Refunded), None) if (0..self.progress.len()).all(has_refund) => Outcome::Refunded,
+            _ if self.unwitnessed().is_some() => Outcome::Pending,
+            (Some(End::Committed), _) if is_confirmed || self.is_witnessed() || self.is_finished() => {
+                Outcome::Committed
+            }
+            (Some(End::Refunded), None) if self.has_kept_refund() => Outcome::Refunded,
             (_, Some(Bar::Paid { .. })) if self.is_finished() && !self.has_when => Outcome::Committed,
             _ => Outcome::Pending,
         }
@@ -454,7 +474,7 @@ impl Try {
     pub fn answer(&self) -> Option<Result<Status>> {
         let has_outcome = self.outcome != Outcome::Pending;
         let is_due = self.is_over() && self.end.is_some() || has_outcome && self.is_early;
-        if !is_due || self.is_deferred() && self.is_finished() && self.has_reply {
+        if !is_due || self.makes_way() && self.has_reply {
             return None;
         }
         let may_yet_have_one = self.end != Some(End::Dropped) && self.bar.is_none();

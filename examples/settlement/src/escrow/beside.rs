@@ -59,17 +59,26 @@ impl Try {
         self.progress[part].duties.keeps_refund || self.terms.parts[part].pays()
     }
 
+    pub fn has_kept_refund(&self) -> bool {
+        (0..).zip(&self.progress).all(|(part, it)| it.stage == Stage::Done || !self.keeps_refund(part))
+    }
+
     pub fn has_mark(&self) -> bool {
-        self.progress.iter().any(|it| it.duties.keeps_mark)
+        match &self.witnessed {
+            Some(witnessed) => witnessed.has_mark,
+            None => self.progress.iter().any(|it| it.duties.keeps_mark),
+        }
     }
 
     pub fn may_disagree(&self) -> bool {
-        self.progress.iter().any(|it| it.duties.may_disagree)
+        self.witnessed.is_some() && !self.is_witnessed()
+            || self.progress.iter().any(|it| it.duties.may_disagree)
     }
 
     /// A ledger has agreed. If all have, a deal's mark is owed to the last one elsewhere that voted, as the likeliest in reach.
     pub fn note_agreement(&mut self, part: usize, is_vote: bool) {
-        if is_vote && !self.progress[part].duties.may_disagree && self.has_mark() {
+        if is_vote && self.witnessed.is_none() && !self.progress[part].duties.may_disagree && self.has_mark()
+        {
             (0..).zip(&mut self.progress).for_each(|(place, it)| it.duties.keeps_mark = place == part);
         }
         self.progress[part].duties.may_disagree = false;
@@ -82,7 +91,8 @@ impl Try {
     }
 
     pub fn waits_to_commit(&self, part: usize) -> bool {
-        self.progress[part].duties.commits_last && self.end == Some(End::Committed)
+        self.end == Some(End::Committed)
+            && (self.progress[part].duties.commits_last || self.unwitnessed().is_some())
     }
 
     /// Another kernel has the end, or none ever will.

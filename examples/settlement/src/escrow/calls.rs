@@ -64,7 +64,7 @@ impl Escrow {
         // A firm try may have taken this one's place, with its ID, its client and its condition.
         let is_heir = |heir: &u64| {
             answer.settled().is_none()
-                && !self.tries.contains(&number)
+                && self.attempt(number).is_none_or(|it| it.is_refused)
                 && self.attempt(*heir).is_some_and(|it| it.has_when && (when.is_none() || it.when == when))
         };
         let number =

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const MOST_AT_ONCE: usize = 1000;
+/// Only the first of a mandate's names is looked up. The others are found again once they are needed.
+const INDEXED_NAMES: usize = 64;
 const NO_ROOM: &str = "the way to the ledger has no room; repeat it later";
 /// With their pauses, these take about half a minute.
 const MOST_RETRIES: u32 = 14;
@@ -358,6 +360,9 @@ impl Escrow {
             Link { flow: Flow::Failing | Flow::Meeting | Flow::Unmet, .. } => self.resume(this, name),
             _ => {}
         }
+        if self.link(name).is_remote {
+            self.review_witnesses();
+        }
     }
 
     pub(super) fn end_connection(&mut self, name: &str) {
@@ -384,12 +389,17 @@ impl Escrow {
         let mut names = self.connected_as.get(&mandate).unwrap_or_default();
         names.push(name.to_owned());
         names.sort_unstable();
+        names.truncate(INDEXED_NAMES);
         self.connected_as.insert(&mandate, &names);
     }
 
     fn unindex(&mut self, name: &str, mandate: Ref<Mandate>) {
         let Some(mandate) = mandate.object() else { return };
         let mut names = self.connected_as.remove(&mandate).unwrap_or_default();
+        if names.len() == INDEXED_NAMES && names.iter().any(|it| it == name) {
+            let next = self.ledgers.iter_after(names.last()).find(|(_, it)| it.mandate == mandate);
+            names.extend(next.map(|(name, _)| name));
+        }
         names.retain(|other| other != name);
         if !names.is_empty() {
             self.connected_as.insert(&mandate, &names);

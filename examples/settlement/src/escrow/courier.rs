@@ -8,6 +8,7 @@ use super::{
     flight::Flight,
     links::LONGEST_PAUSE_MS,
     recovery::{self, Session, Vigil},
+    witnesses::Search,
 };
 
 #[record]
@@ -34,6 +35,8 @@ pub(super) enum Task {
     /// Takes up the `when` of a deal whose restored ledgers have confirmed their holds.
     #[serde(rename = "GoOnFunded")]
     GoOnFunded(u64),
+    #[serde(rename = "Search")]
+    Search(Search),
     #[serde(rename = "Survey")]
     Survey,
     /// Tells this ledger of refunds from before version 0.6, from this one on.
@@ -91,6 +94,10 @@ impl Task {
             }
             Self::Resync(session) => match session.step(this).await {
                 Some(session) => tail!(Escrow::run_errand(this, Self::Resync(session))),
+                None => return,
+            },
+            Self::Search(search) => match search.step(this).await {
+                Some(search) => tail!(Escrow::run_errand(this, Self::Search(search))),
                 None => return,
             },
             Self::EndStrays if recovery::end_a_stray(this).await => {

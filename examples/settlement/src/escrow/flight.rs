@@ -336,7 +336,14 @@ impl Escrow {
         let count = aloft.earlier.len() + aloft.sent.len();
         let next = match attempt.answer().filter(|_| !attempt.is_deferred()) {
             Some(answer) => Some(Next::answer(answer)),
-            None if may_wait && count > 0 && !attempt.owes_anything() && !aloft.needs_splitting() => None,
+            None if may_wait
+                && count > 0
+                && !attempt.makes_way()
+                && !attempt.owes_anything()
+                && !aloft.needs_splitting() =>
+            {
+                None
+            }
             None => Some(Next::Later(self.promise_answer(number, attempt))),
         };
         if next.is_none()

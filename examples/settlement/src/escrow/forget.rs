@@ -19,6 +19,10 @@ const RESPITE: Duration = Duration::from_secs(1);
 
 impl Escrow {
     pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
+        ensure!(
+            !through.is_filtered(),
+            "this cursor's filter may have left outcomes out; export them with no filter, and give that cursor"
+        );
         let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.outcomes, Some(through))?);
         if let Some(answer) = self.party().read(|party| party.put_off_pruning(pruned, wanted))? {
             return Ok(answer);
@@ -35,7 +39,7 @@ impl Escrow {
         if !self.party().read(Party::is_whole) {
             return true;
         }
-        let (horizon, mut room) = (self.retention.horizon(), 4 * SLICE_ROWS);
+        let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 4 * SLICE_ROWS);
         let due = self.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
         for key @ (_, number) in Vec::from_iter(due.take(2 * SLICE_ROWS + 1)) {
             if room == 0 {
@@ -45,7 +49,7 @@ impl Escrow {
             let kept = self.look_up(number).expect("a settlement is kept until now");
             room = room.saturating_sub(kept.legs.len().max(2));
             if kept.is_finished && !self.may_be_booked(number) {
-                self.delete(kept);
+                self.delete(kept, horizon);
             } else {
                 self.exported.insert(&(horizon + RESPITE, number), &());
             }
@@ -53,13 +57,17 @@ impl Escrow {
         self.forget_file(horizon)
     }
 
-    fn delete(&mut self, Kept { number, status: Status { id, outcome, applied, payer, .. }, .. }: Kept) {
+    fn delete(
+        &mut self,
+        Kept { number, status: Status { id, outcome, applied, payer, .. }, .. }: Kept,
+        horizon: Time,
+    ) {
         match self.tries.remove(&number) {
             Some(row) => self.note_forgotten(number, &Try::from_row(row)),
             None => self.forget_record(number),
         }
         let id = Id::of(&id);
-        if self.retention.forget(&id) {
+        if self.retention.forget(&id, horizon) {
             self.numbers.remove(&id.key_of(payer.as_ref(), self.counts.salt));
         } else if (outcome, applied) != Found::USUAL {
             self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));

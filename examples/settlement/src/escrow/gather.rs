@@ -10,6 +10,7 @@ use super::{
     attempt::Try,
     courier::{Courier, Task},
     flight::{Aloft, Flight},
+    links::{Flow, Link},
     round::{InHand, Round},
 };
 
@@ -35,10 +36,12 @@ pub(super) struct Gathering {
     has_more: bool,
 }
 
+fn ledger_bit(name: &str) -> u64 {
+    1 << (name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into())) % 61)
+}
+
 fn ledger_bits(attempt: &Try) -> u64 {
-    let hash =
-        |name: &str| name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
-    (0..attempt.progress.len()).fold(0, |bits, part| bits | 1 << (hash(attempt.ledger(part)) % 61))
+    (0..attempt.progress.len()).fold(0, |bits, part| bits | ledger_bit(attempt.ledger(part)))
 }
 
 /// Fills a round up to what one crank may send.
@@ -75,6 +78,18 @@ impl Escrow {
         let has_company = bits & !gathering.warm == 0 || bits & gathering.queued != 0;
         gathering.warm |= if has_company { 0 } else { bits };
         has_company
+    }
+
+    /// For a try that has company. It fails if a link that has taken no reserve lately would refuse one.
+    pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
+        let (warm, span_ms) = (self.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
+        for (part, link) in attempt.terms.parts.iter().zip(links) {
+            if link.is_remote && link.flow == Flow::Open && warm & ledger_bit(&part.ledger) == 0 {
+                Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
+                self.gathering.warm |= ledger_bit(&part.ledger);
+            }
+        }
+        Ok(())
     }
 
     /// Whether these tries fill messages by themselves, and would overtake no reserve in the queue.
@@ -152,6 +167,7 @@ impl Escrow {
         if round.len() == 1 {
             self.gathering.warm = 0;
         }
+        self.begin_search(this, &mut round);
         self.launch(this, round, None)
     }
 

@@ -35,6 +35,8 @@ mod tellers;
 mod terms;
 mod unbacked;
 mod when;
+mod witnessed;
+mod witnesses;
 
 use connections::{Asker, Connected, Shown};
 pub use connections::{Connection, Unconnected};
@@ -109,6 +111,8 @@ pub struct Escrow {
     /// The tries that wait for each link.
     #[map(name = "owed")]
     owed: Map<(String, u64), ()>,
+    #[map(name = "clocks")]
+    clocks: Map<u8, crate::retention::Lead>,
     #[map(name = "secrets")]
     secrets: Map<u8, Bytes>,
     /// One row. Every crank reads the root, and few need these.
@@ -150,9 +154,11 @@ pub struct Escrow {
     /// When each crowded ledger's holds may next be looked through.
     #[map(name = "sweeps")]
     sweeps: Map<String, Moment>,
-    /// What `payee` has given, by name.
+    /// What desks' `payee` has given, by name, and then the root's. Version 0.6 gave both the first.
     #[map(name = "payees")]
     payees: Map<String, Ref<Teller>>,
+    #[map(name = "own_payees")]
+    own_payees: Map<String, Ref<Teller>>,
     /// This and the other maps below have only what began before version 0.6.
     records: Map<u64, Record>,
     progress: Map<u64, u64>,
@@ -200,6 +206,8 @@ pub struct Escrow {
     pays_by_name: bool,
     #[serde(default, rename = "has_splits", skip_serializing_if = "is_default")]
     has_splits: bool,
+    #[serde(default, rename = "witnesses", skip_serializing_if = "is_default")]
+    witnesses: witnesses::Witnesses,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -238,6 +246,7 @@ impl Escrow {
             queue: Map::new(),
             links: Map::new(),
             owed: Map::new(),
+            clocks: Map::new(),
             secrets: Map::new(),
             helpers: Map::new(),
             unjudged: Map::new(),
@@ -253,6 +262,7 @@ impl Escrow {
             names: Map::new(),
             connected_as: Map::new(),
             payees: Map::new(),
+            own_payees: Map::new(),
             shown: Map::new(),
             barred: Map::new(),
             sweeps: Map::new(),
@@ -279,6 +289,7 @@ impl Escrow {
             has_old_ledger: false,
             pays_by_name: false,
             has_splits: false,
+            witnesses: Default::default(),
         });
         this.update(|escrow| escrow.become_party(this, lacks_nothing));
         this
@@ -454,11 +465,15 @@ impl Escrow {
         payees::payee(this, &member, None).await
     }
 
-    /// Says whether desks give payees.
+    /// Says whether desks give payees. To stop that revokes those that they gave.
     pub async fn pay_by_name(this: Ref<Self>, allowed: bool) -> Result<()> {
         this.read(Self::check_has_log)?;
         this.update(|escrow| {
-            escrow.pays_by_name = allowed;
+            if std::mem::replace(&mut escrow.pays_by_name, allowed) && !allowed {
+                Vec::from_iter(escrow.payees.iter())
+                    .into_iter()
+                    .for_each(|(_, it)| escrow.end_teller(this, it));
+            }
             escrow.log(&Act::PayByName(allowed));
         });
         recorded(this).await
@@ -604,7 +619,7 @@ impl Escrow {
         limit: Option<usize>,
         filter: Option<Filter>,
     ) -> Result<Page<Decided, Cursor>> {
-        self.list_outcomes(after.as_ref(), limit, &filter.unwrap_or_default())
+        self.list_outcomes(after.as_ref(), limit, &filter.unwrap_or_default(), outcomes::PAGE_LEGS)
     }
 
     /// Deletes the oldest outcomes, up to the one that the `next` of a page names, and the settlements that are old enough.

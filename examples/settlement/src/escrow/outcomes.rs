@@ -23,7 +23,9 @@ impl Row for Announcement {
 }
 
 /// A page of outcomes ends once it has this many legs, so that it fits in a message.
-const PAGE_LEGS: usize = 5000;
+pub(super) const PAGE_LEGS: usize = 5000;
+/// A call that waits also saves its page, which takes fuel.
+const FOLLOWED_LEGS: usize = 2000;
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -91,13 +93,17 @@ impl Escrow {
         after: Option<&Cursor>,
         limit: Option<usize>,
         filter: &Filter,
+        mut room: usize,
     ) -> Result<Page<Decided, Cursor>> {
-        let (start, mut room) = (self.start_of_outcomes(after, filter)?, PAGE_LEGS);
-        Ok(self.feed.page(
+        let start = self.start_of_outcomes(after, filter)?;
+        let page = self.feed.page(
             &self.outcomes,
             start,
             limit.or(Some(SLICE_ROWS)),
             |number, (settlement, Stamp { 0: at, .. }), rows| {
+                if Some(at) < filter.since {
+                    return true;
+                }
                 let Kept { status, submitted, mut legs, settled_by, reference, .. } =
                     self.look_up(settlement).expect("a settlement outlasts its outcome's row");
                 let leg_count = legs.len() as u32;
@@ -129,7 +135,9 @@ impl Escrow {
                 }
                 room > 0
             },
-        ))
+        );
+        let is_whole = filter.ledger.is_none() && filter.since.is_none();
+        Ok(if is_whole { page } else { Page { next: page.next.map(Cursor::filtered), ..page } })
     }
 }
 
@@ -178,7 +186,9 @@ impl EscrowReader {
         }
         ensure!(this.is_own(), "this reference has been revoked");
         escrow.read(|escrow| {
-            escrow.check_gift(this).and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter))
+            escrow
+                .check_gift(this)
+                .and_then(|()| escrow.list_outcomes(after.as_ref(), limit, &filter, FOLLOWED_LEGS))
         })
     }
 

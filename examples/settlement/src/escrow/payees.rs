@@ -59,16 +59,20 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
         is_connected()?;
     }
     this.update(|escrow| {
-        let known = escrow.payees.get(name).filter(|teller| escrow.is_live(*teller));
+        let known = escrow.payees_of(desk).get(name).filter(|teller| escrow.is_live(*teller));
         known.map(Ok).unwrap_or_else(|| {
             let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()))?;
-            escrow.payees.insert(name, &teller);
+            escrow.payees_of(desk).insert(name, &teller);
             Ok(teller)
         })
     })
 }
 
 impl Escrow {
+    fn payees_of(&mut self, desk: Option<Ref<Desk>>) -> &mut Map<String, Ref<Teller>> {
+        if desk.is_some() { &mut self.payees } else { &mut self.own_payees }
+    }
+
     pub(super) fn check_has_log(&self) -> Result<()> {
         let refusal = || Cause::LedgerUnavailable.refusal("the escrow has yet to recover");
         self.party().read(Party::has_log).then_some(()).ok_or_else(refusal)
@@ -105,10 +109,11 @@ impl Escrow {
     pub(super) fn check_member_of(&self, ledger: &str) -> Result<()> {
         if let Some((member, _)) = ledger.split_once('/')
             && self.barred.contains(member)
-            && self
-                .ledgers
-                .get(ledger)
-                .is_some_and(|it| it.mandate == self.witness.cast() || self.payees.contains(ledger))
+            && self.ledgers.get(ledger).is_some_and(|it| {
+                it.mandate == self.witness.cast()
+                    || self.payees.contains(ledger)
+                    || self.own_payees.contains(ledger)
+            })
             && self.find_link(ledger).is_some_and(|link| address_of(ledger) == Ok(link.address))
         {
             return Err(Cause::NotAllowed.refusal(format!("`{member}` has been disconnected")));

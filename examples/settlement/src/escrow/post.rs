@@ -1,6 +1,6 @@
 //! Sending what tries owe their ledgers, in one message to each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
@@ -109,6 +109,10 @@ impl Escrow {
         draining: Option<&str>,
         links: Vec<Link>,
     ) -> (Vec<Sent>, Option<Error>) {
+        round
+            .iter_mut()
+            .filter(|it| it.attempt.owner().is_some())
+            .for_each(|it| self.recall_once(&mut it.attempt));
         let (mut sent, mut refusal, mut has_failed) = (Vec::new(), None, false);
         for (ledger, Batch { link, is_due, bytes, parts, expires, late_refund }) in
             self.batches(round, draining, links)
@@ -229,6 +233,17 @@ impl Escrow {
             }
         }
         batches
+    }
+
+    /// A ledger that has several names is asked about a repeat only under the first.
+    #[cold]
+    fn recall_once(&self, attempt: &mut Try) {
+        let mut asked = BTreeSet::new();
+        for (part, it) in attempt.terms.parts.iter().zip(&mut attempt.progress) {
+            if it.stage == Stage::Recalled && !it.is_sent && !asked.insert(self.link(&part.ledger).address) {
+                it.stage = Stage::Done;
+            }
+        }
     }
 
     /// The accounts and amounts at each address, since one ledger may have several names.

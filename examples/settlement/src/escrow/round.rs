@@ -50,7 +50,11 @@ impl Escrow {
     }
 
     /// For a try that has no row yet. Its round writes that.
-    pub(super) fn enter(&mut self, number: u64, attempt: Try) -> InHand {
+    pub(super) fn enter(&mut self, number: u64, mut attempt: Try) -> InHand {
+        if attempt.is_inside() {
+            let has_mark = attempt.has_when;
+            self.require_witness(&mut attempt, has_mark);
+        }
         self.numbers.insert(&attempt.key(self.counts.salt), &number);
         self.note_open(number);
         self.counts.admitted += u64::from(attempt.has_mark());
@@ -73,6 +77,9 @@ impl Escrow {
         change: impl FnOnce(&mut Try) -> R,
     ) -> Option<R> {
         let mut round = vec![self.in_hand(number)?];
+        if self.lacks_witness(&round[0].attempt) {
+            self.require_witness(&mut round[0].attempt, false);
+        }
         let result = round[0].attempt.timing(Moment::now(), change);
         self.advance(&mut round);
         self.gather(this, &round);
@@ -86,6 +93,9 @@ impl Escrow {
         for InHand { number, attempt, is_confirmed } in round {
             if attempt.outcome == Outcome::Pending && attempt.end.is_some() {
                 attempt.outcome = attempt.proven_outcome(*is_confirmed);
+                if attempt.outcome != Outcome::Pending && self.feed.is_another_second() {
+                    self.retention.read_clocks(&mut self.clocks);
+                }
                 if attempt.outcome != Outcome::Pending && attempt.end != Some(End::Committed) {
                     if self.has_twin(*number, attempt) {
                         self.exported.insert(&(now(), *number), &());
@@ -119,14 +129,18 @@ impl Escrow {
                     answer.map_or_else(|error| reply.reject(error), |status| reply.fulfil(status));
                 }
             }
+            if attempt.has_reply && attempt.makes_way() {
+                self.try_firmly(*number, attempt);
+                (attempt.has_reply, attempt.is_refused) = (false, true);
+            }
+            if attempt.needs_search() {
+                self.enqueue(self.this(), *number);
+            }
             let is_finished = attempt.is_finished();
             if is_finished {
                 finished.push(*number);
             }
             if is_finished && !has_outcome {
-                if attempt.is_deferred() && attempt.has_reply {
-                    self.try_firmly(*number, attempt);
-                }
                 self.tries.remove(number);
             } else {
                 self.tries.insert(number, &attempt.to_row());

@@ -2,7 +2,7 @@
 //! and can be had without unpacking the terms.
 //!
 //! ```text
-//! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [rare]
+//! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [witnessed], [rare]
 //! unfinished  begun, due, (stage and duties, ledger, memo) for each part, note, sealed terms
 //! rare        when, reason, bar and timeline, packed, if it has any
 //! ```
@@ -20,12 +20,13 @@ use super::{
 };
 use crate::{
     id::Id,
-    packing::{Fixed, append, unpack},
+    packing::{Fixed, append, pack, unpack},
     wire::End,
 };
 
 /// A value is stored as its place in one of these.
-const ENDS: [Option<End>; 4] = [None, Some(End::Committed), Some(End::Refunded), Some(End::Dropped)];
+pub(super) const ENDS: [Option<End>; 4] =
+    [None, Some(End::Committed), Some(End::Refunded), Some(End::Dropped)];
 const OUTCOMES: [Outcome; 3] = [Outcome::Pending, Outcome::Committed, Outcome::Refunded];
 const STAGES: [Stage; 8] = [
     Stage::Asked,
@@ -118,6 +119,7 @@ impl Try {
             self.has_when,
             self.may_wait,
             self.id_per_payer,
+            self.witnessed.is_some(),
         ];
         let flags = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
         let (is_finished, bit) = (self.is_finished(), |flag: bool, bit: u8| if flag { bit } else { 0 });
@@ -143,6 +145,9 @@ impl Try {
             put_bytes(&mut row, &self.note);
             put_bytes(&mut row, &self.sealed);
         }
+        if let Some(witnessed) = &self.witnessed {
+            put_bytes(&mut row, &pack(witnessed));
+        }
         if self.when.is_some() || self.reason.is_some() || self.bar.is_some() || !self.timeline.is_empty() {
             append(&mut row, &(self.when, &self.reason, &self.bar, &self.timeline));
         }
@@ -152,7 +157,7 @@ impl Try {
     pub fn from_row(row: Bytes) -> Self {
         let mut from = Reader { row: &row, at: 0 };
         let [flags, state] = from.array();
-        let [has_reply, is_refused, is_firm, is_early, has_when, may_wait, id_per_payer] =
+        let [has_reply, is_refused, is_firm, is_early, has_when, may_wait, id_per_payer, is_witnessed] =
             std::array::from_fn(|nth| flags >> nth & 1 == 1);
         let id = &row[from.range()];
         let id = match id.try_into() {
@@ -179,6 +184,7 @@ impl Try {
             }
             (note, sealed) = (from.bytes(), from.bytes());
         }
+        let witnessed = is_witnessed.then(|| unpack(&row[from.range()]));
         let (when, reason, bar, timeline) = match from.rest() {
             [] => Default::default(),
             rare => unpack(rare),
@@ -206,6 +212,7 @@ impl Try {
             is_firm,
             may_wait,
             id_per_payer,
+            witnessed,
             row,
         }
     }

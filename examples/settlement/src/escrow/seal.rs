@@ -8,8 +8,12 @@ use chacha20poly1305::{
 use siphasher::sip::SipHasher24;
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, attempt::Terms};
-use crate::{id::Id, packing::Fixed, wire::End};
+use super::{Escrow, attempt::Terms, witnessed::Fact};
+use crate::{
+    id::Id,
+    packing::{Fixed, pack},
+    wire::End,
+};
 
 /// A key for seals, and then one for tags.
 pub(super) struct Secret([u8; 48]);
@@ -30,23 +34,48 @@ impl Secret {
     }
 
     pub fn seal(&self, number: u64, id: &Id, terms: &Fixed<Terms>) -> Bytes {
-        const TAG_BYTES: usize = 16;
-        let salt = (terms.submitted.0 as u32).to_le_bytes();
-        let mut sealed = Vec::with_capacity(terms.packed().len() + TAG_BYTES + salt.len());
-        sealed.extend_from_slice(terms.packed());
-        self.cipher()
-            .encrypt_in_place(&nonce(number, salt), id.as_bytes(), &mut sealed)
-            .expect("terms are short");
-        sealed.extend(salt);
-        sealed.into()
+        self.lock(number, terms.submitted.0 as u32, id.as_bytes(), terms.packed())
     }
 
     /// `None` unless this secret sealed it, for this try.
     pub fn unseal(&self, number: u64, id: &Id, sealed: &[u8]) -> Option<Terms> {
+        postcard::from_bytes(&self.unlock(number, id.as_bytes(), sealed)?).ok()
+    }
+
+    /// For a witness. The text differs from that of `seal`, so the nonce must.
+    pub fn seal_with_id(&self, number: u64, id: &Id, terms: &Fixed<Terms>) -> Bytes {
+        let text = [&pack(&id.to_string())[..], terms.packed()].concat();
+        self.lock(number, !(terms.submitted.0 as u32), &[], &text)
+    }
+
+    pub fn unseal_with_id(&self, number: u64, sealed: &[u8]) -> Option<(Id, Terms)> {
+        let (id, terms): (String, _) = postcard::from_bytes(&self.unlock(number, &[], sealed)?).ok()?;
+        Some((Id::of(&id), terms))
+    }
+
+    fn lock(&self, number: u64, salt: u32, label: &[u8], text: &[u8]) -> Bytes {
+        const TAG_BYTES: usize = 16;
+        let salt = salt.to_le_bytes();
+        let mut sealed = Vec::with_capacity(text.len() + TAG_BYTES + salt.len());
+        sealed.extend_from_slice(text);
+        self.cipher().encrypt_in_place(&nonce(number, salt), label, &mut sealed).expect("terms are short");
+        sealed.extend(salt);
+        sealed.into()
+    }
+
+    fn unlock(&self, number: u64, label: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let (sealed, salt) = sealed.split_last_chunk()?;
-        let mut terms = sealed.to_vec();
-        self.cipher().decrypt_in_place(&nonce(number, *salt), id.as_bytes(), &mut terms).ok()?;
-        postcard::from_bytes(&terms).ok()
+        let mut text = sealed.to_vec();
+        self.cipher().decrypt_in_place(&nonce(number, *salt), label, &mut text).ok().map(|()| text)
+    }
+
+    pub fn fact_tag(&self, number: u64, fact: Fact) -> [u8; 8] {
+        self.sign(number, 0x80 + fact.map_or(0, |end| end as u8 + 1))
+    }
+
+    /// The fact that a witness keeps under this number and tag, if it is one.
+    pub fn fact_of(&self, number: u64, tag: [u8; 8]) -> Option<Fact> {
+        super::row::ENDS.into_iter().find(|fact| self.fact_tag(number, *fact) == tag)
     }
 
     pub fn tag(&self, number: u64, end: End) -> [u8; 8] {

@@ -100,6 +100,7 @@ impl Escrow {
         settlement.check()?;
         self.retention.check(&id)?;
         let (attempt, links) = self.draft(this, id, settlement, is_operator)?;
+        self.check_witness(&attempt)?;
         let has_company = self.has_company(&attempt);
         self.counts.admitted += 1;
         let number = self.counts.admitted;
@@ -107,6 +108,7 @@ impl Escrow {
         let aloft = if has_company {
             // The crank that sends many is the one that others wait behind.
             let attempt = &mut round[0].attempt;
+            self.check_cold_links(attempt, &links)?;
             attempt.sealed = self.secret().seal(number, &attempt.id, &attempt.terms);
             self.gather(this, &round);
             Aloft::default()

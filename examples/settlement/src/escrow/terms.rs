@@ -34,13 +34,13 @@ pub struct Settlement {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
     /// If funds or a mandate's limit are short, fail and leave the ID unused, in place of a refund.
-    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub may_wait: bool,
     /// The address of a vat that can [give the `when` again](super::CONDITIONS_GRANT), if a lost disk breaks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub when_from: Option<String>,
     /// The ID is its one paying account's own, so that no other account's settlement can have or take it.
-    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub id_per_payer: bool,
 }
 

@@ -17,6 +17,9 @@ pub(super) struct Account {
     pub unlimited: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controls: Option<Controls>,
+    /// When its controls last counted a payment.
+    #[serde(default, skip_serializing_if = "is_default")]
+    counted_at: Moment,
 }
 
 #[record]
@@ -36,7 +39,7 @@ pub(super) fn overflow(account: u64) -> Reason {
 
 impl Account {
     pub fn open(balance: i64, unlimited: bool) -> Self {
-        Self { balance, held: 0, incoming: 0, unlimited, controls: None }
+        Self { balance, held: 0, incoming: 0, unlimited, controls: None, counted_at: Moment(0) }
     }
 
     pub fn show(&self, account: u64) -> Balance {
@@ -45,9 +48,9 @@ impl Account {
 
     /// For one of these `moves`.
     pub fn check_controls(&self, number: u64, amount: i64, moves: &[Move]) -> Result<(), Reason> {
-        let Some(controls) = &self.controls else { return Ok(()) };
+        let Some(controls) = self.controls.map(|it| it.today(self.counted_at)) else { return Ok(()) };
         let controls =
-            Controls { closed: controls.closed && !(amount < 0 && self.is_closed_with_money()), ..*controls };
+            Controls { closed: controls.closed && !(amount < 0 && self.is_closed_with_money()), ..controls };
         let own = moves.iter().filter(|it| it.account == number && it.amount < 0);
         controls.check(number, amount, self.held, own.map(|it| -i128::from(it.amount)).sum())
     }
@@ -72,9 +75,17 @@ impl Account {
         Ok(())
     }
 
-    /// How much more it could receive, and how much of that is on hold.
-    pub fn room(&self) -> (i128, i128) {
-        (i128::from(i64::MAX - self.balance.max(0)), self.incoming.into())
+    /// How far it could move in the amount's direction without overflow, and how much of that is on hold. It has none
+    /// where its funds are the bound.
+    pub fn room(&self, amount: i64) -> Option<(i128, i128)> {
+        match amount {
+            0.. => Some((i128::from(i64::MAX - self.balance.max(0)), self.incoming.into())),
+            _ => self.unlimited.then(|| (self.balance.saturating_sub(i64::MIN).into(), self.held.into())),
+        }
+    }
+
+    pub fn controls_today(&self) -> Controls {
+        self.controls.unwrap_or_default().today(self.counted_at)
     }
 
     /// As `reserve`, though that overdraws it.
@@ -103,8 +114,9 @@ impl Account {
         }
         if decision == Decision::Commit {
             self.balance = self.balance.strict_add(amount);
-            if let Some(controls) = self.controls.as_mut().filter(|_| amount < 0) {
-                controls.count(amount.unsigned_abs());
+            if self.controls.is_some() && amount < 0 {
+                self.controls = Some(self.controls_today().counting(amount.unsigned_abs()));
+                self.counted_at = Moment::now();
             }
         }
         self.balance

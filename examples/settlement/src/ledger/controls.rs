@@ -44,7 +44,6 @@ pub struct Controls {
     pub limits: Limits,
     /// Since the account first had a control.
     pub paid_today: u64,
-    /// It only moves on, so a clock that is set back begins no new day.
     pub day_ends: Time,
 }
 
@@ -61,15 +60,23 @@ impl Controls {
         Time(((now().0 + shift) / DAY_MS + 1) * DAY_MS - shift)
     }
 
-    pub(super) fn today(self) -> Self {
-        if now() < self.day_ends { self } else { Self { paid_today: 0, day_ends: self.end_of_day(), ..self } }
+    /// A day that ends after the present one was begun by a fast clock, so the steady clock says whether its payments were today's.
+    pub(super) fn today(self, counted_at: Moment) -> Self {
+        let left_ms = self.end_of_day().0 - now().0;
+        let is_stale = self.day_ends > self.end_of_day()
+            && counted_at.elapsed() > Duration::from_millis(DAY_MS - left_ms);
+        if now() < self.day_ends && !is_stale {
+            self
+        } else {
+            Self { paid_today: 0, day_ends: self.end_of_day(), ..self }
+        }
     }
 
     /// For a leg of a settlement in which the account pays `paying` in all. It has `held` on hold besides this leg.
     #[cold]
     pub(super) fn check(&self, account: u64, amount: i64, held: i64, paying: i128) -> Result<(), Reason> {
         let refuse = |code, what: String| Err(Reason::new(code, format!("account {account} {what}")));
-        let day = i128::from(self.today().paid_today) + i128::from(held) - i128::from(amount);
+        let day = i128::from(self.paid_today) + i128::from(held) - i128::from(amount);
         match (self.frozen, self.limits, amount) {
             _ if self.closed => refuse(Cause::AccountClosed, "is closed".into()),
             (Some(Freeze::All), ..) | (Some(Freeze::Debits), _, ..0) | (Some(Freeze::Credits), _, 0..) => {
@@ -86,9 +93,8 @@ impl Controls {
     }
 
     #[cold]
-    pub(super) fn count(&mut self, paid: u64) {
-        *self = self.today();
-        self.paid_today = self.paid_today.saturating_add(paid);
+    pub(super) fn counting(self, paid: u64) -> Self {
+        Self { paid_today: self.paid_today.saturating_add(paid), ..self }
     }
 }
 
@@ -114,7 +120,7 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
 impl Ledger {
     pub(super) fn control(&mut self, number: u64, control: Control) -> Result<Controls> {
         let mut account = self.account(number)?;
-        let mut controls = account.controls.unwrap_or_default().today();
+        let mut controls = account.controls_today();
         match control {
             Control::Freeze(frozen) => controls.frozen = frozen,
             Control::Close => controls.closed = true,

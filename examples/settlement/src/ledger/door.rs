@@ -186,6 +186,7 @@ impl Ledger {
         }
         let connection = self.connections.get(tie).expect("it has been admitted");
         let has_tries = last_try > 0;
+        self.read_clocks();
         if lacks_book {
             self.ask_for_book(tie, connection);
             self.review();

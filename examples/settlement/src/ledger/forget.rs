@@ -4,12 +4,18 @@ use super::{Ledger, keys::Key, tries::Ended};
 use crate::{SLICE_ROWS, packing::unpack};
 
 impl Ledger {
+    pub(super) fn read_clocks(&mut self) {
+        if self.feed.is_another_second() {
+            self.retention.read_clocks(&mut self.clocks);
+        }
+    }
+
     /// Goes on through the connections. Returns whether it has come to the end of them.
     pub(super) fn forget_slice(&mut self) -> bool {
         if !self.is_whole() {
             return true;
         }
-        let (horizon, mut room) = (self.retention.horizon(), 2 * SLICE_ROWS);
+        let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 2 * SLICE_ROWS);
         while room > 0 {
             let Some((name, row)) = self.ended.iter_from(&(self.swept + 1, 0)).next() else {
                 self.swept = 0;
@@ -21,7 +27,7 @@ impl Ledger {
                 self.swept = name.0;
                 continue;
             }
-            if self.retention.forget(&share.id) {
+            if self.retention.forget(&share.id, horizon) {
                 for it in share.debits() {
                     if [Some(Key::Try(name)), Some(Key::Refunded)]
                         .contains(&self.key_of(&share.id, it.account))

@@ -88,6 +88,8 @@ pub struct Ledger {
     /// The latest try of each connection whose end has been deleted.
     #[map(name = "forgotten")]
     forgotten: Map<ConnectionNo, u64>,
+    #[map(name = "clocks")]
+    clocks: Map<u8, crate::retention::Lead>,
     /// One row. Every crank reads the root, and few need these.
     #[map(name = "helpers")]
     helpers: Map<u8, (Ref<Party>, Ref<LedgerAgent>)>,
@@ -362,7 +364,7 @@ impl Ledger {
 
     pub fn controls(&self, account: u64) -> Result<Controls> {
         self.check_has_log()?;
-        Ok(self.account(account)?.controls.unwrap_or_default().today())
+        Ok(self.account(account)?.controls_today())
     }
 
     /// Has a hook agree to legs from now on.
@@ -721,6 +723,7 @@ impl Ledger {
     }
 
     fn enter(&mut self, change: Change) -> u64 {
+        self.read_clocks();
         self.counts.total += i128::from(change.amount);
         self.feed.append(&mut self.statement, |at| Change { at, ..change })
     }

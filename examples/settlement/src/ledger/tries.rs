@@ -88,6 +88,7 @@ impl Ledger {
 
     pub(super) fn end_session(&mut self, session: &Session) {
         assert!(!session.lacks_an_account, "accounts are never closed");
+        self.read_clocks();
         if let Some(name) = session.mandate() {
             self.positions.insert(name, &session.sums);
         }
@@ -250,16 +251,15 @@ impl Ledger {
             }
             let reserved = self.accounts.update(&account, |funds| {
                 funds.check_controls(account, amount, moves)?;
-                let (room, others) = funds.room();
-                let all = others + i128::from(amount);
-                if amount >= 0 {
-                    fit.weigh(room, all, all.min(*own), || overflow(account).at(leg));
-                }
-                if amount >= 0 && all > room {
-                    Ok(false)
-                } else {
-                    funds.reserve(account, amount).map(|()| true)
-                }
+                let Some((room, others)) = funds.room(amount) else {
+                    return funds.reserve(account, amount).map(|()| true);
+                };
+                let all = others + i128::from(amount).abs();
+                let alike =
+                    moves.iter().filter(|it| it.account == account && (it.amount < 0) == (amount < 0));
+                let own = if all > room { alike.map(|it| i128::from(it.amount).abs()).sum() } else { 0 };
+                fit.weigh(room, all, own, || overflow(account).at(leg));
+                if all > room { Ok(false) } else { funds.reserve(account, amount).map(|()| true) }
             });
             reserved.unwrap_or_else(|| Err(no_account(account)))
         };

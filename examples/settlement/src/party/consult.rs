@@ -222,7 +222,11 @@ impl Party {
         (self.stage, self.counts.recorded) = (Stage::Fetching(first, *acts), first);
     }
 
-    fn end_resuming(&mut self) {
+    fn end_resuming(&mut self, unrecoverable: Option<&str>) {
+        if let Some(why) = unrecoverable.filter(|_| self.is_vouched_for && !self.is_alone) {
+            self.stage = Stage::Unsure;
+            return self.wait(&waits::directory(), why, false);
+        }
         if self.is_vouched_for || self.is_alone {
             return self.become_sure();
         }
@@ -323,7 +327,10 @@ impl Turn {
     ) -> Result<()> {
         let ties: Vec<Tie> = this.read(|role| role.ties(after.as_ref()).into_iter().map(|it| it.0).collect());
         if ties.is_empty() {
-            party.update(Party::end_resuming);
+            this.read(|role| {
+                let lack = role.unrecoverable();
+                party.update(|party| party.end_resuming(lack))
+            });
             this.update(R::review);
             return Ok(());
         }

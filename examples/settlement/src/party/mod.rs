@@ -67,6 +67,11 @@ pub(crate) trait Role: Object {
     /// It has taken a lost party's key.
     fn inherit(&mut self) {}
 
+    /// What a restore may have lost that no one can give back, so that it needs its operator's word.
+    fn unrecoverable(&self) -> Option<&'static str> {
+        None
+    }
+
     fn has_log(&self) -> bool {
         self.party().read(Party::has_log)
     }
@@ -143,6 +148,10 @@ impl Party {
 
     pub(crate) fn epoch(&self) -> u64 {
         Branch::last_epoch(&self.branches)
+    }
+
+    pub(crate) fn is_enrolled(&self) -> bool {
+        self.directory.is_some()
     }
 
     pub(crate) fn identity(&self) -> u64 {

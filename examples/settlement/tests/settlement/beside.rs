@@ -27,12 +27,12 @@ impl<'w> Market<'w> {
         keeper
     }
 
-    fn is_funded(&self, id: &str) -> bool {
+    pub fn is_funded(&self, id: &str) -> bool {
         self.world.run();
         self.escrow.status(id).wait().unwrap().is_some_and(|it| it.funded)
     }
 
-    fn cut_after(&self, steps: usize) {
+    pub fn cut_after(&self, steps: usize) {
         (0..steps).for_each(|_| _ = self.world.step());
         self.world.cut(self.hub, self.banks[1]);
         self.world.advance(Duration::from_secs(2));

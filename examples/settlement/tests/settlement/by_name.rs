@@ -172,3 +172,18 @@ fn known_issue_a_first_payment_by_name_needs_the_directory() {
     world.crash(home);
     assert_eq!(pay(escrow, "first", [own, escrow.payee("k1").wait().unwrap()], 1), Ok(None));
 }
+
+#[test]
+fn to_stop_paying_by_name_revokes_the_tellers_that_desks_gave_and_no_other() {
+    let world = World::new();
+    let [(_, escrow, own), (ledger, ..), _] = members(&world);
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    escrow.pay_by_name(true).wait().unwrap();
+    let desk = world.remote(escrow.desk().wait().unwrap());
+    let [clients, operators] = [desk.payee("k1").wait().unwrap(), escrow.payee("k1").wait().unwrap()];
+    escrow.pay_by_name(false).wait().unwrap();
+    assert!(pay(escrow, "x", [own, clients], 1).is_err());
+    assert_eq!(pay(escrow, "x", [own, operators], 1), Ok(None));
+    escrow.pay_by_name(true).wait().unwrap();
+    assert_eq!(pay(escrow, "y", [own, desk.payee("k1").wait().unwrap()], 1), Ok(None));
+}

@@ -92,3 +92,26 @@ fn a_true_repeat_is_to_be_sent_again_while_a_restored_payee_lacks_its_leg() {
     world.advance(recovery::A_WHILE);
     assert_eq!(spare.settle("paid", 5).wait().unwrap().outcome, Outcome::Committed);
 }
+
+#[test]
+fn each_optional_field_of_a_settlement_takes_null() {
+    #[vatkeep_sdk::record]
+    #[derive(Default)]
+    struct Nulls {
+        id: String,
+        legs: Vec<Leg>,
+        timeout_ms: Option<u8>,
+        when: Option<u8>,
+        note: Option<u8>,
+        wait_until: Option<u8>,
+        reference: Option<u8>,
+        may_wait: Option<u8>,
+        when_from: Option<u8>,
+        id_per_payer: Option<u8>,
+    }
+    let world = World::new();
+    let market = Market::native(&world);
+    let terms = Nulls { id: "x".into(), legs: market.swap("x", 1).legs, ..Nulls::default() };
+    let answer = market.escrow.call::<Status>("settle", (terms,));
+    assert_eq!(answer.wait().map(|it| it.outcome), Ok(Outcome::Committed));
+}

@@ -4,10 +4,12 @@ mod back_office;
 mod batches;
 mod beside;
 mod by_name;
+mod clocks;
 mod codes;
 mod conditions;
 mod connections;
 mod cost;
+mod cursors;
 mod deadlines;
 mod early;
 mod elsewhere;
@@ -33,6 +35,7 @@ mod stopped;
 mod storms;
 mod upgrade;
 mod waiting;
+mod witnessed;
 
 use std::sync::LazyLock;
 

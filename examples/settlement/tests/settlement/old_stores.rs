@@ -5,7 +5,7 @@ use vatkeep_vats::LEDGER;
 use crate::{recovery::*, *};
 
 fn old(world: &World) -> Market<'_> {
-    Market::new(world, ESCROW_0_5, LEDGER_0_5)
+    Market::new(world, escrow_0_5(), ledger_0_5())
 }
 
 fn upgraded(market: Market<'_>) -> Enrolled<'_> {
@@ -59,7 +59,7 @@ fn a_ledger_does_not_get_back_what_was_paid_at_the_one_that_it_replaced() {
         market.pay("x", 100);
         world.advance(A_WHILE);
         [market.banks[0]] = world.kernels();
-        let heir = world.deploy::<Ledger>(market.banks[0], "ledger", LEDGER_0_5, ());
+        let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger_0_5(), ());
         heir.open_accounts(1, 1, 900, None).wait().unwrap();
         market.ledgers[0] = heir;
         market.connect(market.escrow);
@@ -80,7 +80,7 @@ fn a_ledger_does_not_get_back_what_was_paid_at_the_one_that_it_replaced() {
 #[test]
 fn a_book_waits_until_the_legs_that_name_no_ledger_are_identified() {
     let world = sandboxed();
-    let market = Market::direct(&world, ESCROW_0_5, LEDGER_0_5);
+    let market = Market::direct(&world, escrow_0_5(), ledger_0_5());
     market.connect(market.escrow);
     let backups = back_up(&world, &[market.banks[0]]);
     market.pay("x", 100);

@@ -93,3 +93,17 @@ fn gathered_settlements_that_find_no_room_wait_in_order_and_later_ones_are_refus
         market.assert_nothing_frozen();
     }
 }
+
+#[test]
+fn a_settlement_that_has_company_is_refused_for_a_link_that_has_long_been_down() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.cut(market.hub, market.banks[1]);
+    world.advance(Duration::from_secs(20));
+    let legs = vec![Leg::new(market.tellers[0], 1, -1), Leg::new(market.tellers[0], 2, 1)];
+    (0..19).for_each(|id| _ = market.escrow.settle(Settlement::new(id.to_string(), legs.clone())));
+    let answer = market.escrow.settle(Settlement { timeout_ms: Some(1000), ..market.swap("x", -1) });
+    world.run();
+    assert_eq!(answer.poll().map(|it| it.unwrap_err().is_backpressure()), Some(true));
+    assert_eq!(market.outcome("x"), None);
+}

@@ -27,7 +27,7 @@ macro_rules! old {
 
 old! {
     #[record(compact)]
-    OldAccount { balance: i64, held, incoming, unlimited, controls }
+    OldAccount { balance: i64, held, incoming, unlimited, controls, counted_at }
 }
 
 #[record(version = 2, from = OldAccount)]

@@ -320,10 +320,9 @@ impl Escrow {
             when_from: None,
             id_per_payer,
         };
-        Ok(Try {
-            due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))),
-            ..Try::new(id, terms, Moment::now())
-        })
+        let attempt = Try::new(id, terms, Moment::now());
+        self.check_witness(&attempt).map_err(Err)?;
+        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), ..attempt })
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {

@@ -174,6 +174,10 @@ impl Escrow {
                     legs += share.moves.len();
                     entries.push(Booked::Keys(number, Share { sealed: Bytes::new(), ..share }));
                 }
+                None if let Some(entry) = attempt.booked_fact(number, ledger, &secret) => {
+                    (legs, bytes) = (legs + 1, bytes + attempt.terms.packed().len());
+                    entries.push(entry);
+                }
                 _ => {}
             }
             scanned += attempt.leg_count as usize;

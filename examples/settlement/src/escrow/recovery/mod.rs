@@ -30,6 +30,8 @@ const CLOSED: Alarm = Alarm::new(
      it has recovered.",
 );
 
+const UNWITNESSED: &str = "the escrow has settled within its own kernel with no witness, and any such settlement since the backup \
+                           is lost; call `open_without` with \"directory\", and have clients repeat those in their first order";
 const STRANGER: &str = "this escrow has forgotten it; `connect` it again";
 
 /// The last is the escrow's own root.
@@ -53,7 +55,7 @@ pub(super) struct Epoch {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Standing {
     /// The ledger's at its last greeting, and the least that the directory allows.
-    epoch: u64,
+    pub epoch: u64,
     floor: u64,
     /// Until the ledger has reported, the last try before those that the escrow may lack.
     pub gap: Option<u64>,
@@ -83,6 +85,8 @@ pub(crate) enum Act {
     Split(String, Vec<(u64, String)>),
     /// A version before 0.6 has run it, whose acts are in no log.
     Upgraded,
+    /// It begins, or ceases, to answer for tries that no other kernel has.
+    Unwitnessed,
 }
 
 impl From<Note> for Act {
@@ -139,6 +143,7 @@ impl Role for Escrow {
                 return Ok(ledgers.len());
             }
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
+            Act::Unwitnessed => self.witnesses.are_waived = true,
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),
@@ -187,6 +192,9 @@ impl Role for Escrow {
                 (progress.stage, progress.is_sent) =
                     (if is_over { progress.stage } else { Stage::Unknown }, false);
             }
+            if it.attempt.witnessed.is_some() || self.lacks_witness(&it.attempt) {
+                it.attempt.witnessed.get_or_insert_default().is_sought = false;
+            }
             self.put_in_doubt(it);
             self.tries.insert(&it.number, &it.attempt.to_row());
         }
@@ -221,7 +229,12 @@ impl Role for Escrow {
         self.epoch.history = epoch.map_or(0, |_| incarnation());
         self.epoch.open_in = if is_sure { incarnation() } else { 0 };
         self.tidy_if_whole();
+        self.review_witnesses();
         if is_sure { CLOSED.raise_on_restore("escrow") } else { CLOSED.raise("escrow") }
+    }
+
+    fn unrecoverable(&self) -> Option<&'static str> {
+        self.witnesses.are_waived.then_some(UNWITNESSED)
     }
 }
 

@@ -10,11 +10,13 @@ use crate::{
     cause::Reason,
     escrow::{
         Courier, Escrow, Outcome, Task,
-        attempt::{Bar, Part, Stage, Try},
+        attempt::{Bar, Part, Stage, Terms, Try},
         gather::Load,
         round::{InHand, Round},
         seal::Secret,
+        witnessed::Fact,
     },
+    id::Id,
     ledger::DoorCalls,
     packing::{pack, unpack},
     party::{Party, Role, next_epoch, pause},
@@ -27,6 +29,9 @@ const INCOMPLETE: Alarm = Alarm::new(
     "A ledger has committed a settlement whose terms were lost, with this escrow and every ledger that kept them. Only its \
      client knows its other legs.",
 );
+
+/// In place of a ledger's name, for the tries of which any ledger may be the witness.
+const EVERY_LEDGER: &str = "";
 
 fn was_restored(end: End) -> Reason {
     match end {
@@ -96,6 +101,9 @@ impl InHand {
 impl Escrow {
     pub(super) fn put_in_doubt(&mut self, InHand { number, attempt, .. }: &InHand) {
         self.unjudged.insert(number, &());
+        if attempt.awaits_every_report() {
+            self.owe(EVERY_LEDGER, *number);
+        }
         for part in &attempt.terms.parts {
             self.owe(&part.ledger, *number);
             self.index_try(&part.ledger, *number);
@@ -103,8 +111,14 @@ impl Escrow {
     }
 
     fn owed_after(&self, ledger: &str, after: u64) -> impl Iterator<Item = u64> {
-        let owed = self.owed.iter_after(Some(&(ledger.to_owned(), after)));
-        owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
+        let [mut own, mut common] = [ledger, EVERY_LEDGER].map(|ledger| {
+            let owed = self.owed.iter_after(Some(&(ledger.to_owned(), after)));
+            owed.map_while(move |((its, number), ())| (its == ledger).then_some(number)).fuse().peekable()
+        });
+        std::iter::from_fn(move || {
+            let next = *own.peek().into_iter().chain(common.peek()).min()?;
+            own.next_if_eq(&next).or(common.next_if_eq(&next))
+        })
     }
 
     /// A page of the undecided tries before the ledger's gap, with the marks that they need, and the last number that was looked at.
@@ -115,7 +129,8 @@ impl Escrow {
         let numbers = |it: &InHand| {
             it.number..=it.number + u64::from(it.attempt.has_mark() && it.attempt.may_disagree())
         };
-        (load.round.iter().filter(|it| it.attempt.end.is_none()).flat_map(numbers).collect(), last)
+        let is_asked = |it: &&InHand| it.attempt.end.is_none() || it.attempt.awaits_every_report();
+        (load.round.iter().filter(is_asked).flat_map(numbers).collect(), last)
     }
 
     /// Returns the page's last number.
@@ -131,6 +146,14 @@ impl Escrow {
         let (mut round, mut fetched) = (Round::new(), 0);
         for row in rows {
             let (number, said) = (row.number, row.said);
+            if let Said::Ended(End::Refunded, tag) = said
+                && let Some(fact) = secret.fact_of(number, tag)
+            {
+                let number = number - u64::from(fact.is_none());
+                fetched +=
+                    u64::from(self.take_fact(ledger, number, fact, &row.sealed, &secret) == Some(true));
+                continue;
+            }
             let found = match self.attempt(number) {
                 Some(attempt) => {
                     self.unjudged.contains(&number).then_some(InHand { number, attempt, is_confirmed: false })
@@ -163,6 +186,59 @@ impl Escrow {
         Ok(last)
     }
 
+    /// Takes what a witness has of a try. Returns whether that is new, unless it is not in doubt.
+    fn take_fact(
+        &mut self,
+        ledger: &str,
+        number: u64,
+        fact: Fact,
+        sealed: &[u8],
+        secret: &Secret,
+    ) -> Option<bool> {
+        let is_new = !self.tries.contains(&number);
+        let mut it = if is_new {
+            let (id, terms) = secret.unseal_with_id(number, sealed)?;
+            let is_pruned = terms.parts.iter().any(|it| self.forgotten.get(&it.ledger) >= Some(number));
+            (!is_pruned).then(|| self.lost_try(number, id, terms))?
+        } else {
+            self.in_hand(number).filter(|_| self.unjudged.contains(&number))?
+        };
+        fact.into_iter().for_each(|end| it.attempt.end_as(end));
+        it.attempt.note_witness(fact, ledger);
+        if is_new {
+            it.attempt.terms.parts.iter().for_each(|part| self.suspect_if_unknown(&part.ledger));
+            self.note_open(number);
+            self.put_in_doubt(&it);
+        }
+        // Its own ledgers may have reported already, so this one's session judges it too.
+        self.owe(ledger, number);
+        if it.attempt.outcome == Outcome::Pending {
+            self.claim_id(&it);
+        }
+        self.put_down(&mut vec![it]);
+        Some(is_new)
+    }
+
+    fn lost_try(&mut self, number: u64, id: Id, terms: Terms) -> InHand {
+        let mut attempt = Try::new(id, self.located(terms), Moment::now());
+        for progress in &mut attempt.progress {
+            (progress.stage, progress.duties.keeps_mark) = (Stage::Unknown, false);
+        }
+        attempt.when = attempt.has_when.then_some(super::deals::LOST_WHEN);
+        attempt.witnessed = attempt.is_inside().then(Box::default);
+        if number > self.epoch.after {
+            self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
+        }
+        InHand { number, attempt, is_confirmed: false }
+    }
+
+    fn suspect_if_unknown(&mut self, ledger: &str) {
+        if self.find_link(ledger).is_none_or(|it| it.address.is_empty() && !it.standing.is_stranger) {
+            self.suspect(&(String::new(), ledger.to_owned()));
+            self.await_report(ledger, self.link(ledger));
+        }
+    }
+
     /// A ledger that has no terms is noted, until one that has them reports.
     fn rebuild(&mut self, ledger: &str, row: Reported, is_whole: bool, secret: &Secret) -> Option<InHand> {
         let Reported { number, said, id, sealed } = row;
@@ -171,27 +247,13 @@ impl Escrow {
             self.strays.insert(&(number, ledger.to_owned()), &pack(&(said, whole_in)));
             return None;
         };
-        if self.forgotten.get(ledger) >= Some(number) {
+        if self.forgotten.get(ledger) >= Some(number) || terms.parts.iter().all(|it| it.ledger != ledger) {
             return None;
         }
-        let mut it =
-            InHand { number, attempt: Try::new(id, self.located(terms), Moment::now()), is_confirmed: false };
-        it.attempt.part_at(ledger)?;
-        for progress in &mut it.attempt.progress {
-            (progress.stage, progress.duties.keeps_mark) = (Stage::Unknown, false);
-        }
-        it.attempt.when = it.attempt.has_when.then_some(super::deals::LOST_WHEN);
-        if number > self.epoch.after {
-            self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
-        }
+        let mut it = self.lost_try(number, id, terms);
         for part in 0..it.attempt.progress.len() {
             let other = it.attempt.terms.parts[part].ledger.clone();
-            if other != ledger
-                && self.find_link(&other).is_none_or(|it| it.address.is_empty() && !it.standing.is_stranger)
-            {
-                self.suspect(&(String::new(), other.clone()));
-                self.await_report(&other, self.link(&other));
-            }
+            self.suspect_if_unknown(&other);
             if !it.attempt.terms.parts[part].keeps_terms
                 && let Some(stray) = self.strays.remove(&(number, other))
             {
@@ -253,6 +315,9 @@ impl Escrow {
     /// answered goes on, and only if every ledger had agreed to it.
     fn judge(&mut self, it: &mut InHand) {
         self.unjudged.remove(&it.number);
+        if it.attempt.witnessed.is_some() {
+            self.owed.remove(&(EVERY_LEDGER.to_owned(), it.number));
+        }
         if it.attempt.has_when {
             self.take_mark(it);
         }
@@ -293,9 +358,12 @@ impl Escrow {
 
     fn judge_all(&mut self, mut round: Round) {
         let this = self.this();
-        let has_reported = |ledger: &str| self.link(ledger).standing.gap.is_none();
-        round.retain(|it| {
-            self.unjudged.contains(&it.number)
+        let (has_reported, unjudged) =
+            (|ledger: &str| self.link(ledger).standing.gap.is_none(), &self.unjudged);
+        let have_all = std::cell::LazyCell::new(|| self.gaps.iter().all(|(ledger, _)| has_reported(&ledger)));
+        round.retain(move |it| {
+            unjudged.contains(&it.number)
+                && (!it.attempt.awaits_every_report() || *have_all)
                 && it.attempt.terms.parts.iter().all(|part| has_reported(&part.ledger))
         });
         for it in &mut round {

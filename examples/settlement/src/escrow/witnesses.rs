@@ -1,0 +1,218 @@
+//! Finding a [witness](super::witnessed). A *search* asks the ledger that served last, and another each second, until one has
+//! the facts. No try ends for a witness's failure.
+//!
+//! An escrow that has no directory, or no ledger at another kernel, does without. Its log says when it begins and ceases to,
+//! so that it does not open by itself on a backup that may lack such tries.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Act, Courier, Escrow, Task,
+    attempt::Try,
+    links::{Flow, Link},
+    round::{Round, find},
+    witnessed::{Fact, Witnessed},
+};
+use crate::{
+    Cause, PATIENCE,
+    ledger::DoorCalls,
+    packing::{append, pack, unpack},
+    party::{Party, Role},
+    wire::{self, End, Item},
+};
+
+const TURN: Duration = Duration::from_secs(1);
+
+const NO_WITNESS: Alarm = Alarm::new(
+    "no_witness",
+    "Settlements within this kernel wait until a connected ledger at another has a sealed copy, and none takes one. They go \
+     on once one does. If all are gone or have revoked their mandates, `disconnect` them.",
+);
+
+#[record(compact)]
+#[derive(Default, PartialEq)]
+pub(super) struct Witnesses {
+    last: String,
+    /// The history in which a search has run out of patience, until one succeeds.
+    silent_in: u64,
+    /// It has done without one, and may go on so.
+    pub are_waived: bool,
+}
+
+#[record(compact)]
+#[derive(Clone)]
+struct Asked {
+    ledger: String,
+    /// The ledger's. An answer from before its restore says nothing of what it has now.
+    epoch: u64,
+    answer: Promise<Option<Bytes>>,
+}
+
+#[record(compact)]
+#[derive(Clone)]
+pub(super) struct Search {
+    history: u64,
+    /// Each with its try's number, packed.
+    facts: Bytes,
+    begun: Moment,
+    asked: Vec<Asked>,
+    /// The ledger that it asked last.
+    place: Option<String>,
+}
+
+impl Search {
+    /// Returns what is left to do.
+    pub async fn step(self, this: Ref<Escrow>) -> Option<Self> {
+        let answers = Vec::from_iter(self.asked.iter().map(|it| it.answer));
+        if answers.is_empty() {
+            sleep(TURN / 4).await;
+        } else {
+            _ = timeout(TURN, first(&answers)).await;
+        }
+        this.update(|escrow| escrow.go_on_searching(this, self.clone()))
+    }
+}
+
+impl Escrow {
+    /// Each ledger that could be a witness, from this name on and round again.
+    fn candidates(&self, from: &String) -> impl Iterator<Item = (String, Link)> {
+        let links = self.links.iter_from(from).chain(self.links.iter().take_while(move |(it, _)| it < from));
+        links.map(|(name, row)| (name, unpack::<Link>(&row))).filter(|(_, link)| {
+            link.is_remote && link.is_connected && !link.address.is_empty() && !link.awaits_directory()
+        })
+    }
+
+    fn can_be_witnessed(&self) -> bool {
+        self.party().read(Party::is_enrolled) && self.candidates(&self.witnesses.last).next().is_some()
+    }
+
+    fn waive_witnesses(&mut self, are_waived: bool) {
+        if std::mem::replace(&mut self.witnesses.are_waived, are_waived) != are_waived {
+            self.log(&Act::Unwitnessed);
+        }
+    }
+
+    /// For when it may have got a directory or a ledger, or been restored.
+    pub(super) fn review_witnesses(&mut self) {
+        if self.witnesses.are_waived && self.is_sure() && self.can_be_witnessed() {
+            self.waive_witnesses(false);
+        }
+        if self.witnesses.silent_in != incarnation() {
+            self.end_silence();
+        }
+    }
+
+    fn end_silence(&mut self) {
+        if std::mem::take(&mut self.witnesses.silent_in) != 0 {
+            NO_WITNESS.clear("escrow");
+        }
+    }
+
+    /// Refuses a try that would only wait, with its money on hold.
+    pub(super) fn check_witness(&self, attempt: &Try) -> Result<()> {
+        if self.witnesses.silent_in != 0 && attempt.is_inside() {
+            let why =
+                "a settlement within one kernel needs a ledger at another as its witness, and none answers";
+            return Err(Cause::LedgerUnavailable.refusal(why));
+        }
+        Ok(())
+    }
+
+    /// For a try that is inside.
+    pub(super) fn require_witness(&mut self, attempt: &mut Try, has_mark: bool) {
+        if self.witnesses.are_waived || !self.can_be_witnessed() {
+            return self.waive_witnesses(true);
+        }
+        attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
+    }
+
+    /// Whether it is an open deal inside, which began with no witness.
+    pub(super) fn lacks_witness(&self, attempt: &Try) -> bool {
+        attempt.has_when
+            && attempt.end.is_none()
+            && attempt.witnessed.is_none()
+            && (0..attempt.progress.len()).all(|part| !self.link(attempt.ledger(part)).is_remote)
+    }
+
+    /// Only for tries that have come through the queue. A restored ledger asks for no try before its last, so a fact must
+    /// overtake no reserve.
+    pub(super) fn begin_search(&mut self, this: Ref<Self>, round: &mut Round) {
+        let mut facts = Vec::new();
+        for it in round.iter_mut().filter(|it| it.attempt.needs_search() && self.may_decide(it.number)) {
+            let witnessed = it.attempt.witnessed.get_or_insert_default();
+            witnessed.is_sought = true;
+            witnessed.may_be_marked |= it.attempt.end.is_none();
+            facts.push((it.number, it.attempt.end));
+        }
+        if !facts.is_empty() {
+            let (history, begun) = (incarnation(), Moment::now());
+            let mut search = Search { history, facts: pack(&facts), begun, asked: Vec::new(), place: None };
+            self.ask_another(&mut search);
+            Courier::spawn(this, Task::Search(search));
+        }
+    }
+
+    fn go_on_searching(&mut self, this: Ref<Self>, mut search: Search) -> Option<Search> {
+        if search.history != incarnation() {
+            return None;
+        }
+        let facts: Vec<(u64, Fact)> = unpack(&search.facts);
+        let answered = Vec::from_iter(search.asked.extract_if(.., |it| it.answer.settled().is_some()));
+        let witness = answered.iter().find(|it| {
+            let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
+            objections.is_some_and(|it| it.is_empty()) && self.link(&it.ledger).standing.epoch == it.epoch
+        });
+        if witness.is_some() || !self.can_be_witnessed() {
+            self.end_search(this, facts, witness.map(|it| it.ledger.as_str()));
+            return None;
+        }
+        if search.begun.elapsed() >= PATIENCE {
+            self.witnesses.silent_in = incarnation();
+            NO_WITNESS.raise("escrow");
+        }
+        if answered.is_empty() {
+            self.ask_another(&mut search);
+        }
+        Some(search)
+    }
+
+    fn ask_another(&mut self, search: &mut Search) {
+        let from = search.place.as_ref().map_or(self.witnesses.last.clone(), |last| format!("{last}\0"));
+        let Some((ledger, link)) = self.candidates(&from).find(|(name, link)| {
+            link.flow == Flow::Open && self.is_ready(link) && search.asked.iter().all(|it| it.ledger != *name)
+        }) else {
+            return;
+        };
+        let (secret, facts, mut batch) =
+            (self.secret(), unpack::<Vec<(u64, Fact)>>(&search.facts), Vec::new());
+        for &(number, fact) in &facts {
+            let Some(attempt) = self.attempt(number) else { continue };
+            let (number, tag, share) = attempt.testimony(number, fact, &secret);
+            append(&mut batch, &Item::End { number, end: End::Refunded, tag, share: Some(share), note: &[] });
+        }
+        let answer = link.door().with_expiry(3 * PATIENCE).exchange(&ledger, Bytes::from(batch));
+        self.index_sent(&ledger, &link, facts.iter().map(|(number, _)| *number));
+        self.note_late_refund(&ledger, facts[0].0);
+        search.place = Some(ledger.clone());
+        search.asked.push(Asked { ledger, epoch: link.standing.epoch, answer });
+    }
+
+    fn end_search(&mut self, this: Ref<Self>, facts: Vec<(u64, Fact)>, witness: Option<&str>) {
+        self.end_silence();
+        match witness {
+            Some(ledger) => ledger.clone_into(&mut self.witnesses.last),
+            None => self.waive_witnesses(true),
+        }
+        let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());
+        for (number, fact) in facts {
+            let Some(it) = find(&mut round, number) else { continue };
+            it.attempt.witnessed.get_or_insert_default().is_sought = false;
+            match witness {
+                Some(ledger) => it.attempt.note_witness(fact, ledger),
+                None => it.attempt.witnessed = None,
+            }
+        }
+        self.gather(this, &round);
+        self.put_down(&mut round);
+    }
+}

@@ -1,0 +1,74 @@
+//! A wall clock that is wrong for a moment.
+
+use std::time::Duration;
+
+use crate::{recovery::*, *};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const MONTH_MS: i64 = 30 * DAY.as_millis() as i64;
+
+#[test]
+fn a_prune_deletes_no_settlement_on_the_wall_clocks_word() {
+    for (is_at_hub, skews) in
+        [true, false].into_iter().flat_map(|it| [(it, [0, MONTH_MS]), (it, [-MONTH_MS, 0])])
+    {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let (hub, banks) = (&[market.hub][..], &market.banks[..]);
+        let (skewed, lost) = if is_at_hub { (hub, banks) } else { (banks, hub) };
+        let backups = back_up(&world, lost);
+        skewed.iter().for_each(|&kernel| world.skew_clock(kernel, skews[0]));
+        market.pay("x", 900);
+        skewed.iter().for_each(|&kernel| world.skew_clock(kernel, skews[1]));
+        market.export();
+        skewed.iter().for_each(|&kernel| world.skew_clock(kernel, 0));
+        restore(&world, &backups);
+        assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [100, 1900]));
+        market.pay("next", 1);
+    }
+}
+
+#[test]
+fn a_clock_that_was_behind_does_not_put_off_pruning_for_ever() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.skew_clock(market.hub, -12 * MONTH_MS);
+    market.pay("early", 1);
+    world.skew_clock(market.hub, 0);
+    market.pay("x", 1);
+    for _ in 0..2 {
+        world.advance(6 * DAY);
+        market.export();
+    }
+    assert!(market.escrow.status("x").wait().unwrap().unwrap().pruned);
+}
+
+#[test]
+fn a_payment_under_a_fast_clock_counts_only_for_the_day_in_which_it_was_made() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let day_starts_ms = (u128::from((world.now() + DAY / 2).0) % DAY.as_millis()) as u32;
+    let limits = ledger::Limits { payment: None, day: Some(100), day_starts_ms };
+    market.ledgers[0].limit_account(1, limits).wait().unwrap();
+    world.skew_clock(market.banks[0], MONTH_MS);
+    market.pay("first", 100);
+    world.skew_clock(market.banks[0], 0);
+    let code = |id| market.settle(id, 100).wait().unwrap().code;
+    assert_eq!(code("second"), Some(Cause::OverAccountLimit));
+    world.advance(DAY);
+    assert_eq!([code("third"), code("fourth")], [None, Some(Cause::OverAccountLimit)]);
+}
+
+#[test]
+fn outcomes_since_a_time_leave_out_earlier_ones_that_followed_a_fast_clock() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.skew_clock(market.hub, MONTH_MS);
+    market.pay("fast", 1);
+    world.skew_clock(market.hub, 0);
+    market.pay("early", 1);
+    world.advance(A_WHILE);
+    let filter = Filter { since: Some(world.now()), ledger: None };
+    let rows = market.escrow.outcomes(None, None, Some(filter)).wait().unwrap().rows;
+    assert_eq!(Vec::from_iter(rows.iter().map(|it| &it.id)), ["fast"]);
+}

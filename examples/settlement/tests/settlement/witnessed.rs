@@ -1,0 +1,168 @@
+//! Settlements whose ledgers all share their escrow's kernel.
+
+use std::time::Duration;
+
+use vatkeep_settlement::escrow::WaitUntil;
+
+use crate::{beside::beside, conditions::ConditionsCalls, recovery::*, *};
+
+impl<'w> Enrolled<'w> {
+    fn inside(&self, id: &str, amount: i64) -> Settlement {
+        Settlement::new(id, vec![Leg::new(self.tellers[0], 1, -amount), Leg::new(self.tellers[0], 2, amount)])
+    }
+
+    fn settle_inside(&self, id: &str, amount: i64) -> Outcome {
+        self.escrow.settle(self.inside(id, amount)).wait().unwrap().outcome
+    }
+
+    /// Connects a ledger at a kernel of its own, which is asked after the market's second.
+    fn with_third(&self) -> Kernel {
+        let [far] = self.world.kernels();
+        let third = self.world.deploy::<Ledger>(far, "ledger", ledger::run, ());
+        self.enrol(third, None);
+        self.escrow.connect("yonder", third.reference().cast()).wait().unwrap();
+        far
+    }
+}
+
+#[test]
+fn what_was_said_or_shown_stands_though_the_disk_is_lost_at_any_step() {
+    for (amount, is_in_backup) in [(10, false), (10, true), (5000, false), (5000, true)] {
+        let mut said = 0;
+        for steps in 0..16 {
+            let world = World::new();
+            let market = beside(&world);
+            let early = back_up(&world, &[market.hub]);
+            market.escrow.settle(Settlement { wait_until: WaitUntil::Decided, ..market.inside("x", amount) });
+            (0..steps.min(1)).for_each(|_| _ = world.step());
+            let backups = if is_in_backup { back_up(&world, &[market.hub]) } else { early };
+            market.cut_after(steps);
+            let (outcome, shown) = (market.outcome("x"), market.balances()[0]);
+            restore(&world, &backups);
+            world.heal();
+            world.advance(A_WHILE);
+            if outcome != Some(Outcome::Pending) {
+                assert_eq!(market.outcome("x"), outcome, "{amount}, {steps}");
+                said += 1;
+            }
+            assert!(market.balances()[0] <= shown);
+            market.assert_nothing_frozen();
+        }
+        assert!(said > 0);
+    }
+}
+
+#[test]
+fn outcomes_outlast_the_loss_of_the_witness_and_then_of_the_bank() {
+    let world = World::new();
+    let market = beside(&world);
+    let (own, of_witness) = (back_up(&world, &[market.hub]), back_up(&world, &[market.banks[1]]));
+    assert_eq!(market.settle_inside("short", 1100), Outcome::Refunded);
+    let mixed = |it: u32| {
+        let id = it.to_string();
+        market.escrow.settle(if it % 3 == 0 { market.swap(&id, -1) } else { market.inside(&id, 1) })
+    };
+    assert!(Vec::from_iter((0..1200).map(mixed)).into_iter().all(|it| it.wait().unwrap().applied));
+    assert_eq!(market.settle_inside("back", -900), Outcome::Committed);
+    for backups in [&of_witness, &own, &of_witness, &own] {
+        restore(&world, backups);
+        assert_eq!(market.balances(), [1500, 600]);
+        assert_eq!(market.settle_inside("short", 1100), Outcome::Refunded);
+        assert_eq!(market.settle_inside("1", 1), Outcome::Committed);
+    }
+    assert_eq!(market.balances(), [1500, 600]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_witness_that_is_cut_off_or_refuses_gives_way_to_another() {
+    for is_cut in [true, false] {
+        let world = World::new();
+        let market = beside(&world);
+        market.with_third();
+        let backups = back_up(&world, &[market.hub]);
+        if is_cut {
+            world.cut(market.hub, market.banks[1]);
+        } else {
+            market.ledgers[1].revoke_mandate("hub").wait().unwrap();
+        }
+        market.escrow.settle(Settlement { timeout_ms: Some(100), ..market.inside("x", 10) });
+        world.advance(Duration::from_secs(2));
+        assert_eq!(market.outcome("x"), Some(Outcome::Committed));
+        restore(&world, &backups);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(market.balances()[0], 990);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn with_no_witness_in_reach_a_settlement_waits_or_is_to_be_repeated() {
+    let world = World::new();
+    let market = beside(&world);
+    world.cut(market.hub, market.banks[1]);
+    market.escrow.settle(market.inside("x", 10));
+    world.advance(5 * A_WHILE);
+    cancel_calls(&world, market.hub);
+    assert_eq!((market.outcome("x"), market.balances()[0]), (Some(Outcome::Pending), 1000));
+    assert!(market.alarms(market.hub).contains(&("no_witness".to_owned(), 1)));
+    let refusal = market.escrow.settle(market.inside("y", 10)).wait().unwrap_err();
+    assert_eq!(refusal.data::<Refusal>().map(|it| it.code), Some(Cause::LedgerUnavailable));
+    world.heal();
+    world.advance(A_WHILE);
+    assert_eq!((market.settle_inside("y", 10), market.balances()[0]), (Outcome::Committed, 980));
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_funded_deal_and_its_end_come_back_from_different_witnesses() {
+    for (is_in_backup, is_approved) in [(false, false), (false, true), (true, false), (true, true)] {
+        let world = World::new();
+        let market = beside(&world);
+        let far = market.with_third();
+        let early = back_up(&world, &[market.hub]);
+        let first = market.offer(market.inside("deal", 1000), "first");
+        assert!(market.is_funded("deal"));
+        let backups = if is_in_backup { back_up(&world, &[market.hub]) } else { early };
+        restore(&world, &backups);
+        assert!(market.is_funded("deal"));
+        assert_eq!(market.ledgers[0].balance(1).wait().unwrap().held, 1000);
+
+        let keeper = if is_in_backup { first } else { market.offer(market.inside("deal", 1000), "second") };
+        world.cut(market.hub, market.banks[1]);
+        if is_approved { keeper.fulfil(Vec::new()).wait() } else { keeper.refuse().wait() }.unwrap();
+        world.advance(A_WHILE);
+        let end = if is_approved { (Some(Outcome::Committed), 0) } else { (Some(Outcome::Refunded), 1000) };
+        assert_eq!((market.outcome("deal"), market.balances()[0]), end);
+        world.cut(market.hub, far);
+        restore(&world, &backups);
+        world.heal();
+        world.cut(market.hub, far);
+        world.advance(A_WHILE);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!((market.outcome("deal"), market.balances()[0]), end);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    let early = back_up(&world, &[market.hub]);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    market.connect(market.escrow);
+    restore(&world, &back_up(&world, &[market.hub]));
+    market.assert_nothing_frozen();
+
+    restore(&world, &early);
+    assert_waits(market.escrow, "directory", "with no witness");
+    assert!(!recovery(market.escrow).open && !recovery(market.ledgers[0]).open);
+    market.escrow.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!((market.settle_inside("x", 10), market.balances()[0]), (Outcome::Committed, 990));
+    market.assert_nothing_frozen();
+}
