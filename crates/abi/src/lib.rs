@@ -35,6 +35,9 @@ pub const MAX_ALARM_BYTES: usize = 1024;
 /// The most names that one vat's alarms may have had.
 pub const MAX_ALARM_NAMES: usize = 64;
 
+/// A tag that CBOR leaves unassigned. It keeps Rust's `Some(())` and `Some(None)` apart from `None`; other readers pass over it.
+pub const SOME_TAG: u8 = 6;
+
 /// The root's map in which code saves what types it stores. Its number is the hash of the empty name.
 pub const SCHEMA_MAP: u32 = 0x811c_9dc5;
 /// Once a vat has this entry, an upgrade must write it, and so show that the new code has checked it.

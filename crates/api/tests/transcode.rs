@@ -136,6 +136,11 @@ fn a_result_that_is_not_a_value_is_an_error() {
     }
 }
 
+#[test]
+fn rusts_some_of_nothing_is_null() {
+    assert_eq!(json_of("82c6f6c6c6f6"), "[null,null]");
+}
+
 fn random_value(random: &mut fastrand::Rng, depth: u32) -> Value {
     let text = |random: &mut fastrand::Rng| -> String {
         (0..random.usize(..30))

@@ -26,6 +26,8 @@ const MAX_FUEL: u64 = 1 << 61;
 const LOT_BYTES: u64 = 1024;
 /// The most that a crank earns by many small values, which bounds a loop over them.
 const MAX_FUEL_FOR_MANY: u64 = 1_000_000_000;
+/// Calls to the host may use one part in so many of what is earned. A join fetches each answer twice.
+const HOST_SHARE: u64 = 32;
 const MAX_TABLE_ELEMENTS: usize = 1 << 16;
 /// A reply buffer larger than this is not kept for the next crank.
 const KEPT_REPLY_BYTES: usize = 256 << 10;
@@ -130,6 +132,7 @@ pub fn earn(store: &mut impl AsContextMut<Data = State>, bytes: u64) -> wasmtime
     let fuel_for = |bytes| crank.host.fuel_per_lent_byte().saturating_mul(bytes);
     let earned = fuel_for(crank.paid_bytes).min(MAX_FUEL_FOR_MANY).max(fuel_for(bytes).min(MAX_FUEL));
     let more = earned.saturating_sub(crank.earned_fuel);
+    crank.host_fuel += (crank.earned_fuel + more) / HOST_SHARE - crank.earned_fuel / HOST_SHARE;
     crank.earned_fuel += more;
     let fuel = store.data().fuel.expect("the instance is complete");
     let left = fuel.get(&mut store).unwrap_i64();
@@ -278,7 +281,8 @@ impl Instance {
         let result = self.entry.call(&mut self.store, (bytes as u32, fuel as i64));
         self.store.data_mut().crank = None;
 
-        let (host_fuel, fuel) = (fuel - crank.host_fuel, fuel + crank.earned_fuel);
+        let (host_fuel, fuel) =
+            (fuel + crank.earned_fuel / HOST_SHARE - crank.host_fuel, fuel + crank.earned_fuel);
         let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());
         let code_fuel = fuel.saturating_sub_signed(left);
         let grown_bytes = parts(&mut self.store).0.len() - self.initial_bytes;

@@ -21,7 +21,7 @@ fn borrows(of: TokenStream) -> bool {
     })
 }
 
-/// An expression with the methods `is_same`, `proves` and `assert_arrives`, for values of this type.
+/// An expression with the methods `is_same`, `may_differ`, `proves` and `assert_arrives`, for values of this type.
 pub fn judge(of: &impl ToTokens) -> TokenStream {
     // Method lookup ignores lifetimes, and would take a `&str` for something that can be read back.
     if borrows(of.to_token_stream()) {
@@ -91,12 +91,16 @@ impl VisitMut for Bounder {
 fn comparison(path: &TokenStream, fields: &[Field<'_>], is_packed: bool) -> TokenStream {
     let (bind, borrow) = if is_packed { (quote!(), quote!(&)) } else { (quote!(ref), quote!()) };
     let (mut ours, mut theirs, mut tests) = (Vec::new(), Vec::new(), Vec::new());
-    for (nth, Field { member, ty, .. }) in fields.iter().filter(is_compared).enumerate() {
+    for (nth, Field { member, ty, attrs, .. }) in fields.iter().filter(is_compared).enumerate() {
         let [value, copy] = ["value", "copy"].map(|side| format_ident!("__{side}_{nth}", span = ty.span()));
         let judge = judge(ty);
         ours.push(quote!(#member: #bind #value));
         theirs.push(quote!(#member: #bind #copy));
-        tests.push(quote_spanned!(ty.span()=> #judge.is_same(#borrow #value, #borrow #copy)));
+        let is_same = quote_spanned!(ty.span()=> #judge.is_same(#borrow #value, #borrow #copy));
+        // How a flattened field is read depends on those beside it.
+        let may_differ =
+            (!attrs.flatten()).then(|| quote_spanned!(ty.span()=> || #judge.may_differ(#borrow #value)));
+        tests.push(quote!((#is_same #may_differ)));
     }
     quote!((&#path { #(#ours,)* .. }, &#path { #(#theirs,)* .. }) => true #(&& #tests)*)
 }

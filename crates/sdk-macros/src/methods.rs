@@ -14,15 +14,18 @@ const TAKEN: &[&str] = &[
     "call",
     "cast",
     "fingerprint",
+    "grant_as",
     "is_own",
     "notify",
     "notify_as",
+    "object",
     "pipeline",
     "read",
     "revoke",
     "settled",
     "update",
     "wake_at_group_end",
+    "wake_on_restore",
     "watch",
 ];
 
@@ -362,4 +365,33 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
 
         impl<T: ::vatkeep_sdk::Target<#object>> #calls for T {}
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_method_of_a_reference_or_a_promise_is_taken() {
+        let mut names = Vec::new();
+        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../sdk/src")).unwrap() {
+            let Ok(source) = std::fs::read_to_string(entry.unwrap().path()) else { continue };
+            for item in syn::parse_file(&source).unwrap().items {
+                if let syn::Item::Impl(block @ syn::ItemImpl { trait_: None, .. }) = item
+                    && last_segment(&block.self_ty)
+                        .is_some_and(|it| it.ident == "Ref" || it.ident == "Promise")
+                {
+                    names.extend(block.items.iter().filter_map(|item| match item {
+                        syn::ImplItem::Fn(syn::ImplItemFn {
+                            vis: syn::Visibility::Public(_), sig, ..
+                        }) => sig.receiver().map(|_| sig.ident.to_string()),
+                        _ => None,
+                    }));
+                }
+            }
+        }
+        assert!(names.len() > 10);
+        names.retain(|name| !TAKEN.contains(&&**name));
+        assert!(names.is_empty(), "{names:?} would hide stubs");
+    }
 }

@@ -345,6 +345,12 @@ pub(crate) fn trace(add: impl FnOnce(&mut Trail)) {
     });
 }
 
+/// A value that is to be traced and sent, or else a cheap one if this is a replay that would do neither.
+#[inline(always)]
+pub(crate) fn if_needed(value: &dyn cbor::AnyValue) -> &dyn cbor::AnyValue {
+    if is_replaying() && !with(|history| history.trail.takes_values()) { &&() } else { value }
+}
+
 enum Begin {
     /// In a plain method, or inside another step.
     Direct,

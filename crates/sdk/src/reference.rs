@@ -131,7 +131,9 @@ impl<T: Object> Ref<T> {
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
         state.assert_bound(crate::map::Owner::Nobody);
         history::trace(|trail| {
-            cbor::with_encoded(Form::Plain, &&state, |state| _ = trail.number(T::CLASS.into()).value(state));
+            if trail.number(T::CLASS.into()).takes_values() {
+                cbor::with_encoded(Form::Plain, &&state, |state| trail.given(state));
+            }
         });
         let (at, is_step) = (Location::caller(), crank::with(|crank| crank.is_recording()));
         let create: &mut dyn FnMut() -> Handle =
@@ -234,8 +236,8 @@ pub trait Target<T>: Copy {
 
 #[inline(always)]
 fn traced<R>(target: Handle, method: &str, args: &dyn AnyValue, send: impl FnOnce(Value<'_>) -> R) -> R {
-    cbor::with_encoded(Form::Plain, args, |args| {
-        history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()).value(args));
+    cbor::with_encoded(Form::Plain, history::if_needed(args), |args| {
+        history::trace(|trail| trail.handles(&[target]).bytes(method.as_bytes()).given(args));
         send(args)
     })
 }

@@ -162,6 +162,7 @@ impl Writer<'_> {
         check_depth(depth)?;
         let head = self.cbor.head()?;
         match (head.major, head.info) {
+            (TAG, vatkeep_abi::SOME_TAG) => self.value(depth + 1)?,
             (UNSIGNED | NEGATIVE | TAG, _) => self.integer(head)?,
             (BYTES, _) => {
                 let base64 = BASE64_STANDARD.encode(self.cbor.bytes(head)?);

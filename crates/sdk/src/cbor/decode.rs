@@ -13,6 +13,8 @@ pub(crate) struct Decoder<'de> {
     skipped: Vec<usize>,
     /// The length of `rest` at the latest map key.
     at_key: usize,
+    /// Whether a reader has asked what comes next.
+    pub has_asked: bool,
 }
 
 #[cold]
@@ -31,7 +33,7 @@ impl<'de> Decoder<'de> {
     }
 
     pub(super) fn within(body: &'de [u8], depth: u32) -> Self {
-        Self { rest: body, depth, skipped: Vec::new(), at_key: 0 }
+        Self { rest: body, depth, skipped: Vec::new(), at_key: 0, has_asked: false }
     }
 
     #[cold]
@@ -309,6 +311,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.skipped.push(self.rest.len());
+        self.has_asked = true;
         match (self.rest.first(), self.major()) {
             (Some(&SOME), _) => {
                 self.descend()?;
@@ -362,6 +365,15 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         let (negative, magnitude) = self.big()?;
         let magnitude = i128::try_from(magnitude).map_err(|_| out_of_range())?;
         visitor.visit_i128(if negative { !magnitude } else { magnitude })
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.float()? {
+            wide if wide.is_finite() && (wide as f32).is_infinite() => {
+                Err(de::Error::custom("too large for an `f32`"))
+            }
+            wide => visitor.visit_f64(wide),
+        }
     }
 
     fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

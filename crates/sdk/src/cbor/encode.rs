@@ -21,7 +21,7 @@ pub(crate) struct Encoder<'room> {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Form {
     Plain,
-    /// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
+    /// For what never leaves the vat.
     Exact,
 }
 
@@ -309,7 +309,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), Error> {
         let start = self.to.body.len();
         value.serialize(&mut *self)?;
-        if self.form != Form::Plain && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
+        if matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
             self.insert(start, SOME);
         }
         self.end_wrapper();

@@ -11,7 +11,6 @@ macro_rules! alike {
         alike! {
             deserialize_u8() deserialize_u16() deserialize_u32() => deserialize_u64;
             deserialize_i8() deserialize_i16() deserialize_i32() => deserialize_i64;
-            deserialize_f32() => deserialize_f64;
             deserialize_char() deserialize_string() => deserialize_str;
             deserialize_byte_buf() => deserialize_bytes;
             deserialize_unit_struct(&str) => deserialize_unit;
@@ -38,7 +37,7 @@ use std::{cell::Cell, fmt};
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
 pub(crate) use read_back::{
-    assert_arrives, assert_is_copy, assert_reads_back, differ_only_by_nan, try_alone,
+    assert_arrives, assert_is_copy, assert_reads_back, differ_only_by_nan, may_differ, try_alone,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub(crate) use slot::{AnySlot, AnyValue, Slot};
@@ -60,8 +59,7 @@ const MAP: u8 = 0xa0;
 const TAG: u8 = 0xc0;
 const SIMPLE: u8 = 0xe0;
 const UNSTATED_LENGTH: u8 = 0x1f;
-/// A tag that CBOR leaves unassigned.
-const SOME: u8 = 0xc6;
+const SOME: u8 = TAG | vatkeep_abi::SOME_TAG;
 const BIG_UNSIGNED: u8 = 0xc2;
 const BIG_NEGATIVE: u8 = 0xc3;
 const FALSE: u8 = 0xf4;

@@ -102,6 +102,11 @@ impl<'de> Quick<'_, 'de> {
     }
 
     #[inline(always)]
+    fn float(&mut self) -> Result<f64, Miss> {
+        if self.eat(FLOAT_64) { Ok(f64::from_bits(big_endian(self.bytes(8)?))) } else { Err(miss()) }
+    }
+
+    #[inline(always)]
     fn head(&mut self, major: u8) -> Result<u64, Miss> {
         match self.bytes(1)?[0] ^ major {
             small @ ..24 => Ok(small.into()),
@@ -189,8 +194,13 @@ impl<'de> Deserializer<'de> for Quick<'_, 'de> {
     }
 
     fn deserialize_f64<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Miss> {
-        let bits = if self.eat(FLOAT_64) { big_endian(self.bytes(8)?) } else { return Err(miss()) };
-        visitor.visit_f64(f64::from_bits(bits))
+        visitor.visit_f64(self.float()?)
+    }
+
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Miss> {
+        let wide = self.float()?;
+        if (wide as f32).is_infinite() { Err(miss()) } else { visitor.visit_f64(wide) }
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use super::{
 use crate::{
     Data, crank,
     data::{Claim, Codec},
+    history,
 };
 
 /// Tries a part of a value by itself, where that is cheaper than trying the whole.
@@ -64,10 +65,29 @@ fn compare(written: Value<'_>, copy: &mut dyn AnyCopy) {
 /// Whether a vat that reads this in a message would find the same variants. A message may lose or change other things, as
 /// its type chooses. Only a reader that asks what comes next can mistake a variant, and one that fails says so itself.
 ///
-/// Outside a crank the sender is a client, whose message is just what it writes.
+/// Outside a crank the sender is a client, whose message is just what it writes. A replay sends nothing.
 #[inline(never)]
 fn arrives(value: &dyn AnyValue, copy: &mut dyn AnyCopy) -> bool {
-    !crank::is_running() || is_same_by_asking(value, copy) != Some(false)
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            FIELDS_MAY_DIFFER.set(self.0);
+        }
+    }
+    let _restore = Restore(FIELDS_MAY_DIFFER.replace(true));
+    !crank::is_running() || history::is_replaying() || is_same_by_asking(value, copy) != Some(false)
+}
+
+thread_local! {
+    /// A message is being compared, and no part of it has yet been found to be misread.
+    static FIELDS_MAY_DIFFER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a field may differ from its copy: in a message, if no variant of it is misread.
+#[cold]
+pub(crate) fn may_differ(arrives: &dyn Fn() -> bool) -> bool {
+    FIELDS_MAY_DIFFER.set(FIELDS_MAY_DIFFER.get() && arrives());
+    FIELDS_MAY_DIFFER.get()
 }
 
 /// `None` unless the value's reader asks what comes next, and makes a copy.
@@ -76,7 +96,7 @@ fn is_same_by_asking(value: &dyn AnyValue, copy: &mut dyn AnyCopy) -> Option<boo
     with_encoded(Form::Plain, value, |written| {
         let mut decoder = Decoder::new(written.body);
         quietly(|| decoder.read(copy.slot().0, written.refs)).ok()?;
-        let is_same = (!decoder.into_skipped().is_empty()).then(|| copy.is_same());
+        let is_same = decoder.has_asked.then(|| copy.is_same());
         crank::discard(copy.slot().0);
         is_same
     })

@@ -123,6 +123,11 @@ impl AsData {
     }
 
     #[inline(always)]
+    pub fn may_differ<T: Data>(&self, value: &T) -> bool {
+        cbor::may_differ(&|| value.proves(Claim::Arrives))
+    }
+
+    #[inline(always)]
     pub fn assert_arrives<T: Data>(&self, value: &T) {
         assert_claim(value, Claim::Arrives);
     }
@@ -137,6 +142,11 @@ impl ByEquality {
     #[inline(always)]
     pub fn proves<T: Codec + PartialEq>(&self, value: &T, claim: Claim) -> bool {
         cbor::try_alone(value, claim, |value, copy| self.is_same(value, copy))
+    }
+
+    #[inline(always)]
+    pub fn may_differ<T: Codec + PartialEq>(&self, value: &T) -> bool {
+        cbor::may_differ(&|| self.proves(value, Claim::Arrives))
     }
 
     #[inline(always)]
@@ -155,6 +165,11 @@ impl Unread {
     #[inline(always)]
     pub fn proves<T: ?Sized>(&self, _: &T, _: Claim) -> bool {
         false
+    }
+
+    #[inline(always)]
+    pub fn may_differ<T: ?Sized>(&self, _: &T) -> bool {
+        cbor::may_differ(&|| true)
     }
 
     #[inline(always)]

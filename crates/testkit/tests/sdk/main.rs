@@ -9,6 +9,7 @@ mod group_end;
 mod histories;
 mod kept;
 mod maps;
+mod messages;
 mod mistakes;
 mod native;
 mod new_fields;

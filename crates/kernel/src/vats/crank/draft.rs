@@ -126,6 +126,8 @@ pub(super) struct Draft {
     pub seen_pending: Vec<PromiseId>,
     /// And how much longer it took than its own work explains, unless it waited for rows.
     pub starved_us: u64,
+    /// The promises whose values it has been charged for.
+    pub seen_fulfilled: std::collections::HashSet<Handle, FixedState>,
     /// A row that it said it would read is cold, so it will be dropped, and would find little more by going on.
     pub is_doomed: bool,
     pub delivered_bytes: u64,
@@ -197,6 +199,7 @@ impl Draft {
         }
         (self.is_aside, self.is_doomed, self.starved_us) = (false, false, 0);
         self.seen_pending.clear();
+        self.seen_fulfilled.clear();
         self.first_grants.clear();
         self.log_lines.clear();
         self.handles.clear();

@@ -207,8 +207,12 @@ impl From<Cold> for Fault {
 }
 
 fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
-    draft.lend(&message.slots);
     draft.bytes += message.size_bytes() as usize;
+    lend_again(draft, message)
+}
+
+fn lend_again<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
+    draft.lend(&message.slots);
     Value { body: &message.body, refs: &draft.lent_refs }
 }
 
@@ -566,7 +570,10 @@ impl<G: Ground> Host for Crank<'_, G> {
             return Err(Fault::COLD);
         };
         Ok(Some(match &**outcome {
-            Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
+            Ok(value) if self.draft.seen_fulfilled.insert(promise) => {
+                Settled::Fulfilled(lend(self.draft, value))
+            }
+            Ok(value) => Settled::Fulfilled(lend_again(self.draft, value)),
             Err(error) => Settled::Rejected(error),
         }))
     }
