@@ -202,7 +202,7 @@ fn describe_class(types: &mut Types<'_, '_>, id: ClassId) -> Result<(program::Cl
     Ok((program::Class { name: name.into(), stored_as, parent, fields: all_fields }, all_methods))
 }
 
-/// The public fields of a class that are picked, as a type of plain data. `None` if a method or a map is picked too.
+/// The public fields and getters of a class that are picked, as a type of plain data. `None` if a method or a map is picked too.
 pub fn as_data(types: &mut Types<'_, '_>, id: ClassId, is_picked: &dyn Fn(&str) -> bool) -> Option<TypeId> {
     let (Declared { class, file, .. }, mut properties) = (&types.classes[id], Vec::new());
     for (_, class) in lineage(types.sources, *file, class)? {
@@ -215,6 +215,18 @@ pub fn as_data(types: &mut Types<'_, '_>, id: ClassId, is_picked: &dyn Fn(&str) 
         {
             if let Some(name) = field.key.static_name().filter(|it| is_picked(it)) {
                 let (None, of) = Reading::new(types, id).field_types(field).ok()? else { return None };
+                crate::types::set(&mut properties, &name, of);
+            }
+        }
+        for member in &class.body.body {
+            if let ClassElement::MethodDefinition(it) = member
+                && (it.kind == MethodDefinitionKind::Get && !it.r#static)
+                && matches!(it.accessibility, None | Some(TSAccessibility::Public))
+                && let Some(name) = it.key.static_name().filter(|it| is_picked(it))
+            {
+                let scope = Reading::new(types, id).scope;
+                let of = types.annotated(it.value.return_type.as_deref(), &scope);
+                let of = of.unwrap_or_else(|| types.unsupported(&scope, it.key.span(), "needs a type"));
                 crate::types::set(&mut properties, &name, of);
             }
         }
@@ -418,6 +430,15 @@ impl<'t, 's, 'a> Reading<'t, 's, 'a> {
             bail!(self.file.error(method.span, why));
         }
         let result = if HOOKS.contains(&name) { UNKNOWN } else { result(types, method, &self.scope) };
+        let is_stated = method.value.return_type.is_some();
+        if let Some(why) = types.problem(result).filter(|_| is_public && is_stated) {
+            bail!(
+                self.file.error(
+                    method.span,
+                    format!("`{name}` is public, so its result must be checked, but {why}")
+                )
+            );
+        }
         let (place, result) = (self.file.place(method.span), types.or_problem(result));
         Ok(Method { name: name.into(), place, is_public, parameter_names, parameters, result })
     }

@@ -41,6 +41,11 @@ pub fn literal_type(syntax: &TSLiteral<'_>) -> Option<Literal> {
     })
 }
 
+/// What `$constant` knows one by.
+pub fn constant_name(file: FileId, name: &str) -> String {
+    format!("{file}.{name}")
+}
+
 pub fn text(expression: &Expression<'_>) -> Option<String> {
     if let Literal::String(text) = literal(expression.get_inner_expression())? { Some(text) } else { None }
 }
@@ -127,7 +132,7 @@ impl<'a> Types<'_, 'a> {
         Some(self.add(inferred))
     }
 
-    /// JavaScript that gives the same value anywhere, and at any time.
+    /// JavaScript that gives the same value anywhere, and at any time after the top level has run.
     pub fn constant(&mut self, value: &'a Expression<'a>, file: FileId) -> Option<String> {
         let value = value.get_inner_expression();
         Some(match value {
@@ -139,7 +144,9 @@ impl<'a> Types<'_, 'a> {
                 else {
                     return None;
                 };
-                self.nested(|types| types.constant(it.init.as_ref()?, file))?
+                self.nested(|types| types.constant(it.init.as_ref()?, file))?;
+                // The top level may have changed it since its declaration.
+                format!("$constant({})", quoted(&constant_name(file, &it.id.get_identifier_name()?)))
             }
             Expression::BinaryExpression(it) if it.operator.is_arithmetic() => {
                 format!(

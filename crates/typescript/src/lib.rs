@@ -9,6 +9,7 @@ mod closures;
 mod constants;
 mod erase;
 mod link;
+mod locals;
 mod names;
 mod npm;
 mod operators;

@@ -5,7 +5,9 @@ use oxc_ast::ast::*;
 use oxc_ast_visit::{Visit, walk};
 use oxc_span::{GetSpan, Span};
 
+use crate::constants::constant_name;
 use crate::erase::{self, Edits, Eraser};
+use crate::locals::Locals;
 use crate::names::{Link, Named, Space, declaration, declared};
 use crate::npm::{self, Bundle};
 use crate::sources::{ENTRY, FileId, Origin};
@@ -40,7 +42,7 @@ pub fn modules(types: &mut Types<'_, '_>) -> Result<Vec<(String, String)>> {
     for id in (0..ENTRY).chain(sources.running()) {
         modules.push((sources.files[id].name.clone(), module(id, types, &mut bundle)?));
     }
-    modules.extend(bundle.build(&sources.folder)?.map(|code| (npm::MODULE.into(), code)));
+    modules.extend(bundle.build(sources)?);
     Ok(modules)
 }
 
@@ -50,7 +52,7 @@ fn module(id: FileId, types: &mut Types<'_, '_>, bundle: &mut Bundle) -> Result<
     if let Some((span, why)) = eraser.refusal {
         return Err(file.error(span, why));
     }
-    let mut uses = Uses { file: id, types, edits: Vec::new(), error: None };
+    let mut uses = Uses { file: id, types, locals: Locals::of(file.tree), edits: Vec::new(), error: None };
     if id >= ENTRY {
         uses.visit_program(file.tree);
         uses.edits.extend(crate::closures::watches(file));
@@ -85,6 +87,9 @@ fn link_code<'n>(link: &Link<'_, '_>, name_of: impl Fn(FileId) -> &'n str, bundl
     for &(name, alias) in names {
         let (name, from) = match link.origin {
             Some(Origin::File(id)) => (name.into(), format!(" from {}", quoted(name_of(*id)))),
+            Some(Origin::Npm(package)) if alias.is_none() => {
+                (name.into(), format!(" from {}", quoted(&bundle.export_all(package))))
+            }
             Some(Origin::Npm(package)) => {
                 (bundle.export(package, name), format!(" from {}", quoted(npm::MODULE)))
             }
@@ -99,10 +104,10 @@ fn link_code<'n>(link: &Link<'_, '_>, name_of: impl Fn(FileId) -> &'n str, bundl
     code
 }
 
-/// Hands the engine a module's stored classes, and the values that are to be frozen.
+/// Hands the engine a module's stored classes, the values that are to be frozen, and its constants by name.
 fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
     let (file, mut classes, mut values) = (&types.sources.files[id], Vec::new(), Vec::new());
-    let mut code = String::from("\n;");
+    let (mut code, mut constants) = (String::from("\n;"), Vec::new());
     // It may have no name.
     if file.tree.body.iter().any(|it| matches!(it, Statement::ExportDefaultDeclaration(_))) {
         code += &format!("import * as $exports from {};", quoted(&file.name));
@@ -114,11 +119,17 @@ fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
             Named::Class(_, class) => {
                 classes.extend(types.own(class).map(|class| format!("[{class}, {name}]")))
             }
+            Named::Constant(..) => constants.push(format!("{}: {name}", quoted(&constant_name(id, name)))),
             _ => {}
         }
         values.push(name);
     }
-    format!("{code}$declare([{}], [{}]);", classes.join(", "), values.join(", "))
+    format!(
+        "{code}$declare([{}], [{}], {{ {} }});",
+        classes.join(", "),
+        values.join(", "),
+        constants.join(", ")
+    )
 }
 
 /// Whether an expression awaits.
@@ -137,6 +148,7 @@ impl<'a> Visit<'a> for Awaits {
 struct Uses<'t, 's, 'a> {
     file: FileId,
     types: &'t mut Types<'s, 'a>,
+    locals: Locals<'a>,
     /// They take the place of the eraser's for the same spans.
     edits: Edits,
     error: Option<Error>,
@@ -204,7 +216,11 @@ impl<'a> Visit<'a> for Uses<'_, '_, 'a> {
             && let (true, Some(argument)) = (TYPED.contains(&name), arguments.params.first())
         {
             let of = self.types.of(argument, &Scope::of_file(self.file));
-            if let Some(why) = self.types.problem(of).filter(|_| name != "granted") {
+            let local = self
+                .locals
+                .named_by(argument)
+                .map(|it| format!("`{it}` is local; declare it at the top level"));
+            if let Some(why) = local.or_else(|| self.types.problem(of).filter(|_| name != "granted")) {
                 self.error.get_or_insert(
                     sources.files[self.file].error(it.span, format!("{name}() cannot check this: {why}")),
                 );

@@ -136,12 +136,14 @@ impl<'a> Search<'_, 'a> {
             _ => None,
         });
         direct.or_else(|| {
-            tree.body.iter().find_map(|statement| match statement {
+            let found = tree.body.iter().filter_map(|statement| match statement {
                 Statement::ExportAllDeclaration(it) if it.exported.is_none() && name != "default" => {
                     self.exported(file.origin(&it.source), name)
                 }
                 _ => None,
-            })
+            });
+            // A package is taken to have every name.
+            found.min_by_key(|it| matches!(it, Named::Npm))
         })
     }
 
@@ -234,7 +236,18 @@ impl<'a> Sources<'a> {
 
     /// The author's files that run. Another, such as another vat's, only lends its types.
     pub fn running(&self) -> BTreeSet<FileId> {
-        let (mut running, mut found) = (BTreeSet::new(), vec![ENTRY]);
+        self.run_by(ENTRY)
+    }
+
+    /// Whether running this file takes a package or a `.js` file.
+    pub fn needs_bundle(&self, id: FileId) -> bool {
+        let links = |id: FileId| self.files[id].tree.body.iter().filter_map(move |it| self.link(id, it));
+        let mut all = self.run_by(id).into_iter().flat_map(links);
+        all.any(|it| matches!(it, Link { origin: Some(Origin::Npm(_)), names: Some(_), .. }))
+    }
+
+    fn run_by(&self, first: FileId) -> BTreeSet<FileId> {
+        let (mut running, mut found) = (BTreeSet::new(), vec![first]);
         while let Some(id) = found.pop() {
             if running.insert(id) {
                 found.extend(self.files[id].tree.body.iter().filter_map(|it| match self.link(id, it)? {

@@ -42,6 +42,19 @@ impl Types<'_, '_> {
         })
     }
 
+    fn picked(&mut self, of: TypeId, names: &[String]) -> Option<TypeId> {
+        let Type::Object { mut properties, rest } = self.get(of)? else {
+            return self.reshaped(of, |_, _| {});
+        };
+        properties.retain(|it| names.contains(&it.0));
+        for name in names {
+            if properties.iter().all(|it| it.0 != *name) {
+                properties.push((name.clone(), rest?));
+            }
+        }
+        Some(self.add(Type::Object { properties, rest: None }))
+    }
+
     fn classes_as_data(&mut self, of: TypeId, is_picked: &dyn Fn(&str) -> bool) -> Option<TypeId> {
         self.each_variant(of, |types, variant| match types.get(variant)? {
             Type::Own(class) if types.picked_from.insert(class) => {
@@ -77,7 +90,18 @@ impl Types<'_, '_> {
                 let names = self.names(keys)?;
                 let is_picked = |it: &str| names.iter().any(|named| named == it) == (name == "Pick");
                 let of = self.classes_as_data(of, &is_picked)?;
-                self.reshaped(of, |_, all| all.retain(|it| is_picked(&it.0)))
+                // The keys of a union are those that all of its variants have.
+                let variants: Vec<_> = self.variants(of).into_iter().filter_map(|it| self.get(it)).collect();
+                let is_key = |key: &str| {
+                    variants.iter().all(|it| match it {
+                        Type::Object { properties, rest: None } => properties.iter().any(|it| it.0 == key),
+                        _ => true,
+                    })
+                };
+                if name == "Pick" {
+                    return self.each_variant(of, |types, variant| types.picked(variant, &names));
+                }
+                self.reshaped(of, |_, all| all.retain(|it| is_picked(&it.0) && is_key(&it.0)))
             }
             ("Exclude", &[of, unwanted]) => {
                 let is_exact = |it: &Type| matches!(it, Type::Literal(_) | Type::Null | Type::Undefined);
@@ -121,6 +145,7 @@ impl Types<'_, '_> {
     pub fn both(&mut self, one: TypeId, other: TypeId) -> Option<TypeId> {
         use Type::*;
         Some(match (self.get(one)?, self.get(other)?) {
+            (Method(_), Method(_)) => self.union(vec![one, other]),
             (left, right) if left == right || right == Unknown => one,
             (Unknown, _) => other,
             (Union(_), _) => self.each_variant(one, |types, one| types.both(one, other))?,

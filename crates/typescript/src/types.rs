@@ -386,6 +386,8 @@ impl<'s, 'a> Types<'s, 'a> {
             Named::Sdk("Ref" | "Stored") => return Some(self.add(Type::Ref(first))),
             Named::Sdk("Sent") => return Some(self.add(Type::Promise(first))),
             Named::Sdk("Resolver") => return Some(self.add(Type::Resolver(first))),
+            Named::Sdk("Frozen") => return Some(first),
+            Named::Sdk("Code" | "Effect") => return Some(self.add(Type::String)),
             Named::Npm => {
                 return Some(self.unsupported(
                     scope,

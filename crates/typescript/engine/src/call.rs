@@ -5,18 +5,18 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use vatkeep_abi::{End, Handle, Host, Level, Until, Value, ValueBuf};
+use vatkeep_abi::{End, Handle, Host, Level, Value, ValueBuf};
 
 use crate::fault::{self, abort, trap};
 use crate::js::{self, Js};
 use crate::program::{Method, Type, TypeId, UNKNOWN};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, Bound, Class, type_of};
-use crate::waits::{self, MAX_AWAITS, Open, STRETCH};
+use crate::waits::{self, Open, STRETCH};
 use crate::write::{self, Form};
-use crate::{compare, history, objects, promises};
+use crate::{compare, helpers, history, objects, promises};
 
-/// A call as of its latest `tail`. It is the first two steps of its history, which later engines read: a stored format.
+/// A call as of its latest `tail`. It is the first steps of its history, which later engines read: a stored format.
 #[derive(Clone, Copy)]
 pub struct Head {
     pub target: Handle,
@@ -24,30 +24,41 @@ pub struct Head {
     pub method: &'static str,
     pub arguments: Value<'static>,
     pub is_message: bool,
+    /// After a `tail`, the class and the name of the first method that stated the result's type.
+    pub origin: Option<(u32, &'static str)>,
+}
+
+/// The first byte of a head.
+const TAILED: u8 = 0;
+const MESSAGE: u8 = 1;
+const TAILED_WITH_ORIGIN: u8 = 2;
+
+fn spelt((class, method): (u32, &str)) -> Vec<u8> {
+    [&class.to_le_bytes(), method.as_bytes()].concat()
+}
+
+fn named(spelt: &'static [u8]) -> (u32, &'static str) {
+    let (class, method) = spelt.split_first_chunk().expect("it is a head");
+    (u32::from_le_bytes(*class), vatkeep_guest::text(method).expect("it was text"))
 }
 
 impl Head {
-    fn steps(&self) -> [ValueBuf; 2] {
-        let body =
-            [&[self.is_message.into()], &self.class.to_le_bytes()[..], self.method.as_bytes()].concat();
-        [ValueBuf { body, refs: vec![self.target] }, self.arguments.to_buf()]
+    fn steps(&self) -> impl Iterator<Item = ValueBuf> {
+        let kind = if self.is_message { MESSAGE } else { self.origin.map_or(TAILED, |_| TAILED_WITH_ORIGIN) };
+        let body = [&[kind][..], &spelt((self.class, self.method))].concat();
+        let origin = self.origin.map(|it| ValueBuf { body: spelt(it), refs: Vec::new() });
+        [ValueBuf { body, refs: vec![self.target] }, self.arguments.to_buf()].into_iter().chain(origin)
     }
 
     pub fn record(&self) {
-        self.steps().into_iter().for_each(|step| _ = history::step(|_| Ok(step)));
+        self.steps().for_each(|step| _ = history::step(|_| Ok(step)));
     }
 
     pub fn from_steps(mut next: impl FnMut() -> Value<'static>) -> Self {
         let (first, arguments) = (next(), next());
-        let ([kind, class @ ..], method) = first.body.split_first_chunk::<5>().expect("it is a head");
-        let method = vatkeep_guest::text(method).expect("it was text");
-        Self {
-            target: first.refs[0],
-            class: u32::from_le_bytes(*class),
-            method,
-            arguments,
-            is_message: *kind == 1,
-        }
+        let (kind, (class, method)) = (first.body[0], named(&first.body[1..]));
+        let origin = (kind == TAILED_WITH_ORIGIN).then(|| named(next().body));
+        Self { target: first.refs[0], class, method, arguments, is_message: kind == MESSAGE, origin }
     }
 
     fn rules(&self) -> Rules {
@@ -82,7 +93,7 @@ thread_local! {
     pub static CURRENT: Cell<Option<Head>> = const { Cell::new(None) };
     /// What `tail` gave the program, and the call that it stands for.
     static TAIL: Cell<Option<(Js, Head)>> = const { Cell::new(None) };
-    /// The result's type, as the first method to state one had it before a `tail`. It is the step that follows such a head.
+    /// The result's type, as the running call's origin states it.
     static PROMISED: Cell<TypeId> = const { Cell::new(UNKNOWN) };
     /// The methods that have been taken from an object other than the call's target.
     static OF_OTHERS: RefCell<BTreeSet<Js>> = const { RefCell::new(BTreeSet::new()) };
@@ -115,13 +126,11 @@ pub fn tail(receiver: Js, function: Js, arguments: Js) -> Js {
         })
         .unwrap_or_else(|error| trap(&error.of_arguments(&method.parameter_names)));
     let mark = Js::object();
-    if TAIL
-        .replace(Some((
-            mark,
-            Head { target, class: class.number, method: &method.name, arguments, is_message: false },
-        )))
-        .is_some()
-    {
+    let origin =
+        head.origin.into_iter().chain([(head.class, head.method)]).find(|&it| is_stated(&result_of(it)));
+    let next =
+        Head { target, class: class.number, method: &method.name, arguments, is_message: false, origin };
+    if TAIL.replace(Some((mark, next))).is_some() {
         trap(TAIL_IS_LAST);
     }
     mark
@@ -147,9 +156,8 @@ pub fn run(head: Head) -> End {
     let this = objects::reference(head.target);
     if head.is_message {
         this.know_class(Some(class));
-    } else {
-        PROMISED.set(history::number_step(|_| Ok(UNKNOWN as u64)) as TypeId);
     }
+    PROMISED.set(head.origin.map_or(UNKNOWN, result_of));
     match arguments(bound.method, head.arguments, head.rules()) {
         Ok(arguments) => drive(class, bound.method, bound.function.try_call(this.js, &arguments), true),
         Err(end) => end,
@@ -160,27 +168,30 @@ pub fn run(head: Head) -> End {
 pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bool) -> End {
     let bug = |what: &str| End::Trap(format!("{}.{} ({}) {what}", class.name, method.name, method.place));
     // The kernel would follow a promise to all of its value.
-    let is_wider = |value| {
-        promises::PROMISES.of(value).is_some_and(|it| results(method).any(|of| compare::drops(it.result, of)))
-    };
-    let begun = begun.map(|it| if it.is_instance() || is_wider(it) { vat::hook("adopt", &[it]) } else { it });
+    let awaited = (begun.ok().and_then(|it| promises::PROMISES.of(it)))
+        .filter(|it| results(method).any(|of| compare::drops(it.cut_to.get(), of)));
+    let begun =
+        begun.map(|it| if it.is_instance() || awaited.is_some() { vat::hook("adopt", &[it]) } else { it });
     // Whether the method had returned when the call was last suspended.
     let mut had_returned = false;
     // The history that it was resumed with, until a wait has ended. A waking that ends none leaves no trace.
     let mut resumed = None;
     loop {
         js::run_jobs();
-        let outcome = begun.map_or_else(|error| Some(Err(error)), Js::settled);
+        let outcome = match (begun.map_or_else(|error| Some(Err(error)), Js::settled), awaited) {
+            (Some(Err(_)), Some(promise)) if promise.is_rejected() => Some(Ok(promise.js)),
+            (outcome, _) => outcome,
+        };
         let unhandled = || {
             let error = promises::unhandled(begun.ok())?;
             Some(bug(&format!("left a failure unhandled: {}", fault::describe(error))))
         };
         match (outcome, waits::count()) {
             (Some(Err(_)), _) | (_, 0) if let Some(end) = unhandled() => return end,
-            (Some(Err(error)), 1..) if promises::is_earlier_work_pending() => {
+            (Some(Err(error)), _) if helpers::would_be_lost(begun.ok()) => {
                 return bug(&format!(
-                    "failed while other work that it had begun was still waiting, and would be lost; \
-                     wait for that first, as with Promise.allSettled. The error was {}",
+                    "failed while other work that it had begun was still waiting or uncommitted, and would be lost; \
+                     first await Promise.allSettled of that, and then sleep(0). The error was {}",
                     fault::describe(error)
                 ));
             }
@@ -194,11 +205,12 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
         }
         let is_live = history::is_live();
         let unchanged = resumed.take();
-        let Err(open) = waits::wake() else { continue };
+        let Err(open) = waits::wake(unchanged.is_some()) else { continue };
         if !is_live {
             (had_returned, resumed) = (outcome.is_some(), Some(history::RESUMED.get()));
             STRETCH.set(STRETCH.get() + 1);
             objects::forget();
+            helpers::forget();
             continue;
         }
         if let Some(end) = unhandled() {
@@ -207,7 +219,7 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
         if !may_wait {
             return bug("cannot wait; send a call to a method that does");
         }
-        if STRETCH.get() >= MAX_AWAITS {
+        if waits::are_used_up() {
             return bug("has waited 256 times; loop with tail()");
         }
         if outcome.is_some() && !had_returned {
@@ -225,9 +237,16 @@ fn suspend(class: &Class, method: &str, state: ValueBuf, Open { promises, until,
     End::Wait { state, promises, until, deadline, label: [class.name, ".", method].concat() }
 }
 
+fn is_stated(of: &TypeId) -> bool {
+    !matches!(type_of(*of), Type::Unknown | Type::Unsupported(_))
+}
+
+fn result_of((class, method): (u32, &str)) -> TypeId {
+    vat::class_numbered(class).and_then(|it| it.method(method)).map_or(UNKNOWN, |it| it.method.result)
+}
+
 /// The types that the call's result must be of, the earliest first.
 fn results(method: &Method) -> impl DoubleEndedIterator<Item = TypeId> {
-    let is_stated = |of: &TypeId| !matches!(type_of(*of), Type::Unknown | Type::Unsupported(_));
     [PROMISED.get(), method.result].into_iter().filter(is_stated)
 }
 
@@ -237,15 +256,8 @@ fn finish(method: &Method, value: Js) -> Result<End, String> {
         Some((mark, head)) if mark == value => {
             let (mut state, class) =
                 (ValueBuf::default(), vat::class_numbered(head.class).expect("it was found"));
-            head.steps().iter().for_each(|step| history::push(&mut state, step.as_value()));
-            let promised = results(method).next().unwrap_or(UNKNOWN);
-            history::push(&mut state, Value { body: &promised.to_be_bytes(), refs: &[] });
-            Ok(suspend(
-                class,
-                head.method,
-                state,
-                Open { promises: Vec::new(), until: Until::All, deadline: None },
-            ))
+            head.steps().for_each(|step| history::push(&mut state, step.as_value()));
+            Ok(suspend(class, head.method, state, waits::NOTHING_OPEN))
         }
         Some(_) => Err(format!("dropped its tail call: {TAIL_IS_LAST}")),
         None => {

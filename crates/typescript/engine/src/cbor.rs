@@ -148,6 +148,9 @@ fn half(bits: u64) -> f64 {
 
 /// `None` if it is malformed.
 pub fn take<'a>(from: &mut Value<'a>) -> Option<Item<'a>> {
+    while let Some(rest) = from.body.strip_prefix(&[TAG | vatkeep_abi::SOME_TAG]) {
+        from.body = rest;
+    }
     if let Some((REF_PREFIX, rest)) = from.body.split_first_chunk() {
         from.body = rest;
         let (..NEGATIVE, Some(place)) = take_head(from)? else { return None };

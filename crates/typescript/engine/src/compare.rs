@@ -1,6 +1,6 @@
 //! Whether every value of one type can be read as another.
 
-use crate::program::{Literal, Schema, Type, TypeId};
+use crate::program::{ClassId, Literal, Schema, Type, TypeId};
 use crate::vat::vat;
 
 /// Whether `place` is one of `listed`, or under one.
@@ -98,14 +98,13 @@ impl<'a> Comparison<'a> {
                 return variants.iter().try_for_each(|&it| self.check(it, read, place));
             }
             (Type::Boolean, Type::Union(all)) if has_literal(all, true) && has_literal(all, false) => true,
-            (_, Type::Union(variants)) => return self.choose(written, read, variants, place),
-            (Type::Unknown, Type::Unknown) | (Type::Ref(_) | Type::Own(_), Type::Ref(_)) => true,
-            (_, Type::Unknown) => return self.open_place(place, &[]),
-            (Type::Own(from), Type::Own(to)) => {
-                let now =
-                    reader.classes.iter().position(|it| it.stored_as == writer.classes[*from].stored_as);
-                now.is_some_and(|now| reader.ancestry(now).any(|class| class == *to))
+            (Type::Own(class), _) if self.takes_object(read, *class) => {
+                return self.check_heirs(*class, read, place);
             }
+            (_, Type::Union(variants)) => return self.choose(written, read, variants, place),
+            (Type::Unknown, Type::Unknown) | (Type::Ref(_), Type::Ref(_)) => true,
+            (_, Type::Unknown) => return self.open_place(place, &[]),
+            (Type::Own(_), _) => false,
             (Type::Promise(from), Type::Promise(to)) | (Type::Resolver(from), Type::Resolver(to)) => {
                 return self.check(*from, *to, place);
             }
@@ -156,6 +155,48 @@ impl<'a> Comparison<'a> {
         if fits { Ok(()) } else { Err(self.mismatch(written, read, place)) }
     }
 
+    /// The reader's class for one of the writer's.
+    fn counterpart(&self, class: ClassId) -> Option<ClassId> {
+        self.reader.classes.iter().position(|it| it.stored_as == self.writer.classes[class].stored_as)
+    }
+
+    fn takes_object(&self, read: TypeId, class: ClassId) -> bool {
+        match &self.reader.types[read] {
+            Type::Union(variants) => variants.iter().any(|&it| self.takes_object(it, class)),
+            Type::Own(wanted) => {
+                self.counterpart(class).is_some_and(|it| self.reader.ancestry(it).any(|it| it == *wanted))
+            }
+            other => matches!(other, Type::Ref(_) | Type::Unknown),
+        }
+    }
+
+    /// A place for one class may hold any that extends it.
+    fn check_heirs(&self, class: ClassId, read: TypeId, place: &str) -> Result<(), String> {
+        let is_heir = |&heir: &ClassId| {
+            self.writer.ancestry(heir).any(|it| it == class) && self.counterpart(heir).is_some()
+        };
+        let left_out =
+            (0..self.writer.classes.len()).filter(is_heir).find(|&it| !self.takes_object(read, it));
+        left_out.map_or(Ok(()), |heir| {
+            let (heir, read) = (&self.writer.classes[heir].name, self.reader.name(read, 3));
+            Err(format!("`{place}` may hold a `{heir}`, which cannot be read as {read}"))
+        })
+    }
+
+    /// A reader would prefer a variant that fits a value together with what was dropped from it.
+    fn check_stays_buried(&self, written: TypeId, variant: TypeId, place: &str) -> Result<(), String> {
+        let within = [place.into()];
+        if !self.buried.iter().any(|it| is_listed(&within, it)) {
+            return Ok(());
+        }
+        let trial = |waived, buried| {
+            let (assumed, trial) = (self.assumed.clone(), Comparison::new(self.writer, self.reader, waived));
+            Comparison { may_drop: &within, buried, assumed, ..trial }.check(written, variant, place)
+        };
+        let unknown = [self.waived, self.buried].concat();
+        trial(&unknown, &[]).map_or(Ok(()), |()| trial(self.waived, self.buried))
+    }
+
     /// As a reader does, this takes the variant that drops least.
     fn choose(
         &mut self,
@@ -164,6 +205,7 @@ impl<'a> Comparison<'a> {
         variants: &[TypeId],
         place: &str,
     ) -> Result<(), String> {
+        variants.iter().try_for_each(|&variant| self.check_stays_buried(written, variant, place))?;
         let (before, mut best) = (self.dropped.len(), None::<Vec<String>>);
         let mut errors = Vec::new();
         for &variant in variants {

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use vatkeep_abi::{Fault, Handle, Value, ValueBuf};
 use vatkeep_guest::WasmHost;
 
-use crate::{fault, write};
+use crate::{fault, helpers, write};
 
 pub const NOTHING: Value<'static> = Value { body: &[], refs: &[] };
 
@@ -120,6 +120,7 @@ pub fn number_step(ask: impl FnOnce(&mut WasmHost) -> Result<u64, Fault>) -> u64
 pub fn act(act: impl FnOnce(&mut WasmHost) -> Result<(), Fault>) {
     check_not_migrating();
     if is_live() {
+        helpers::note_change();
         sure(act(host()));
     }
 }

@@ -74,13 +74,16 @@ pub fn constant(source: &str) -> Js {
 
 /// Runs the first of `modules`, and returns the promise of its end.
 pub fn run_modules(modules: &[(&str, &str)]) -> Js {
-    unsafe extern "C" fn as_is(
+    /// The bundle of packages has `./` before the name of a file of the vat.
+    unsafe extern "C" fn normalize(
         _: *mut JSContext,
         _: *const c_char,
         name: *const c_char,
         _: *mut c_void,
     ) -> *mut c_char {
-        quick!(js_strdup(name))
+        // SAFETY: QuickJS gives a string.
+        let is_relative = unsafe { CStr::from_ptr(name) }.to_bytes().starts_with(b"./");
+        quick!(js_strdup(name.wrapping_add(if is_relative { 2 } else { 0 })))
     }
     unsafe extern "C" fn load(_: *mut JSContext, name: *const c_char, all: *mut c_void) -> *mut JSModuleDef {
         // SAFETY: QuickJS gives a C string, and what it was given below.
@@ -89,7 +92,7 @@ pub fn run_modules(modules: &[(&str, &str)]) -> Js {
         evaluate(name, source, JS_EVAL_TYPE_MODULE | JS_EVAL_FLAG_COMPILE_ONLY).address() as _
     }
     // SAFETY: the loader is taken away again before `modules` ends.
-    unsafe { JS_SetModuleLoaderFunc(runtime(), Some(as_is), Some(load), &raw const modules as _) };
+    unsafe { JS_SetModuleLoaderFunc(runtime(), Some(normalize), Some(load), &raw const modules as _) };
     let done = evaluate(modules[0].0, modules[0].1, JS_EVAL_TYPE_MODULE);
     run_jobs();
     // SAFETY: the runtime is live.

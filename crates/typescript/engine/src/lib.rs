@@ -10,6 +10,7 @@ mod cbor;
 mod compare;
 mod fault;
 mod heap;
+mod helpers;
 mod history;
 mod js;
 mod keys;
@@ -100,7 +101,7 @@ fn crank(delivery: Delivery<'static>) -> Result<End, End> {
     let root_class = &vat().classes[vat().program.schema.root];
     Ok(match delivery {
         Delivery::Call { target, class, method, args, .. } => {
-            begin(Head { target, class, method, arguments: args, is_message: true })
+            begin(Head { target, class, method, arguments: args, is_message: true, origin: None })
         }
         Delivery::Resume { state, old_code, timed_out } => {
             waits::TIMED_OUT.set(timed_out);
@@ -111,7 +112,14 @@ fn crank(delivery: Delivery<'static>) -> Result<End, End> {
         Delivery::GroupEnd { target, class, .. } => {
             let method = "onGroupEnd";
             match vat::class_numbered(class).and_then(|class| class.method(method)) {
-                Some(_) => begin(Head { target, class, method, arguments: NO_ARGUMENTS, is_message: false }),
+                Some(_) => begin(Head {
+                    target,
+                    class,
+                    method,
+                    arguments: NO_ARGUMENTS,
+                    is_message: false,
+                    origin: None,
+                }),
                 None => warn("an object asked to be woken, but an upgrade has removed its onGroupEnd"),
             }
         }

@@ -10,7 +10,7 @@ use crate::misfit::Misfit;
 use crate::native::Native;
 use crate::objects::{self, Object};
 use crate::program::{self, Field};
-use crate::read::Reader;
+use crate::read::{Reader, Rules};
 use crate::vat::Class;
 use crate::write::{self, Form, Writer};
 use crate::{history, keys};
@@ -83,7 +83,7 @@ impl Map {
     }
 
     fn value(&self, row: Value<'static>) -> Js {
-        self.sure("value", Reader::of_row(row).versioned(self.field))
+        self.sure("value", Reader::new(row, Rules::Stored).stored(self.class, self.field))
     }
 
     fn row(&self, value: Js) -> Result<ValueBuf, Misfit> {
@@ -145,7 +145,9 @@ impl Map {
 
     pub fn prefetch(&self, key: Js) {
         let (map, key) = (self.id(), self.key(key, false));
-        history::act(|host| host.map_prefetch(map, as_key(&key)));
+        if history::is_live() {
+            history::sure(history::host().map_prefetch(map, as_key(&key)));
+        }
     }
 
     pub fn has(&self, key: Js) -> bool {

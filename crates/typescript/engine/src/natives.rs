@@ -1,6 +1,6 @@
 //! The functions that `Engine` in `engine.ts` declares.
 
-use vatkeep_abi::{AlarmId, Deadline, Host, Moment, Raise, Time, ValueBuf};
+use vatkeep_abi::{AlarmId, Deadline, Host, Moment, Raise, Time};
 use vatkeep_guest::layout::LEVELS;
 
 use crate::fault::{self, trap};
@@ -12,7 +12,7 @@ use crate::promises::{self, PROMISES, RESOLVERS};
 use crate::read::{self, Rules};
 use crate::waits::{self, Wanted};
 use crate::write::{self, Form};
-use crate::{call, compare, maps, send, vat};
+use crate::{call, helpers, maps, send, vat};
 
 /// A span, a time or a label. A fraction is rounded up, and `Infinity` is the most.
 fn amount(value: Js) -> u64 {
@@ -60,8 +60,11 @@ fn listener(value: Js, method: &str) -> vatkeep_abi::Handle {
     }
 }
 
+/// One that is about to be used.
 fn resolver(value: Js) -> (vatkeep_abi::Handle, usize) {
-    *RESOLVERS.of(value).unwrap_or_else(|| trap("this needs a Resolver"))
+    let resolver = RESOLVERS.of(value).unwrap_or_else(|| trap("this needs a Resolver"));
+    helpers::note_change();
+    (resolver.handle, resolver.result.get())
 }
 
 fn saved_text(bytes: &[u8]) -> Option<&str> {
@@ -71,7 +74,11 @@ fn saved_text(bytes: &[u8]) -> Option<&str> {
 /// QuickJS's clock, for `Date`. It also seeds its hash tables from this, before there is a context.
 #[unsafe(no_mangle)]
 extern "C" fn __rquickjs_host_now_us() -> f64 {
-    if js::context().is_null() { 1.0 } else { number_step(|host| Ok(host.now().0)) as f64 * 1000.0 }
+    if js::context().is_null() || vat::ARE_PACKAGES_LOADING.get() {
+        1.0
+    } else {
+        number_step(|host| Ok(host.now().0)) as f64 * 1000.0
+    }
 }
 
 macro_rules! natives {
@@ -94,6 +101,7 @@ macro_rules! natives {
 natives! {
     connect(hooks) { vat::HOOKS.set(hooks) }
     declare(id, constructor) { vat::CONSTRUCTORS.with_borrow_mut(|all| all.push((index(id), constructor))) }
+    loadPackages(is_now) { vat::ARE_PACKAGES_LOADING.set(is_now == true.into()) }
     freeze(value) { write::freeze(value) }
     abort(message) { fault::abort(message.text()) as Js }
     trap(message) { trap(message.text()) as Js }
@@ -158,24 +166,26 @@ natives! {
         let join = if ends_at_rejection == true.into() { Wanted::All } else { Wanted::AllSettled };
         wait(join(list.items().map(promises::sent).collect()), [yes, no], is_weak)
     }
-    awaitTime(is_wall, ms, wake, is_weak) { wait(Wanted::Timer(deadline(is_wall, ms)), [wake, wake], is_weak) }
+    awaitTime(is_wall, ms, wake, is_weak, made_in) {
+        let made_in = optional(made_in).map_or(waits::STRETCH.get(), |it| amount(it) as u32);
+        wait(waits::timer(deadline(is_wall, ms), made_in), [wake, wake], is_weak)
+    }
+    stretch() { f64::from(waits::STRETCH.get()) }
+    nextWait() { f64::from(waits::NEXT_ID.get()) }
+    endOverdue(first) { waits::end_overdue(amount(first) as u32) }
+    noteJoined(members) { helpers::note_joined(members) }
     stayOpen() { wait(Wanted::Nothing, [Js::UNDEFINED; 2], false.into()) }
     cancelWait(id) { waits::cancel(amount(id) as u32) }
 
     open(result, is_wall, ms) {
-        let deadline = optional(ms).map(|ms| deadline(is_wall, ms));
-        let pair = history::step(|host| Ok(ValueBuf { body: Vec::new(), refs: <[_; 2]>::from(host.open(deadline)?).into() }));
-        Js::array(&[promises::promise(pair.refs[0], index(result)), promises::resolver(pair.refs[1], index(result))])
+        let pair = waits::open(optional(ms).map(|ms| deadline(is_wall, ms)));
+        let promise = promises::seen_as(&PROMISES, pair[0], index(result));
+        promise.cut_to.set(index(result));
+        Js::array(&[promise.js, promises::seen_as(&RESOLVERS, pair[1], index(result)).js])
     }
     fulfil(this, value) {
         let (handle, of) = resolver(this);
-        let of = match PROMISES.of(value) {
-            Some(promise) if promise.result != UNKNOWN && compare::drops(promise.result, of) => {
-                trap("this promise's value has more in it than the Resolver's type declares; await it first")
-            }
-            Some(_) => UNKNOWN,
-            None => of,
-        };
+        let of = PROMISES.of(value).inspect(|it| it.check_is_within(of)).map_or(of, |_| UNKNOWN);
         let value = write::message(value, of).unwrap_or_else(|error| trap(&error.of("value")));
         number_step(|host| host.fulfil(handle, value).map(u64::from)) == 1
     }

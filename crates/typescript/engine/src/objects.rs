@@ -17,7 +17,7 @@ use crate::program::{Field, Type, TypeId, UNKNOWN};
 use crate::read::{self, Reader, Rules};
 use crate::vat::{self, Class, type_of, vat};
 use crate::write::{self, Form, Writer};
-use crate::{call, history, maps};
+use crate::{call, helpers, history, maps};
 
 pub static OBJECTS: Native<Object> = Native::new();
 
@@ -46,6 +46,8 @@ struct Record {
     /// Fields of later code, which old code keeps as they are.
     unknown: Vec<(&'static str, Value<'static>)>,
     may_have_changed: Cell<bool>,
+    /// By the class's fields, the [`helpers::time`] from which each may have.
+    touched: Vec<Cell<usize>>,
     is_new: bool,
 }
 
@@ -110,6 +112,21 @@ pub fn save() {
     vat().check_top_level.map(|check| check.call(&[]));
 }
 
+/// Whether a field has changed that this crank had touched by this [`helpers::time`].
+pub fn may_have_changed_by(time: usize) -> bool {
+    let written = |value: &Cell<Js>| write::write(value.get(), Form::Stored).ok();
+    USED.take().into_iter().any(|object| {
+        let (Some(Some(class)), Some(record)) = (object.class.get(), object.record.get()) else {
+            return false;
+        };
+        let mut touched = (0..class.fields.len()).filter(|&it| record.touched[it].get() <= time).peekable();
+        !record.is_new
+            && touched.peek().is_some()
+            && Record::read(class, record.read)
+                .is_ok_and(|old| touched.any(|it| written(&old.values[it]) != written(&record.values[it])))
+    })
+}
+
 /// A replay has come to the end of a stretch.
 pub fn forget() {
     for object in USED.take() {
@@ -124,11 +141,17 @@ pub fn forget() {
 impl Record {
     fn blank(class: &Class, read: Value<'static>, is_new: bool) -> Self {
         let values = vec![Cell::new(Js::UNDEFINED); class.fields.len()];
-        Self { read, values, unknown: Vec::new(), may_have_changed: Cell::new(is_new), is_new }
+        let touched = vec![Cell::new(usize::MAX); class.fields.len()];
+        Self { read, values, unknown: Vec::new(), may_have_changed: Cell::new(is_new), touched, is_new }
+    }
+
+    fn touch(&self, place: usize) {
+        self.may_have_changed.set(true);
+        self.touched[place].set(self.touched[place].get().min(helpers::time()));
     }
 
     fn read(class: &'static Class, row: Value<'static>) -> Result<Self, Misfit> {
-        let (mut record, mut reader) = (Self::blank(class, row, false), Reader::of_row(row));
+        let (mut record, mut reader) = (Self::blank(class, row, false), Reader::new(row, Rules::Stored));
         let Item::Map(mut left) = reader.item()? else { unreachable!("a record is a map") };
         let mut seen = vec![false; class.fields.len()];
         let sure = |field, value: Result<Js, Misfit>| {
@@ -139,7 +162,7 @@ impl Record {
             match class.fields.iter().position(|field| field.key.is_none() && field.stored_as == name) {
                 Some(place) => {
                     let field = &class.fields[place];
-                    record.values[place].set(sure(field, reader.versioned(field)));
+                    record.values[place].set(sure(field, reader.stored(class, field)));
                     seen[place] = true;
                 }
                 None => {
@@ -169,7 +192,7 @@ impl Record {
         }
         for &(name, value) in &self.unknown {
             writer.put(Item::Text(name));
-            Reader::of_row(value)
+            Reader::new(value, Rules::Stored)
                 .copy(UNKNOWN, &mut writer.out)
                 .unwrap_or_else(|error| abort(&error.of(name)));
         }
@@ -287,7 +310,7 @@ impl Exotic for Object {
         let record = self.record(class);
         let value = record.values[place].get();
         if value.is_object() && OBJECTS.of(value).is_none() {
-            record.may_have_changed.set(true);
+            record.touch(place);
         }
         value
     }
@@ -311,7 +334,7 @@ impl Exotic for Object {
             trap(&format!("the map `{}` cannot be replaced; move or delete its entries", field.name));
         }
         record.values[place].set(value);
-        record.may_have_changed.set(true);
+        record.touch(place);
         Ok(())
     }
 

@@ -13,14 +13,19 @@ use crate::objects::OBJECTS;
 use crate::program::{TypeId, UNKNOWN};
 use crate::read::{self, Rules};
 use crate::waits::{self, Wanted};
-use crate::{fault, history, vat, write};
+use crate::{compare, fault, helpers, history, vat, write};
 
 pub static PROMISES: Native<Promise> = Native::new();
-pub static RESOLVERS: Native<(Handle, TypeId)> = Native::new();
+pub static RESOLVERS: Native<Promise> = Native::new();
 
+/// Or a resolver.
 pub struct Promise {
     pub handle: Handle,
-    pub result: TypeId,
+    pub js: Js,
+    /// The most exact of the types that it has come by in this call.
+    pub result: Cell<TypeId>,
+    /// The type that its value is sure to have been cut to.
+    pub cut_to: Cell<TypeId>,
     outcome: Cell<Option<Result<Js, Js>>>,
 }
 
@@ -30,8 +35,8 @@ thread_local! {
     static IS_ADOPTING: Cell<bool> = const { Cell::new(false) };
     /// JavaScript's own promises that are rejected, and have no handler yet, with their reasons.
     static UNHANDLED: RefCell<BTreeMap<Js, Js>> = const { RefCell::new(BTreeMap::new()) };
-    /// JavaScript's own promises, each with the stretch that made it. Every `async` function has one.
-    static MADE: RefCell<Vec<(u32, Js)>> = const { RefCell::new(Vec::new()) };
+    /// A handle has more than one only if it has come by types that disagree.
+    static BY_HANDLE: RefCell<Vec<Vec<&'static Promise>>> = const { RefCell::new(Vec::new()) };
 }
 
 pub fn register(hooks: Js) {
@@ -43,9 +48,12 @@ pub fn register(hooks: Js) {
         _: *mut c_void,
     ) {
         IS_ADOPTING.set(event == quick::JSPromiseHookType_JS_PROMISE_HOOK_BEFORE);
+        // SAFETY: it is an argument from QuickJS.
+        let promise = || unsafe { Js::keep(promise) };
         if event == quick::JSPromiseHookType_JS_PROMISE_HOOK_INIT && vat::is_loaded() {
-            // SAFETY: it is an argument from QuickJS.
-            MADE.with_borrow_mut(|all| all.push((waits::STRETCH.get(), unsafe { Js::keep(promise) })));
+            helpers::note_made(promise());
+        } else if event == quick::JSPromiseHookType_JS_PROMISE_HOOK_RESOLVE {
+            helpers::note_settled(promise(), true);
         }
     }
     extern "C" fn on_rejection(
@@ -57,6 +65,7 @@ pub fn register(hooks: Js) {
     ) {
         // SAFETY: they are arguments from QuickJS.
         let (promise, why) = unsafe { (Js::keep(promise), Js::keep(why)) };
+        helpers::note_settled(promise, false);
         UNHANDLED
             .with_borrow_mut(|all| if is_handled { all.remove(&promise) } else { all.insert(promise, why) });
     }
@@ -88,17 +97,35 @@ pub fn unhandled(own: Option<Js>) -> Option<Js> {
     UNHANDLED.with_borrow(|all| all.iter().find(|it| Some(*it.0) != own).map(|it| *it.1))
 }
 
-pub fn is_earlier_work_pending() -> bool {
-    let now = waits::STRETCH.get();
-    MADE.with_borrow(|all| all.iter().take_while(|it| it.0 < now).any(|it| it.1.settled().is_none()))
+/// The promise or the resolver that this call already has for a handle.
+pub fn known(handle: Handle) -> Option<&'static Promise> {
+    BY_HANDLE.with_borrow(|all| all.get(handle.0 as usize)?.first().copied())
 }
 
-pub fn promise(handle: Handle, result: TypeId) -> Js {
-    PROMISES.wrap(|_| Promise { handle, result, outcome: Cell::new(None) }).0
-}
-
-pub fn resolver(handle: Handle, result: TypeId) -> Js {
-    RESOLVERS.wrap(|_| (handle, result)).0
+/// The one object of this kind for a handle.
+pub fn seen_as(kind: &Native<Promise>, handle: Handle, result: TypeId) -> &'static Promise {
+    let takes_it = |known: &&Promise| {
+        let was = known.result.get();
+        if was == result || compare::serves(was, result) {
+            return true;
+        }
+        let is_more_exact = compare::serves(result, was);
+        if is_more_exact {
+            known.result.set(result);
+            known.outcome.set(None);
+        }
+        is_more_exact
+    };
+    BY_HANDLE.with_borrow_mut(|all| {
+        all.resize(all.len().max(handle.0 as usize + 1), Vec::new());
+        let all = &mut all[handle.0 as usize];
+        all.iter().copied().find(takes_it).unwrap_or_else(|| {
+            let (result, cut_to) = (Cell::new(result), Cell::new(UNKNOWN));
+            let new = kind.wrap(|js| Promise { handle, js, result, cut_to, outcome: Cell::new(None) }).1;
+            all.push(new);
+            new
+        })
+    })
 }
 
 pub fn sent(value: Js) -> &'static Promise {
@@ -107,7 +134,9 @@ pub fn sent(value: Js) -> &'static Promise {
 
 pub fn handle_of(value: Js) -> Option<Handle> {
     let object = OBJECTS.of(value).map(|object| object.share());
-    object.or_else(|| PROMISES.of(value).map(|it| it.handle)).or_else(|| RESOLVERS.of(value).map(|it| it.0))
+    object
+        .or_else(|| PROMISES.of(value).map(|it| it.handle))
+        .or_else(|| RESOLVERS.of(value).map(|it| it.handle))
 }
 
 fn error(message: &str, code: &str, effect: Effect, data: Js, is_state_lost: bool) -> Js {
@@ -125,13 +154,24 @@ pub fn rejection(Rejection { code, effect, message, data }: &Rejection) -> Js {
 }
 
 impl Promise {
+    /// It is to leave as a promise of this type, and its holder will get all of its value.
+    pub fn check_is_within(&self, of: TypeId) {
+        if self.result.get() != UNKNOWN && compare::drops(self.result.get(), of) {
+            fault::trap("this promise's value has more in it than is declared where it goes; await it first");
+        }
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        matches!(history::host().outcome(self.handle), Ok(Some(Settled::Rejected(_))))
+    }
+
     /// Of a promise that has settled. The kernel keeps that, so the history need not.
     pub fn outcome(&self) -> Result<Js, Js> {
         let outcome = self.outcome.get().unwrap_or_else(|| {
             match history::sure(history::host().outcome(self.handle)).expect("it has settled") {
                 Settled::Rejected(why) => Err(rejection(&why.clone())),
                 Settled::Fulfilled(value) => {
-                    read::read(write::leak(value.to_buf()), self.result, Rules::Result).map_err(|why| {
+                    read::read(write::leak(value.to_buf()), self.result.get(), Rules::Result).map_err(|why| {
                         error(&why.of("result"), "BadResult", Effect::Ran, Js::UNDEFINED, false)
                     })
                 }

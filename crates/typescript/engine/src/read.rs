@@ -10,8 +10,9 @@ use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
 use crate::js::Js;
 use crate::misfit::{Misfit, Step, Why};
 use crate::program::{ClassId, Field, Literal, Type, TypeId, UNKNOWN};
-use crate::vat::{self, type_of, vat};
-use crate::{history, objects, promises};
+use crate::promises::{PROMISES, RESOLVERS};
+use crate::vat::{self, Class, type_of, vat};
+use crate::{compare, history, objects, promises};
 
 pub const MAX_DEPTH: usize = 64;
 const MALFORMED: Why = Why::Other("is not well-formed CBOR");
@@ -38,6 +39,8 @@ pub struct Reader {
     /// This vat has just written the value, as a replay may not, so the check adds nothing to the history.
     is_written: bool,
     pub dropped: usize,
+    /// Where old code is in a row, as `static dropped` would name it.
+    path: Vec<&'static str>,
     /// By the value's address and the union. Without it, nested unions would take exponential time.
     choices: BTreeMap<(usize, TypeId), Result<Choice, Misfit>>,
 }
@@ -86,19 +89,26 @@ fn left_off(list: &'static Type, count: usize) -> &'static [TypeId] {
 
 impl Reader {
     pub fn new(from: Value<'static>, rules: Rules) -> Self {
-        Self { from, rules, is_written: false, dropped: 0, choices: BTreeMap::new() }
+        Self { from, rules, is_written: false, dropped: 0, path: Vec::new(), choices: BTreeMap::new() }
     }
 
     pub fn of_written(written: Value<'static>, rules: Rules) -> Self {
         Self { is_written: true, ..Self::new(written, rules) }
     }
 
-    /// Old code must not drop what newer code has added. A row in a replay has been accepted already.
-    pub fn of_row(row: Value<'static>) -> Self {
-        Self::new(
-            row,
-            if history::IS_OLD_CODE.get() && history::is_live() { Rules::Exact } else { Rules::Stored },
-        )
+    /// Takes a field's value or a map's. Old code must not drop what newer code has added, but a row in a replay has been
+    /// accepted already.
+    pub fn stored(&mut self, class: &Class, field: &'static Field) -> Result<Js, Misfit> {
+        if history::IS_OLD_CODE.get() && history::is_live() {
+            self.path = vec![&vat().program.schema.classes[class.id].stored_as, &field.stored_as];
+        }
+        self.versioned(field)
+    }
+
+    fn may_drop(&self, name: &str) -> bool {
+        let is_listed =
+            || compare::is_listed(&vat().program.waivers.dropped, &format!("{}.{name}", self.path.join(".")));
+        self.rules != Rules::Exact && (self.path.is_empty() || is_listed())
     }
 
     fn is_message(&self) -> bool {
@@ -199,7 +209,12 @@ impl Reader {
             (Type::Literal(literal), _) => is_literal(literal, item, is_message),
             (Type::Own(class), Item::Ref(handle)) => !is_promise(handle) && self.is_of_class(handle, *class),
             (Type::Ref(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
-            (Type::Promise(_), Item::Ref(handle)) => is_promise(handle),
+            (Type::Promise(of), Item::Ref(handle)) => {
+                if self.is_written && is_message {
+                    promises::known(handle).inspect(|it| it.check_is_within(*of));
+                }
+                is_promise(handle)
+            }
             _ => false,
         };
         if fits { Ok(()) } else { Err(Why::Expected(of, Some(item)).into()) }
@@ -239,9 +254,15 @@ impl Reader {
             let fitted = match property_type(object, name) {
                 Some((of, place)) => {
                     place.inspect(|&place| seen[place] = true);
-                    self.fit(of, depth + 1)
+                    let outer = self.path.len();
+                    if outer > 0 && place.is_some() {
+                        self.path.push(name);
+                    }
+                    let fitted = self.fit(of, depth + 1);
+                    self.path.truncate(outer);
+                    fitted
                 }
-                None if self.rules == Rules::Exact => Err(Why::Undeclared.into()),
+                None if !self.may_drop(name) => Err(Why::Undeclared.into()),
                 None => {
                     self.dropped += 1;
                     self.fit(UNKNOWN, depth + 1)
@@ -400,11 +421,14 @@ pub fn plain(item: Item<'_>, of: TypeId) -> Js {
         Item::Text(text) => text.into(),
         Item::Bytes(bytes) => Js::from_bytes(bytes),
         Item::Ref(handle) => match *type_of(of) {
-            Type::Promise(result) => promises::promise(handle, result),
-            Type::Resolver(result) => promises::resolver(handle, result),
+            Type::Promise(result) => promises::seen_as(&PROMISES, handle, result).js,
+            Type::Resolver(result) => promises::seen_as(&RESOLVERS, handle, result).js,
             Type::Ref(interface) => objects::reference(handle).seen_as(interface),
             Type::Own(_) => objects::reference(handle).seen_as(of),
-            _ if history::host().is_promise(handle) == Ok(true) => promises::promise(handle, UNKNOWN),
+            _ if let Some(known) = promises::known(handle) => known.js,
+            _ if history::host().is_promise(handle) == Ok(true) => {
+                promises::seen_as(&PROMISES, handle, UNKNOWN).js
+            }
             _ => objects::reference(handle).js,
         },
         Item::List(_) | Item::Map(_) | Item::Version(_) => unreachable!("it holds others"),

@@ -12,7 +12,7 @@ use crate::promises::{self, PROMISES};
 use crate::read::{Reader, Rules};
 use crate::vat::{Class, type_of, vat};
 use crate::write::{self, Form, Writer};
-use crate::{compare, history};
+use crate::{compare, helpers, history};
 
 static SENDERS: Native<Sender> = Native::new();
 static METHODS: Native<(&Sender, &str)> = Native::new();
@@ -108,16 +108,18 @@ pub fn call(
         }
     };
     let target = handle(target);
+    helpers::note_change();
     let promise = history::handle_step(|host| match expiry_ms {
         None => host.call(target, method, arguments),
         Some(span_ms) => host.call_expiring(target, method, arguments, span_ms),
     });
-    promises::promise(promise, result)
+    promises::seen_as(&PROMISES, promise, result).js
 }
 
 /// Returns the error to throw, if backpressure refuses it.
 pub fn notify(target: Js, method: &str, arguments: &[Js], label: u64) -> Option<Js> {
     let (target, arguments) = (handle(target), typed(target, method, arguments).0);
+    helpers::note_change();
     let refusal = history::number_step(|host| {
         let code = host.notify(target, method, arguments, label)?;
         Ok(code.map_or(0, |code| u64::from(place(&CODES, code)) + 1))
@@ -161,7 +163,7 @@ fn declared(interface: TypeId, method: &str, all: &mut Vec<Signature>, depth: us
 fn signatures(target: Js, method: &str) -> Vec<Signature> {
     let mut all = Vec::new();
     if let Some(promise) = PROMISES.of(target) {
-        declared(promise.result, method, &mut all, 0);
+        declared(promise.result.get(), method, &mut all, 0);
     } else if let Some(object) = OBJECTS.of(target) {
         object.interfaces.borrow().iter().for_each(|&interface| declared(interface, method, &mut all, 0));
         if all.is_empty() {

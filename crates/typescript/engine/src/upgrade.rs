@@ -137,6 +137,15 @@ impl Saved {
                 types.add_place(&class.stored_as)?;
             }
         }
+        // Once this code is old, only its own list tells these from what later code has added.
+        let fields =
+            new.classes.iter().flat_map(|class| class.fields.iter().map(|field| place(class, field)));
+        let (fields, listed) =
+            (fields.collect::<Vec<_>>(), [&waivers.dropped[..], &waivers.unchecked].concat());
+        let is_property = |place: &&String| !fields.contains(place) && is_listed(&fields, place);
+        if let Some(place) = old.dropped.iter().filter(is_property).find(|it| !is_listed(&listed, it)) {
+            return Err(format!("rows may still have `{place}`, so keep it in the root's `static dropped`"));
+        }
         self.dropped = [&old.dropped[..], &types.dropped].concat();
         Ok(())
     }

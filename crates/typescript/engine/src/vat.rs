@@ -47,6 +47,7 @@ pub struct Vat {
 
 thread_local! {
     static VAT: Cell<Option<&'static Vat>> = const { Cell::new(None) };
+    pub static ARE_PACKAGES_LOADING: Cell<bool> = const { Cell::new(false) };
     pub static HOOKS: Cell<Js> = const { Cell::new(Js::UNDEFINED) };
     pub static CONSTRUCTORS: RefCell<Vec<(ClassId, Js)>> = const { RefCell::new(Vec::new()) };
 }

@@ -26,6 +26,8 @@ export interface Hooks {
 interface Engine {
   connect(hooks: Hooks): void;
   declare(id: number, type: unknown): void;
+  /** Stops the clock at 0 while this is true. */
+  loadPackages(isNow: boolean): void;
   freeze(value: unknown): void;
   /** Both end the crank. `trap` adds the stack. */
   abort(message: string): never;
@@ -59,7 +61,12 @@ interface Engine {
   settled(promise: object): never;
   awaitOne(promise: unknown, yes: Handler, no: Handler, isWeak: boolean): number;
   awaitAll(promises: unknown[], endsAtRejection: boolean, yes: Handler, no: Handler, isWeak: boolean): number;
-  awaitTime(isWall: boolean, ms: number, wake: Handler, isWeak: boolean): number;
+  awaitTime(isWall: boolean, ms: number, wake: Handler, isWeak: boolean, madeIn?: number): number;
+  /** How often the call has been suspended. */
+  stretch(): number;
+  nextWait(): number;
+  endOverdue(firstWait: number): void;
+  noteJoined(members: unknown[]): void;
   stayOpen(): number;
   cancelWait(id: number): void;
 

@@ -110,7 +110,16 @@ export function trapBugs(): void {
 }
 
 export function explain(error: unknown): [string, unknown] | undefined {
-  if (!(error instanceof Error)) return [String(error), undefined];
+  if (!(error instanceof Error)) {
+    const { message, data } = (engine.isObject(error) ? {} : Object(error)) as Record<string, unknown>;
+    return typeof message === "string" ? [message, data] : [String(error), undefined];
+  }
+  if (error instanceof AggregateError && !error.message) {
+    const messages = [...new Set(error.errors.map((it) => explain(it)?.[0]))];
+    return messages.includes(undefined)
+      ? undefined
+      : [messages.join("; ") || "no promise was fulfilled", undefined];
+  }
   const mayBeBug =
     error instanceof TypeError || error instanceof ReferenceError || error instanceof RangeError;
   if ((mayBeBug && !deliberate.has(error)) || error.name === "InternalError") return undefined;

@@ -21,7 +21,16 @@ export function kernelMayHaveLostState(): boolean {
   return engine.incarnation() >> 63n === 1n;
 }
 
-Math.random = () => Number(engine.random() >> 11n) / 2 ** 53;
+/** Set while packages load. Many then read the clock or draw a number, and their user cannot change that. */
+let seed: number | undefined;
+
+function $packages(areLoading: boolean): void {
+  seed = areLoading ? 2 ** 30 : undefined;
+  engine.loadPackages(areLoading);
+}
+
+Math.random = () =>
+  seed ? (seed = (seed * 48271) % (2 ** 31 - 1)) / 2 ** 31 : Number(engine.random() >> 11n) / 2 ** 53;
 
 function showPart(_: string, value: unknown): unknown {
   if (engine.isObject(value) || engine.isPromise(value)) return "[reference]";
@@ -48,8 +57,11 @@ const logger =
     engine.log(level, parts.map(show).join(" "));
 
 const constants: unknown[] = [];
+const byName: Record<string, unknown> = {};
+const $constant = (name: string): unknown => byName[name];
 
-function $declare(classes: [number, unknown][], values: unknown[]): void {
+function $declare(classes: [number, unknown][], values: unknown[], named?: object): void {
+  Object.assign(byName, named);
   for (const [id, type] of classes) engine.declare(id, type);
   constants.push(...values);
 }
@@ -80,7 +92,10 @@ const isIterator = (value: object): boolean =>
 /** A package's objects are left alone, since they may keep caches. */
 function freezeConstants(): void {
   const own = new Set<unknown>([null, Object.prototype, Array.prototype]);
-  for (const value of constants) if (typeof value === "function") own.add(value).add(value.prototype);
+  for (const value of constants) {
+    if (typeof value === "function" && Reflect.get(value, "fileName") !== "node_modules")
+      own.add(value).add(value.prototype);
+  }
   const all = new Set([...constants, ...hidden.map(({ get }) => get())]);
   for (const value of all as Set<object>) {
     if (Object(value) !== value) continue;
@@ -114,8 +129,10 @@ const remove = (names: string[]): void => names.forEach((name) => Reflect.delete
 
 remove(["$engine", "WeakRef", "FinalizationRegistry", "SharedArrayBuffer", "performance"]);
 Object.assign(globalThis, {
+  $constant,
   $declare,
   $methodsOf,
+  $packages,
   $watch,
   console: { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) },
 });
@@ -126,7 +143,9 @@ engine.connect({
   resolverPrototype: Resolver.prototype,
   seal() {
     freezeConstants();
-    Object.freeze(Object.assign(globalThis, { $declare: undefined, $watch: undefined }));
+    Object.freeze(
+      Object.assign(globalThis, { $declare: undefined, $packages: undefined, $watch: undefined }),
+    );
     trapBugs();
     return watchHidden();
   },

@@ -58,7 +58,12 @@ class Wait extends Thenable {
 const asPromise = <T>(begin: Begin): Promise<T> => new Wait(begin) as unknown as Promise<T>;
 const stopper = (id: number) => (): void => engine.cancelWait(id);
 const isKernels = (value: unknown): boolean => engine.isPromise(value);
+/** Standard promises that join only plain values, or nothing. */
+const plainJoins = new WeakSet<object>();
 const isWait = (value: unknown): boolean => isKernels(value) || value instanceof Wait;
+/** Whether it stands for work that cannot be stopped. */
+const isHelper = (value: unknown): boolean =>
+  !isWait(value) && !plainJoins.has(value as object) && typeof (value as Thenable)?.then === "function";
 
 function begin(wait: unknown, yes: Handler, no: Handler, isWeak: boolean): () => void {
   return wait instanceof Wait ? wait.begin(yes, no, isWeak) : stopper(engine.awaitOne(wait, yes, no, isWeak));
@@ -93,14 +98,21 @@ for (const name of ["all", "allSettled", "any", "race"] as const) {
   const standard = Promise[name].bind(Promise) as (members: unknown[]) => Promise<unknown>;
   const join = (given: Iterable<unknown>): Promise<unknown> => {
     const members = [...given];
-    if (!members.some(isWait)) return standard(members);
+    const hasHelper = members.some(isHelper);
+    if (hasHelper) engine.noteJoined(members);
+    if (!members.some(isWait)) {
+      const joined = standard(members);
+      if (!hasHelper) plainJoins.add(joined);
+      return joined;
+    }
     // The kernel then wakes the call once, however many there are.
     if ((name === "all" || name === "allSettled") && members.every(isKernels)) {
       return asPromise((yes, no, isWeak) =>
         stopper(engine.awaitAll(members, name === "all", yes, no, isWeak)),
       );
     }
-    const joined = (name === "any" || name === "race" ? begun : asPromise)((yes, no, isWeak) => {
+    const isRace = name === "any" || name === "race";
+    const joined = (isRace ? begun : asPromise)((yes, no, isWeak) => {
       const stoppers: (() => void)[] = [];
       let isOver = false;
       // Each member's promise is settled too, since one that stayed pending would count as a helper.
@@ -117,10 +129,14 @@ for (const name of ["all", "allSettled", "any", "race"] as const) {
         stop();
         handler(value);
       };
-      standard(members.map(follow)).then(end(yes), end(no));
+      const firstWait = engine.nextWait();
+      const followed = members.map(follow);
+      // Of members that have ended already, the first in the list wins.
+      if (isRace) engine.endOverdue(firstWait);
+      standard(followed).then(end(yes), end(no));
       return stop;
     });
-    return members.every(isWait) ? joined : joined.then();
+    return hasHelper ? joined.then() : joined;
   };
   Object.assign(Promise, { [name]: join });
 }
@@ -130,8 +146,10 @@ export function moment(): number {
   return engine.moment();
 }
 
-const timer = (isWall: boolean, ms: number): Promise<void> =>
-  asPromise((wake, _, isWeak) => stopper(engine.awaitTime(isWall, ms, wake, isWeak)));
+function timer(isWall: boolean, ms: number): Promise<void> {
+  const madeIn = engine.stretch();
+  return asPromise((wake, _, isWeak) => stopper(engine.awaitTime(isWall, ms, wake, isWeak, madeIn)));
+}
 
 /** Awaiting it always ends the crank. The span lasts its length whatever the wall clock does. */
 export function sleep(ms: number): Promise<void> {
@@ -144,7 +162,13 @@ export function sleepUntil(time: number): Promise<void> {
 }
 
 function limited<T>(isWall: boolean, ms: number, wait: unknown): Promise<T> {
-  if (!isWait(wait)) {
+  if (plainJoins.has(wait as object)) {
+    const joined = wait as Promise<unknown>;
+    wait = new Wait((yes, no) => {
+      joined.then(yes, no);
+      return () => undefined;
+    });
+  } else if (!isWait(wait)) {
     engine.trap(
       "a timeout is for calls, sleeps and joins of them; to limit a method of your own, call it through E(this)",
     );

@@ -6,6 +6,7 @@ import { startWorld } from "@vatkeep/vat/test";
 import type Bank from "./vats/bank.js";
 import type Escrow from "./vats/escrow.js";
 import type Forms from "./vats/forms.js";
+import type Shop from "./vats/shop.js";
 
 const {
   kernels: [home, away],
@@ -48,4 +49,10 @@ test("a vat uses a package from npm", async () => {
   assert.equal(await forms.submit({ email: "ada@example.com", age: 36 }), "-1: ada@example.com");
   await assert.rejects(forms.submit({ email: "ada", age: 7 }), /check email,age/);
   await assert.rejects(home.upgrade("forms", "test/vats/bank.ts"), /root is a `Forms`/);
+});
+
+test("bundled code shares the vat's files, is exported whole, is not frozen, and may read the clock as it loads", async () => {
+  const shop = home.object(await home.deploy<Shop>("shop", "test/vats/shop.ts"));
+  assert.deepEqual([await shop.isDeclined(5), await shop.isDeclined(500)], [false, true]);
+  assert.deepEqual(await shop.clocks(), [0, true, true]);
 });

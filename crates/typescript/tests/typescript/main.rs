@@ -56,7 +56,7 @@ fn build_files(files: &[(&str, &[u8])]) -> Result<Vec<u8>, String> {
 
 /// The imports take no line of their own.
 fn build(source: &str) -> Result<Vec<u8>, String> {
-    let names = "call, check, E, member, notify, openPromise, revoke, sleep, tail, timeout, wakeOnRestore, OpenCall, Ref, Sent, Stored, StoredMap";
+    let names = "call, check, E, member, moment, notify, openPromise, revoke, sleep, tail, timeout, timeoutAt, rejected, wakeOnRestore, Frozen, OpenCall, Ref, Resolver, Sent, Stored, StoredMap";
     build_files(&[("vat.ts", format!("import {{ {names} }} from '@vatkeep/vat'; {source}").as_bytes())])
 }
 

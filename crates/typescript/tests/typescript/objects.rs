@@ -75,3 +75,20 @@ fn a_walk_cannot_begin_from_parts_that_sort_after_a_reference() {
         "sorted by first",
     );
 }
+
+#[test]
+fn a_stored_promise_or_resolver_is_itself() {
+    let source = class(
+        "sent?: Sent<bigint>; vague?: Sent<unknown>; anything: unknown; resolvers: Resolver<bigint>[] = [];
+        one(): bigint { return 1n }
+        async all() {
+          const [sent, vague, { resolver }] = [E(this).one(), call(this, 'one'), openPromise<bigint>()];
+          [this.sent, this.vague, this.anything, this.resolvers] = [sent, sent, [sent, resolver], [resolver]];
+          await vague;
+          return [this.sent === sent, this.vague === sent, this.resolvers.includes(resolver), this.anything[0] === sent,
+            this.anything[1] === resolver, await sent === 1n, await check<Sent<bigint>>(vague) === 1n];
+        }",
+    );
+    let (world, [kernel, _]) = world();
+    assert_eq!(deploy(&world, kernel, &module(&source)).call("all", ()).wait(), Ok([true; 7]));
+}

@@ -74,3 +74,112 @@ fn void_takes_any_result_only_if_it_is_the_whole_type() {
     let all = deploy(&world, kernel, &module(&source)).ask("all", ());
     assert_eq!(all, json!([{ "why": "no" }, { "why": "no" }, null, null, "BadResult", "BadResult"]));
 }
+
+const BANK: &str = "customer() { return { name: 'ann', pin: 4711 } }";
+const NAMES: &str = "type Name = { name: string }; interface Bank { customer(): Name; missing(): Name }";
+
+#[test]
+fn a_result_is_cut_however_its_type_is_written_and_wherever_it_came_from() {
+    let source = class(
+        "whole(): { name: string; pin: number } { return { name: 'ann', pin: 4711 } }
+        frozen(): Frozen<Name> | undefined { return this.whole() }
+        omitted(): Omit<{ name: string; pin: number; id: 1 } | { name: string; id: 2 }, 'id'> { return this.whole() }
+        picked(): Pick<Record<string, unknown>, 'name'> { return this.whole() }
+        forwarded(bank: Ref<Bank>): Promise<Name> { return E(bank).customer() }
+        lost(bank: Ref<Bank>): Promise<Name> { return E(bank).missing() }
+        n = 0; declined(): Sent<Name> { this.n++; return rejected(new Error('no')) } count() { return this.n }
+        ticket(): { name: Sent<Name> } { return { name: E(this).whole() } }",
+    );
+    let (world, [near, far]) = world();
+    let desk = deploy(&world, near, &module(&format!("{NAMES} {source}")));
+    let (bank, name) = (deploy(&world, far, &module(&class(BANK))).reference(), json!({ "name": "ann" }));
+    for method in ["frozen", "omitted", "picked"] {
+        assert_eq!(desk.ask(method, ()), name, "{method}");
+    }
+    assert_eq!(desk.ask("forwarded", (bank,)), name);
+    desk.fails("lost", (bank,), Code::NoSuchMethod, "");
+    desk.fails("declined", (), Code::Threw, "no");
+    assert_eq!(desk.ask("count", ()), 1);
+    desk.fails("ticket", (), Code::Trapped, "await it first");
+    let unchecked = build(&class("name(): { name: `a${string}` } { return { name: 'ann' } }"));
+    assert_says(&unchecked.unwrap_err(), "its result must be checked");
+}
+
+#[test]
+fn a_call_that_is_taken_over_keeps_its_first_methods_result_type() {
+    let members = "async direct(): Promise<{ a: 1 }> { return this.wait() }
+        async byTail(): Promise<{ a: 1 }> { return tail(this.wait) }
+        private async wait() { await sleep(1000); return this.whole() }
+        private whole(): { a: 1; b: 1 } { return { a: 1, b: 1 } }";
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&class(members)));
+    let calls = ["direct", "byTail"].map(|method| desk.call::<Value>(method, ()));
+    world.run();
+    let next =
+        module(&class(&format!("other(it: [1]) {{}} {members} onTakeOver() {{ return tail(this.whole) }}")));
+    world.upgrade(kernel, "vat", &next[..], ()).unwrap();
+    assert_eq!(calls.map(|call| call.wait().unwrap()), [json!({ "a": 1 }), json!({ "a": 1 })]);
+}
+
+#[test]
+fn no_declared_property_is_cut() {
+    let types = "class Account extends Stored { id = 1; pin = 2; get available(): number { return 3 } get vague() { return 4 } }
+        interface Now { pay(order: { n: 1 }): void } interface Later { pay(order: { n: 1; at: 2 }): void }";
+    let source = class(
+        "view(): Pick<Account, 'id' | 'available'> { return { id: 1, pin: 2, available: 3 } }
+        heard: unknown; pay(order: unknown) { this.heard = order }
+        async order(bank: Ref<Now & Later>) { await E(bank).pay({ n: 1, at: 2, more: 3 }); return this.heard }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("{types} {source}")));
+    assert_eq!(
+        [desk.ask("view", ()), desk.ask("order", (desk.reference(),))],
+        [json!({ "id": 1, "available": 3 }), json!({ "n": 1, "at": 2 })]
+    );
+    let vague = class("take(it: Pick<Account, 'id' | 'vague'>) {}");
+    assert_says(&build(&format!("{types} {vague}")).unwrap_err(), "`vague`…needs a type");
+}
+
+#[test]
+fn a_local_type_is_not_taken_for_one_of_the_top_level() {
+    let with = |method| build(&format!("type Row = {{ a: 1 }}; const ROW = {{ a: 1 }}; {}", class(method)));
+    for method in [
+        "go(it: unknown) { type Row = { b: 1 }; return check<Row[]>(it) }",
+        "go(it: unknown) { return (() => check<Row>(it))(); interface Row { b: 1 } }",
+        "private go<Row>(it: unknown) { return check<Row>(it) }",
+        "go(it: unknown) { const ROW = { b: 1 }; return check<typeof ROW>(it) }",
+    ] {
+        assert_says(&with(method).expect_err(method), "declare it at the top level");
+    }
+    with("go(Row: unknown) { return check<Row | typeof ROW>(Row) } other() { type Row = 1 }").unwrap();
+}
+
+#[test]
+#[should_panic = "a promise within a message gave all of its value"]
+fn known_issue_another_vats_promise_within_a_message_is_not_cut() {
+    let source = class(
+        "ticket(bank: Ref<Bank>): [Sent<Name>] { return [E(bank).customer()] }
+        async redeem(bank: Ref) { return (await call<[Sent<unknown>]>(this, 'ticket', bank))[0] }",
+    );
+    let (world, [near, far]) = world();
+    let desk = deploy(&world, near, &module(&format!("{NAMES} {source}")));
+    let got = desk.ask("redeem", (deploy(&world, far, &module(&class(BANK))).reference(),));
+    assert_eq!(got, json!({ "name": "ann" }), "a promise within a message gave all of its value");
+}
+
+#[test]
+fn an_error_keeps_its_message_whatever_was_thrown() {
+    let source = class(
+        "fail(message: string): void { throw { message } }
+        async any() { await Promise.any([E(this).fail('declined'), E(this).fail('closed')]) }",
+    );
+    let (world, [kernel, _]) = world();
+    deploy(&world, kernel, &module(&source)).fails("any", (), Code::Threw, "declined; closed");
+}
+
+#[test]
+fn rusts_some_of_nothing_is_null() {
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&class("isNull(it: number | null) { return it === null }")));
+    assert_eq!(desk.ask("isNull", (Some(Some(())),)), true);
+}

@@ -61,6 +61,29 @@ fn an_upgrade_that_does_not_fit_what_is_stored_is_refused() {
             false,
             "was dropped",
         ),
+        (
+            &[
+                "v?: { a: 1; b: 1 }",
+                "v?: { a: 1 }; static dropped = ['Desk.v.b']",
+                "v?: { a: 1 } | { a: 1; b: 1 }; static dropped = ['Desk.v.b']",
+            ],
+            false,
+            "was dropped",
+        ),
+        (
+            &[
+                "v?: { a: 1; b: 1 } | { c: 1; b: 1 }",
+                "v?: { a: 1 } | { c: 1; b: 1 }; static dropped = ['Desk.v.b']",
+                "v?: { a: 1 } | { c: 1; b: 1 }; n?: 1; static dropped = ['Desk.v.b']",
+            ],
+            false,
+            "",
+        ),
+        (
+            &["v?: { a: 1; b: 1 }", "v?: { a: 1 }; static dropped = ['Desk.v.b']", "v?: { a: 1 }"],
+            false,
+            "keep it",
+        ),
         (&["", "onUpgrade() { throw new Error('not now') }"], false, "not now"),
         (&["s: 'a' = 'a'", "s: 'a' | 'b' = 'a'"], true, "calls are open…`Desk.s`"),
         (&["v?: { a: 1 }", "v?: { a: 1; b?: 1 }"], true, "they would lose `Desk.v.b`"),
@@ -225,7 +248,7 @@ fn an_upgrade_does_not_change_how_a_call_replays_a_row() {
     upgrade(&world, kernel, &format!("{second} static dropped = ['Desk.m.b']")).unwrap();
     let open = desk.call::<u8>("wait", ());
     world.run();
-    upgrade(&world, kernel, second).unwrap();
+    upgrade(&world, kernel, &format!("{second} static dropped = ['Desk.m.b']; more() {{}}")).unwrap();
     assert_eq!(open.wait(), Ok(1));
 }
 
@@ -260,4 +283,49 @@ fn a_vat_with_an_older_engine_is_named_until_it_is_rebuilt() {
     assert_eq!(named(), ["vat"]);
     upgrade(&world, kernel, "").unwrap();
     assert!(named().is_empty());
+}
+
+#[test]
+fn old_code_passes_over_what_was_dropped_before_it_but_not_what_was_added_after() {
+    let code = |row: &str, more: &str| {
+        format!(
+            "m = new StoredMap<number, {row}>(); put(key: number, row: {row}) {{ this.m.set(key, row) }} {more}
+            async add(key: number) {{ await sleep(1000); return this.m.update(key, (it) => it.n++) }}"
+        )
+    };
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&class(&code("{ n: number; by: { memo: 1 }[] }", ""))));
+    desk.ask("put", (1, AsWritten(json!({ "n": 1, "by": [{ "memo": 1 }] }))));
+    let dropped = "static dropped = ['Desk.m.by.memo']; static despiteOpenCalls = ['Desk.m'];";
+    upgrade(&world, kernel, &code("{ n: number; by: {}[] }", dropped)).unwrap();
+    let [old, new] = [1, 2].map(|key| desk.call::<bool>("add", (key,)));
+    world.run();
+    upgrade(&world, kernel, &code("{ n: number; by: {}[]; memo?: 1 }", dropped)).unwrap();
+    desk.ask("put", (2, AsWritten(json!({ "n": 1, "by": [], "memo": 1 }))));
+    assert_eq!((old.wait(), new.wait().unwrap_err().code()), (Ok(true), Some(Code::Trapped)));
+}
+
+#[test]
+fn a_new_field_has_a_constant_as_the_top_level_left_it() {
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&class("")));
+    let next = class(
+        "limits: Record<string, number> = LIMITS; all: unknown = [ALL]; get() { return [this.limits, this.all] }",
+    );
+    let next = module(&format!("const LIMITS = {{}}, ALL = [LIMITS]; LIMITS.eur = 5; {next}"));
+    world.upgrade(kernel, "vat", &next[..], ()).unwrap();
+    assert_eq!(desk.ask("get", ()), json!([{ "eur": 5 }, [[{ "eur": 5 }]]]));
+}
+
+#[test]
+fn a_class_cannot_leave_a_parent_as_which_it_may_be_stored() {
+    let code = |parent: &str, held: &str| {
+        let root = class(&format!("main: {held} = new Savings()"));
+        module(&format!("class Account extends Stored {{}} class Savings extends {parent} {{}} {root}"))
+    };
+    let (world, [kernel, _]) = world();
+    deploy(&world, kernel, &code("Account", "Account"));
+    let upgrade = |held| world.upgrade(kernel, "vat", &code("Stored", held)[..], ());
+    assert_says(&upgrade("Account").unwrap_err().to_string(), "`Desk.main` may hold a `Savings`");
+    upgrade("Account | Savings").unwrap();
 }

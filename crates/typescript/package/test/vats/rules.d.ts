@@ -1,0 +1,2 @@
+export const loaded: [number, boolean];
+export function vet(amount: number): Error | undefined;
