@@ -71,7 +71,7 @@ export interface RequestToPay<Int = Integer> {
 }
 
 export interface RequestStatus {
-  state: "open" | "paid" | "declined" | "expired";
+  state: "open" | "paid" | "declined" | "expired" | "failed";
   terms: RequestToPay<bigint>;
 }
 

@@ -141,6 +141,8 @@ pub enum RequestState {
     Paid,
     Declined,
     Expired,
+    /// Its payer accepted it, but the payment was refunded.
+    Failed,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -59,6 +59,7 @@ pub enum Mode {
 
 /// The code of a refund by [`Mode::Void`].
 pub const VOIDED: &str = "voided";
+pub const DECLINED: &str = "request_declined";
 pub const EXPIRED: &str = "expired";
 pub const TIME_IS_UP: &str = "its time is up";
 pub const PAID_BEFORE: &str = "paid_before";
@@ -122,4 +123,7 @@ pub enum RequestState {
     Paid,
     Declined,
     Expired,
+    /// Its payer accepted it, but the payment was refunded.
+    #[serde(rename = "failed")]
+    Failed,
 }

@@ -3,6 +3,6 @@ vatkeep_sdk::routine! {
     payments: [pay, pay_row, cancel, return_payment, request, accept, decline],
     reads: [
         address, check_payee, payment, queued, requests, statement, balance_at, currency, follow, window, window_payments,
-        paid_rows
+        paid_rows, payroll_payers
     ],
 }

@@ -9,8 +9,10 @@ vat!(Questions, Asker, Worker, Timekeeper);
 export!(run);
 vatkeep_sdk::routine! { payments: [ask], reads: [] }
 
-const PAGE_ROWS: usize = 100;
-const MAX_TEXT_BYTES: usize = 4096;
+const PAGE_ROWS: usize = 1000;
+const PAGE_BYTES: usize = 512 << 10;
+/// Enough for a proposal of 1,000 legs.
+const MAX_TEXT_BYTES: usize = 128 << 10;
 
 /// The root, for the vat's operator. Whoever has it can answer too, so those who ask get an [`Asker`].
 #[object]
@@ -112,13 +114,27 @@ pub struct Worker {
 
 #[methods]
 impl Worker {
-    /// The oldest open questions. If there are none, it waits up to 30 s for one.
+    /// The oldest open questions: up to 1,000, or 512 KiB of text. If there are none, it waits up to 30 s for one.
     pub async fn next(this: Ref<Self>) -> Result<Vec<Question>> {
+        Self::after(this, 0).await
+    }
+
+    /// The page after a full one, which ended with this number.
+    pub async fn after(this: Ref<Self>, number: u64) -> Result<Vec<Question>> {
         let questions = this.read(|worker| worker.questions);
         if let Some(news) = questions.update(Questions::news) {
             _ = news.await;
         }
-        Ok(questions.read(|all| all.open.iter().take(PAGE_ROWS).map(|(_, (question, _))| question).collect()))
+        Ok(questions.read(|all| {
+            let mut bytes = 0;
+            let open = all.open.iter_after(Some(&number)).take(PAGE_ROWS).map(|(_, (question, _))| question);
+            let has_room = |it: &Question| {
+                let has_room = bytes < PAGE_BYTES;
+                bytes += it.text.len();
+                has_room
+            };
+            open.take_while(has_room).collect()
+        }))
     }
 
     /// Returns false if it is too late: the question has been answered, or its time is up.

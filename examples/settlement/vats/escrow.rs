@@ -3,6 +3,7 @@ vatkeep_sdk::routine! {
     payments: [settle, submit_file],
     reads: [
         status, status_of, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
-        resolutions, drift_of_*, notes, successor_of, name_at
+        resolutions, drift_of_*, notes,
+        tried_outcomes, last_try, currencies, successor_of, name_at
     ],
 }

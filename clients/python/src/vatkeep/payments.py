@@ -102,7 +102,7 @@ class Request(_Request, total=False):
 
 
 class RequestStatus(TypedDict):
-    state: Literal["open", "paid", "declined", "expired"]
+    state: Literal["open", "paid", "declined", "expired", "failed"]
     terms: Request
 
 

@@ -16,7 +16,7 @@ pub struct Notation {
 #[derive(Clone)]
 pub struct Money {
     currency: Option<String>,
-    decimals: usize,
+    pub decimals: usize,
     pub mark: Option<char>,
 }
 

@@ -170,7 +170,10 @@ impl Payroll {
             let (payments, sum) = (count(new, "payment"), money.label(sum));
             self.consent
                 .ask(format_args!("Account {} makes {payments}, of {sum} in all.{others}", self.account))?;
-            pay(&bank, &mut rows).await;
+            let mut others: Vec<u64> =
+                insist(async || bank.0.read(bank.1, "payroll_payers", &(&self.id,)).await).await?;
+            others.retain(|it| *it != self.account);
+            pay(&bank, &sheet, &others, &mut rows).await;
             paid = sort_out(&rows, &money, &mut problems);
         }
 
@@ -221,7 +224,8 @@ fn payees_bank(order: &Order) -> &str {
     }
 }
 
-async fn pay(bank: &Bank, rows: &mut [Row]) {
+/// `others` are the accounts that have sent this payroll before.
+async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
     let (all, done, overall) = (rows.len(), Cell::new(0), Cell::new(0));
     let by_bank =
         HashMap::<_, _>::from_iter(rows.iter().map(|it| (payees_bank(&it.order).to_owned(), Cell::new(0))));
@@ -230,8 +234,9 @@ async fn pay(bank: &Bank, rows: &mut [Row]) {
         if row.answer.is_none()
             && unfinished.iter().zip(MOST_UNFINISHED).all(|(count, most)| count.get() < most)
         {
+            let others = Vec::from_iter(others.iter().map(|&it| (it, sheet.row_id(it, &row.order.to))));
             let answer: Result<Payment, _> =
-                insist(async || bank.0.call(bank.1, "pay_row", &(&row.order,)).await).await;
+                insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await).await;
             let is_unfinished =
                 answer.as_ref().is_err_and(|it| Refusal::of(it).map_or(!it.is_outcome(), |it| it.repeat));
             unfinished.iter().for_each(|it| it.update(|count| if is_unfinished { count + 1 } else { 0 }));

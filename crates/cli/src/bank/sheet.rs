@@ -102,19 +102,26 @@ impl Sheet<'_> {
     }
 
     /// A payment's ID follows its payee and not its line, so a file may be sent again with rows moved, added or taken out.
+    pub fn row_id(&self, payer: u64, payee: &Payee) -> String {
+        let key = match payee {
+            Payee::Account(Party { ledger, account }) => format!("{ledger} {account}"),
+            Payee::Alias(to) => String::from_iter(to.to_lowercase().split_whitespace()),
+        };
+        let digest = blake3::hash(format!("{} {payer} {key}", self.kernel).as_bytes()).to_hex();
+        format!("{}/{}", self.id, &digest[..16])
+    }
+
     fn order(&self, cells: [&str; COLUMNS.len()]) -> Result<Order> {
         let [to, bank, account, amount, currency, name, reference] = cells;
-        let (payee, key) = match (to, bank, account) {
+        let payee = match (to, bank, account) {
             ("", "", _) | ("", _, "") => bail!("it has no payee"),
             ("", ..) => {
                 let account: u64 = account.parse().ok().with_context(|| {
                     format!("`{account}` is no account number; format that column as text")
                 })?;
-                (Payee::Account(Party { ledger: bank.to_owned(), account }), format!("{bank} {account}"))
+                Payee::Account(Party { ledger: bank.to_owned(), account })
             }
-            (_, "", "") if to.contains('@') => {
-                (Payee::Alias(to.to_owned()), String::from_iter(to.to_lowercase().split_whitespace()))
-            }
+            (_, "", "") if to.contains('@') => Payee::Alias(to.to_owned()),
             (_, "", "") => bail!("`{to}` is not of the form ALIAS@BANK"),
             _ => bail!("it has `to`, and also a `bank` or an `account`"),
         };
@@ -126,17 +133,14 @@ impl Sheet<'_> {
             name.len().max(reference.len()) <= MAX_TEXT_BYTES,
             "a name or a reference is at most {MAX_TEXT_BYTES} bytes"
         );
-        let (amount, digest) = (
-            self.money.parse(amount)?,
-            blake3::hash(format!("{} {} {key}", self.kernel, self.payer).as_bytes()).to_hex(),
-        );
+        let amount = self.money.parse(amount)?;
         ensure!(
             name.is_empty() || !to.is_empty() || self.allows_unchecked_names,
             "only an alias has a name that can be checked; give `to`, or --unchecked-names to pay by the number alone"
         );
         let text = |cell: &str| (!cell.is_empty()).then(|| cell.to_owned());
         let name = text(name).filter(|_| matches!(payee, Payee::Alias(_)));
-        let order = Order::new(format!("{}/{}", self.id, &digest[..16]), self.payer, payee, amount);
+        let order = Order::new(self.row_id(self.payer, &payee), self.payer, payee, amount);
         Ok(Order { name, reference: text(reference), may_wait: true, ..order })
     }
 }
@@ -204,10 +208,15 @@ impl Layout<'_> {
         let may_go_on = |more: &str| {
             money.parse(&format!("{}{more}", cells[amount])).is_ok() && !more.contains(self.delimiter)
         };
+        // Only decimals or a symbol show where an amount ends.
+        let is_whole = (money.decimals > 0
+            || !cells[amount]
+                .trim_end_matches(|it: char| it.is_whitespace() || ".,".contains(it))
+                .ends_with(|it: char| it.is_ascii_digit()))
+            && !["1", "001", "0.1", "0,1", ".1", ",1"].into_iter().any(may_go_on);
         let ends_in_number = is_unended && last_number + 1 == width && !line.ends_with('"');
         ensure!(
-            !ends_in_number
-                || last_number == amount && !["1", "0.1", "0,1", ".1", ",1"].into_iter().any(may_go_on),
+            !ends_in_number || last_number == amount && is_whole,
             "the file ends in `{}`, which may have been cut short; if it is whole, add a line break",
             cells[last_number]
         );
@@ -264,6 +273,18 @@ mod tests {
             "to,amount\na@b,1850.00",
         ] {
             assert!(read(text).into_iter().all(|it| it.1.unwrap().amount == 185_000), "{text}");
+        }
+    }
+
+    #[test]
+    fn no_cut_of_an_amount_is_paid() {
+        for (currency, amount) in [("JPY", "1 850 000"), ("JPY", "1,000,000"), ("EUR", "1 850 000,50")] {
+            let money = &money(currency, None);
+            let sheet = Sheet { id: "may", kernel: "k", payer: 1, money, allows_unchecked_names: false };
+            let is_read =
+                |cell: &str| sheet.read(&format!("to;amount\na@b;{cell}")).unwrap().rows[0].1.is_ok();
+            (1..amount.len()).for_each(|end| assert!(!is_read(&amount[..end]), "{}", &amount[..end]));
+            assert!(is_read(&format!("{amount}\n")) && is_read(&format!("{amount} {currency}")));
         }
     }
 

@@ -11,6 +11,7 @@ use reqwest::{Response, StatusCode, Url};
 use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use vatkeep_client::{Client, Code, Error, Ref, settlement::Page};
 use vatkeep_node::files;
@@ -27,6 +28,10 @@ const MAX_ANSWER_BYTES: usize = 64 << 10;
 const FAILURES_WHOLE: u32 = 3;
 /// While questions are open, `next` answers at once, so it is asked this often for new ones.
 const POLL: Duration = Duration::from_millis(10);
+/// A page of questions that has this many, or this many bytes of text, may not be the last.
+const FULL_PAGE: (usize, usize) = (1000, 512 << 10);
+/// Each question that is being posted takes a socket.
+static POSTING: Semaphore = Semaphore::const_new(500);
 
 type Row = Map<String, Value>;
 
@@ -255,18 +260,28 @@ impl Worker {
         }
     }
 
+    async fn open_questions(&self) -> Result<Vec<Question>> {
+        let (mut all, mut page) = (Vec::new(), self.read::<Vec<Question>>("next", &()).await?);
+        while page.len() >= FULL_PAGE.0 || page.iter().map(|it| it.text.len()).sum::<usize>() >= FULL_PAGE.1 {
+            all.append(&mut page);
+            page = self.read("after", &(all[all.len() - 1].number,)).await?;
+        }
+        all.append(&mut page);
+        Ok(all)
+    }
+
     async fn answer_all(&self) -> Result<()> {
         let (mut tasks, mut begun) = (JoinSet::new(), HashMap::<String, AbortHandle>::new());
         loop {
             let mut open = HashMap::new();
-            for question in self.read::<Vec<Question>>("next", &()).await? {
+            for question in self.open_questions().await? {
                 let (key, worker) = (question.key.clone(), self.clone());
                 let task = begun.remove(&key).unwrap_or_else(|| tasks.spawn(worker.answer(question)));
                 open.insert(key, task);
             }
             std::mem::replace(&mut begun, open).values().for_each(AbortHandle::abort);
             while tasks.try_join_next().is_some() {}
-            tokio::time::sleep(POLL).await;
+            tokio::time::sleep(POLL * (1 + begun.len() / 50) as u32).await;
         }
     }
 
@@ -279,6 +294,7 @@ impl Worker {
     }
 
     async fn try_to_answer(&self, question: &Question) -> Result<()> {
+        let _place = POSTING.acquire().await?;
         let event = json!({ "type": "question", "data": { "key": question.key, "text": question.text } });
         let mut response = self.post(&question.key, &event.to_string()).await?;
         let method = match response.status() {

@@ -101,6 +101,7 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
 
     a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(&north).await;
     a_half_paid_payroll_counts_the_rows_that_it_does_not_send(&north, &south).await;
+    another_account_pays_no_row_that_was_refunded_or_whose_alias_has_moved(&north, &south).await;
 }
 
 async fn a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(north: &At) {
@@ -135,5 +136,20 @@ async fn a_half_paid_payroll_counts_the_rows_that_it_does_not_send(north: &At, s
         let ran = north.run("payroll bank wages.csv --account 20 --id july --yes --json").await;
         let report: Value = serde_json::from_str(&ran.out).unwrap();
         assert_eq!(json!([ran.code, report["paid"]]), json!([code, 5]));
+    }
+}
+
+async fn another_account_pays_no_row_that_was_refunded_or_whose_alias_has_moved(north: &At, south: &At) {
+    south.ok("call ledger open_accounts 30 3 0").await;
+    north.put("wages.csv", "to,bank,account,amount\ndi@south,,,5\n,south,30,5\n");
+    for (payer, holder, control) in [(3, 31, "freeze"), (4, 32, "unfreeze")] {
+        south.ok(format_args!("call ledger {control} 30")).await;
+        let alias = json!({ "alias": "di", "account": holder, "name": "Di" });
+        south.ok(format_args!("call bank set_aliases '[{alias}]'")).await;
+        let ran = north.run(format_args!("payroll bank wages.csv --account {payer} --id august --yes")).await;
+        assert_eq!(json!(ran.code), 1, "{}", ran.out);
+    }
+    for (account, balance) in [(30, 0), (31, 500), (32, 0)] {
+        assert_eq!(south.call(format_args!("ledger balance {account}")).await["balance"], balance);
     }
 }

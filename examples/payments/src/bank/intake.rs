@@ -4,9 +4,9 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, log,
-    orders::{other_terms, paid_and_pruned, paid_before, send},
+    orders::{other_terms, outwait, paid_and_pruned, paid_before, send},
     requests, returns,
-    sendings::{IdState, id_state, prospect},
+    sendings::{IdState, await_id, prospect},
 };
 use crate::{
     MAX_ID_BYTES, Refusal, check_text,
@@ -154,7 +154,7 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
     let mut kept = draft(this, order).await?;
     order.queue.map(|it| super::queue::check_deadline(it.deadline)).transpose()?;
     let may_queue =
-        order.queue.is_some() && matches!(id_state(this, key).await?, IdState::Unused | IdState::Held);
+        order.queue.is_some() && matches!(await_id(this, key).await?, IdState::Unused | IdState::Held);
     arrival.check()?;
     let (repeat, ended, is_voided) =
         this.read(|bank| (bank.repeat_of(order), bank.known_outcome(key), bank.voided.contains(key)));
@@ -162,7 +162,14 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
         (Some(repeat), ..) => repeat,
         // An escrow compares no references.
         (_, Some(paid), _) if paid.reference != order.reference => Err(paid_before(&paid)),
-        (.., None) => send(this, &kept, order.mode()).await,
+        // The account's errand may be offering another just now.
+        (.., None) => {
+            outwait("busy", async || {
+                arrival.check()?;
+                send(this, &kept, order.mode()).await
+            })
+            .await
+        }
         (_, None, Some(Queueing { deadline, priority })) if may_queue && !is_voided => {
             let (deadline, priority) = (Some(deadline), Some(priority));
             kept.payment = Payment { outcome: Outcome::Queued, deadline, priority, ..kept.payment };

@@ -107,6 +107,12 @@ pub struct Bank {
     /// The one errand that serves each account and request.
     #[map(name = "errands")]
     errands: Map<log::Subject, Ref<Errand>>,
+    /// Each payroll's name with each account that has sent a row of it.
+    #[map(name = "payroll_payers")]
+    payroll_payers: Map<(String, u64), ()>,
+    /// Each alias whose plainest spelling is not its key, after that spelling.
+    #[map(name = "spellings")]
+    spellings: Map<(String, String), ()>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -118,6 +124,9 @@ pub struct Bank {
     /// While errands are begun anew: the last account that has one, and then the last request.
     #[serde(default, rename = "reviving")]
     reviving: Option<(Option<u64>, Option<String>)>,
+    /// While aliases are added to `spellings`, the last.
+    #[serde(default, rename = "spelt")]
+    spelt: Option<String>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -131,6 +140,7 @@ pub(crate) enum Note {
     /// With its author.
     State(u64, log::State),
     FirstName((String, String), String),
+    PayrollPayer((String, u64)),
 }
 
 impl Companion for Bank {
@@ -159,6 +169,7 @@ impl Companion for Bank {
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
             Note::State(author, _) if author == self.author() => {}
             Note::State(_, state) => self.take_state(this, state),
+            Note::PayrollPayer(payer) => self.payroll_payers.insert(&payer, &()),
             Note::FirstName(origin, name) => self.first_names.insert(&origin, &name),
         }
     }
@@ -198,6 +209,8 @@ impl Companion for Bank {
 }
 
 impl Vat for Bank {
+    /// Version 0.6 cannot read a request that has `failed`. Its errands are taken over, and its other calls are short.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "Notices.maps.rows"];
     const TAKE_OVER: Option<TakeOver> = Some(companion::take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
@@ -241,6 +254,9 @@ impl Vat for Bank {
 
             review: review::Review::default(),
             reviving: None,
+            spelt: None,
+            spellings: Map::new(),
+            payroll_payers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();
@@ -248,7 +264,7 @@ impl Vat for Bank {
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
-        this.update(|bank| bank.reviving = Some((None, None)));
+        this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
         this.wake_at_group_end();
         args.finish()
     }
@@ -295,8 +311,22 @@ impl Bank {
     }
 
     /// As `pay`, for a row of a payroll. If that has paid the payee before, on any terms, this gives that payment.
-    pub async fn pay_row(this: Ref<Self>, order: Order) -> Result<Payment> {
-        intake::receive(this, &order, async |arrival| payrolls::pay(this, &order, arrival).await).await
+    /// `others` has the row's ID at each other account that has sent the payroll. A refund of any stands too.
+    pub async fn pay_row(
+        this: Ref<Self>,
+        order: Order,
+        others: Option<Vec<(u64, String)>>,
+    ) -> Result<Payment> {
+        let others = &others.unwrap_or_default();
+        intake::receive(this, &order, async |arrival| payrolls::pay(this, &order, others, arrival).await)
+            .await
+    }
+
+    /// The accounts that have sent rows of a payroll.
+    pub async fn payroll_payers(this: Ref<Self>, name: String) -> Result<Vec<u64>> {
+        check_text("a payroll's name", &name, MAX_ID_BYTES)?;
+        payrolls::know_all_rows(this).await?;
+        Ok(this.read(|bank| bank.payers_of(&name)))
     }
 
     /// The payment of each of these rows that has been paid.
@@ -466,7 +496,7 @@ impl Bank {
         if matches!(reading, Reading::Busy | Reading::Quiet) {
             reading = review::go_on(this).await.unwrap_or(reading);
         }
-        if this.update(|bank| bank.revive_errands(this) && bank.index_rows()) {
+        if this.update(|bank| bank.revive_errands(this) && bank.index_rows() && bank.index_spellings()) {
             companion::rest(this, round, reading).await;
         }
         if companion::is_latest(this, round) {

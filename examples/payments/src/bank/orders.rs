@@ -14,7 +14,8 @@ use crate::{
     hub::{self, Switch, SwitchCalls},
     is_lasting,
     messages::{
-        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, VOIDED,
+        DECLINED, EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer,
+        VOIDED,
     },
     refusal, under_way,
 };
@@ -169,10 +170,14 @@ impl Bank {
         if kept.payment.outcome.is_final() {
             return kept.payment;
         }
-        if code.as_deref() == Some(VOIDED) {
+        if code.as_deref() == Some(VOIDED)
+            || code.as_deref() == Some(REFUNDED_BEFORE)
+                && kept.payment.is_open()
+                && self.voided.contains(&key)
+        {
             let (its, why) = match &kept.payment {
                 Payment { deadline: Some(deadline), .. } if *deadline <= now() => (EXPIRED, TIME_IS_UP),
-                Payment { outcome: Outcome::Requested, .. } => ("request_declined", "its payer declined it"),
+                Payment { outcome: Outcome::Requested, .. } => (DECLINED, "its payer declined it"),
                 _ => ("cancelled", "it was cancelled"),
             };
             (code, reason) = (Some(its.to_owned()), Some(why.to_owned()));
@@ -319,13 +324,18 @@ pub(super) fn refuse(bank: Ref<Bank>, kept: &Kept, error: &Error) {
 /// Pays or voids an order, out of its turn. Returns only a final outcome.
 pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Result<Payment> {
     // The account's errand may be offering it just now.
+    outwait("under_way", async || try_to_conclude(bank, key, mode).await).await
+}
+
+/// Tries for a few seconds while the error has this code.
+pub(super) async fn outwait(code: &str, attempt: impl AsyncFn() -> Result<Payment>) -> Result<Payment> {
     for tries in 0..10 {
-        match try_to_conclude(bank, key, mode).await {
-            Err(error) if has_code(&error, &["under_way"]) => sleep(Duration::from_millis(5 << tries)).await,
+        match attempt().await {
+            Err(error) if has_code(&error, &[code]) => sleep(Duration::from_millis(5 << tries)).await,
             answer => return answer,
         }
     }
-    try_to_conclude(bank, key, mode).await
+    attempt().await
 }
 
 async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: Mode) -> Result<Payment> {

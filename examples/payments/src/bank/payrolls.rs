@@ -6,13 +6,20 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Bank, Kept, Line, Order, OrderKey, Payment,
+    Bank, Kept, Line, Note, Order, OrderKey, Payment,
     intake::{Arrival, draft},
     orders::send,
+    sendings::{IdState, prospect},
 };
-use crate::{MAX_ID_BYTES, check_text, companion::catch_up, for_now, messages::Outcome};
+use crate::{
+    MAX_ID_BYTES, check_text,
+    companion::{catch_up, write},
+    for_now,
+    messages::{Outcome, REFUNDED_BEFORE},
+};
 
 const MOST_AT_ONCE: usize = 1000;
+const MOST_PAYERS: usize = 100;
 
 /// A payroll's name, and its payee's ledger and account.
 pub(super) type Claim = (String, String, u64);
@@ -32,6 +39,7 @@ impl Bank {
             && let Some(claim) = claim_of(&payment)
         {
             self.claims.insert(&claim, &key);
+            self.payroll_payers.insert(&(claim.0, key.0), &());
             self.paid_rows.insert(&key, &Payment { outcome: Outcome::Committed, ..payment });
         }
     }
@@ -44,6 +52,17 @@ impl Bank {
             (self.indexed, self.has_indexed) = lines.last().map_or((0, true), |line| (line.number, false));
         }
         self.has_indexed
+    }
+
+    pub(super) fn payers_of(&self, name: &str) -> Vec<u64> {
+        let payers = self.payroll_payers.iter_from(&(name.to_owned(), 0));
+        payers.map_while(|((its, account), ())| (its == name).then_some(account)).collect()
+    }
+
+    /// Another row that was last sent to this one's payee.
+    fn rival_of(&self, row: &Payment) -> Option<OrderKey> {
+        let has_payee = |key: &OrderKey| self.orders.get(key).is_none_or(|it| it.payment.payee == row.payee);
+        self.claims.get(&claim_of(row)?).filter(|key| *key != row.key() && has_payee(key))
     }
 
     fn paid_row(&self, key: &OrderKey) -> Option<Payment> {
@@ -61,12 +80,17 @@ impl Bank {
             holder.as_ref().and_then(|key| self.paid_row(key).map(Kept::from).or_else(|| pending(key)));
         Ok(other.filter(|it| it.payment.payee == row.payment.payee).unwrap_or_else(|| {
             self.claims.insert(&claim, &row.payment.key());
+            let payer = (claim.0.clone(), row.payment.account);
+            if !self.payroll_payers.contains(&payer) {
+                self.payroll_payers.insert(&payer, &());
+                _ = write(self.place.party, random(), &Note::PayrollPayer(payer));
+            }
             row.clone()
         }))
     }
 }
 
-async fn know_all_rows(bank: Ref<Bank>) -> Result<()> {
+pub(super) async fn know_all_rows(bank: Ref<Bank>) -> Result<()> {
     catch_up(bank).await?;
     let behind = || for_now("unavailable", "the bank is still reading its earlier payrolls");
     bank.read(|bank| bank.has_indexed).then_some(()).ok_or_else(behind)
@@ -79,7 +103,18 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
     Ok(bank.read(|bank| ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone()))).collect()))
 }
 
-pub(super) async fn pay(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+fn may_be_paying((account, id): &OrderKey) -> Error {
+    for_now("under_way", format_args!("account {account} may be paying this payee, under the ID `{id}`"))
+}
+
+pub(super) async fn pay(
+    bank: Ref<Bank>,
+    order: &Order,
+    others: &[OrderKey],
+    arrival: Arrival,
+) -> Result<Payment> {
+    ensure!(others.len() < MOST_PAYERS, "at most {MOST_PAYERS} accounts may pay one payroll");
+    others.iter().try_for_each(|(_, id)| check_text("an ID", id, MAX_ID_BYTES))?;
     ensure!(order.queue.is_none(), "a payroll's row cannot be queued");
     let history = incarnation();
     know_all_rows(bank).await?;
@@ -88,21 +123,39 @@ pub(super) async fn pay(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
     {
         return Ok(ended);
     }
+    let paid = || bank.read(|bank| others.iter().find_map(|key| bank.paid_row(key)));
+    if let Some(paid) = paid() {
+        return Ok(paid);
+    }
     let row = draft(bank, order).await?;
+    for key in others.iter().chain(&bank.read(|bank| bank.rival_of(&row.payment))) {
+        match prospect(bank, key).await? {
+            // Its payee may since have been paid under another name.
+            IdState::Refunded => {
+                let (outcome, code) = (Outcome::Refunded, Some(REFUNDED_BEFORE.to_owned()));
+                return Ok(bank.read(|bank| bank.known_outcome(key)).unwrap_or(Payment {
+                    outcome,
+                    code,
+                    ..row.payment
+                }));
+            }
+            IdState::Held | IdState::Paid if others.contains(key) => {
+                return paid().ok_or_else(|| may_be_paying(key));
+            }
+            _ => {}
+        }
+    }
     if history != incarnation() {
         know_all_rows(bank).await?;
     }
     arrival.check()?;
     let holder = bank.update(|bank| bank.claim(&row))?;
-    let Payment { id, account, amount, reference, outcome, .. } = &holder.payment;
+    let Payment { account, amount, reference, outcome, .. } = &holder.payment;
     match outcome {
         Outcome::Committed => Ok(holder.payment),
         _ if (*account, *amount, reference) == (order.account, order.amount, &order.reference) => {
             send(bank, &holder, order.mode()).await
         }
-        _ => Err(for_now(
-            "under_way",
-            format_args!("account {account} may be paying this payee, under the ID `{id}`"),
-        )),
+        _ => Err(may_be_paying(&holder.payment.key())),
     }
 }

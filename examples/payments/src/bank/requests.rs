@@ -18,7 +18,7 @@ use crate::{
     for_now, has_code,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
-    messages::{Demand, EXPIRED, Outcome, RequestState, Side},
+    messages::{DECLINED, Demand, EXPIRED, Outcome, RequestState, Side},
 };
 
 pub(super) const PREFIX: &str = "request~";
@@ -66,7 +66,8 @@ pub(super) fn check_is_request(id: &str) -> Result<()> {
 fn state(payment: &Payment) -> RequestState {
     match payment.outcome {
         Outcome::Committed => RequestState::Paid,
-        Outcome::Refunded if payment.code.as_deref() != Some(EXPIRED) => RequestState::Declined,
+        Outcome::Refunded if payment.code.as_deref() == Some(DECLINED) => RequestState::Declined,
+        Outcome::Refunded if payment.code.as_deref() != Some(EXPIRED) => RequestState::Failed,
         // Only its expiry or its decline is ever refused.
         Outcome::Refunded | Outcome::Refused => RequestState::Expired,
         _ => RequestState::Open,

@@ -6,7 +6,7 @@ use super::{Bank, orders::refund, sendings::IdState};
 use crate::{
     SLICE_ROWS,
     companion::{Companion, Reading},
-    messages::{REFUNDED_BEFORE, VOIDED},
+    messages::REFUNDED_BEFORE,
 };
 
 #[record]
@@ -30,18 +30,17 @@ pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
         let slice = || Vec::from_iter(bank.deadlines.iter_after(after).take(SLICE_ROWS));
         (!bank.is_ready()).then(|| (incarnation(), bank.place.party, slice()))
     })?;
-    let asked = Vec::from_iter(slice.iter().map(|(due, id)| ledger.call::<IdState>("id_state", (due.0, id))));
+    let asked = Vec::from_iter(slice.iter().map(|(due, id)| ledger.call::<IdState>("await_id", (due.0, id))));
     let Ok(states) = join_all(&asked).await.into_iter().collect::<Result<Vec<_>>>() else {
         return Some(Reading::Unsure);
     };
     bank.update(|bank| {
         for ((due, id), state) in slice.iter().zip(&states) {
             let key = (due.0, id.clone());
-            let is_voided = bank.voided.contains(&key);
             if let Some(kept) = bank.orders.get(&key).filter(|it| it.payment.is_open())
                 && *state == IdState::Refunded
             {
-                bank.end_order(&kept, refund(if is_voided { VOIDED } else { REFUNDED_BEFORE }));
+                bank.end_order(&kept, refund(REFUNDED_BEFORE));
             }
         }
         bank.review = Review { history, after: slice.get(SLICE_ROWS - 1).map(|(due, _)| *due) };

@@ -66,10 +66,18 @@ impl Bank {
 }
 
 /// If it is paid, the bank has read its line by then.
-pub(super) async fn id_state(bank: Ref<Bank>, (account, id): &OrderKey) -> Result<IdState> {
+pub(super) async fn id_state(bank: Ref<Bank>, key: &OrderKey) -> Result<IdState> {
+    ask_ledger(bank, "id_state", key).await
+}
+
+/// The same, and no prune makes the ID too old from now on.
+pub(super) async fn await_id(bank: Ref<Bank>, key: &OrderKey) -> Result<IdState> {
+    ask_ledger(bank, "await_id", key).await
+}
+
+async fn ask_ledger(bank: Ref<Bank>, method: &str, (account, id): &OrderKey) -> Result<IdState> {
     let state =
-        answer(THE_LEDGER, PATIENCE, bank.read(|bank| bank.place.party).call("id_state", (account, id)))
-            .await?;
+        answer(THE_LEDGER, PATIENCE, bank.read(|bank| bank.place.party).call(method, (account, id))).await?;
     if state == IdState::Paid {
         catch_up(bank).await?;
     }

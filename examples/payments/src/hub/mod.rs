@@ -23,6 +23,8 @@ vat!(Hub, HubReader, Switch, Windows);
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
 const MAX_NAME_BYTES: usize = 32;
+/// How long a reader waits for a window that is being closed.
+const CLOSING: Duration = Duration::from_secs(2);
 
 /// The root, for the escrow's operator.
 #[object]
@@ -45,12 +47,14 @@ pub(crate) enum Note {
     Member(String, Option<String>),
     Revoke(u64),
     Closed(Closed),
+    /// With the last try before its cut.
+    ClosedAfter(Closed, Option<u64>),
 }
 
 impl Companion for Hub {
     type Note = Note;
     type Row = Decided;
-    const LISTING: &str = "outcomes";
+    const LISTING: &str = "tried_outcomes";
 
     fn place(&self) -> &Place {
         &self.place
@@ -74,7 +78,8 @@ impl Companion for Hub {
                 }
             }
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
-            Note::Closed(closed) => self.windows.update(|windows| windows.recover(&closed)),
+            Note::Closed(closed) => self.windows.update(|windows| windows.recover(&closed, None)),
+            Note::ClosedAfter(closed, last) => self.windows.update(|windows| windows.recover(&closed, last)),
         }
     }
 
@@ -207,6 +212,10 @@ impl Hub {
 async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
     catch_up(hub).await?;
     let windows = hub.read(|hub| hub.windows);
+    if let Some(closed) = windows.update(Windows::closing) {
+        _ = timeout(CLOSING, closed).await;
+        catch_up(hub).await?;
+    }
     match windows.read(Windows::is_recounting) {
         true => Err(crate::for_now(
             "unavailable",

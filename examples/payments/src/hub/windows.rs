@@ -1,8 +1,8 @@
 //! Settlement windows. Each committed settlement of the escrow is in exactly one, with all its legs, so positions sum to zero.
 //!
-//! A window ends at a *cut*: a time, and the settlements that were pending then. A settlement is in the first window whose cut
-//! is after its submission, and does not list it. So closing waits for no payment, and no payment waits for it. An escrow that is
-//! restored lists its outcomes in a new order, but with their old times of submission, so the same cuts sort them as before.
+//! A window ends at a *cut*: the escrow's last try, and the settlements that were pending then. A settlement is in the first window whose cut
+//! is after its try, and does not list it. So closing waits for no payment, and no payment waits for it. An escrow that is
+//! restored lists its outcomes in a new order, but with their old tries, so the same cuts sort them as before.
 //! A closed window is shown only once the escrow's directory has it.
 
 use std::collections::BTreeMap;
@@ -35,6 +35,8 @@ const MISSED: Alarm = Alarm::new(
 pub(crate) struct Decided {
     number: u64,
     submitted: Option<Time>,
+    #[serde(default)]
+    attempt: Option<u64>,
     id: String,
     outcome: Outcome,
     /// It has none if another escrow had paid it.
@@ -77,13 +79,6 @@ struct Unfinished {
 }
 
 #[record]
-struct Connection {
-    ledger: String,
-    #[serde(default)]
-    currency: Option<String>,
-}
-
-#[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Position {
     pub ledger: String,
@@ -122,9 +117,10 @@ struct Cut {
 }
 
 impl Cut {
-    fn follows(&self, row: &Decided) -> bool {
+    /// Only times can be compared if version 0.6 made the cut, or an earlier one the settlement.
+    fn follows(&self, last_try: Option<u64>, row: &Decided) -> bool {
         let pending = self.pending.as_chunks::<DIGEST_BYTES>().0;
-        row.submitted < Some(self.before)
+        row.attempt.zip(last_try).map_or(row.submitted < Some(self.before), |(own, last)| own <= last)
             && pending.binary_search(&digest_of(&name(&row.id, row.payer.as_ref()))).is_err()
     }
 }
@@ -146,6 +142,8 @@ pub struct Windows {
     netted: Map<(u64, String, u64), Netted>,
     placed: Map<Name, u64>,
     cuts: Map<u64, Cut>,
+    #[map(name = "last_tries")]
+    last_tries: Map<u64, u64>,
     closed: Map<u64, Window>,
     /// How many settlements have been counted in each window.
     counts: Map<u64, u64>,
@@ -181,9 +179,9 @@ impl Windows {
             let mut window = self.counting;
             while cuts
                 .entry(window)
-                .or_insert_with(|| self.cuts.get(&window))
+                .or_insert_with(|| self.cuts.get(&window).map(|cut| (cut, self.last_tries.get(&window))))
                 .as_ref()
-                .is_some_and(|cut| !cut.follows(row))
+                .is_some_and(|(cut, last_try)| !cut.follows(*last_try, row))
             {
                 window += 1;
             }
@@ -241,9 +239,14 @@ impl Windows {
     }
 
     /// Takes a window from the log, unless it was closed in this history.
-    pub(super) fn recover(&mut self, Closed { window, cut, origin, settlements }: &Closed) {
+    pub(super) fn recover(
+        &mut self,
+        Closed { window, cut, origin, settlements }: &Closed,
+        last_try: Option<u64>,
+    ) {
         if !self.closed.contains(&window.number) {
             self.cuts.insert(&window.number, cut);
+            last_try.inspect(|last| self.last_tries.insert(&window.number, last));
             self.closed.insert(&window.number, window);
             self.fetched.insert(&window.number, &(*origin, *settlements));
             self.gives_up = None;
@@ -276,9 +279,23 @@ impl Windows {
         Ok(())
     }
 
+    /// What to wait for, if the open window has been cut.
+    pub(super) fn closing(&mut self) -> Option<Promise<()>> {
+        self.cuts.contains(&(self.recorded + 1)).then(|| self.news.listen())
+    }
+
+    /// Until the directory has a cut, a restore could undo it, so nothing is said of either side.
+    fn check_settled(&self, number: u64) -> Result<u64> {
+        let open = self.recorded + 1;
+        if number >= open && self.cuts.contains(&open) {
+            return Err(unrecorded(open));
+        }
+        self.check_number(number).map(|()| number)
+    }
+
     pub(super) fn show(&self, number: Option<u64>, only: Option<&str>) -> Result<Window> {
         let number = number.unwrap_or(self.recorded + 1);
-        self.check_number(number)?;
+        self.check_settled(number)?;
         let open = || Window { number, closed: None, positions: self.sums_of(number) };
         let mut window = self.closed.get(&number).unwrap_or_else(open);
         window.closed.take_if(|_| number > self.recorded);
@@ -289,12 +306,13 @@ impl Windows {
     pub(super) fn find(&self, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
         check_text("an ID", id, MAX_ID_BYTES)?;
         if let Some(Side { ledger, .. }) = payer {
-            return check_text("a ledger's name", ledger, 64).map(|()| self.placed.get(&name(id, payer)));
+            check_text("a ledger's name", ledger, 64)?;
+            return self.placed.get(&name(id, payer)).map(|it| self.check_settled(it)).transpose();
         }
         let mut all = self.placed.iter_from(&name(id, None)).take_while(|((its, _), _)| its == id);
         let first = all.next().map(|(_, window)| window);
         ensure!(all.next().is_none(), "several have paid under that ID; give the `payer`");
-        Ok(first)
+        first.map(|it| self.check_settled(it)).transpose()
     }
 
     pub(super) fn payments(
@@ -304,7 +322,7 @@ impl Windows {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        self.check_number(number)?;
+        self.check_settled(number)?;
         ensure!(number > self.pruned, "the payments of window {number} have been pruned");
         let rows = self.netted.iter_after(Some(&(number, ledger.to_owned(), after.unwrap_or(0))));
         Ok(Page::of(
@@ -350,10 +368,15 @@ impl Windows {
     }
 
     /// Gives the cut up if the listing has failed. Nothing has been sorted by it yet.
-    fn take_pending(&mut self, page: Option<&Page<Unfinished, u64>>) {
+    fn take_pending(&mut self, page: Option<&(u64, Page<Unfinished, u64>)>) {
         let (mut cut, listing) =
             (self.cuts.remove(&self.counting).expect("it is being listed"), self.listing.take());
-        let Some(page) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else { return };
+        let Some((last_try, page)) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else {
+            return;
+        };
+        if listing.is_some_and(|it| it.1.is_none()) {
+            self.last_tries.insert(&self.counting, last_try);
+        }
         // A try that was dropped may outlast the one that paid its ID.
         let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
         let names = pending.map(|it| name(&it.id, it.payer.as_ref())).filter(|it| !self.placed.contains(it));
@@ -369,12 +392,9 @@ impl Windows {
         self.cuts.insert(&self.counting, &cut);
     }
 
-    fn seal(&mut self, ledgers: &[Connection]) {
+    fn seal(&mut self, currencies: &[Option<String>]) {
         let (number, mut positions) = (self.counting, self.sums_of(self.counting));
-        for position in &mut positions {
-            let found = ledgers.binary_search_by(|it| it.ledger.cmp(&position.ledger));
-            position.currency = found.ok().and_then(|place| ledgers[place].currency.clone());
-        }
+        positions.iter_mut().zip(currencies).for_each(|(it, currency)| it.currency.clone_from(currency));
         self.closed.insert(
             &number,
             &Window { number, closed: self.cuts.get(&number).map(|cut| cut.before), positions },
@@ -406,7 +426,12 @@ enum Step {
 pub(super) async fn list_pending(hub: Ref<Hub>, round: u64) -> bool {
     let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
     let Some((_, after)) = windows.read(|windows| windows.listing) else { return false };
-    let page = escrow.call::<Page<Unfinished, u64>>("unfinished", (after,)).await.ok();
+    let (last_try, page) = join(
+        escrow.call::<u64>("last_try", ()),
+        escrow.call::<Page<Unfinished, u64>>("unfinished", (after,)),
+    )
+    .await;
+    let page = last_try.ok().zip(page.ok());
     if companion::is_latest(hub, round) {
         windows.update(|windows| windows.take_pending(page.as_ref()));
     }
@@ -422,23 +447,20 @@ pub(super) async fn go_on(hub: Ref<Hub>, round: u64) -> Option<Reading> {
         // What is submitted in the cut's own millisecond must be listed too.
         Step::Cut => sleep(Duration::from_millis(2)).await,
         Step::Seal => {
-            let (mut ledgers, mut after) = (Vec::new(), Some(String::new()));
-            while after.is_some() {
-                let Ok(page) = escrow.call::<Page<Connection, String>>("ledgers", (after,)).await else {
-                    return Some(Reading::Unsure);
-                };
-                ledgers.extend(page.rows);
-                after = page.next;
-            }
-            ledgers.sort_by(|one, other| one.ledger.cmp(&other.ledger));
+            let ledgers =
+                windows.read(|it| Vec::from_iter(it.sums_of(it.counting).into_iter().map(|it| it.ledger)));
+            let Ok(currencies) = escrow.call::<Vec<Option<String>>>("currencies", (ledgers,)).await else {
+                return Some(Reading::Unsure);
+            };
             if companion::is_latest(hub, round) {
-                windows.update(|windows| windows.seal(&ledgers));
+                windows.update(|windows| windows.seal(&currencies));
             }
         }
         Step::Record => {
             let closed = windows.read(Windows::unrecorded).expect("it has been sealed");
             let number = closed.window.number;
-            if timeout(RECORDING, companion::write(escrow, number, &Note::Closed(closed))).await != Ok(Ok(()))
+            let note = Note::ClosedAfter(closed, windows.read(|windows| windows.last_tries.get(&number)));
+            if timeout(RECORDING, companion::write(escrow, number, &note)).await != Ok(Ok(()))
                 || !companion::is_latest(hub, round)
             {
                 return Some(Reading::Unsure);
@@ -454,6 +476,10 @@ pub(super) async fn go_on(hub: Ref<Hub>, round: u64) -> Option<Reading> {
     Some(Reading::Behind)
 }
 
+fn unrecorded(number: u64) -> Error {
+    for_now("under_way", format_args!("window {number} closes once the escrow's directory has it"))
+}
+
 pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
     let (windows, until) = (current(hub).await?, Moment::now() + PATIENCE);
     windows.update(|windows| {
@@ -465,10 +491,7 @@ pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
             return Err(for_now("busy", format_args!("over {MOST_PENDING} settlements are pending")));
         }
         if timeout_at(until, windows.update(|windows| windows.news.listen())).await.is_err() {
-            return Err(for_now(
-                "under_way",
-                format_args!("window {number} closes once the escrow's directory has it"),
-            ));
+            return Err(unrecorded(number));
         }
     }
     windows.read(|windows| windows.show(Some(number), None))

@@ -97,3 +97,31 @@ fn a_name_within_an_account_is_not_dropped() {
     assert!(serde_json::from_str::<Payee>(r#"{"ledger": "south", "account": 2}"#).is_ok());
     assert!(serde_json::from_str::<Payee>(r#"{"ledger": "south", "account": 2, "name": "Bo"}"#).is_err());
 }
+
+#[test]
+fn case_composition_and_punctuation_do_not_count_in_any_script() {
+    let world = World::new();
+    let [payer, payee, _] = Scheme::new(&world).banks;
+    let set = |key: &str, name: &str| payee.set_aliases(vec![alias(key, 1, name)]).wait().unwrap();
+    let matches = |key: &str, name: &str| {
+        let checked = payer.check_payee(format!("{key}@south"), Some(name.to_owned())).wait();
+        checked.is_ok_and(|it| it.result == Likeness::Match)
+    };
+    for (held, given) in [
+        ("Anna Strauß", "ANNA STRAUSS"),
+        ("Ali Yılmaz", "ALİ YILMAZ"),
+        ("José Müller", "Jose\u{301} Mu\u{308}ller"),
+        ("Acme-Nord S.A.", "Acme Nord SA"),
+        ("Eva Meyer-Roth", "Meyer–Roth, Eva"),
+        ("UAB \"Duona\"", "UAB „Duona“"),
+    ] {
+        set("x", held);
+        assert!(matches("x", given) && !matches("x", &format!("{given}a")), "{given}");
+    }
+    set("weiß.zoé", "First");
+    assert!(matches("WEISS.ZOE\u{301}", "First"));
+    set("weiss.zoé", "Second");
+    assert!(matches("weiß.zoé", "First") && matches("weiss.zoé", "Second"));
+    payee.remove_aliases(vec!["weiss.zoé".to_owned()]).wait().unwrap();
+    assert!(matches("weiß.zoé", "First") && !matches("weiss.zoé", "First"));
+}

@@ -170,3 +170,63 @@ fn an_overdue_payment_to_an_absent_bank_holds_up_no_other() {
     world.heal();
     assert_eq!(scheme.fates(["late"]), ["refunded expired"]);
 }
+
+#[test]
+fn no_prune_makes_a_queued_payment_too_old_or_lets_it_be_paid_twice() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let dated = |end: u8| {
+        let ms = world.now().0;
+        format!("{:08x}-{:04x}-7000-8000-{end:012x}", ms >> 16, ms & 0xffff)
+    };
+    let prune_ledger = || {
+        let ledger = scheme.ledgers[0];
+        ledger.keep_for(0).wait().unwrap();
+        world.advance(A_WHILE);
+        let through = ledger.statement(None, None).wait().unwrap().next.unwrap();
+        while !ledger.prune(&through).wait().unwrap().done {}
+    };
+    let [rent, cancelled, other, unused] = [1, 2, 3, 4].map(dated);
+    scheme.queue(&rent, "bo@south", 1000 + 1, 0);
+    scheme.queue(&cancelled, "bo@south", 1, 0);
+    scheme.pay(0, &other, "bo@south", 1);
+    scheme.prune_escrow();
+    scheme.prune_bank(0);
+    scheme.banks[0].pay(order(&other, "bo@south", 1)).wait().ok();
+    prune_ledger();
+    assert_eq!(fate(scheme.banks[0].cancel(1, &cancelled).wait()), "refunded cancelled");
+    scheme.pay(2, "funds", "ann@north", 1000);
+    assert_eq!(scheme.fates([&rent]), ["committed"]);
+    assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions[1].net, 1002);
+    scheme.prune_escrow();
+    scheme.prune_bank(0);
+    prune_ledger();
+    for id in [rent, cancelled, other, unused] {
+        assert_eq!(scheme.queue(&id, "bo@south", 1, 0), "error: too_old");
+    }
+    assert_eq!(scheme.balances(), [998, 2002, 0]);
+}
+
+#[test]
+fn an_offers_hold_refunds_no_other_payment() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    scheme.ledgers[2]
+        .mandate("hub", Terms { debit: Accounts::all(), credit: None, limit: 100 })
+        .wait()
+        .unwrap();
+    world.cut(scheme.centre.kernel, scheme.kernels[2]);
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    scheme.banks[0].pay(Order { queue, ..order_to("large", "west", 1, 900) }).wait().unwrap();
+    world.advance(Duration::from_secs(1));
+    assert_eq!(scheme.ledgers[0].balance(1).wait().unwrap().held, 900);
+    assert_eq!(
+        fate(scheme.banks[0].pay(order("huge", "bo@south", 1000)).wait()),
+        "refunded insufficient_funds"
+    );
+    let paying = scheme.banks[0].pay(order("rent", "bo@south", 200));
+    world.advance(Duration::from_millis(100));
+    world.heal();
+    assert_eq!(fate(paying.wait()), "committed");
+}

@@ -55,7 +55,7 @@ impl StandIn {
         Listing { notes: self.notes[first..].to_vec(), ..Listing::default() }
     }
 
-    pub fn outcomes(&self, _after: Option<String>, _limit: u64) -> Listing {
+    pub fn tried_outcomes(&self, _after: Option<String>, _limit: u64) -> Listing {
         Listing::default()
     }
 

@@ -206,3 +206,14 @@ fn a_request_stays_one_when_its_bank_is_renamed() {
     assert_eq!(scheme.balances(), [990, 1010, 1000]);
     assert_eq!(payee.request(&request).wait().unwrap().state, RequestState::Paid);
 }
+
+#[test]
+fn a_request_that_was_accepted_and_refunded_is_not_called_declined() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let terms = request("x", 10, scheme.in_an_hour());
+    scheme.banks[1].request(&terms).wait().unwrap();
+    scheme.ledgers[1].freeze(1, None).wait().unwrap();
+    assert_eq!(fate(scheme.banks[0].accept(1, full("x")).wait()), "refunded frozen");
+    assert_eq!(format!("{:?}", scheme.banks[1].request(&terms).wait().unwrap().state), "Failed");
+}

@@ -194,3 +194,42 @@ fn a_vote_that_finds_no_room_puts_nothing_in_doubt() {
     }
     assert!(busy > 0);
 }
+
+#[test]
+fn an_exchange_may_take_most_of_a_limit() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
+    let (south, usd) = (scheme.centre.tellers[1], connect(scheme.centre.escrow, "usd", dollars));
+    dollars.mandate("hub", Terms { debit: Accounts::all(), credit: None, limit: 1000 }).wait().unwrap();
+    exchange(&scheme, &[dollars, scheme.ledgers[1]], None).unwrap();
+    let legs = [(south, 2, -500), (south, 1, 500), (usd, 1, -550), (usd, 2, 550)];
+    let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
+    assert_eq!(scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap().code, None);
+    assert_eq!(scheme.balances(), [1000, 1500, 1000]);
+}
+
+#[test]
+fn a_proposal_of_a_thousand_legs_is_asked_about() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([north, south, _], worker) = (scheme.centre.tellers, scheme.screen_credits());
+    let legs = (0..999).map(|_| Leg::new(south, 1, 1)).chain([Leg::new(north, 1, -999)]);
+    let settling = scheme.centre.escrow.settle(Settlement::new("x", legs.collect()));
+    worker.answer(&worker.next().wait().unwrap()[0], "accept").wait().unwrap();
+    assert_eq!(settling.wait().unwrap().code, None);
+}
+
+#[test]
+fn open_questions_hide_no_later_one() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let worker = scheme.screen_credits();
+    for id in 0..1100 {
+        scheme.centre.escrow.settle(scheme.swap(&id.to_string(), 1));
+        world.run();
+    }
+    let first = worker.next().wait().unwrap();
+    let rest = worker.call::<Vec<vatkeep_questions::Question>>("after", (first[999].number,)).wait().unwrap();
+    assert!(rest[99].text.contains(r#""id":"1099""#));
+}

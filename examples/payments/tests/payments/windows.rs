@@ -109,7 +109,7 @@ fn a_window_is_closed_only_once_the_directory_has_it_and_a_repeat_elsewhere_is_n
     world.cut(scheme.centre.kernel, scheme.directory);
     assert_eq!(code(hub.close_window(1).wait().unwrap_err()), "later: under_way");
     scheme.pay(0, "y", "bo@south", 1);
-    assert_eq!(hub.window(Some(1)).wait().unwrap().closed, None);
+    assert_eq!(hub.window(Some(1)).wait().map_err(code), Err("later: under_way".into()));
     world.heal();
     assert_eq!(hub.close_window(1).wait().unwrap().positions[0].net, -5);
 
@@ -174,4 +174,48 @@ fn no_other_account_or_client_can_take_an_accounts_id_or_its_place_in_a_window()
         assert_eq!(NAMES.map(|it| window_of(it).wait().unwrap()), [Some(1), None, Some(2)]);
         assert!(hub.window_of("x", None).wait().unwrap_err().message().contains("give the `payer`"));
     }
+}
+
+#[test]
+fn a_clock_that_is_set_back_moves_no_payment_between_windows() {
+    for is_before_close in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (Centre { hub, kernel, .. }, backups) = (scheme.centre, scheme.back_up(HUB));
+        scheme.pay(0, "early", "bo@south", 10);
+        world.skew_clock(kernel, if is_before_close { -5000 } else { 0 });
+        let window = hub.close_window(1).wait().unwrap();
+        world.skew_clock(kernel, -5000);
+        scheme.pay(0, "late", "bo@south", 700);
+        scheme.restore(&backups);
+        assert_eq!(Vec::from_iter(scheme.audit(&window).into_keys()), ["early"]);
+    }
+}
+
+#[test]
+fn a_disconnected_ledger_keeps_its_currency() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "x", "bo@south", 10);
+    scheme.centre.escrow.disconnect("south").wait().unwrap();
+    let positions = scheme.centre.hub.close_window(1).wait().unwrap().positions;
+    assert_eq!(Vec::from_iter(positions.iter().map(|it| it.currency.as_deref())), [Some("EUR"); 2]);
+}
+
+#[test]
+fn a_window_that_has_been_cut_is_not_shown_as_open() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let hub = scheme.centre.hub;
+    let first = hub.close_window(1).wait();
+    world.cut(scheme.centre.kernel, scheme.directory);
+    hub.close_window(2).wait().unwrap_err();
+    scheme.pay(0, "x", "bo@south", 500);
+    assert_eq!(hub.window(None).wait().map_err(code), Err("later: under_way".into()));
+    assert_eq!(hub.window_of("x", None).wait().map_err(code), Err("later: under_way".into()));
+    assert_eq!(hub.window(Some(1)).wait(), first);
+    world.heal();
+    world.advance(A_WHILE);
+    let open = hub.window(None).wait().unwrap();
+    assert_eq!((open.number, open.positions[0].net), (3, -500));
 }

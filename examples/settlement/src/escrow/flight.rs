@@ -184,6 +184,29 @@ impl Aloft {
     }
 }
 
+/// A try that can no longer commit waits for no hook, which may itself be waiting for a leg that was put off. Their ledgers hold it.
+#[cold]
+fn waive_votes(round: &mut Round, awaited: &mut Vec<Sent>) {
+    let votes = awaited.iter().filter(|(message, _)| message.is_vote);
+    let mut votes = std::collections::BTreeSet::from_iter(votes.map(|(message, _)| message.parts[0]));
+    for it in round {
+        let (number, has_ended, progress) = (it.number, it.attempt.end.is_some(), &mut it.attempt.progress);
+        let has_answered = |part: usize| {
+            matches!(progress[part].stage, Stage::Held | Stage::Absent) || votes.contains(&(number, part))
+        };
+        if has_ended
+            || progress.iter().any(|it| it.stage == Stage::Absent) && (0..progress.len()).all(has_answered)
+        {
+            for (part, progress) in progress.iter_mut().enumerate() {
+                if progress.stage == Stage::Asked && votes.remove(&(number, part)) {
+                    (progress.stage, progress.is_sent) = (Stage::Held, false);
+                }
+            }
+        }
+    }
+    awaited.retain(|(message, _)| !message.is_vote || votes.contains(&message.parts[0]));
+}
+
 impl Escrow {
     /// Reads the answers that have come, and acts on them and on the timeouts. The tries in `also` are taken up too.
     fn read_answers(&mut self, this: Ref<Self>, flight: &Flight, mut also: Vec<u64>) -> (Round, Aloft) {
@@ -211,6 +234,9 @@ impl Escrow {
         }
         for (message, answer) in answered {
             self.hear(this, &mut round, &message, answer, &mut earlier);
+        }
+        if earlier.iter().any(|(message, _)| message.is_vote) {
+            waive_votes(&mut round, &mut earlier);
         }
         self.advance(&mut round);
         timeouts.retain(|&(number, due)| match find(&mut round, number) {

@@ -513,6 +513,28 @@ impl Escrow {
         self.party().update(Party::unfollow);
     }
 
+    /// For the vat beside it. As `outcomes`, each with its `attempt`.
+    pub fn tried_outcomes(&self, after: Option<Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
+        let mut page = self.outcomes(after, Some(limit), None)?;
+        for row in &mut page.rows {
+            row.attempt = self.outcomes.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(it));
+        }
+        Ok(page)
+    }
+
+    /// For that vat. Every later try has a higher number, in any history.
+    pub fn last_try(&self) -> u64 {
+        self.counts.admitted
+    }
+
+    /// For that vat. The currency of each ledger, though it may have been disconnected.
+    pub fn currencies(&self, ledgers: Vec<String>) -> Vec<Option<String>> {
+        let of = |name: &String| {
+            self.ledgers.get(name).and_then(|it| it.currency).or_else(|| self.find_link(name)?.currency)
+        };
+        ledgers.iter().map(of).collect()
+    }
+
     pub fn recovery(&self) -> Recovery {
         self.party().read(|party| party.recovery(self.is_open()))
     }

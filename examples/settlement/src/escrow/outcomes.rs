@@ -58,6 +58,9 @@ pub struct Decided {
     /// The account whose own ID that is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payer: Option<Side>,
+    /// The number of its try, which a recovery keeps. Only the vat beside the escrow is told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
 }
 
 /// A leg, as the escrow keeps it.
@@ -129,6 +132,7 @@ impl Escrow {
                         legs,
                         leg_count,
                         unplaced,
+                        attempt: None,
                         reference,
                         payer,
                     });

@@ -98,7 +98,10 @@ impl Escrow {
             return self.recognise(this, settlement, found).map(|known| Next::Known(known.into()));
         }
         settlement.check()?;
-        self.retention.check(&id)?;
+        // An ID that is its payer's own is judged by that ledger, which may know that it is unused.
+        if payer.is_none() {
+            self.retention.check(&id)?;
+        }
         let (attempt, links) = self.draft(this, id, settlement, is_operator)?;
         self.check_witness(&attempt)?;
         let has_company = self.has_company(&attempt);

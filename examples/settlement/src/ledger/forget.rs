@@ -29,6 +29,7 @@ impl Ledger {
             }
             if self.retention.forget(&share.id, horizon) {
                 for it in share.debits() {
+                    self.awaited_ids.remove(&(it.account, share.id.to_string()));
                     if [Some(Key::Try(name)), Some(Key::Refunded)]
                         .contains(&self.key_of(&share.id, it.account))
                     {

@@ -73,7 +73,12 @@ impl Ledger {
             let text = format!("`{id}` has been refunded to account {account}");
             return Err(Objection::Declined(Reason::new(Cause::RefundedBefore, text)));
         }
-        self.retention.check(id).map_err(Objection::Refused)
+        match self.retention.check(id) {
+            Err(reason) if !self.awaited_ids.contains(&(account, id.to_string())) => {
+                Err(Objection::Refused(reason))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// An escrow that knows this ledger by several names sends a share of one try under each.

@@ -13,6 +13,7 @@ mod inquiries;
 mod keys;
 mod mandate;
 mod members;
+mod offers;
 mod overdue;
 mod recovery;
 mod room;
@@ -135,6 +136,12 @@ pub struct Ledger {
     screening: Map<u8, Screening>,
     #[map(name = "unscreened")]
     unscreened: Map<TryName, Unscreened>,
+    /// Dated IDs whose keys have never been forgotten, by account.
+    #[map(name = "awaited_ids")]
+    awaited_ids: Map<(u64, String), ()>,
+    /// What each [offer](offers) holds, by account and try.
+    #[map(name = "offers")]
+    offers: Map<(u64, TryName), i64>,
     /// What hooks have left here, and the same by when it may go.
     #[map(name = "memos")]
     memos: Map<screening::MemoKey, (String, Time)>,
@@ -204,6 +211,8 @@ pub struct Ledger {
     /// It may lack settlements of escrows before version 0.6 that were submitted from this time on. Version 0.6 kept none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     earlier_since: Option<Time>,
+    #[serde(default, rename = "has_had_offers", skip_serializing_if = "is_default")]
+    has_had_offers: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -555,6 +564,15 @@ impl Ledger {
     /// For that vat. It outlasts the ID's line.
     pub fn id_state(&self, account: u64, id: String) -> Result<IdState> {
         self.state_of_id(account, &id)
+    }
+
+    /// As `id_state`, for an order that may wait long. An unused ID stays usable however old it gets.
+    pub fn await_id(&mut self, account: u64, id: String) -> Result<IdState> {
+        let (state, id) = (self.state_of_id(account, &id)?, crate::id::Id::of(&id));
+        if matches!(state, IdState::Unused | IdState::Held) && id.date().is_some() {
+            self.awaited_ids.insert(&(account, id.to_string()), &());
+        }
+        Ok(state)
     }
 
     /// For that vat. Whether the account may be overdrawn.

@@ -203,6 +203,9 @@ impl Ledger {
         match &verdict {
             Ok(()) => {
                 let is_screened = self.screens(&share.moves);
+                if may_wait && timeout_ms.is_some() {
+                    self.note_offer(name, &share);
+                }
                 self.keep_hold(session, number, share, timeout_ms);
                 if is_screened {
                     return Err(self.put_off_vote(name, timeout_ms));
@@ -212,6 +215,15 @@ impl Ledger {
                 if may_wait && matches!(reason.code, Cause::InsufficientFunds | Cause::OverLimit) =>
             {
                 return Err(Objection::Refused(reason.clone()));
+            }
+            Err(Objection::Declined(Reason {
+                code: Cause::InsufficientFunds | Cause::OverAccountLimit,
+                text,
+            })) if self.is_behind_offers(&share) => {
+                return Err(Objection::Refused(Reason::new(
+                    Cause::Busy,
+                    format!("{text} while a waiting payment is tried"),
+                )));
             }
             // A revoked mandate stores nothing, and has come this far only if it debits nothing.
             Err(Objection::Declined(_)) if session.scope().is_ok() => self.keep_refund(name, share, None),
@@ -370,6 +382,7 @@ impl Ledger {
         end: End,
     ) {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
+        self.forget_offer((session.connection.number, number), share);
         if self.has_screened {
             self.unscreened.remove(&(session.connection.number, number));
         }

@@ -124,6 +124,8 @@ public record Bank(Client client, Ref ref) {
     PAID,
     @JsonProperty("declined")
     DECLINED,
+    @JsonProperty("failed")
+    FAILED,
     @JsonProperty("expired")
     EXPIRED
   }

@@ -1,0 +1,9 @@
+# A restore moved payments into a closed window
+
+- **Found by:** the independent test of clients' records (record/03).
+- **How it showed:** After the hub's clock was set back, a restored window listed a payment that its positions lacked.
+- **Cause:** A cut compared wall times of submission.
+- **Fix:** It compares the numbers of tries, which a recovery keeps. Cuts that 0.6 made still go by time.
+- **Cost:** A hub needs an escrow of 0.7.
+- **Test:** `a_clock_that_is_set_back_moves_no_payment_between_windows` in examples/payments/tests/payments/windows.rs,
+  which was seen to fail without the fix.
