@@ -5,5 +5,5 @@
 - **Cause:** A quote counts only at the start of a cell.
 - **Fix:** A sign after any separator or line break gets an apostrophe too.
 - **Cost:** None.
-- **Test:** `text_stays_text_in_a_spreadsheet` in crates/cli/src/bank/statement.rs. It was not run without the fix; the
-  cases show the fault.
+- **Test:** `text_stays_text_in_a_spreadsheet` in crates/cli/src/bank/statement.rs.
+  It was seen to fail without the fix, on 0.6.0.

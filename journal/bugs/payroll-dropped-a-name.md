@@ -5,5 +5,5 @@
 - **Cause:** Only an alias has a name, so the command left it out.
 - **Fix:** Such a row is refused without `--unchecked-names`. Ignored columns are named.
 - **Cost:** Such files need the flag.
-- **Test:** `a_row_that_could_be_meant_in_another_way_is_refused` in crates/cli/src/bank/sheet.rs. It was not run
-  without the fix; the cases show the fault.
+- **Test:** `a_row_that_could_be_meant_in_another_way_is_refused` in crates/cli/src/bank/sheet.rs.
+  It was seen to fail without the fix, on 0.6.0.

@@ -7,5 +7,5 @@
 - **Fix:** A row is refused if joining its cells gives another valid row, if it alone is short, or if the file ends in a
   number that could go on.
 - **Cost:** Some sound rows need quotes, or a last line break. A file that is cut between rows pays those that it has.
-- **Test:** `a_row_that_could_be_meant_in_another_way_is_refused` in crates/cli/src/bank/sheet.rs. It was not run
-  without the fix; the cases show the fault.
+- **Test:** `a_row_that_could_be_meant_in_another_way_is_refused` in crates/cli/src/bank/sheet.rs.
+  It was seen to fail without the fix, on 0.6.0.

@@ -7,5 +7,5 @@
   The claims follow from lines, so a restore gives them back.
 - **Cost:** Two rows for ever for each paid row. Two customers of a bank cannot pay one account under one name. After
   its upgrade a bank reads its lines once. Rows that 0.6 pruned are known only by their spelling.
-- **Test:** `a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned` in crates/cli/tests/commands/banks.rs. It
-  was not run without the fix; the cases show the fault.
+- **Test:** `a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned` in crates/cli/tests/commands/banks.rs.
+  It was seen to fail without the fix, on 0.6.0.
