@@ -403,6 +403,9 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
         ((_, IdState::Refunded), Some(kept)) if !bank.read(|bank| bank.awaits_answer(key)) => {
             send(bank, &kept, Mode::Offer).await.map(Some)
         }
+        ((None, IdState::Refunded), _) if vatkeep_sdk::kernel_may_have_lost_state() => {
+            Err(refusal(REFUNDED_BEFORE, format!("`{}` was refunded, and its terms are not kept", key.1)))
+        }
         ((payment, _), _) => Ok(payment),
     }
 }

@@ -227,3 +227,14 @@ fn work_goes_on_after_a_cancel_or_an_upgrade() {
     assert_eq!(scheme.fates(["x"]), ["committed"]);
     assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions.len(), 3);
 }
+
+#[test]
+fn a_restored_bank_does_not_call_a_refunded_payment_unknown() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    assert_eq!(fate(bank.pay(order("x", "bo@south", 5000)).wait()), "refunded insufficient_funds");
+    scheme.restore(&backups);
+    assert_eq!(bank.payment(1, "x", None).wait().map_err(code), Err("error: refunded_before".into()));
+    assert_eq!(bank.payment(1, "y", None).wait(), Ok(None));
+}
