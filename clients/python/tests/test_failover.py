@@ -15,7 +15,7 @@ from typing import Any
 import pytest
 from cluster import eventually
 
-from vatkeep import Client, Ref, _client
+from vatkeep import Client, OutcomeUnknown, Ref, _client
 from vatkeep._transport import Transport, _Link
 
 PATIENCE_S = 30
@@ -183,3 +183,22 @@ def test_a_bad_certificate_is_forgotten_once_another_copy_has_answered(
         copies.leader, copies.untrusted = leader, {other}
         assert served_by(client) == leader
         client.close()
+
+
+@pytest.mark.xfail(raises=OutcomeUnknown, strict=True)
+def test_known_issue_a_read_whose_one_connection_a_proxy_loses_is_not_repeated(
+    copies: Copies, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert served_by(client) == 1
+    copies.await_standbys()
+    lost: list[Any] = []
+
+    def lose_one(link: Any) -> SimpleNamespace:
+        if "leader" not in link.path and not lost:
+            lost.append(link)
+            link.port = 0
+        return copies.respond(link)
+
+    monkeypatch.setattr(_Link, "getresponse", lose_one)
+    client.timeout_s = 20
+    assert served_by(client) == 1
