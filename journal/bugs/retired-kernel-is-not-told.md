@@ -13,4 +13,4 @@
   `a_retired_kernel_is_told_so_and_its_promises_settle` and the one after it in lab/sim/tests/scenarios/incarnations.rs, and
   `a_kernel_that_was_retired_and_removed_while_it_was_down_is_told_so_and_frees_its_money` in crates/cli/tests/commands/disks.rs.
 - **Cost:** a new table in format 4, and a new list in `roster.history`. A retired key can cost a kernel a TLS handshake and, with three copies, an empty record.
-- **Left:** a kernel that was away and cannot dial, or whose keys were withdrawn before its retirement, has no link and is not told.
+- **Left:** a kernel that was away and cannot dial has no link and is not told.

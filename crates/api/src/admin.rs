@@ -55,6 +55,8 @@ pub enum AdminRequest {
     Operators(Vec<Pass>),
     /// [`AdminAnswer::Output`] or [`AdminAnswer::Advice`] for each line that it prints, and then [`AdminAnswer::Exited`].
     Run(Invocation),
+    /// [`AdminAnswer::Line`]: this copy's `urls.revoked`, from this byte on.
+    Revocations(usize),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -344,6 +344,7 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
     history.copy_to(&dir, &config)?;
     operator.dir.share_archive_secrets(&dir)?;
     operator.dir.pass_on_backup_keys(&dir)?;
+    operator.dir.pass_on_revocations(&dir)?;
     vatkeep_node::Passes::load(&operator.dir)?.save(&dir)?;
     if tls {
         eprintln!("It needs its own certificate and key for clients, where kernel.toml says.");

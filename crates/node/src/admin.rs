@@ -137,6 +137,11 @@ impl Shared {
                 AdminRequest::Operators(changes) => self.change_passes(caller, by, changes).await,
                 AdminRequest::Backup => self.send_backup(by, &mut socket).await?,
                 AdminRequest::BackupRecipient => Ok(AdminAnswer::Line(self.backup_recipient())),
+                AdminRequest::Revocations(offset) => self
+                    .revocations_from(offset)
+                    .await
+                    .map(AdminAnswer::Line)
+                    .map_err(|error| refusal(format!("{error:#}"))),
                 AdminRequest::Run(invocation) => self
                     .delegate(by, invocation, &mut socket)
                     .await

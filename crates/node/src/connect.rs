@@ -183,7 +183,11 @@ impl Connector {
 
     fn identify(&self, stream: Stream, supposed: Option<KernelId>) -> io::Result<Connection> {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
-        let owner = |key| self.members.owner(key).or(self.members.retired_owner(key)).or(supposed);
+        let is_for_charter = stream.get_ref().1.alpn_protocol() == Some(CHARTER_ALPN_NAME);
+        let owner = |key| {
+            let replaced = self.members.replaced_owner(key).filter(|_| is_for_charter);
+            self.members.owner(key).or(self.members.retired_owner(key)).or(supposed).or(replaced)
+        };
         let owned = key.and_then(|key| Some((key, owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
         let agreed = match stream.get_ref().1.alpn_protocol() {

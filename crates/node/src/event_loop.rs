@@ -41,6 +41,7 @@ pub(crate) struct EventLoop {
     inputs: Vec<Input>,
     stop_by_us: Option<u64>,
     is_handing_over: bool,
+    is_supplanted: bool,
     step_aside_at_us: u64,
     /// The other copy that leads.
     leader: Option<u64>,
@@ -66,6 +67,7 @@ impl EventLoop {
             inputs: Vec::new(),
             stop_by_us: None,
             is_handing_over: false,
+            is_supplanted: false,
             step_aside_at_us: 0,
             leader: None,
             refusal: None,
@@ -267,9 +269,19 @@ impl EventLoop {
         self.set_space_low(is_space_low);
         self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));
         self.review_refusal();
-        self.port.set_role(Role::Serving);
+        self.review_role(true);
         self.shared.relays.set_lead(Lead::Here);
         Ok(())
+    }
+
+    /// Another machine may have this kernel's place, and then no peer would ever take what this one confirmed.
+    fn review_role(&mut self, has_booted: bool) {
+        let why = "the governors have admitted another key for this kernel; unless another machine has taken its place, run \
+            `vatkeep key rotate`, and have them admit `vatkeep member card`";
+        let is_supplanted = self.shared.roster.is_supplanted();
+        if std::mem::replace(&mut self.is_supplanted, is_supplanted) != is_supplanted || has_booted {
+            self.port.set_role(if is_supplanted { Role::Unavailable(why.into()) } else { Role::Serving });
+        }
     }
 
     fn set_space_low(&mut self, is_low: bool) {
@@ -305,6 +317,7 @@ impl EventLoop {
         self.list_copies();
         if let Some(running) = &mut self.running {
             running.reload();
+            self.review_role(false);
         } else if self.leader.is_some() {
             self.follow(self.leader);
         }

@@ -46,7 +46,7 @@ impl Head {
 }
 
 /// Names a URL without giving its use: the token's first three bytes, by which its row is found, and five of its hash.
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct UrlId(u64);
 

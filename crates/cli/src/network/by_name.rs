@@ -48,6 +48,9 @@ impl Part<'_> {
     async fn set(&mut self, vat: &str, label: String, setting: Setting, pass: Pass) -> Result<()> {
         let Setting { setter, getter, argument, wanted } = setting;
         let root = self.operator.admin.root(vat).await?;
+        if is_open(&wanted) && self.awaits_its_log(vat, root).await? {
+            return Ok(());
+        }
         let present = match self.client.read::<Value>(root, getter, &()).await {
             Err(error) if error.code == Code::NoSuchMethod => {
                 self.wait(format!("the vat {vat} has no `{setter}`; see `vatkeep vat upgrade`."));

@@ -266,6 +266,9 @@ impl<'a> Part<'a> {
         ) else {
             return Ok(());
         };
+        if self.awaits_its_log(&reference.vat, root).await? {
+            return Ok(());
+        }
         let (admin, written) = (&self.operator.admin, self.read(reference)?);
         let status = admin.status().await?;
         let current = written.filter(|name| (name.home, name.incarnation) == (status.id, status.incarnation));

@@ -13,14 +13,21 @@ use crate::paging::vat_rows;
 
 const MOST_NAMED: usize = 20;
 
+fn may_recover(vat: &Vat) -> bool {
+    vat.is_party() || vat.directory.is_some() || vat.accept.is_some() || vat.pay_by_name
+}
+
+fn closed(vat: &str) -> String {
+    format!("the vat {vat} is closed; see `vatkeep status`, then apply again.")
+}
+
 impl Part<'_> {
     /// Waits for a ledger or an escrow that is closed, or has come back with what the file does not give.
     pub async fn review(&mut self, vat: &Vat) -> Result<()> {
         let name = &vat.name;
-        let is_party = vat.is_party() || vat.directory.is_some() || vat.accept.is_some() || vat.pay_by_name;
-        let Some(&root) = self.held.get(&**name).filter(|_| is_party) else { return Ok(()) };
+        let Some(&root) = self.held.get(&**name).filter(|_| may_recover(vat)) else { return Ok(()) };
         if self.look(root, "recovery", json!([])).await?["open"] == false {
-            self.wait(format!("the vat {name} is closed; see `vatkeep status`, then apply again."));
+            self.wait(closed(name));
             return Ok(());
         }
         let Status { incarnation, is_reincarnated, .. } = self.operator.admin.status().await?;
@@ -44,15 +51,34 @@ impl Part<'_> {
         Ok(())
     }
 
+    /// Such a vat answers from its backup, which hides what has been changed by hand since.
+    pub async fn awaits_its_log(&mut self, vat: &str, root: Ref) -> Result<bool> {
+        if !may_recover(self.wanted.vats[&vat.to_owned()]) {
+            return Ok(false);
+        }
+        let recovery = self.look(root, "recovery", json!([])).await?;
+        let mut waits = recovery["waits_for"].as_array().into_iter().flatten();
+        let lacks_it = recovery["open"] == false
+            && recovery["directory"].is_string()
+            && waits.any(|it| it["party"] == "directory");
+        if lacks_it {
+            self.wait(closed(vat));
+        }
+        Ok(lacks_it)
+    }
+
     /// What members have had for the asking is left out.
     async fn strays(&self, vat: &Vat, root: Ref) -> Result<Vec<String>> {
-        let is_given = |name: &Value, methods: &[&str]| {
-            self.wanted.references.values().any(|(it, _)| {
+        // `None` if the file does not give it at all.
+        let takers = |name: &Value, methods: &[&str]| {
+            let givers = self.wanted.references.values().filter(|(it, _)| {
                 it.vat == vat.name
                     && it.method.as_deref().is_some_and(|method| methods.contains(&method))
                     && json!(it.args)[0] == *name
-            })
+            });
+            givers.map(|(_, to)| to.clone()).reduce(|all, more| &all | &more)
         };
+        let is_given = |name: &Value, methods: &[&str]| takers(name, methods).is_some();
         let (mut strays, roster) = (Vec::new(), self.operator.roster_in_force().await?);
         for setting in settings(vat).iter().filter(|it| !is_open(&it.wanted)) {
             if is_open(&self.look(root, setting.getter, json!([])).await?) {
@@ -67,6 +93,19 @@ impl Part<'_> {
                 && claimed.contains(&mandate["terms"]);
             if mandate["revoked"] == false && !is_claimed && !is_given(name, &["mandate"]) {
                 strays.push(format!("the mandate {name}"));
+            }
+        }
+        for user in vat_rows(&self.client, root, "escrows").await? {
+            let kernel = user["escrow"].as_str().and_then(|it| it.split('/').next()?.parse().ok());
+            if let Some((kernel, to)) = kernel.zip(takers(&user["mandate"], &["mandate"]))
+                && kernel != self.operator.config.id
+                && !to.contains(&kernel)
+            {
+                strays.push(format!(
+                    "{}'s use of the mandate {}",
+                    self.operator.name(kernel),
+                    user["mandate"]
+                ));
             }
         }
         for connection in vat_rows(&self.client, root, "ledgers").await? {

@@ -223,3 +223,77 @@ async fn joining_again_leaves_what_the_operator_has_narrowed() {
     assert_eq!(at.call("ledger acceptance").await, json!({ "limit": 50, "credit": [[1, 5]] }));
     assert_eq!(at.call("ledger mandates").await["rows"][0]["terms"]["limit"], 3);
 }
+
+#[tokio::test]
+async fn nothing_is_given_by_a_ledger_that_has_yet_to_hear_what_was_changed_by_hand() {
+    let mut pair = Pair::new().await;
+    let (alpha, file) = (pair.alpha.clone(), enrolled(&pair).await + &mandate("m"));
+    for (limit, then) in [
+        ("limit = 9", "backup saved"),
+        ("limit = 5", r#"call ledger mandate '"m"' '{"debit": [], "limit": 0}'"#),
+    ] {
+        alpha.put("network.toml", file.replace("limit = 9", limit));
+        alpha.ok(APPLY).await;
+        alpha.ok(then).await;
+    }
+    pair.beta.ok("stop").await;
+    alpha.ok("stop").await;
+    alpha.ok("restore saved --new-incarnation --yes").await;
+    pair.running.push(pair.shop.run(&alpha).await);
+    let directory_returns = async {
+        let enrols = async || {
+            alpha.ok("action export").await.rsplit("start on a backup").next().unwrap().contains(".enrol")
+        };
+        crate::harness::eventually("apply had begun", enrols).await;
+        crate::harness::eventually_within(5, async || {
+            alpha.ok("action export").await.contains(r#"limit\":5"#)
+        })
+        .await;
+        pair.shop.run(&pair.beta).await
+    };
+    let (_, _beta) = tokio::join!(waits(&alpha, "", ""), directory_returns);
+    alpha.until("call ledger recovery", r#""open":true"#).await;
+    assert_eq!(alpha.call("ledger mandates").await["rows"][0]["terms"]["limit"], 0);
+}
+
+#[tokio::test]
+async fn after_a_restore_a_taker_that_only_a_forgotten_file_had_is_named() {
+    let mut pair = Pair::new().await;
+    let (alpha, file) = (pair.alpha.clone(), enrolled(&pair).await + &mandate("m"));
+    let unshared = file.replace("to = ['beta']", "");
+    for (file, then) in [(&unshared, "backup saved"), (&file, "status")] {
+        alpha.put("network.toml", file);
+        alpha.ok(APPLY).await;
+        alpha.ok(then).await;
+    }
+    let name = std::fs::read_to_string(alpha.0.join("references/m.ref")).unwrap();
+    let given = json!({ "$ref": pair.beta.ok(format_args!("ref import {name}")).await });
+    pair.beta.ok("vat deploy taker example:escrow").await;
+    pair.beta.call(format_args!(r#"taker connect '"alpha"' '{given}'"#)).await;
+    alpha.ok("stop").await;
+    alpha.ok("restore saved --new-incarnation --yes").await;
+    pair.running.push(pair.shop.run(&alpha).await);
+    for vat in ["ledger", "escrow"] {
+        alpha.until(format_args!("call {vat} recovery"), r#""open":true"#).await;
+    }
+    alpha.put("network.toml", unshared);
+    waits(&alpha, "--yes", r#"beta's use of the mandate "m""#).await;
+    alpha.put("network.toml", file);
+    finishes(&alpha, "").await;
+}
+
+#[tokio::test]
+#[should_panic = "the money has no line"]
+async fn known_issue_money_that_comes_back_after_a_restore_has_no_line_in_the_record() {
+    let mut pair = Pair::new().await;
+    let alpha = pair.alpha.clone();
+    enrolled(&pair).await;
+    for line in
+        ["backup saved", "call ledger open_accounts 1 1 999", "stop", "restore saved --new-incarnation --yes"]
+    {
+        alpha.ok(line).await;
+    }
+    pair.running.push(pair.shop.run(&alpha).await);
+    alpha.until("call ledger balance 1", r#""balance":999"#).await;
+    assert!(alpha.ok("action export").await.contains("[1,1,999]"), "the money has no line");
+}

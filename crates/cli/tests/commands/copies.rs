@@ -428,11 +428,39 @@ async fn a_pinned_url_stays_revoked_when_an_earlier_backup_is_restored_at_any_co
         let url = at.ok("vat deploy ledger example:ledger").await;
         at.ok(format_args!("backup {file:?}")).await;
         at.ok(format_args!("url revoke {url} --yes")).await;
-        let is_saved = async || at.0.join("urls.revoked").metadata().is_ok_and(|file| file.len() > 0);
+        let is_saved = async || lists_a_revocation(&at);
         crate::harness::eventually_within(20, is_saved).await;
         network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
         at.ok(format_args!("restore {file:?} --yes {flag}")).await;
         network.start_all().await.unwrap();
         at.refuses(format_args!("call {url} summary"), "UrlRevoked").await;
     }
+}
+
+fn lists_a_revocation(at: &At) -> bool {
+    std::fs::read_to_string(at.0.join("urls.revoked")).is_ok_and(|text| text.contains("url:"))
+}
+
+#[tokio::test]
+async fn a_revocation_is_listed_at_a_copy_that_was_away_and_where_only_the_record_had_it() {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    let (at, away) = (At(network.dir(leader)), Slot { kernel: 0, copy: (leader.copy + 1) % 3 });
+    at.ok("copies status --wait").await;
+    network.kill(away);
+    at.ok(format_args!("url revoke {} --yes", at.ok("vat deploy ledger example:ledger").await)).await;
+    network.start(away).unwrap();
+    let all_list_it =
+        async || network.slots().into_iter().all(|slot| lists_a_revocation(&At(network.dir(slot))));
+    crate::harness::eventually("the copy that was away listed it", all_list_it).await;
+
+    // As 0.6 left them.
+    network.slots().into_iter().for_each(|slot| network.kill(slot));
+    network
+        .slots()
+        .into_iter()
+        .for_each(|slot| std::fs::remove_file(network.dir(slot).join("urls.revoked")).unwrap());
+    network.start_all().await.unwrap();
+    crate::harness::eventually("it was taken from the record", all_list_it).await;
 }

@@ -124,3 +124,67 @@ async fn what_is_done_to_a_stopped_kernel_is_recorded_once_at_its_next_start() {
         alpha.ok("stop").await;
     }
 }
+
+#[tokio::test]
+async fn a_kernel_whose_key_was_withdrawn_before_its_retirement_is_told_of_that() {
+    for is_governed in [false, true] {
+        let mut shop = Workshop::new();
+        let alpha = shop.init("alpha").await;
+        let beta = At(alpha.0.with_file_name("beta"));
+        beta.ok(format_args!("init --address 127.0.0.1:{}", shop.ports(2))).await;
+        exchange_cards(&alpha, &beta).await;
+        let _running = (shop.run(&alpha).await, shop.run(&beta).await);
+        open_bank(&alpha).await;
+        let ledger = beta.ok(format_args!("ref import {}", alpha.ok("ref share ledger").await)).await;
+        if is_governed {
+            crate::governors::found(&[alpha.clone(), beta.clone()]).await;
+            crate::governors::comes_to_list(&alpha, "beta", "keys", json!([beta.ok("key rotate").await]))
+                .await;
+        }
+        beta.ok(format_args!("call {ledger} summary")).await;
+
+        alpha.ok(format_args!("member set beta --withdraw-key {}", beta.ok("key show").await)).await;
+        alpha.ok("peer retire beta --yes").await;
+
+        let ran = beta.run(format_args!("call {ledger} open_accounts 2 1 5 --timeout 60")).await;
+        assert!(ran.err.contains("PeerRetired"), "{ran:?}");
+        assert_eq!(alpha.call("ledger summary").await["total"], 500);
+    }
+}
+
+#[tokio::test]
+#[should_panic = "it confirmed a write"]
+async fn known_issue_an_ended_incarnation_serves_though_its_only_peer_knows_a_later_one_with_another_key() {
+    let mut shop = Workshop::new();
+    let (north, south) = (shop.init("north").await, shop.init("south").await);
+    exchange_cards(&north, &south).await;
+    let _running = (shop.run(&north).await, shop.run(&south).await);
+    let meet = async |at: &At| {
+        open_bank(at).await;
+        let ledger = south.ok(format_args!("ref import {}", at.ok("ref share ledger").await)).await;
+        south.ok(format_args!("call {ledger} summary")).await;
+        at.ok("stop").await;
+    };
+    meet(&north).await;
+
+    let spare = At(north.0.with_file_name("spare"));
+    std::fs::create_dir(&spare.0).unwrap();
+    for file in ["kernel.toml", "roster.toml"] {
+        std::fs::copy(north.0.join(file), spare.0.join(file)).unwrap();
+    }
+    let key = north.ok("governor new spare/key.pem").await;
+    for at in [&spare, &south] {
+        at.ok(format_args!("member set north --add-key {key}")).await;
+    }
+    spare.ok("incarnation new --yes").await;
+    let _spare = shop.run(&spare).await;
+    meet(&spare).await;
+
+    let _returned = shop.run(&north).await;
+    north.until("check", "incarnation").await;
+    assert_ne!(
+        north.run("call ledger open_accounts 2 1 5 --timeout 30").await.code,
+        Some(0),
+        "it confirmed a write"
+    );
+}

@@ -285,3 +285,17 @@ async fn a_command_is_refused_if_its_variables_name_two_kernels() {
     let both = status.env("VATKEEP_DIR", &south.0).output().unwrap();
     assert!(!both.status.success() && String::from_utf8_lossy(&both.stderr).contains("name two kernels"));
 }
+
+#[tokio::test]
+#[should_panic = "it still works"]
+async fn known_issue_a_url_that_an_operator_made_at_the_client_port_outlasts_their_withdrawal() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    let root = ada.ok("vat deploy ledger example:ledger").await;
+    let reader = ada.0.call(format_args!("{root} reader")).await["$ref"].take();
+    bank.ok("operator withdraw ada --yes").await;
+    assert_ne!(bank.run(format_args!("call {reader} summary")).await.code, Some(0), "it still works");
+}

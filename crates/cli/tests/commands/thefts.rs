@@ -119,3 +119,40 @@ async fn a_key_is_not_withdrawn_from_under_the_copies_that_use_it() {
     copies[0].ok("copies status --wait").await;
     copies[0].until("check", "OK").await;
 }
+
+#[tokio::test]
+async fn a_machine_that_returns_after_the_governors_have_admitted_its_replacement_confirms_nothing() {
+    let (network, all) = governed(2, 1).await;
+    let root = all[1].ok("vat deploy ledger example:ledger").await;
+    network.kill(1);
+    let mut card = all[1].json("member card").await;
+    card["keys"] = json!([all[0].ok("governor new replacement.pem").await]);
+    card["addresses"] = json!([network.spare_address().unwrap()]);
+    all[0].put("card", card.to_string());
+    enact(&all[0], "admit card").await;
+
+    network.start(1).unwrap();
+    all[1].until("check", "have admitted another key").await;
+    let ran = all[1].run(format_args!("call {root} open_accounts 1 1 5 --timeout 1")).await;
+    assert!(ran.code != Some(0) && ran.err.contains("have admitted another key"), "{ran:?}");
+
+    all[1].ok("key rotate --yes").await;
+    all[1].until("call ledger summary", r#""total":0"#).await;
+}
+
+#[tokio::test]
+async fn a_member_that_had_rotated_and_was_suspended_while_a_kernel_left_and_joined_comes_back() {
+    let (network, all) = governed(3, 1).await;
+    let keys = json!([all[1].ok("key rotate").await]);
+    comes_to_list(&all[0], "k1", "keys", keys.clone()).await;
+    enact(&all[2], "suspend k1").await;
+    comes_to_list(&all[0], "k1", "keys", json!([])).await;
+    network.stop(0).await.unwrap();
+    all[0].ok("charter leave --yes").await;
+    assert_eq!(entry(&all[0], "k1").await, Value::Null);
+    all[0].put("invitation", all[2].ok("charter invite").await);
+    all[0].ok("join invitation --yes").await;
+    restart(&network, 0).await;
+    enact(&all[2], "reinstate k1").await;
+    comes_to_list(&all[0], "k1", "keys", keys).await;
+}

@@ -40,6 +40,9 @@ pub(crate) struct Amendments {
     /// The keys that those members had until then. Whoever shows one is told of the retirement, and nothing else.
     #[serde(default)]
     pub last_keys: BTreeMap<PublicKey, KernelId>,
+    /// Whose each withdrawn key was, so that it can be told the same.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    former_keys: BTreeSet<(PublicKey, KernelId)>,
     /// What operators last did to single copies, and when. Whichever leads adds these to the record of actions.
     #[serde(default)]
     actions: BTreeSet<(u64, String)>,
@@ -147,6 +150,7 @@ impl Amendments {
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
         self.retired.extend(&other.retired);
+        self.former_keys.extend(&other.former_keys);
         self.charter = self.charter.max(other.charter);
         for (restore, is_vouched) in &other.restores {
             *self.restores.entry(restore.clone()).or_default() |= is_vouched;
@@ -262,6 +266,7 @@ impl Amendments {
         let (owners_before, owners_after) = (before.owners(), after.owners());
         let (earlier, present) = (before.by_id(), after.by_id());
         for (&key, &owner) in owners_before.iter().filter(|(key, _)| !owners_after.contains_key(key)) {
+            self.former_keys.insert((key, owner));
             let has_left = !present.contains_key(&owner) && !self.is_withdrawn(key);
             self.set_standing(key, if has_left { Standing::Left } else { Standing::Withdrawn });
         }
@@ -332,6 +337,16 @@ impl Amendments {
         if self.keys.get(key).is_none() {
             self.set_standing(key, Standing::Of(id));
         }
+    }
+
+    pub fn give(&mut self, id: KernelId, keys: Vec<PublicKey>) {
+        keys.into_iter().for_each(|key| self.set_standing(key, Standing::Of(id)));
+    }
+
+    /// Every key that a retired member has had here.
+    pub fn retired_keys(&self) -> BTreeMap<PublicKey, KernelId> {
+        let former = self.former_keys.iter().copied().filter(|(_, id)| self.retired.contains(id));
+        former.chain(self.last_keys.clone()).collect()
     }
 
     /// Also those of members that have been removed.

@@ -60,7 +60,7 @@ pub(super) fn roster(charter: &Charter, own: Roster, amendments: &Amendments, us
     for seat in charter.seats().values().filter(|seat| seat.is_on_the_roster() || seat.card.id == us) {
         let (mut member, listed) = (seat.card.clone(), listed.get(&seat.card.id));
         let by_hand = listed.map_or(&[][..], |it| &it.keys);
-        let is_vouched = |key| by_hand.contains(&key) || amendments.gives(seat.card.id, key);
+        let is_vouched = |key| is_vouched(seat, listed.copied(), amendments, key);
         if member.id == us {
             // Its copies must reach each other, whatever has become of it, and whatever a thief has withdrawn.
             let withdrawn = charter.withdrawn_by(us, |key| is_vouched(key) || amendments.is_withdrawn(key));
@@ -71,7 +71,7 @@ pub(super) fn roster(charter: &Charter, own: Roster, amendments: &Amendments, us
         } else if is_shut_out(seat, amendments) {
             member.keys.clear();
         } else {
-            member.keys = seat.keys_without(|key| amendments.is_withdrawn(key), is_vouched);
+            member.keys = trusted_keys(seat, listed.copied(), amendments);
         }
         // The operator may have a way of its own to a member, which holds until that one moves.
         if let Some(listed) = listed.filter(|it| it.id != us && !seat.has_moved) {
@@ -100,6 +100,22 @@ pub(super) fn roster(charter: &Charter, own: Roster, amendments: &Amendments, us
     Roster::new(members)
 }
 
+fn is_vouched(seat: &Seat, listed: Option<&Member>, amendments: &Amendments, key: PublicKey) -> bool {
+    listed.is_some_and(|it| it.keys.contains(&key)) || amendments.gives(seat.card.id, key)
+}
+
+/// Those that another member has here while it is not shut out.
+pub(super) fn trusted_keys(seat: &Seat, listed: Option<&Member>, amendments: &Amendments) -> Vec<PublicKey> {
+    seat.keys_without(|key| amendments.is_withdrawn(key), |key| is_vouched(seat, listed, amendments, key))
+}
+
+/// The keys that governors have taken from other members. They pass TLS only to be shown the admission that did so.
+pub(super) fn replaced(charter: &Charter, us: KernelId) -> BTreeMap<PublicKey, KernelId> {
+    let others = charter.seats().iter().filter(|(id, _)| **id != us);
+    let withdrawn = others.flat_map(|(&id, seat)| seat.withdrawn.iter().map(move |&key| (key, id)));
+    withdrawn.filter(|&(key, id)| charter.has_replaced(id, key)).collect()
+}
+
 fn is_shut_out(seat: &Seat, amendments: &Amendments) -> bool {
     seat.standing != Standing::Active || amendments.retired.contains(&seat.card.id)
 }
@@ -112,8 +128,14 @@ pub(super) fn outsiders(
 ) -> Vec<(PublicKey, KernelId)> {
     let shut_out =
         charter.seats().values().filter(|seat| seat.card.id != us && is_shut_out(seat, amendments));
-    let keys = shut_out.flat_map(|seat| seat.card.keys.iter().map(|&key| (key, seat.card.id)));
-    keys.filter(|(key, _)| !amendments.is_withdrawn(*key)).collect()
+    let keys = |seat: &Seat| {
+        let is_over = seat.standing == Standing::Expelled || amendments.retired.contains(&seat.card.id);
+        let all = seat.card.keys.iter().chain(seat.withdrawn.iter().filter(|_| is_over));
+        Vec::from_iter(
+            all.filter(|key| is_over || !amendments.is_withdrawn(**key)).map(|&key| (key, seat.card.id)),
+        )
+    };
+    shut_out.flat_map(|seat| keys(seat)).collect()
 }
 
 /// Refuses an edit of the file that would take a member's name for another kernel.

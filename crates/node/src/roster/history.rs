@@ -291,8 +291,14 @@ impl History {
         let (before, mut after, mark) = (history.by_hand(), history.in_force(), history.amendments.charter);
         // A suspended member is removed, so that its keys can come back with it.
         after.members.retain(|member| !member.keys.is_empty() || member.id == config.id);
-        history.amendments.record(&before, &after, Withdrawn::Stay);
         let seats = history.charter.iter().flat_map(|charter| charter.seats().values());
+        let suspended = seats.clone().filter(|seat| seat.standing == vatkeep_charter::Standing::Suspended);
+        let trusted = Vec::from_iter(suspended.map(|seat| {
+            (seat.card.id, governed::trusted_keys(seat, before.member(seat.card.id), &history.amendments))
+        }));
+        history.amendments.record(&before, &after, Withdrawn::Stay);
+        // The keys that added these are withdrawn next, and will be no warrant for them.
+        trusted.into_iter().for_each(|(id, keys)| history.amendments.give(id, keys));
         seats.flat_map(|seat| &seat.withdrawn).for_each(|key| history.amendments.withdraw(*key));
         history.amendments.restores.values_mut().for_each(|is_vouched| *is_vouched = true);
         let earlier = dir.earlier_identities()?.into_iter().map(|(key, _)| key);

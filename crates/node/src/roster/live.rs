@@ -64,9 +64,10 @@ struct Notice {
 impl State {
     fn members(&self) -> Members {
         let History { amendments, charter, id, .. } = &self.history;
-        let mut outsiders = amendments.last_keys.clone();
+        let mut outsiders = amendments.retired_keys();
         outsiders.extend(charter.iter().flat_map(|charter| governed::outsiders(charter, amendments, *id)));
-        Members::with_retired(self.history.in_force(), &self.key, outsiders)
+        let replaced = charter.as_ref().map(|charter| governed::replaced(charter, *id)).unwrap_or_default();
+        Members::with_retired(self.history.in_force(), &self.key, outsiders, replaced)
     }
 
     /// How this copy's charter compares with what the kernel is known to have had.
@@ -118,6 +119,15 @@ impl Live {
     pub(super) fn is_in_doubt(&self) -> bool {
         self.summary().is_some()
             && lock(&self.state).history.amendments.restores.values().any(|is_vouched| !is_vouched)
+    }
+
+    /// Whether the governors have admitted this kernel's ID again without the key that this copy runs with.
+    pub fn is_supplanted(&self) -> bool {
+        let State { history: History { charter, id, .. }, key, .. } = &*lock(&self.state);
+        let key = key.public();
+        charter
+            .as_ref()
+            .is_some_and(|it| it.has_replaced(*id, key) && it.withdrawn_by(*id, |_| false).contains(&key))
     }
 
     pub(super) fn is_retired(&self, id: KernelId) -> bool {

@@ -39,6 +39,13 @@ pub struct Position {
     pub revoked: bool,
 }
 
+#[record]
+pub struct User {
+    /// Its address.
+    pub escrow: String,
+    pub mandate: String,
+}
+
 #[record(compact)]
 pub(super) struct Grant {
     pub terms: Terms,

@@ -617,6 +617,15 @@ impl Ledger {
         self.list_mandates(after.as_ref(), limit)
     }
 
+    /// Those that are connected under a mandate that is in force.
+    pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Page<mandate::User, Tie> {
+        Page::of(self.connections.iter_after(after.as_ref()), limit, |(escrow, _), connection| {
+            let (name, generation) = connection.mandate?;
+            self.terms_in_force(&name, Some(generation)).ok()?;
+            Some(mandate::User { escrow: escrow.clone(), mandate: members::shown_name(&name) })
+        })
+    }
+
     /// Whether a version before 0.6 has run it.
     fn predates_keys(&self) -> bool {
         self.unkeyed.is_some()

@@ -68,7 +68,16 @@ fn batch<'a>(statements: impl Iterator<Item = &'a Signed>) -> Vec<Signed> {
     statements.take_while(fits).cloned().collect()
 }
 
+fn concerning(charter: &Charter, member: KernelId, has: &[Digest]) -> Vec<Signed> {
+    batch(charter.lacking(has).filter(|it| it.change().member().is_none_or(|about| about == member)))
+}
+
 impl Shared {
+    fn knows(&self, member: KernelId, key: crate::PublicKey) -> bool {
+        let members = self.members();
+        members.owner(key).or(members.retired_owner(key)) == Some(member)
+    }
+
     /// Fails unless the two then have the same charter.
     pub(super) async fn exchange_with(
         self: &Arc<Self>,
@@ -106,16 +115,12 @@ impl Shared {
                 bail!("it no longer counts this kernel as a member");
             }
         };
-        let (charter, members) = (self.roster.charter(), self.members());
-        let is_known = members.owner(key).or(members.retired_owner(key)) == Some(member);
-        let concerns_it = |it: &&Signed| it.change().member().is_none_or(|about| about == member);
+        let charter = self.roster.charter();
         let told = match charter.as_deref() {
-            Some(charter) if is_known => {
+            Some(charter) if self.knows(member, key) => {
                 self.last_word(charter, member).unwrap_or_else(|| batch(charter.lacking(&has)))
             }
-            Some(charter) if charter.has_listed(member, key) => {
-                batch(charter.lacking(&has).filter(concerns_it))
-            }
+            Some(charter) if charter.has_listed(member, key) => concerning(charter, member, &has),
             _ => Vec::new(),
         };
         send(&mut stream, &(told, digests(charter.as_deref()))).await?;
@@ -160,7 +165,7 @@ impl Shared {
 
     async fn answer_exchange(
         self: Arc<Self>,
-        Connection { member, mut stream, .. }: Connection,
+        Connection { member, key, mut stream, .. }: Connection,
     ) -> Result<()> {
         move_stream(&mut stream, &self.side)?;
         let theirs: Summary = receive(&mut stream).await?;
@@ -169,6 +174,9 @@ impl Shared {
             None => Reply::NotOfThisNetwork,
             Some(_) if let Some(word) = charter.as_deref().and_then(|it| self.last_word(it, member)) => {
                 Reply::Last(word)
+            }
+            Some(_) if !self.knows(member, key) => {
+                Reply::Last(charter.as_deref().map(|it| concerning(it, member, &[])).unwrap_or_default())
             }
             Some(ours) if ours == theirs => Reply::Same,
             Some(_) => Reply::Has(digests(charter.as_deref())),
