@@ -332,6 +332,7 @@ impl Running {
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
+            self.freshness.note_contact(context);
             let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
             Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
             self.node.tick();

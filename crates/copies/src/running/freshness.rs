@@ -38,11 +38,16 @@ impl Freshness {
 
     pub fn hear(&mut self, context: &Context, kind: MessageType) {
         if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
-            let before_us = std::mem::replace(&mut self.heard_us, context.now_us);
-            let silence_us = context.now_us.saturating_sub(before_us);
-            if silence_us <= USUAL_SILENCE_TICKS * context.config.tick_us {
-                self.sent_us = context.now_us.min(self.sent_us + FORGETTING * silence_us);
-            }
+            self.note_contact(context);
+        }
+    }
+
+    /// With a leader, which may be this copy.
+    pub fn note_contact(&mut self, context: &Context) {
+        let before_us = std::mem::replace(&mut self.heard_us, context.now_us);
+        let silence_us = context.now_us.saturating_sub(before_us);
+        if silence_us <= USUAL_SILENCE_TICKS * context.config.tick_us {
+            self.sent_us = context.now_us.min(self.sent_us + FORGETTING * silence_us);
         }
     }
 }

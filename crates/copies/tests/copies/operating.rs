@@ -558,3 +558,17 @@ fn a_new_leader_is_told_how_old_the_last_record_can_be() {
         assert!((stopped_us - 600_000..stopped_us).contains(&told_us), "{told_us} against {stopped_us}");
     }
 }
+
+#[test]
+fn a_copy_that_leads_again_does_not_take_its_own_tenure_for_a_silence() {
+    let mut world = World::with_seed(1);
+    world.run_ms(30_000);
+    let first = world.leader();
+    for next in [world.followers()[0], first] {
+        world.run_ms(3000);
+        world.core(world.leader()).hand_over(Some(next)).unwrap();
+        world.run_until("it led", |world| world.leader() == next);
+    }
+    let age_us = world.now_us - world.told_last_record_us.unwrap();
+    assert!(age_us < 1_000_000, "{age_us} us");
+}
