@@ -112,7 +112,13 @@ impl Engine {
                     self.refuse(conn, Closing::Kernel(error));
                 }
             }
-            other => self.gate.hold_output(other),
+            other => {
+                // Replies have a bound of their own.
+                if let Output::Log { text, .. } | Output::Alarm(text) = &other {
+                    self.gate.count_held(size_of::<Output>() + text.len());
+                }
+                self.gate.hold_output(other)
+            }
         }
     }
 

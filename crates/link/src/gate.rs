@@ -79,6 +79,14 @@ impl<T> Gate<T> {
         self.outputs.push_back((self.records(), output));
     }
 
+    /// Counts bytes that wait for the newest record as that record's own.
+    pub fn count_held(&mut self, bytes: usize) {
+        if let Some(newest) = self.unsynced.back_mut() {
+            *newest += bytes;
+            self.unsynced_bytes += bytes;
+        }
+    }
+
     /// Every record up to this number is durable.
     pub fn open_through(&mut self, number: u64) {
         assert!(number <= self.records(), "record {number} was reported durable before it was sealed");

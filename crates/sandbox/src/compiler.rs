@@ -85,8 +85,8 @@ impl Compiler {
         self.compiled(code, module).map(|_| code)
     }
 
-    pub(crate) fn has(&self, code: CodeId) -> bool {
-        self.ready().contains_key(&code)
+    pub(crate) fn get(&self, code: CodeId) -> Option<Compiled> {
+        self.ready().get(&code).cloned()
     }
 
     pub(crate) fn forget(&self, code: CodeId) {
@@ -94,8 +94,8 @@ impl Compiler {
     }
 
     pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
-        if let Some(compiled) = self.ready().get(&code) {
-            return Ok(compiled.clone());
+        if let Some(compiled) = self.get(code) {
+            return Ok(compiled);
         }
         let compiled = match program::split(module).filter(|_| module.len() <= MAX_MODULE_BYTES) {
             Some((interpreter, program)) => {

@@ -46,6 +46,8 @@ pub const MAX_STACK_BYTES: usize = 512 << 10;
 
 /// Each instance reserves 8 GiB of addresses, and one is made again in well under a millisecond.
 const MAX_INSTANCES: usize = 256;
+/// Each instance has its own copy of its module's data, so a sandbox that only helps another takes this much of them.
+const MAX_SHARED_BYTES: usize = 64 << 20;
 /// Each may take a core and a crank's memory. A crank that finds none free looks again after a wait.
 const MAX_CRANK_THREADS: usize = 4;
 const THREAD_WAIT: std::time::Duration = std::time::Duration::from_millis(5);
@@ -81,14 +83,22 @@ impl Sandbox {
         }
     }
 
-    /// Loads a module that another sandbox with the same compiler has. Returns false if none has.
+    /// Loads a module that another sandbox with the same compiler has. Returns false if none has, or this one has no room for it.
     pub fn share(&mut self, code: CodeId) -> bool {
-        self.modules.contains_key(&code) || self.compiler.has(code) && self.load(code, &[]).is_ok()
+        if self.modules.contains_key(&code) {
+            return true;
+        }
+        let held_bytes: usize =
+            self.modules.values().map(|loaded| loaded.compiled.image.copied_bytes()).sum();
+        let fits = |compiled: &Compiled| held_bytes + compiled.image.copied_bytes() <= MAX_SHARED_BYTES;
+        let Some(compiled) = self.compiler.get(code).filter(fits) else { return false };
+        self.modules.insert(code, Loaded { compiled, instance: None });
+        true
     }
 
     /// For [`Vm::prepare`], where there is another thread to do it. [`Vm::load`] then gives its result.
     pub fn compile_aside(&mut self, code: CodeId, module: &[u8]) -> Option<SlowWork> {
-        if self.prepared.contains_key(&code) || self.compiler.has(code) {
+        if self.prepared.contains_key(&code) || self.compiler.get(code).is_some() {
             return None;
         }
         let (compiler, module, result) =

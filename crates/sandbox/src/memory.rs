@@ -39,6 +39,11 @@ impl Image {
         }
     }
 
+    /// About how much of it each instance copies.
+    pub fn copied_bytes(&self) -> usize {
+        self.bytes.len() + self.base.as_ref().map_or(0, |base| base.copied_bytes())
+    }
+
     /// Where it differs from its base, if it has one.
     pub fn changes(&self) -> Option<Range<usize>> {
         self.base.as_ref().map(|_| self.start..self.start + self.bytes.len())

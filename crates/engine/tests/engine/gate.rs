@@ -76,6 +76,18 @@ fn cranks_stop_while_too_much_is_unsynced_and_start_again_by_themselves() {
 }
 
 #[test]
+fn log_lines_that_wait_for_a_sync_count_as_unsynced() {
+    let mut world = World::new(Options { max_unsynced_bytes: 100_000, ..Options::default() });
+    world.members[0].is_syncing = false;
+    let (target, args) = (world.members[0].own_url, no_arguments());
+    world.request(0, Request::Call { target, method: "chatter".into(), args, key: None });
+    world.run(200);
+
+    let cranks = world.members[0].engine.status().counters.cranks;
+    assert!((50..3000).contains(&cranks), "{cranks} lines of 1,000 bytes wait");
+}
+
+#[test]
 fn the_driver_is_told_when_no_one_waits_for_a_record() {
     let mut world = World::connected();
     world.call(0);

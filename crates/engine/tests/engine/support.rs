@@ -50,6 +50,11 @@ impl Vm for Echo {
                 host.watch(target, target).unwrap();
                 (End::Return(null.to_buf()), 1)
             }
+            Delivery::Call { target, method: "chatter", .. } => {
+                host.log(vatkeep_abi::Level::Info, &"x".repeat(1000));
+                host.notify(target, "chatter", null, 0).unwrap();
+                (End::Return(null.to_buf()), 1)
+            }
             Delivery::Call { method: "alarm", .. } => {
                 host.set_alarm(AlarmId { name: "late", subject: "it" }, "look", Raise::AfterMs(60_000))
                     .unwrap();

@@ -129,7 +129,7 @@ impl ClientStep<'_> {
         if self.call_ended_at(key.0, promise).is_err() {
             return self.free_key(&key);
         }
-        let (loan, mut outcome) = (self.policy().loan_of(owner, outcome), self.for_clients(outcome));
+        let (loan, mut outcome) = (self.policy().loan_of(owner, outcome, 0), self.for_clients(outcome));
         if let Err(Rejection { effect: effect @ Effect::DidNotRun, .. }) = &mut outcome
             && self.past.predates_restore(promise.0)
         {

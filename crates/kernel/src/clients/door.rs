@@ -39,6 +39,7 @@ struct Waiting {
     first: RequestId,
     /// The request's own, then those of its repeats.
     ids: SmallVec<[RequestId; 2]>,
+    stream: StreamId,
     request: Request,
     since_us: u64,
     pin: Pin,
@@ -49,12 +50,21 @@ struct Waiting {
 pub(crate) enum Line {
     /// Those for the same vat. With none, those for objects that no vat here has.
     Of(Option<VatId>),
-    /// All, as a revocation must, and a request for a promise, which may stand for any object.
+    /// All on its stream, as a request for a promise must, since that may stand for any object.
+    Stream,
+    /// All, as a revocation must.
     All,
 }
 
 /// The round in which a request is served, and how many came before it.
 type Place = (u64, u64);
+
+/// The rounds of a stream's newest request, and of its newest that no other of its own may pass.
+#[derive(Clone, Copy, Default)]
+struct StreamRounds {
+    last: u64,
+    floor: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Door {
@@ -65,6 +75,7 @@ pub(super) struct Door {
     floor_round: u64,
     /// The round of each line's newest request.
     last_rounds: Lookup<(Option<VatId>, StreamId), u64>,
+    streams: Lookup<StreamId, StreamRounds>,
     /// Where the newest waiting call with each key is.
     places: Lookup<OutcomeKey, Place>,
     /// The newest revocation, while it waits.
@@ -86,17 +97,13 @@ impl Door {
 
     fn next_place(&mut self, line: Line, stream: StreamId, now_us: u64) -> Place {
         let end_round = self.queue.keys().next_back().map_or(self.floor_round, |place| place.0);
-        let round = match line {
-            Line::Of(vat) => {
-                let last = self.last_rounds.entry((vat, stream)).or_default();
-                *last = self.floor_round.max(*last) + 1;
-                *last
-            }
-            Line::All => {
-                self.floor_round = end_round + 1;
-                self.floor_round
-            }
+        let round = if line == Line::All {
+            self.floor_round = end_round + 1;
+            self.floor_round
+        } else {
+            self.last_round(line, stream) + 1
         };
+        self.fall_in_behind((round, 0), line, stream);
         if round + SHORT_ENTRIES / 2 < end_round {
             self.passed_at_us = Some(now_us);
         }
@@ -106,10 +113,26 @@ impl Door {
 
     /// Has the line's next requests served after this place.
     fn fall_in_behind(&mut self, (round, _): Place, line: Line, stream: StreamId) {
-        if let Line::Of(vat) = line {
-            let last = self.last_rounds.entry((vat, stream)).or_default();
-            *last = round.max(*last);
+        let vat = match line {
+            Line::Of(vat) => vat,
+            Line::Stream => None,
+            Line::All => return,
+        };
+        let (last, rounds) =
+            (self.last_rounds.entry((vat, stream)).or_default(), self.streams.entry(stream).or_default());
+        (*last, rounds.last) = (round.max(*last), round.max(rounds.last));
+        if line == Line::Stream {
+            rounds.floor = round.max(rounds.floor);
         }
+    }
+
+    /// The round that the line's next request must come after.
+    fn last_round(&self, line: Line, stream: StreamId) -> u64 {
+        let rounds = self.streams.get(&stream).copied().unwrap_or_default();
+        self.floor_round.max(match line {
+            Line::Of(vat) => rounds.floor.max(self.last_rounds.get(&(vat, stream)).copied().unwrap_or(0)),
+            Line::Stream | Line::All => rounds.last,
+        })
     }
 
     fn pop(&mut self) -> Option<Waiting> {
@@ -126,6 +149,7 @@ impl Door {
         }
         if is_new_round && self.last_rounds.len() > 2 * self.queue.len() + KEPT_LINES {
             self.last_rounds.retain(|_, last| *last >= self.floor_round);
+            self.streams.retain(|_, rounds| rounds.last >= self.floor_round);
         }
         Some(waiting)
     }
@@ -177,7 +201,7 @@ impl ClientStep<'_> {
         if place.is_none() && (is_slow || !is_live) {
             let is_known = places_of(&request).iter().flatten().any(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                self.serve(id, &[id], request, now_us, false);
+                self.serve(stream, id, &[id], request, now_us, false);
                 return self.evict_excess();
             }
             if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, &request)) {
@@ -205,22 +229,25 @@ impl ClientStep<'_> {
         door.queued_bytes += size_bytes(&request);
         door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.insert(own_place, Waiting { first: id, ids, request, since_us: now_us, pin });
+        door.queue.insert(own_place, Waiting { first: id, ids, stream, request, since_us: now_us, pin });
         self.waits.wake(Source::Clients);
     }
 
     /// Whether a call may join a full door, because others have filled it and its own line is short.
     fn is_bystander(&mut self, stream: StreamId, request: &Request) -> bool {
-        let Line::Of(vat) = self.line_for(request) else { return false };
+        let line = self.line_for(request);
         let (door, limit) = (&self.clients.door, self.limits.client_queue_entries);
-        let ahead =
-            door.last_rounds.get(&(vat, stream)).map_or(0, |last| last.saturating_sub(door.floor_round));
-        ahead < limit / SHORT_LINE_SHARE && door.len() / 2 < limit && door.queued_bytes < DOOR_BYTES * 3 / 2
+        let ahead = door.last_round(line, stream) - door.floor_round;
+        line != Line::All
+            && ahead < limit / SHORT_LINE_SHARE
+            && door.len() / 2 < limit
+            && door.queued_bytes < DOOR_BYTES * 3 / 2
     }
 
     pub(super) fn line_for(&mut self, request: &Request) -> Line {
         match (request, self.url(request.target())) {
-            (Request::Revoke(_), _) | (_, Ok(Slot::Promise(_)) | Err(_)) => Line::All,
+            (Request::Revoke(_), _) | (_, Err(_)) => Line::All,
+            (_, Ok(Slot::Promise(_))) => Line::Stream,
             (_, Ok(object)) => Line::Of(self.graph.need_way(object)),
         }
     }
@@ -230,11 +257,12 @@ impl ClientStep<'_> {
         // Its rows were at hand when it came, but it may have waited long since.
         let needs =
             |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(&head.request));
-        let since_us = queue.values().next().filter(needs).map(|head| head.since_us);
+        let head = queue.values().next().filter(needs).map(|head| (head.stream, head.since_us));
         self.clients.door.queue = queue;
-        let Some(since_us) = since_us else { return self.waits.step(Source::Clients, false) };
+        let Some((stream, since_us)) = head else { return self.waits.step(Source::Clients, false) };
         let is_slow = since_us + SLOW_US <= self.clock.now.steady_us;
-        let is_late = self.is_door_overloaded(since_us) && is_slow;
+        let is_late = self.is_door_overloaded(since_us) && is_slow
+            || vat.is_some_and(|vat| self.is_flooding(stream, vat));
         // A call that will be refused need not wait for its vat.
         if let Some(vat) = vat
             && let Some(reason) = self.policy().holds_back(vat, Source::Clients)
@@ -248,7 +276,7 @@ impl ClientStep<'_> {
             return Step::Idle;
         };
         self.clients.door.is_serving_slowly = is_slow;
-        self.serve(first, &ids, request, since_us, is_late);
+        self.serve(stream, first, &ids, request, since_us, is_late);
         self.clients.pins.unpin(pin);
         Step::Done
     }
@@ -271,7 +299,15 @@ impl ClientStep<'_> {
     }
 
     /// A new call that `is_late` is refused.
-    fn serve(&mut self, first: RequestId, ids: &[RequestId], request: Request, since_us: u64, is_late: bool) {
+    fn serve(
+        &mut self,
+        stream: StreamId,
+        first: RequestId,
+        ids: &[RequestId],
+        request: Request,
+        since_us: u64,
+        is_late: bool,
+    ) {
         let (operator, url) = (self.clients.deeds.take_operator(first), request.target());
         let verb = if matches!(request, Request::Pin(_)) { "pin" } else { "revoke" };
         match self.judge(request, is_late) {
@@ -292,6 +328,7 @@ impl ClientStep<'_> {
             }
             Ok(Verdict::Run { result: promise, way, call, key, is_announced }) => {
                 self.note_call(operator, url, way, &call, promise);
+                self.note_queued(stream, way);
                 let answered = self.counters.resolutions_sent + self.vats.extra_calls_answered;
                 self.clients.crowd.call_began(self.clock.uptime_s(), answered);
                 self.wait_for(ids, promise);

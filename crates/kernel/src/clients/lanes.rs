@@ -92,7 +92,7 @@ impl ClientStep<'_> {
         let (_, _, request, _) = queue.front().expect("no lane is empty");
         let mut waits_for_all = false;
         let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |step| {
-            let is_for_all = lane.is_none() && step.line_for(request) == Line::All;
+            let is_for_all = lane.is_none() && !matches!(step.line_for(request), Line::Of(_));
             waits_for_all = is_for_all && step.knows_url(request.target());
             if lane.is_some() || is_for_all {
                 step.need_request(request);

@@ -4,6 +4,7 @@
 //! step that admits its call, so a call runs at most once for each key.
 
 mod answers;
+mod backlogs;
 mod crowd;
 mod deeds;
 mod door;
@@ -100,6 +101,7 @@ pub(crate) struct Clients {
     lanes: lanes::Lanes,
     door: door::Door,
     crowd: crowd::Crowd,
+    backlogs: backlogs::Backlogs,
     /// The door's.
     pressure: Pressure,
     admitted: u64,

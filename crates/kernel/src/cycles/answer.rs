@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use vatkeep_wire::trace::{Fact, MAX_SEEDS, Seed, Trace};
 
 use super::{
-    CollectorStep,
+    CollectorStep, Quarry,
     explore::{SESSION_US, Session},
     relay::Asker,
     tracer::ANSWER_US,
@@ -20,6 +20,8 @@ use crate::{schedule::Source, state::PairId, waits::Probing};
 const BATCHES_IN_ALL: usize = 8;
 /// How many facts one answer holds for each row of a job's slice, besides those about its seeds.
 const FACTS_PER_ROW: usize = 8;
+/// The same for a trace of waits, which has less time for round trips.
+const WAITS_PER_ROW: usize = 32;
 
 pub(super) enum Question {
     Explore(Slice),
@@ -77,7 +79,8 @@ impl CollectorStep<'_> {
             session.question.take_if(|it| matches!(it, Question::Explore(_)))
         {
             self.explore(&mut session, &mut slice);
-            let is_full = slice.rows >= FACTS_PER_ROW * self.limits.slice_rows;
+            let per_row = if session.quarry == Quarry::Deadlock { WAITS_PER_ROW } else { FACTS_PER_ROW };
+            let is_full = slice.rows >= per_row * self.limits.slice_rows;
             let is_due = slice.due_us <= self.clock.now.steady_us;
             session.question = Some(Question::Explore(slice));
             is_full || is_due || !session.has_more()

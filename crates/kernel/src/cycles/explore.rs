@@ -25,7 +25,7 @@ use super::{
     rooted::Rooted,
 };
 use crate::{
-    Lookup,
+    Lookup, Output,
     graph::Watch,
     schedule::Source,
     state::{
@@ -40,6 +40,10 @@ const MAX_WHOLE_SESSIONS: usize = 2;
 /// Each time that a path comes back from another kernel, there is room for this share of a batch's nodes, however much was
 /// explored meanwhile.
 const SPARE_SHARE: usize = 64;
+/// About what a trace keeps in memory.
+const BYTES_PER_FACT: usize = 128;
+/// Whatever the budget, a whole trace has a fact for each node of so many batches.
+const LEAST_BATCHES: usize = 12;
 pub(super) const SESSION_US: u64 = 30_000_000;
 /// Stands for all that lies past the limit. It is never described, so whatever leads to it stays undecided.
 const BEYOND: u64 = 0;
@@ -51,7 +55,7 @@ pub(super) struct Session {
     pub question: Option<Question>,
     /// Those that have yet to be looked up.
     seeds: Vec<Seed>,
-    quarry: Quarry,
+    pub quarry: Quarry,
     lane: Lane,
     reach: Reach,
     /// How many nodes it may explore.
@@ -62,6 +66,8 @@ pub(super) struct Session {
     said: usize,
     /// The part of that which our store bounds. A tracer can send a seed again, or ask when there is nothing to say.
     described: usize,
+    /// How many facts it has given about nodes.
+    kept: usize,
     pub expires_us: u64,
     pub seen: Watch,
     anchored: Lookup<Slot, ()>,
@@ -192,6 +198,7 @@ impl CollectorStep<'_> {
             rooted: (is_whole && quarry == Quarry::Garbage).then(Rooted::new),
             said: 0,
             described: 0,
+            kept: 0,
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: self.graph.watch(quarry),
             anchored: Lookup::default(),
@@ -233,6 +240,25 @@ impl CollectorStep<'_> {
             slice.rows +=
                 if self.waits.is_waiting(Source::Cycles) { described } else { described.max(least) };
             session.described += described;
+            session.kept += described;
+            self.stay_within_budget(session, &mut slice.facts);
+        }
+    }
+
+    /// Cuts short a whole trace for garbage that takes more memory than the row cache may.
+    fn stay_within_budget(&mut self, session: &mut Session, facts: &mut Vec<Fact>) {
+        let most = (self.log.backing().budget.most_bytes.get() / BYTES_PER_FACT)
+            .max(LEAST_BATCHES * self.limits.trace_nodes);
+        if session.rooted.is_some()
+            && session.kept > most
+            && !(session.frontier.is_empty() && session.maps.is_empty())
+        {
+            (session.frontier, session.maps) = Default::default();
+            facts.push(Fact::Truncated);
+            if std::mem::take(&mut session.limit) == usize::MAX {
+                let text = "objects that may be a garbage cycle are too many to trace, so they stay; raise memory_bytes";
+                self.outputs.push(Output::Alarm(text.into()));
+            }
         }
     }
 

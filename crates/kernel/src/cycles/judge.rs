@@ -25,6 +25,8 @@ pub(super) enum Wait {
     Stuck,
     OnCycle,
     OnNoCycle,
+    /// It leads to a question that its home does not know. That or its answer is on its way, and may close a cycle with no new wait.
+    InTransit,
     /// It leads to something that was not described.
     Unknown,
 }
@@ -214,15 +216,17 @@ impl Graph {
         let mut loose_ends: Vec<_> = self.graph.node_indices().filter(is_undescribed).collect();
         let has_said_all =
             |home: Place| self.confirmed.contains_key(&home) && !members.all[home].is_cut_short;
+        let mut in_transit = Vec::new();
         for remote in &self.remotes {
             let home = members.spokesman(self.graph[remote.node].member, remote.home);
             match home.and_then(|home| self.end(remote, home)) {
                 Some(end) => _ = self.graph.add_edge(remote.node, end, ()),
-                None if home.is_some_and(has_said_all) => {}
+                None if home.is_some_and(has_said_all) => in_transit.push(remote.node),
                 None => loose_ends.push(remote.node),
             }
         }
         let is_unknown = self.spread(&loose_ends, Direction::Incoming);
+        let is_in_transit = self.spread(&in_transit, Direction::Incoming);
         let mut component = vec![0; self.graph.node_count()];
         for (number, nodes) in kosaraju_scc(&self.graph).into_iter().enumerate() {
             nodes.into_iter().for_each(|node| component[node.index()] = number);
@@ -258,6 +262,7 @@ impl Graph {
             true if needed[node.index()] > 0 => Wait::Stuck,
             true => Wait::OnCycle,
             false if is_unknown[node.index()] => Wait::Unknown,
+            false if is_in_transit[node.index()] => Wait::InTransit,
             false => Wait::OnNoCycle,
         };
         let ours = self.graph.node_indices().filter(|node| self.graph[*node].member == US);

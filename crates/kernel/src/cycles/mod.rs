@@ -180,6 +180,7 @@ pub(crate) struct CollectorStep<'a> {
     waits: &'a mut Waits,
     counters: &'a mut Counters,
     mail: &'a mut Mail,
+    outputs: &'a mut Vec<crate::Output>,
 }
 
 impl Probing for CollectorStep<'_> {
@@ -208,6 +209,7 @@ impl<'a> CollectorStep<'a> {
             waits,
             counters,
             mail,
+            outputs: &mut kernel.outputs,
         }
     }
 

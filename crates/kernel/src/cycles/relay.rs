@@ -70,6 +70,10 @@ impl CollectorStep<'_> {
         pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
     }
 
+    pub(super) fn is_a_peer_too_busy(&self) -> bool {
+        self.peers.pairs.iter().any(|pair| pair.link.is_some() && pair.outbox().entries > MAX_BACKLOG)
+    }
+
     pub(super) fn send_question(&mut self, pair: PairId, member: &Member, question: Trace) {
         self.send_trace(pair, member.route[1..].to_vec(), Vec::new(), question);
     }

@@ -21,6 +21,7 @@ use crate::{
 /// The backoff for each fact of a trace that decided nothing: a few hundred times what the fact cost.
 const BACKOFF_PER_FACT_US: u64 = 120;
 const MAX_NEW_WAITS: usize = 1 << 19;
+const MOST_GROWTH: usize = 16;
 /// The round that is under way, and one whole one.
 const FAST_ROUNDS: u8 = 2;
 
@@ -61,6 +62,8 @@ pub(super) struct Rounds {
     pub whole_due_us: u64,
     /// A trace of waiters has gone without a peer that was away.
     pub has_missed_a_peer: bool,
+    /// Or without one whose outbox was too long.
+    pub has_missed_a_busy_peer: bool,
 }
 
 impl Default for Rounds {
@@ -74,6 +77,7 @@ impl Default for Rounds {
             taken_by_ms: 0,
             whole_due_us: 0,
             has_missed_a_peer: false,
+            has_missed_a_busy_peer: false,
         }
     }
 }
@@ -104,12 +108,23 @@ impl CollectorStep<'_> {
     }
 
     /// A batch leaves its trace room to go on from them.
-    fn batch_suspects(&self) -> usize {
-        (4 * self.limits.slice_rows).min(self.limits.trace_nodes.div_ceil(4))
+    /// Each takes several round trips, so those of waits grow with the backlog.
+    fn batch_suspects(&self, pile: Pile) -> usize {
+        let backlog = match pile {
+            Pile::NewWaits => {
+                self.cycles.rounds.new_waits.partition_point(|wait| wait.0 <= self.clock.now.steady_us)
+            }
+            Pile::Waiters if !self.is_slow_round(pile) => usize::MAX,
+            _ => 0,
+        };
+        // Most new waits have ended by now.
+        let backlog = backlog.min(self.graph.suspect_count(Quarry::Deadlock) as usize);
+        let usual = 4 * self.limits.slice_rows;
+        (backlog / 4).clamp(usual, MOST_GROWTH * usual).min(self.limits.trace_nodes.div_ceil(4))
     }
 
     pub(super) fn need_suspects(&mut self, pile: Pile) {
-        let (limit, rounds) = (self.batch_suspects(), &self.cycles.rounds);
+        let (limit, rounds) = (self.batch_suspects(pile), &self.cycles.rounds);
         match pile {
             Pile::NewWaits => {
                 for (_, id) in rounds.new_waits.iter().take(limit) {
@@ -125,8 +140,12 @@ impl CollectorStep<'_> {
 
     /// The pile's next batch of suspects that are old enough.
     pub(super) fn next_suspects(&mut self, pile: Pile) -> Vec<Slot> {
+        if self.cycles.rounds.has_missed_a_busy_peer && !self.is_a_peer_too_busy() {
+            (self.cycles.rounds.has_missed_a_busy_peer, self.cycles.rounds.fast_rounds) =
+                (false, FAST_ROUNDS);
+        }
         let (limit, wait_ms, now_us) =
-            (self.batch_suspects(), self.limits.suspect_ms, self.clock.now.steady_us);
+            (self.batch_suspects(pile), self.limits.suspect_ms, self.clock.now.steady_us);
         let (rounds, mut suspects) = (&mut self.cycles.rounds, Vec::new());
         let has_more = if pile == Pile::NewWaits {
             let ripe =

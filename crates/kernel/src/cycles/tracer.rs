@@ -423,15 +423,20 @@ impl CollectorStep<'_> {
             // One that was asked may answer next time, and no link of ours need come up to say so.
             is_incomplete |= member.pair.is_some() || place == US;
             self.cycles.rounds.has_missed_a_peer = true;
+            self.cycles.rounds.has_missed_a_busy_peer |= member.pair.is_none()
+                && self.peers.find(member.party).is_some_and(|pair| self.peers[pair].link.is_some());
         }
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
             if wait != Wait::Stuck {
-                if wait != Wait::OnNoCycle && trace.truncated && trace.reach == Reach::Batch {
+                if !matches!(wait, Wait::OnNoCycle | Wait::InTransit)
+                    && trace.truncated
+                    && trace.reach == Reach::Batch
+                {
                     // What seems a way out of a cycle may lead back to it, past the limit.
                     self.note_cut_wait(id);
                 } else if trace.is_unshared
-                    && (wait == Wait::OnCycle
+                    && (matches!(wait, Wait::OnCycle | Wait::InTransit)
                         || is_incomplete && wait == Wait::Unknown && !self.is_slow_round(trace.pile))
                 {
                     // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.

@@ -1,4 +1,4 @@
-//! Storing a long value once, while the disk is short of [room](crate::room).
+//! Storing a long value once: always for promises, and for the rest while the disk is short of [room](crate::room) or an outbox is crowded.
 //!
 //! One value may be owed to any number of promises, peers and clients, and nothing may overtake any of them. So each keeps its place, and
 //! only borrows the value from the promise that has it:

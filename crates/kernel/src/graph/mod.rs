@@ -9,6 +9,7 @@ mod keepers;
 mod loans;
 mod needs;
 mod settled;
+mod shortcuts;
 mod suspects;
 mod ways;
 
@@ -52,6 +53,8 @@ pub(crate) struct Graph {
     /// For traces of waits, to which it matters only who decides a promise.
     wait_barrier: Barrier,
     keepers: keepers::Keepers,
+    /// See [`shortcuts`].
+    shortcuts: crate::Lookup<PromiseId, PromiseId>,
     new_suspects: suspects::NewSuspects,
     /// What this step made or let go of. A value in transit within a step holds nothing, so these are only looked at
     /// when the step ends.
@@ -72,6 +75,7 @@ impl Graph {
             barrier: Barrier::default(),
             wait_barrier: Barrier::default(),
             keepers: Default::default(),
+            shortcuts: Default::default(),
             new_suspects: Default::default(),
             released: Vec::new(),
             undeferred: None,
@@ -205,6 +209,7 @@ impl Graph {
     /// Returns its former decider and how many calls are queued on it, or `None` if it has settled.
     #[inline]
     pub fn replace_decider(&mut self, id: PromiseId, decider: Decider) -> Option<(Decider, u32)> {
+        self.leave_chain(id);
         let pending = self.pending_mut(id)?;
         let before = (std::mem::replace(&mut pending.decider, decider), pending.queued_calls);
         self.wait_barrier.touch(id.into());
@@ -224,6 +229,7 @@ impl Graph {
     /// Returns what it was and its holds, or `None` if it had settled already.
     #[inline]
     pub fn settle(&mut self, id: PromiseId, outcome: Arc<Outcome>) -> Option<(Pending, Holds)> {
+        self.leave_chain(id);
         let promise = self.unsettled_mut(id)?;
         let holds = promise.written_counts().holds;
         let PromiseState::Pending(pending) =

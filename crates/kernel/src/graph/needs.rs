@@ -55,7 +55,7 @@ impl Graph {
                 Slot::Promise(id) => match &self.promises().get(&id)?.state {
                     PromiseState::Settled(outcome) => outcome.as_ref().as_ref().ok()?.as_reference()?,
                     PromiseState::Pending(pending) => match pending.decider {
-                        Decider::Follows(leader) => leader.into(),
+                        Decider::Follows(leader) => self.skip_followers(leader).into(),
                         _ => return None,
                     },
                 },

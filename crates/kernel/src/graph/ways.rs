@@ -70,7 +70,7 @@ impl Graph {
                 // Calls that have yet to be forwarded go first.
                 PromiseState::Pending(pending) if pending.queued_calls > 0 => return Way::Behind(id),
                 PromiseState::Pending(pending) => match pending.decider {
-                    Decider::Follows(leader) => leader.into(),
+                    Decider::Follows(leader) => self.skip_followers(leader).into(),
                     Decider::Peer { pair, question, .. } => {
                         return way_to_peer(peers, pair, Target::Promise(question), target);
                     }
@@ -106,7 +106,7 @@ impl Graph {
     /// The end of the chain of promises that `id` follows.
     pub fn last_leader(&mut self, mut id: PromiseId) -> PromiseId {
         while let Some(&Decider::Follows(leader)) = self.decider(id) {
-            id = leader;
+            id = self.skip_followers(leader);
         }
         id
     }

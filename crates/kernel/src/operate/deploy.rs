@@ -27,7 +27,7 @@ const EARLIER_URLS: std::ops::RangeInclusive<u8> = 16..=u8::MAX;
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
-fn code_id(module: &[u8]) -> CodeId {
+pub(super) fn code_id(module: &[u8]) -> CodeId {
     CodeId(*blake3::hash(module).as_bytes())
 }
 

@@ -146,6 +146,11 @@ impl Kernel {
             obeyed.transpose()
         };
         if self.waits.end_try(Waiter::Command(id)) {
+            if let (Some(Err(_)), Command::Deploy { module, .. } | Command::Upgrade { module, .. }) =
+                (&answered, &command)
+            {
+                VatStep::of(self).unload_refused(deploy::code_id(module));
+            }
             self.finish_step();
             answered.into_iter().for_each(|answered| self.answer(id, answered));
         } else {

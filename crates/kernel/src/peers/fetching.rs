@@ -29,7 +29,7 @@ impl PairStep<'_> {
     pub fn need_entries_ahead(&mut self, pair: PairId, rest: &[u8]) {
         // A second miss is of a row that the first led to, and the entries behind it will have such rows too.
         let (received, is_deeper) =
-            (self.peers[pair].row.received, self.waits.tries(Source::Peer(pair).into()) > 1);
+            (self.peers[pair].row.received, self.waits.tries(Source::Peer(pair).into()).all > 1);
         let Some(link) = &self.peers[pair].link else { return };
         if self.waits.probed.get(&pair) > Some(&(received + ENTRIES_AHEAD / 2)) && !is_deeper {
             return;

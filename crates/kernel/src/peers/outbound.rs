@@ -98,7 +98,8 @@ impl PairStep<'_> {
             self.note_rejection(pair, question, error);
         }
         (sequel.is_outcome, sequel.is_nested) = (true, matches!(question, Question::Passed(_)));
-        let loan = owner.and_then(|owner| self.policy().loan_of(owner, outcome));
+        let loan =
+            owner.and_then(|owner| self.policy().loan_of(owner, outcome, self.peers[pair].row.outbox_bytes));
         let before_bytes = self.peers[pair].row.outbox_bytes + loan.map_or(0, |loan| loan.bytes);
         match (outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone), loan) {
             (Ok(Payload { refs, .. }), Some(loan)) => {

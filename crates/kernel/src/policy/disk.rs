@@ -3,8 +3,8 @@
 use super::Policy;
 use crate::{
     limits::{
-        DRAINING_BYTES, DRAINING_PEERS, FINISHING_BYTES, FLOOR_BYTES, GRACE_BYTES, LAST_LONG_BYTES,
-        LITTLE_BYTES, SHORT_BYTES, STALL_BYTES,
+        CROWDED_OUTBOX_BYTES, DRAINING_BYTES, DRAINING_PEERS, FINISHING_BYTES, FLOOR_BYTES, GRACE_BYTES,
+        LAST_LONG_BYTES, LITTLE_BYTES, SHORT_BYTES, STALL_BYTES,
     },
     room::Room,
     schedule::Source,
@@ -90,11 +90,12 @@ impl Policy<'_> {
         entry_bytes > SHORT_BYTES && !self.has_room_for_long(pair)
     }
 
-    /// The loan to make of the value that `owner` has, if it should not be copied.
+    /// The loan to make of the value that `owner` has, if it should not be copied behind `queued_bytes` of others.
     #[inline]
-    pub fn loan_of(&self, owner: PromiseId, outcome: &Outcome) -> Option<Loan> {
+    pub fn loan_of(&self, owner: PromiseId, outcome: &Outcome, queued_bytes: u64) -> Option<Loan> {
         let bytes = outcome.as_ref().ok()?.body.len() as u64;
-        (bytes > SHORT_BYTES && self.is_short_of_room()).then_some(Loan { owner, bytes })
+        let is_crowded = || bytes > LITTLE_BYTES && queued_bytes > CROWDED_OUTBOX_BYTES;
+        (bytes > SHORT_BYTES && self.is_short_of_room() || is_crowded()).then_some(Loan { owner, bytes })
     }
 
     /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.

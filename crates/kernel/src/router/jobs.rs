@@ -1,4 +1,6 @@
 //! Large jobs, stored so that they resume after a restart, and advanced in turn a few rows at a time.
+//!
+//! There are two queues, so that no number of jobs that only tidy up can keep a promise waiting.
 
 use crate::{
     Kernel,
@@ -13,15 +15,28 @@ use crate::{
 
 /// A job keeps its place for this many steps, so that it reads on from where it was while that is still at hand.
 const STEPS_IN_A_ROW: u64 = 64;
+/// Where the queue of jobs that only tidy up begins in the table.
+const TIDYING: u64 = 1 << 62;
+/// That queue has one in so many runs of steps, while both have jobs.
+const TIDYING_SHARE: u64 = 4;
+/// With more jobs than this, they are being made faster than spare time can do them.
+const MANY_JOBS: u64 = 4096;
 
 impl Kernel {
     pub(crate) fn add_job(&mut self, work: Work) {
-        let id = self.ids.draw();
+        let id = self.last_place_for(work);
         self.db.jobs.create(id, Job { work, rows_done: 0 });
     }
 
+    fn last_place_for(&mut self, work: Work) -> u64 {
+        let only_tidies = matches!(work, Work::Maps { .. } | Work::DeadLetters { .. });
+        self.ids.draw() + if only_tidies { TIDYING } else { 0 }
+    }
+
     fn first_job(&mut self) -> Option<(u64, Work)> {
-        let id = self.db.jobs.keys(&0, 1, |_| true).pop()?;
+        let is_for_tidying = (self.scheduler.job_steps / STEPS_IN_A_ROW + 1).is_multiple_of(TIDYING_SHARE);
+        let mut first_from = |id| self.db.jobs.keys(&id, 1, |_| true).pop();
+        let id = is_for_tidying.then(|| first_from(TIDYING)).flatten().or_else(|| first_from(0))?;
         Some((id, self.db.jobs.get(&id)?.work))
     }
 
@@ -79,9 +94,11 @@ impl Kernel {
         if let Some(work) = rest {
             let (rows_done, turn_rows) =
                 (rows_done + limit as u64, STEPS_IN_A_ROW * self.limits.step_rows() as u64);
-            let id = if rows_done % turn_rows < limit as u64 { self.ids.draw() } else { id };
+            let id = if rows_done % turn_rows < limit as u64 { self.last_place_for(work) } else { id };
             self.db.jobs.create(id, Job { work, rows_done });
         }
+        self.scheduler.job_steps += 1;
+        self.scheduler.jobs_are_behind = self.db.jobs.len() > MANY_JOBS;
         true
     }
 

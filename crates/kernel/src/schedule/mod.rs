@@ -90,6 +90,8 @@ pub(crate) struct Scheduler {
     pub time: TimeSpent,
     /// Time spent in turns since the cache last had its chance to evict.
     since_eviction_ns: u64,
+    pub job_steps: u64,
+    pub jobs_are_behind: bool,
 }
 
 impl Scheduler {
@@ -254,6 +256,7 @@ impl<'a> ScheduleStep<'a> {
                 (Lane::Crowd, 0)
             }
             Source::Clients | Source::Timers | Source::Consequences | Source::Withheld => (Lane::Live, 0),
+            Source::Jobs if self.scheduler.jobs_are_behind => (Lane::Behind, 0),
             // The promises of a pair that has ended are a backlog like any other.
             Source::Jobs if self.peers.pairs.iter().any(lateness::has_lost_promises) => (Lane::CatchingUp, 0),
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),

@@ -6,6 +6,9 @@
 //! - a peer's call while it is *loose*: all that the peer has sent since, and that a vat could notice, is queued here too. No vat
 //!   can then tell that it has arrived, so a slower link would have given the same order.
 //!
+//! A client's call to an open promise reaches a vat later, as a task like any other, and must not overtake what was queued when it was made.
+//! Once such a call has gone to a peer, any peer's call, or any that moves on from a promise, may be that call coming back.
+//!
 //! Every other task keeps its order. One that has run early leaves a `Task::Ran` in its place. Nothing else of this is stored:
 //! after a restart, all that was queued runs in order.
 
@@ -16,7 +19,7 @@ use vatkeep_wire::Target;
 use super::VatStep;
 use crate::{
     graph::Way,
-    state::{Call, PairId, VatId},
+    state::{Call, PairId, PromiseId, ReplyTo, VatId},
 };
 
 /// Overtaking gets one part of the vat's time for this many that the head of the queue gets. So the 20 s of work that a
@@ -25,11 +28,13 @@ const HEAD_PARTS: u64 = 3;
 const MOST_CREDIT_NS: i64 = 1_000_000_000;
 /// The share of a vat's queue that may be places of tasks which have run.
 const RAN_SHARE: u64 = 16;
+/// Past this many, the oldest binds every task.
+const MOST_PROMISE_CALLS: usize = 1 << 16;
 
 /// Tasks in order, each with the first that it may overtake.
 type Line = VecDeque<(u64, u64)>;
 
-/// Kept from when an outsider's call is queued at a slow vat until its queue is empty. Tasks are numbered from the head as it was then.
+/// Kept from when an outsider's call is queued at a vat that keeps calls waiting, until its queue is empty. Tasks are numbered from the head as it was then.
 #[derive(Default)]
 pub(crate) struct Overtaking {
     head: u64,
@@ -39,8 +44,12 @@ pub(crate) struct Overtaking {
     /// None of these is empty.
     loose: BTreeMap<PairId, Line>,
     first_passable: u64,
-    /// [`crate::vats::Vats::promise_calls`], as of `first_passable`.
-    promise_calls: u64,
+    /// The results of clients' calls to open promises, in order, each with the first task that its call may overtake.
+    promise_calls: VecDeque<(PromiseId, u64)>,
+    /// The first that any of them may overtake, of those that have gone to a peer.
+    first_passable_on_return: u64,
+    /// The first that the task which is about to be queued may overtake.
+    next_passable: u64,
     /// The vat's next task, if it overtakes. That holds however often its crank is put off.
     chosen: Option<u64>,
     credit_ns: i64,
@@ -54,13 +63,25 @@ impl Overtaking {
         self.chosen.map_or(0, |number| number - self.head)
     }
 
-    pub fn note_queued(&mut self, promise_calls: u64) {
-        let number = self.end;
+    pub fn note_queued(&mut self) {
+        self.fixed.push_back((self.end, self.first_passable.max(std::mem::take(&mut self.next_passable))));
         self.end += 1;
-        if std::mem::replace(&mut self.promise_calls, promise_calls) != promise_calls {
-            self.first_passable = number;
+    }
+
+    fn note_promise_call(&mut self, result: PromiseId) {
+        while let Some(&(_, first)) = self.promise_calls.front()
+            && (first <= self.head || self.promise_calls.len() >= MOST_PROMISE_CALLS)
+        {
+            self.first_passable = self.first_passable.max(first);
+            self.promise_calls.pop_front();
         }
-        self.fixed.push_back((number, self.first_passable));
+        self.promise_calls.push_back((result, self.end));
+    }
+
+    /// For a call that was sent to a promise.
+    fn first_passable_for(&self, result: PromiseId) -> u64 {
+        let place = self.promise_calls.binary_search_by_key(&result, |call| call.0);
+        place.map_or(0, |place| self.promise_calls[place].1).max(self.first_passable_on_return)
     }
 
     pub fn note_crank(&mut self, cost_ns: u64) {
@@ -117,10 +138,30 @@ impl Overtaking {
 impl VatStep<'_> {
     /// [`Self::admit`], for a client's call.
     pub(crate) fn admit_for_client(&mut self, way: Way, call: Call) {
-        if matches!(way, Way::Behind(_) | Way::Peer(_, Target::Promise(_), _)) {
-            self.vats.promise_calls += 1;
+        if matches!(way, Way::Behind(_) | Way::Peer(_, Target::Promise(_), _))
+            && let ReplyTo::Promise(result) = call.reply
+        {
+            self.overtakings().for_each(|it| it.note_promise_call(result));
+            self.keep_order_along(way, result);
         }
         self.admit_passable(way, call, None);
+    }
+
+    fn overtakings(&mut self) -> impl Iterator<Item = &mut Overtaking> {
+        self.vats.all.iter_mut().filter_map(|vat| vat.overtaking.as_mut())
+    }
+
+    /// A call that was sent to a promise is about to go this way.
+    pub(super) fn keep_order_along(&mut self, way: Way, result: PromiseId) {
+        match way {
+            Way::Vat(id, _) if let Some(it) = &mut self.vats[id].overtaking => {
+                it.next_passable = it.first_passable_for(result)
+            }
+            Way::Peer(_, Target::Promise(_), _) => {
+                self.overtakings().for_each(|it| it.first_passable_on_return = it.first_passable_for(result))
+            }
+            _ => {}
+        }
     }
 
     /// Returns the vat at which it may now be overtaken.
@@ -131,16 +172,17 @@ impl VatStep<'_> {
         };
         let (waits, end) = (!self.policy().runs_at_once(way), self.vats[id].queue().entries);
         self.admit(way, call);
-        let (promise_calls, vat) = (self.vats.promise_calls, &mut self.vats[id]);
+        let vat = &mut self.vats[id];
         if !waits || vat.queue().entries != end + 1 {
             return None;
         }
-        if vat.overtaking.is_none() && vat.is_slow() {
-            let first = Overtaking { end, first_passable: end, promise_calls, ..Overtaking::default() };
-            vat.overtaking.insert(first).note_queued(promise_calls);
+        if vat.overtaking.is_none() && vat.keeps_calls_waiting() {
+            let first = Overtaking { end, first_passable: end, ..Overtaking::default() };
+            vat.overtaking.insert(first).note_queued();
         }
         let overtaking = vat.overtaking.as_mut()?;
-        let task = overtaking.fixed.pop_back().expect("it was just queued");
+        let (number, first_passable) = overtaking.fixed.pop_back().expect("it was just queued");
+        let task = (number, first_passable.max(overtaking.first_passable_on_return));
         overtaking.loose.entry(from?).or_default().push_back(task);
         Some(id)
     }

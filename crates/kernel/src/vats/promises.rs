@@ -194,7 +194,7 @@ impl VatStep<'_> {
         self.agenda.consequences.push_back(Consequence::Settle(id, Arc::new(Err(error))));
     }
 
-    pub(crate) fn follow(&mut self, id: PromiseId, mut leader: PromiseId) {
+    pub(crate) fn follow(&mut self, id: PromiseId, leader: PromiseId) {
         if self.graph.pending(id).is_none() {
             return;
         }
@@ -204,11 +204,7 @@ impl VatStep<'_> {
                 .reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
         }
         // Its calls must not overtake any that have yet to move on from a promise on the way.
-        while let Some(&Pending { decider: Decider::Follows(next), queued_calls: 0, .. }) =
-            self.graph.pending(leader)
-        {
-            leader = next;
-        }
+        let leader = self.graph.skip_followers(leader);
         if let Some(outcome) = self.outcome_for_follower(leader) {
             return self.settle_now(id, outcome);
         }
@@ -343,9 +339,6 @@ impl VatStep<'_> {
 
     /// What a follower of this settled promise stores in place of its value, if anything.
     fn loan_for_follower(&mut self, leader: PromiseId) -> Option<Arc<Outcome>> {
-        if !self.policy().is_short_of_room() {
-            return None;
-        }
         let (owner, outcome) = self.graph.value(leader)?;
         let is_long = matches!(&**outcome, Ok(value) if value.size_bytes() > SHORT_BYTES);
         is_long.then(|| Arc::new(Ok(Message { body: REF_BODY.into(), slots: [owner.into()].into() })))

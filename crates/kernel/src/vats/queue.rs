@@ -51,10 +51,8 @@ pub(crate) struct Vat {
     pub(super) former_code: Option<CodeNo>,
     /// What its cranks cost lately, with any delay that they earned.
     pub usual: Usual,
-    /// How much more than that of a slow vat they have cost, since it last had no queue. Quick ones pay it off.
-    excess_ns: u64,
-    /// Since it last had no queue. No caller waits for such a crank, so calls pile up even if it is not a slow one.
-    pub(super) has_run_aside: bool,
+    /// How many tasks have left the head of its queue since the boot.
+    pub tasks_taken: u64,
     shedding: Option<Shedding>,
     pub overtaking: Option<Overtaking>,
     /// The `steady_us` at which it has served the delay that it owes.
@@ -75,8 +73,7 @@ impl Vat {
             former_code: None,
             last_grant: None,
             usual: Usual::default(),
-            excess_ns: 0,
-            has_run_aside: false,
+            tasks_taken: 0,
             shedding: None,
             overtaking: None,
             throttled_until_us: 0,
@@ -103,9 +100,6 @@ impl Vat {
     pub fn note_crank(&mut self, cost_ns: u64, extra_calls: u64) {
         self.cranks += 1;
         self.usual.note(1, cost_ns, extra_calls);
-        if self.queue().entries > 0 {
-            self.excess_ns = (self.excess_ns + cost_ns).saturating_sub(SLOW_NS);
-        }
         if let Some(overtaking) = &mut self.overtaking {
             overtaking.note_crank(cost_ns);
         }
@@ -128,15 +122,20 @@ impl Vat {
 
     /// A task has left the queue.
     fn note_task(&mut self, now_us: u64) {
-        let (entries, is_slow) =
-            (self.queue().entries, self.is_slow() || self.excess_ns > 0 || self.has_run_aside);
+        self.tasks_taken += 1;
+        let entries = self.queue().entries;
         match &mut self.shedding {
-            _ if entries == 0 || !is_slow => {
-                (self.shedding, self.excess_ns, self.has_run_aside) = (None, 0, false)
-            }
+            _ if entries == 0 => self.shedding = None,
             Some(shedding) => shedding.note_task(now_us, entries),
+            // Most queues come and go within a batch.
+            None if self.row.first_task == self.row.next_task => {}
             None => self.shedding = Some(Shedding::new(now_us, entries)),
         }
+    }
+
+    /// Whether a call that joins its queue is likely to wait long.
+    pub(super) fn keeps_calls_waiting(&self) -> bool {
+        self.is_slow() || self.shedding.as_ref().is_some_and(Shedding::is_delayed)
     }
 
     /// Whether its next task has waited for most of the time in which promises must settle.
@@ -158,9 +157,6 @@ pub(crate) struct Vats {
 
     /// The vat that was last given a task.
     pub last_queued: Option<VatId>,
-    /// How many calls clients have made to open promises. Each may reach any vat as a task like any other, and must not
-    /// overtake its client's earlier calls.
-    pub promise_calls: u64,
 
     /// The vat at which each peer's latest calls may be [overtaken](crate::vats::overtaking).
     pub loose_at: BTreeMap<PairId, VatId>,
@@ -238,10 +234,9 @@ impl VatStep<'_> {
     pub(crate) fn enqueue(&mut self, id: VatId, task: Task) {
         task.each_slot(|slot| self.graph.hold(slot, By::Root));
         self.log.count_written(task.size_bytes());
-        let promise_calls = self.vats.promise_calls;
         let vat = self.vat_mut(id);
         if let Some(overtaking) = &mut vat.overtaking {
-            overtaking.note_queued(promise_calls);
+            overtaking.note_queued();
         }
         vat.row.queued_bytes += task.size_bytes();
         vat.unstored.push_back(task);

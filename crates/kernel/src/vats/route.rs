@@ -151,6 +151,9 @@ impl VatStep<'_> {
             }
             let way = self.way(id.into());
             self.note_call(way, &call, |_| format!("a holder of promise {}", id.0));
+            if let ReplyTo::Promise(result) = call.reply {
+                self.keep_order_along(way, result);
+            }
             match self.has_room_to_move_on(way, &call) {
                 true => self.route(id.into(), call, None),
                 false => self.send_along(Way::Broken(Code::OutboxFull), call),

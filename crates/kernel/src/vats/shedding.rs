@@ -1,4 +1,4 @@
-//! When a slow vat sheds calls from the head of its queue, so that the rest are reached in time.
+//! When a vat sheds calls from the head of its queue, so that the rest are reached in time.
 //!
 //! A call is shed only once it has waited too long, and never on a forecast. The wait is reckoned by the clock, and not by
 //! what cranks cost. They also wait for other vats, for rows and for another thread.
@@ -7,12 +7,14 @@ use std::collections::VecDeque;
 
 /// A vat sheds the calls that have waited this long.
 const SHED_US: u64 = 30_000_000;
+/// Past this wait, calls that have begun may overtake.
+const DELAYED_US: u64 = 500_000;
 /// Arrivals are timed to within this.
 const GRAIN_US: u64 = 100_000;
 /// The time before one task counts for at most this, so that a pause sheds little. It is longer than any throttle for fuel.
 const LONGEST_TASK_US: u64 = 5_000_000;
 
-/// Kept only while the vat is slow or runs aside, and has a queue.
+/// Kept only while the vat has a queue that has outlasted a batch.
 pub(crate) struct Shedding {
     last_task_us: u64,
     /// How many tasks have left the queue, and the time that they count for.
@@ -40,6 +42,14 @@ impl Shedding {
 
     /// Whether the task at the head of the queue has waited too long.
     pub fn is_swamped(&self) -> bool {
-        self.arrivals.front().is_some_and(|(at_us, _)| at_us + SHED_US <= self.spent_us)
+        self.has_waited(SHED_US)
+    }
+
+    pub fn is_delayed(&self) -> bool {
+        self.has_waited(DELAYED_US)
+    }
+
+    fn has_waited(&self, us: u64) -> bool {
+        self.arrivals.front().is_some_and(|(at_us, _)| at_us + us <= self.spent_us)
     }
 }

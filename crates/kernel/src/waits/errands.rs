@@ -18,9 +18,13 @@ use crate::{
     timers::Dial,
 };
 
-/// A step that has been put off this often waits for the disk instead. Its rows may be pushed out as fast as they come,
+/// A step that has this often missed a row that it had missed before waits for the disk instead. Its rows may be pushed out as fast as they come,
 /// or a read may be failing, which only one that waits reports.
-const MAX_TRIES: u32 = 256;
+const MAX_VAIN_TRIES: u32 = 256;
+/// So does one that has been put off this often in a row, though each try got further.
+const MAX_TRIES: u32 = 1 << 16;
+/// What it misses is remembered from this try on.
+const USUAL_TRIES: u32 = 4;
 
 /// What goes on once some errands are done.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
@@ -55,10 +59,19 @@ impl Waiter {
     }
 }
 
+/// How often a step has been put off, and how often for a row that it had missed before.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tries {
+    pub all: u32,
+    vain: u32,
+}
+
 #[derive(Default)]
 struct Wait {
     errands: usize,
-    tries: u32,
+    tries: Tries,
+    /// The first miss of each try.
+    missed: std::collections::BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -133,28 +146,33 @@ impl Waits {
 
     /// How often its step has been put off.
     #[inline]
-    pub fn tries(&self, waiter: Waiter) -> u32 {
+    pub fn tries(&self, waiter: Waiter) -> Tries {
         if self.errands.by_waiter.is_empty() {
-            0
+            Tries::default()
         } else {
-            self.errands.by_waiter.get(&waiter).map_or(0, |wait| wait.tries)
+            self.errands.by_waiter.get(&waiter).map(|wait| wait.tries).unwrap_or_default()
         }
     }
 
     /// A step that missed has got some of its work done all the same.
     pub fn note_headway(&mut self, waiter: impl Into<Waiter>) {
-        self.rewind_tries(waiter.into(), 0);
+        self.rewind_tries(waiter.into(), Tries::default());
     }
 
     /// Forgets all but its first `tries`.
-    pub fn rewind_tries(&mut self, waiter: Waiter, tries: u32) {
-        self.errands.by_waiter.entry(waiter).and_modify(|wait| wait.tries = tries);
+    pub fn rewind_tries(&mut self, waiter: Waiter, tries: Tries) {
+        let Some(wait) = self.errands.by_waiter.get_mut(&waiter) else { return };
+        wait.tries = tries;
+        if wait.missed.len() > MAX_TRIES as usize {
+            wait.missed.clear();
+        }
     }
 
     /// Begins a step that may miss. Returns false if it is still waiting.
     #[inline]
     pub fn begin_try(&mut self, waiter: Waiter) -> bool {
-        self.may_block = self.tries(waiter) >= MAX_TRIES;
+        let tries = self.tries(waiter);
+        self.may_block = tries.vain >= MAX_VAIN_TRIES || tries.all >= MAX_TRIES;
         self.misses().is_background.set(waiter.is_background());
         !self.is_waiting(waiter)
     }
@@ -177,7 +195,10 @@ impl Waits {
         let missed = self.misses().noted.take();
         self.steps_put_off += 1;
         let wait = self.errands.by_waiter.entry(waiter).or_default();
-        (wait.errands, wait.tries) = (wait.errands + missed.len(), wait.tries + 1);
+        (wait.errands, wait.tries.all) = (wait.errands + missed.len(), wait.tries.all + 1);
+        if let Some(first) = missed.first().filter(|_| wait.tries.all >= USUAL_TRIES) {
+            wait.tries.vain += u32::from(!wait.missed.insert(first.0));
+        }
         missed.into_iter().for_each(|id| self.errands.by_errand.entry(id).or_default().push(waiter));
     }
 }

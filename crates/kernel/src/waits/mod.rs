@@ -17,7 +17,7 @@ use crate::{
     state::{Backing, PairId, VatId},
 };
 
-pub(crate) use errands::{Probing, Waiter};
+pub(crate) use errands::{Probing, Tries, Waiter};
 
 /// How a step ended.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]

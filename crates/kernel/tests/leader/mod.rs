@@ -9,7 +9,7 @@ use std::{
 use vatkeep_abi::{NULL_BODY, Time, Value, Vm};
 use vatkeep_kernel::{
     Boot, ClientValue, Kernel, Limits, Now, Output, Recovery, Reply, Request, RequestId, Start, Storage,
-    admin::{Answer, Command},
+    admin::{AdminError, Answer, Command},
 };
 use vatkeep_wire::{
     Incarnation, KernelId, Token,
@@ -159,10 +159,14 @@ impl Leader {
 
     pub fn deploy(&mut self, vat: &str) -> Token {
         let deploy = Command::Deploy { vat: vat.into(), module: vec![0], args: no_arguments() };
-        let id = self.submit(Request::Admin(Box::new(deploy)));
-        let Reply::Admin(answer) = self.reply_to(id) else { panic!("no answer") };
-        let Ok(Answer::Url(root)) = *answer else { panic!("no URL") };
+        let Ok(Answer::Url(root)) = self.command(deploy) else { panic!("no URL") };
         root
+    }
+
+    pub fn command(&mut self, command: Command) -> Result<Answer, AdminError> {
+        let id = self.submit(Request::Admin(Box::new(command)));
+        let Reply::Admin(answer) = self.reply_to(id) else { panic!("no answer") };
+        *answer
     }
 
     pub fn begin_call(&mut self, target: Token, method: &str) -> RequestId {

@@ -149,3 +149,20 @@ fn a_branch_pays_for_the_values_that_it_may_move() {
     assert!(in_locals(branch) < in_locals("") + 10);
     assert!(on_the_stack(branch) > on_the_stack("") + 700);
 }
+
+#[test]
+fn a_sandbox_shares_only_so_many_bytes_of_anothers_modules() {
+    let compiler = vatkeep_sandbox::Compiler::new(None).unwrap();
+    let mut helper = vatkeep_sandbox::Sandbox::new(compiler.clone());
+    let codes = [0, 1, 2, 3, 4, 5].map(|nth| {
+        let text = format!(
+            r#"(module (memory (export "memory") 250) (data (i32.const 0) "{nth}") (data (i32.const 15000000) "x")
+                (func (export "vatkeep_crank_v1") (param i32)))"#
+        );
+        compiler.prepare(&wat::parse_str(text).unwrap()).unwrap()
+    });
+
+    for _ in 0..2 {
+        assert_eq!(codes.map(|code| helper.share(code)), [true, true, true, true, false, false]);
+    }
+}

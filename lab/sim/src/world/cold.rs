@@ -178,6 +178,12 @@ impl World {
         }
     }
 
+    /// From now on, a fetch takes up to this long, which may keep the vat's calls waiting until they are shed.
+    pub fn slow_down_reads(&mut self, vat: crate::Vat, read_us: u64) {
+        self.setup.read_us = read_us;
+        self.stage.borrow_mut().oracle.slow_vats.insert(vat);
+    }
+
     /// From now on, none of the running kernel's reads or modules comes until [`World::release_errands`].
     pub fn hold_errands(&mut self, kernel: usize) {
         self.leader(self.machine_of(kernel)).held_errands.get_or_insert_default();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_abi::REF_BODY;
 use vatkeep_kernel::{
-    Busy, ClientOutcome, ClientValue, Refusal, Reply, Request, RequestId, Shortage,
+    Busy, ClientOutcome, ClientValue, Refusal, Reply, Request, RequestId, Shortage, StreamId,
     admin::{AdminError, Answer, Command},
 };
 use vatkeep_wire::Token;
@@ -27,6 +27,7 @@ pub struct Url {
 type OnReply = Box<dyn FnOnce(&mut World, Reply, bool)>;
 
 struct Open {
+    stream: StreamId,
     kernel: usize,
     /// The machine that has it.
     machine: Option<usize>,
@@ -49,9 +50,19 @@ impl World {
         request: Request,
         on_reply: impl FnOnce(&mut World, Reply, bool) + 'static,
     ) -> RequestId {
+        self.submit_on(StreamId::default(), kernel, request, on_reply)
+    }
+
+    pub fn submit_on(
+        &mut self,
+        stream: StreamId,
+        kernel: usize,
+        request: Request,
+        on_reply: impl FnOnce(&mut World, Reply, bool) + 'static,
+    ) -> RequestId {
         self.requests.last += 1;
         let id = RequestId(self.requests.last);
-        let open = Open { kernel, machine: None, tries: 0, request, on_reply: Box::new(on_reply) };
+        let open = Open { stream, kernel, machine: None, tries: 0, request, on_reply: Box::new(on_reply) };
         self.requests.open.insert(id, open);
         self.send_request(id);
         id
@@ -64,11 +75,11 @@ impl World {
         }
         let open = self.requests.open.get_mut(&id).expect("read above");
         (open.machine, open.tries) = (Some(machine), open.tries + 1);
-        let request = open.request.clone();
+        let (stream, request) = (open.stream, open.request.clone());
         if let Request::Call { key: Some(_), args, .. } = &request {
             self.stage.borrow_mut().oracle.present_key(Id(Payload::decode(&args.body).number));
         }
-        self.with_engine(machine, |engine| engine.request(id, request));
+        self.with_engine(machine, |engine| engine.request_on(stream, id, request));
     }
 
     /// Sends the requests that were waiting for this kernel to run.

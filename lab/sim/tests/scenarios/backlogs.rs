@@ -169,3 +169,24 @@ fn a_long_link_carries_a_whole_window_of_long_messages_in_each_round_trip() {
     let taken = drain_in_time(line(1_000_000, 16 << 20), 1_400_000, (8, 80));
     assert!(taken > 60, "only {taken} were taken");
 }
+
+#[test]
+fn a_lost_peers_promises_are_rejected_ahead_of_a_backlog_of_dead_maps() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
+    let (call, _) = await_open_promise(&mut world, a, b, Some(DAY_S));
+    let owners = Vec::from_iter((0..300).map(|_| {
+        world.crank(a, |vat| {
+            let owner = vat.create(&[]);
+            (0..1000).for_each(|number| vat.set_numbered(owner, number, Some(&[])));
+            vat.keep(owner)
+        })
+    }));
+    world.crank(a, move |vat| owners.iter().for_each(|owner| vat.forget(*owner)));
+
+    world.order_retirement(a.kernel, b.kernel);
+
+    assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+    let jobs = world.status(a.kernel).unwrap().jobs.len();
+    assert!(jobs >= 32, "it waited until only {jobs} jobs were left");
+    assert!(world.run_until(60_000, |world| world.status(a.kernel).unwrap().jobs.is_empty()));
+}

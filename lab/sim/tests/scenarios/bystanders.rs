@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use vatkeep_kernel::Reply;
+use vatkeep_kernel::{Reply, StreamId};
 
 use crate::*;
 
@@ -16,10 +16,14 @@ struct Callers(Rc<RefCell<Vec<(u64, bool)>>>);
 
 impl Callers {
     fn call(&self, world: &mut World, vat: Vat, task: Task, count: u64) {
+        self.call_on(StreamId::default(), world, vat, task, count);
+    }
+
+    fn call_on(&self, stream: StreamId, world: &mut World, vat: Vat, task: Task, count: u64) {
         for _ in 0..count {
             let (id, request) = world.prepare_call(world.root(vat), &[], task, true);
             let (ends, since_ms) = (self.0.clone(), world.now_ms());
-            world.submit(vat.kernel, request, move |world, reply, _| {
+            world.submit_on(stream, vat.kernel, request, move |world, reply, _| {
                 ends.borrow_mut().push((world.now_ms() - since_ms, matches!(reply, Reply::Outcome(Ok(_)))));
                 world.read_reply(vat.kernel, id, reply, false);
             });
@@ -130,14 +134,7 @@ fn a_flood_of_calls_to_one_vat_neither_delays_those_to_another_nor_has_them_refu
 #[test]
 fn a_call_to_a_promise_keeps_its_order_with_calls_to_the_object_that_it_stands_for() {
     let (mut world, [vat, _]) = two_kernels();
-    let promise = world.script(|vat| {
-        let (promise, resolver) = vat.open(None);
-        vat.resolve(resolver, Some(Answer::Just(vat.root)));
-        Finish::Return(Answer::Value(vec![promise]))
-    });
-    let (id, request) = world.prepare_call(world.root(vat), &[], promise, false);
-    let reply = world.ask(vat.kernel, request);
-    let promise = world.read_reply(vat.kernel, id, reply, false).unwrap()[0];
+    let promise = promise_of_root(&mut world, vat);
 
     let order = Rc::new(RefCell::new(Vec::new()));
     for (number, target) in
@@ -220,4 +217,59 @@ fn a_door_that_one_vats_calls_have_filled_takes_those_to_another() {
 
     bystanders.assert_prompt();
     assert!(flood.fulfilled() < 14_000, "the door was never full");
+}
+
+fn promise_of_root(world: &mut World, vat: Vat) -> vatkeep_sim::Url {
+    let promise = world.script(|vat| {
+        let (promise, resolver) = vat.open(None);
+        vat.resolve(resolver, Some(Answer::Just(vat.root)));
+        Finish::Return(Answer::Value(vec![promise]))
+    });
+    let (id, request) = world.prepare_call(world.root(vat), &[], promise, false);
+    let reply = world.ask(vat.kernel, request);
+    world.read_reply(vat.kernel, id, reply, false).unwrap()[0]
+}
+
+#[test]
+fn one_streams_requests_for_a_promise_put_no_other_stream_behind_a_flood() {
+    let (mut world, [flooded, _]) = two_kernels();
+    let (other, work) = (world.deploy(flooded.kernel), burning(&mut world, FUEL));
+    let promise = promise_of_root(&mut world, other);
+    let (flood, bystanders) = (Callers::default(), Callers::default());
+    for _ in 0..200 {
+        flood.call(&mut world, flooded, work, 200);
+        let (id, request) = world.prepare_call(promise, &[], Task::Nothing, true);
+        world.submit_on(StreamId(1), 0, request, move |world, reply, _| {
+            _ = world.read_reply(0, id, reply, false)
+        });
+        bystanders.call_on(StreamId(2), &mut world, other, Task::Nothing, 1);
+        world.run_for_ms(10);
+    }
+    world.run_until_settled();
+
+    bystanders.assert_prompt();
+    assert!(flood.fulfilled() < 39_000, "the door was not overloaded");
+}
+
+#[test]
+fn a_flood_that_queues_at_its_vat_is_refused_until_the_rest_wait_little() {
+    let (mut world, [_]) = World::with_setup(1, Setup { budget_us: 6000, ..large(Limits::default()) });
+    let slow = world.deploy_slow(0);
+    let (flood, bystanders) = (Callers::default(), Callers::default());
+    for tick in 0..1500 {
+        flood.call(&mut world, slow, Task::Nothing, 15);
+        bystanders.call_on(
+            StreamId(1),
+            &mut world,
+            slow,
+            Task::Nothing,
+            (tick >= 1000 && tick % 10 == 0).into(),
+        );
+        world.run_for_ms(10);
+    }
+    world.run_until_settled();
+
+    let longest_ms = bystanders.0.borrow().iter().map(|end| end.0).max().unwrap();
+    assert!(longest_ms < 2000, "one waited {longest_ms} ms");
+    assert_eq!(bystanders.fulfilled(), 50);
 }

@@ -470,3 +470,59 @@ fn a_step_reads_only_the_part_of_a_promises_queue_that_it_moves() {
     assert!(cached < 3 << 20, "{cached} bytes were read");
     assert!(world.run_until(120_000, |world| world.deliveries(target).len() == 4000));
 }
+
+/// A vat on a disk whose reads take up to `read_us`, and objects of its own that are not in memory.
+fn archive(objects: usize, read_us: u64) -> (World, [Vat; 2], Id, Vec<Id>) {
+    let (mut world, [a, cold]) =
+        World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
+    let root = world.introduce(cold, a);
+    let objects = Vec::from_iter((0..objects).map(|_| create(&mut world, cold)));
+    let filler = world.deploy(cold.kernel);
+    fill_an_epoch(&mut world, filler);
+    chill(&mut world, cold);
+    assert_eq!(ping(&mut world, a, root), FULFILLED);
+    world.slow_down_reads(cold, read_us);
+    (world, [a, cold], root, objects)
+}
+
+fn reading(world: &mut World, objects: &[Id]) -> Task {
+    let objects = objects.to_vec();
+    world.script(move |vat| {
+        for object in &objects {
+            let object = vat.get(*object);
+            vat.held_by(object);
+        }
+        Finish::DONE
+    })
+}
+
+#[test]
+fn calls_that_queue_behind_slow_reads_run_or_are_shed_within_a_minute() {
+    let (mut world, [a, _], root, objects) = archive(2000, 100_000);
+    let reads = Vec::from_iter(objects.chunks(4).map(|some| reading(&mut world, some)));
+    let calls = world.crank(a, move |vat| {
+        let root = vat.get(root);
+        Vec::from_iter(reads.iter().map(|read| {
+            let result = vat.call(root, "read", &[], *read);
+            vat.follow(result)
+        }))
+    });
+
+    world.run_for_ms(45_000);
+
+    let count = |outcome| calls.iter().filter(|call| world.outcome(**call) == outcome).count();
+    assert_eq!(count(None), 0);
+    assert!(count(FULFILLED) > 0 && count(rejected(Code::QueueFull, Effect::DidNotRun)) > 0);
+}
+
+#[test]
+fn a_crank_that_misses_row_after_row_never_holds_the_thread() {
+    let (mut world, [a, cold], root, objects) = archive(600, 500);
+    let read = reading(&mut world, &objects);
+
+    let call = world.send(a, root, "read", &[], read);
+
+    assert!(world.run_until(60_000, |world| world.outcome(call) == FULFILLED));
+    assert_never_waited(&mut world, cold);
+    assert!(world.status(cold.kernel).unwrap().counters.cranks_run_aside > 0);
+}

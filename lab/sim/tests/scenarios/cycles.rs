@@ -528,3 +528,33 @@ fn why_shows_a_path_from_a_root_to_the_object() {
 
     assert!(matches!(lengths[..], [root, outer, inner] if root < outer && outer < inner), "{lengths:?}");
 }
+
+/// A kernel with a small budget, an hour after it let go of a ring that outweighs that.
+fn ring_past_the_budget() -> World {
+    let (mut world, [a]) = World::with_setup(1, large(Limits { trace_nodes: 16, ..Limits::default() }));
+    world.set_row_cache_bytes(a.kernel, 200_000);
+    world.crank(a, |vat| {
+        let first = vat.create(&[]);
+        let last = (0..3000).fold(first, |before, _| vat.create(&[before]));
+        vat.hold(first, &[last]);
+    });
+    world.run_for_ms(3_600_000);
+    world
+}
+
+#[test]
+fn a_trace_that_would_outgrow_the_budget_is_given_up_with_an_alarm_until_that_is_raised() {
+    let mut world = ring_past_the_budget();
+    assert!(world.alarms(0).iter().any(|alarm| alarm.contains("memory_bytes")));
+
+    world.set_row_cache_bytes(0, 2 << 20);
+    world.run_for_ms(600_000);
+
+    assert!(world.rows(0).objects < 10);
+}
+
+#[test]
+#[should_panic(expected = "the ring stays")]
+fn known_issue_a_garbage_cycle_whose_trace_outgrows_the_budget_stays() {
+    assert!(ring_past_the_budget().rows(0).objects < 10, "the ring stays");
+}

@@ -234,3 +234,31 @@ fn a_cycle_is_rejected_over_a_link_that_has_a_standing_queue() {
 
     assert!(world.outcome(promise).is_some() && world.counters().get("promise cycles") > 0);
 }
+
+#[test]
+fn a_cycle_is_rejected_in_time_behind_a_flood_of_sound_waits_over_a_long_link() {
+    let limits = Limits { slice_rows: 8, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 150_000, ..large(limits) });
+    let (root, far) = (world.introduce(b, a), open(&mut world, b, Some(DAY_S)));
+    let nap = world.script(move |vat| Finish::with(vat.get(far)));
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    for _ in 0..5 {
+        world.crank(a, move |vat| {
+            let root = vat.get(root);
+            for _ in 0..1000 {
+                let call = vat.call(root, "nap", &[], nap);
+                vat.call(vat.root, "wait", &[call], wait);
+            }
+        });
+    }
+    let knot = world.crank(a, move |vat| {
+        let (own, resolver) = vat.open(None);
+        let call = vat.call(vat.root, "wait", &[own], wait);
+        vat.resolve(resolver, Some(Answer::Just(call)));
+        vat.follow(call)
+    });
+
+    world.run_for_ms(60_000);
+
+    assert!(world.outcome(knot).is_some() && world.counters().get("promise cycles") > 0);
+}

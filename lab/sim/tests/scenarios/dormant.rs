@@ -187,3 +187,71 @@ fn a_result_that_holds_a_far_copy_of_itself_is_not_unrolled_for_ever() {
     assert!(world.counters().get("entries received") < 500);
     world.assert_all_is_collected();
 }
+
+/// The cycle closes when the promise is opened, which makes no new wait. Those that rightly wait make the rounds slow.
+#[test]
+fn a_cycle_that_closes_as_a_dormant_promise_is_opened_after_a_cut_is_rejected_in_time() {
+    let (mut world, vats @ [first, _, third, fourth, last]) = World::with_setup(1, large(Limits::default()));
+    let promise = far_promise(&mut world, &vats);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    for vat in [first, last] {
+        let mut before = open(&mut world, vat, Some(DAY_S));
+        for _ in 0..100 {
+            before = world.crank(vat, move |vat| {
+                let before = vat.get(before);
+                let end = (0..500).fold(before, |before, _| vat.call(vat.root, "wait", &[before], wait));
+                vat.keep(end)
+            });
+        }
+    }
+    let root = world.introduce(last, first);
+    for (home, holder) in vats[1..4].iter().flat_map(|home| [(*home, first), (*home, last)]) {
+        let root = world.introduce(home, holder);
+        assert_eq!(ping(&mut world, holder, root), FULFILLED);
+    }
+    assert_eq!(ping(&mut world, first, root), FULFILLED);
+    world.run_for_ms(30_000);
+
+    world.cut(third.kernel, fourth.kernel);
+    let await_own = world.script(move |vat| Finish::wait_for(&[vat.get(promise)], Task::Nothing));
+    let call = world.crank(first, move |vat| {
+        let (root, resolver) = (vat.get(root), vat.resolver(promise));
+        let call = vat.call(root, "wait", &[], await_own);
+        vat.resolve(resolver, Some(Answer::Just(call)));
+        vat.follow(call)
+    });
+    world.run_for_ms(12_000);
+    world.heal();
+    world.run_for_ms(30_000);
+
+    assert!(world.outcome(call).is_some() && world.counters().get("promise cycles") > 0);
+}
+
+#[test]
+#[should_panic(expected = "it is still open")]
+fn known_issue_a_dormant_promise_takes_a_round_trip_for_each_time_that_it_was_handed_back() {
+    let (mut world, vats @ [first, _, third, last]) = World::with_setup(1, large(Limits::default()));
+    let promise = far_promise(&mut world, &vats);
+    fulfil(&mut world, first, promise, None);
+    let ways = [(third, world.introduce(last, third)), (last, world.introduce(third, last))];
+    let show = world.script(move |vat| Finish::Return(Answer::Value(vec![vat.get(promise)])));
+    let keep = world.script(|vat| {
+        let shown = vat.outcome(vat.args[0]).unwrap().unwrap()[0];
+        vat.keep(shown);
+        Finish::DONE
+    });
+    for (taker, giver) in ways.repeat(100) {
+        let fetch = world.script(move |vat| {
+            let giver = vat.get(giver);
+            Finish::wait_for(&[vat.call(giver, "show", &[], show)], keep)
+        });
+        let (id, reply) = world.call(world.root(taker), &[], fetch);
+        world.read_reply(taker.kernel, id, reply, false);
+    }
+    world.setup.latency_us = 200_000;
+
+    let call = await_it(&mut world, last, promise);
+    world.run_for_ms(60_000);
+
+    assert!(world.outcome(call).is_some(), "it is still open");
+}

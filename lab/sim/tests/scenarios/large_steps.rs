@@ -312,3 +312,45 @@ fn no_command_runs_a_vat_ahead_of_what_a_full_step_left() {
     assert_eq!((world.rows(a.kernel).trapped_calls, *tries.borrow()), (0, 2));
     assert_ends_in_short_records(world, a.kernel);
 }
+
+#[test]
+fn followers_share_one_copy_of_a_large_value() {
+    let (mut world, [a]) = world();
+    let (leader, followers) = (open(&mut world, a, Some(DAY_S)), open_many(&mut world, a, COUNT));
+    follow_all(&mut world, a, followers.into_iter().map(|follower| (follower, leader)).collect());
+    let logged = |world: &mut World| world.status(a.kernel).unwrap().counters.record_bytes;
+    let before = logged(&mut world);
+
+    settle_with_much(&mut world, a, leader, vec![]);
+    world.run_until_quiet();
+
+    let copies = (logged(&mut world) - before) / u64::from(VALUE_BYTES);
+    assert!(copies < 5, "it was logged {copies} times");
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn answers_that_join_a_crowded_outbox_share_their_value() {
+    let (mut world, [a, b]) =
+        World::with_setup(1, Setup { socket_bytes: 1 << 20, ..large(Limits::default()) });
+    let (root, promise) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)));
+    let follow = world.script(move |vat| Finish::with(vat.get(promise)));
+    let calls = [(); 300].map(|()| world.send(b, root, "await", &[], follow));
+    world.run_until_quiet();
+    world.cut(a.kernel, b.kernel);
+
+    world.crank(a, move |vat| {
+        let resolver = vat.resolver(promise);
+        vat.padding = 500_000;
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        vat.padding = 0;
+    });
+    world.run_for_ms(5000);
+
+    let logged = world.status(a.kernel).unwrap().counters.record_bytes;
+    assert!(logged < 80 << 20, "{logged} bytes were logged");
+    world.lose_power_and_recover(a.kernel);
+    world.heal();
+    world.run_until_settled();
+    assert!(calls.into_iter().all(|call| world.outcome(call) == FULFILLED));
+}

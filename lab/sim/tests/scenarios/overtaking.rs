@@ -199,11 +199,7 @@ fn sends_that_overtake_keep_their_own_order_through_restarts() {
 #[test]
 fn a_clients_call_to_an_open_promise_overtakes_none_of_its_earlier_calls() {
     let (mut world, [_, quick], root, runs) = backlog(1000);
-    let promise = open(&mut world, quick, None);
-    let give = world.script(move |vat| Finish::Return(Answer::Value(vec![vat.get(promise)])));
-    let (id, request) = world.prepare_call(world.root(quick), &[], give, false);
-    let reply = world.ask(0, request);
-    let url = world.read_reply(0, id, reply, false).unwrap()[0];
+    let (promise, url) = open_for_clients(&mut world, quick);
 
     runs.call(&mut world, 0, url, 1000..1001);
     world.run_for_ms(100);
@@ -228,4 +224,26 @@ fn what_a_clients_call_sends_to_its_own_vat_overtakes_later_calls_and_reorders_n
     assert!(runs.0.borrow().0.len() < 1100, "it ended after {} calls", runs.0.borrow().0.len());
     world.run_until_settled();
     runs.assert_ran_in_order(2000);
+}
+
+fn open_for_clients(world: &mut World, quick: Vat) -> (Id, Url) {
+    let promise = open(world, quick, None);
+    let give = world.script(move |vat| Finish::Return(Answer::Value(vec![vat.get(promise)])));
+    let (id, request) = world.prepare_call(world.root(quick), &[], give, false);
+    let reply = world.ask(0, request);
+    (promise, world.read_reply(0, id, reply, false).unwrap()[0])
+}
+
+#[test]
+fn a_clients_call_to_an_open_promise_holds_back_no_call_but_itself() {
+    let (mut world, [_, quick], root, _) = backlog(2000);
+    let (_, url) = open_for_clients(&mut world, quick);
+    Runs::default().call(&mut world, 0, url, 0..1);
+    world.run_for_ms(50);
+    let (relay, since_ms) = (relay(&mut world, root, 24), world.now_ms());
+
+    let (_, reply) = world.call(world.root(quick), &[], relay);
+
+    let took_ms = world.now_ms() - since_ms;
+    assert!(matches!(reply, Reply::Outcome(Ok(_))) && took_ms < 2000, "{reply:?} after {took_ms} ms");
 }

@@ -3,6 +3,7 @@
 mod endings;
 
 use vatkeep_sim::Crank;
+use vatkeep_store::Disk;
 
 use crate::*;
 
@@ -81,8 +82,10 @@ fn waiting_calls() -> (World, [Vat; 2], Id, Vec<Id>) {
     (world, [a, b], promise, calls)
 }
 
+/// The reserve is room, which the store gives up when it is needed.
 fn assert_room_is_left(world: &World, vat: Vat) {
-    let used = world.disk(vat.kernel).used_bytes();
+    let disk = world.disk(vat.kernel);
+    let used = disk.used_bytes() - disk.open("reserve").unwrap().size().unwrap();
     assert!(used < DISK_BYTES - (2 << 20), "{used} bytes are used");
 }
 

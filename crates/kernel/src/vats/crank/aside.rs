@@ -8,6 +8,8 @@
 //! step that commits it. A run that takes too many turns is dropped too. Either way the crank is then run on the
 //! kernel's thread, where nothing can come between.
 //!
+//! A crank that misses row after row also runs aside, where it goes on from each miss and does not begin again.
+//!
 //! A *batch* asks the host so often that it would spend its time aside waiting for answers. It gets more fuel on the thread first.
 
 use smol_str::SmolStr;
@@ -19,6 +21,7 @@ use crate::{
     schedule::Source,
     state::{PromiseId, ReplyTo, VatId},
     vats::VatStep,
+    waits::Tries,
 };
 
 /// A crank is long if it burns this much fuel, besides what it takes to read its delivery.
@@ -42,9 +45,11 @@ const STARVED_US: u64 = 500_000;
 const STARVED_STAY_US: u64 = 60_000_000;
 /// A short crank that has taken this long aside has cost more than a trial would.
 const SLOW_SHORT_US: u64 = 20_000;
-/// A run is given up once it has taken both this many turns and this long, besides waiting for rows.
+/// A run is given up once it has taken both this many turns and this long since it last waited for a row.
 const MOST_TURNS: u64 = 64;
 const LONGEST_US: u64 = 1_000_000;
+/// A crank runs aside once its task has been put off this often.
+const COLD_TRIES: u32 = 64;
 /// For each vat.
 const MAX_LONG_METHODS: usize = 16;
 const IDLE_US: u64 = 2000;
@@ -100,7 +105,7 @@ struct Run {
     turns: u64,
     turns_us: u64,
     /// How often the task had been put off when this run began. A run that is dropped has made no headway.
-    earlier_tries: u32,
+    earlier_tries: Tries,
 }
 
 #[derive(Default)]
@@ -159,6 +164,15 @@ impl Asides {
 }
 
 impl VatStep<'_> {
+    #[inline]
+    pub(super) fn venue(&self, vat: VatId, cause: Cause<'_>) -> Venue {
+        let asides = &self.runner.asides;
+        let keeps_missing = self.waits.tries(Source::Vat(vat).into()).all >= COLD_TRIES
+            && matches!(cause, Cause::Call { .. } | Cause::Resume { .. })
+            && !(asides.are_barred || asides.given_up.contains_key(&vat));
+        if keeps_missing { Venue::Aside { cranks: 1 } } else { asides.venue(vat, cause.method()) }
+    }
+
     /// Begins the crank, or gives it a turn. Once it has ended, returns its draft, end and fuel, and how long it ran.
     #[cold]
     pub(super) fn run_aside(
@@ -171,7 +185,6 @@ impl VatStep<'_> {
         let (now_us, waiter) = (self.clock.now.steady_us, Source::Vat(vat).into());
         let mut run = self.runner.asides.runs.remove(&vat).unwrap_or_else(|| {
             self.counters.cranks_run_aside += 1;
-            self.vats[vat].has_run_aside = true;
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
@@ -195,7 +208,7 @@ impl VatStep<'_> {
         let progress = self.deliver(&mut run.draft, code, cause, How::Aside);
         // A row that never comes must use up its tries, so that a read waits for it and reports why.
         if self.waits.misses().any() {
-            run.has_waited_for_rows = true;
+            (run.has_waited_for_rows, run.turns, run.turns_us) = (true, 0, 0);
         } else {
             run.last_turn_us = Some(now_us);
             run.turns += u64::from(asked != (run.draft.questions, run.draft.bytes));

@@ -76,6 +76,13 @@ impl VatStep<'_> {
         code
     }
 
+    /// The module of a command is compiled before the command is judged.
+    pub(crate) fn unload_refused(&mut self, id: CodeId) {
+        if !self.runner.codes.contains(&(id, true)) {
+            self.runner.vm.as_mut().expect("no crank is running").unload(id);
+        }
+    }
+
     /// A call that is open on older code has that loaded again as it resumes.
     pub(crate) fn unload_unused_code(&mut self) {
         let live = self.vats.by_name.values().map(|id| &self.vats[*id]);

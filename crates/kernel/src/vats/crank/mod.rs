@@ -309,7 +309,7 @@ impl VatStep<'_> {
         reply: ReplyTo,
     ) -> Result<Result<(), Rejection>, Obstacle> {
         let id = self.loaded_code(code)?;
-        let venue = self.runner.asides.venue(vat, cause.method());
+        let venue = self.venue(vat, cause);
         // Only a crank that the kernel's own VM has just run has an `end`.
         let (Ran { mut draft, concluded, fuel, elsewhere_ns }, end) = match self.adopt(vat, venue) {
             Some(ran) => (ran, None),
