@@ -41,9 +41,10 @@ const MAX_WHOLE_SESSIONS: usize = 2;
 /// explored meanwhile.
 const SPARE_SHARE: usize = 64;
 /// About what a trace keeps in memory.
-const BYTES_PER_FACT: usize = 128;
-/// Whatever the budget, a whole trace has a fact for each node of so many batches.
-const LEAST_BATCHES: usize = 12;
+const BYTES_PER_NODE: usize = 200;
+const BYTES_PER_FACT: usize = 24;
+/// Whatever the budget, a whole trace may take this much for each node of a batch.
+const LEAST_BYTES_PER_BATCH_NODE: usize = 2048;
 pub(super) const SESSION_US: u64 = 30_000_000;
 /// Stands for all that lies past the limit. It is never described, so whatever leads to it stays undecided.
 const BEYOND: u64 = 0;
@@ -247,10 +248,15 @@ impl CollectorStep<'_> {
 
     /// Cuts short a whole trace for garbage that takes more memory than the row cache may.
     fn stay_within_budget(&mut self, session: &mut Session, facts: &mut Vec<Fact>) {
-        let most = (self.log.backing().budget.most_bytes.get() / BYTES_PER_FACT)
-            .max(LEAST_BATCHES * self.limits.trace_nodes);
+        let most_bytes = self
+            .log
+            .backing()
+            .budget
+            .most_bytes
+            .get()
+            .max(LEAST_BYTES_PER_BATCH_NODE * self.limits.trace_nodes);
         if session.rooted.is_some()
-            && session.kept > most
+            && session.seen.len() * BYTES_PER_NODE + session.kept * BYTES_PER_FACT > most_bytes
             && !(session.frontier.is_empty() && session.maps.is_empty())
         {
             (session.frontier, session.maps) = Default::default();

@@ -66,6 +66,12 @@ pub(crate) struct Tries {
     vain: u32,
 }
 
+impl Tries {
+    pub fn with_headway(self) -> u32 {
+        self.all - self.vain
+    }
+}
+
 #[derive(Default)]
 struct Wait {
     errands: usize,

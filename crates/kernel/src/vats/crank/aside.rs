@@ -48,7 +48,7 @@ const SLOW_SHORT_US: u64 = 20_000;
 /// A run is given up once it has taken both this many turns and this long since it last waited for a row.
 const MOST_TURNS: u64 = 64;
 const LONGEST_US: u64 = 1_000_000;
-/// A crank runs aside once its task has been put off this often.
+/// A crank runs aside once its task has been put off for this many different rows.
 const COLD_TRIES: u32 = 64;
 /// For each vat.
 const MAX_LONG_METHODS: usize = 16;
@@ -167,7 +167,7 @@ impl VatStep<'_> {
     #[inline]
     pub(super) fn venue(&self, vat: VatId, cause: Cause<'_>) -> Venue {
         let asides = &self.runner.asides;
-        let keeps_missing = self.waits.tries(Source::Vat(vat).into()).all >= COLD_TRIES
+        let keeps_missing = self.waits.tries(Source::Vat(vat).into()).with_headway() >= COLD_TRIES
             && matches!(cause, Cause::Call { .. } | Cause::Resume { .. })
             && !(asides.are_barred || asides.given_up.contains_key(&vat));
         if keeps_missing { Venue::Aside { cranks: 1 } } else { asides.venue(vat, cause.method()) }
