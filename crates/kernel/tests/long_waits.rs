@@ -266,7 +266,7 @@ fn a_send_arrives_though_its_target_is_evicted_while_the_crank_runs_aside() {
 
 #[test]
 fn a_send_arrives_through_a_cold_chain_of_promises_that_is_longer_than_a_probe_follows() {
-    let mut scene = Scene::new("send");
+    let mut scene = Scene::new("long");
     scene.call("make a chain");
     scene.evict_all();
     scene.call("send");

@@ -49,7 +49,7 @@ const SLOW_SHORT_US: u64 = 20_000;
 const MOST_TURNS: u64 = 64;
 const LONGEST_US: u64 = 1_000_000;
 /// A crank runs aside once its task has been put off for this many different rows.
-const COLD_TRIES: u32 = 64;
+const COLD_TRIES: u32 = 256;
 /// For each vat.
 const MAX_LONG_METHODS: usize = 16;
 const IDLE_US: u64 = 2000;
