@@ -124,7 +124,7 @@ async fn connect(world: &mut World) {
 /// Sees the stored settlement end, and returns the ID under which its money is paid. No ledger makes a hold in the way of 0.5
 /// any more, so one of that time which lacks a hold moves nothing, and is sent anew.
 async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
-    let end = world.network.client(0).await_outcome::<Value>(world.example.escrow, "stranded").await;
+    let mut end = world.network.client(0).await_outcome::<Value>(world.example.escrow, "stranded").await;
     if is_before(archive, "0.5") {
         connect(world).await;
     }
@@ -137,6 +137,11 @@ async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
         assert_eq!((world.account(0).await, world.account(1).await), ((-12, 0), (12, 0)));
         world.settle("anew", 40).await;
         return "anew";
+    }
+    // The store is from another machine, so an escrow that is upgraded in time cannot tell how long it has been open.
+    if end.as_ref().is_err_and(|error| error.message.contains("could not measure an outage")) {
+        let (client, terms) = (world.network.client(0), (world.terms("stranded", 40),));
+        end = client.call(world.example.escrow, "settle", &terms).await;
     }
     assert_eq!(end, Ok(committed("stranded")), "{}", archive.display());
     "stranded"

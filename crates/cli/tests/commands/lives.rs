@@ -100,6 +100,9 @@ async fn a_change_of_copies_that_is_refused_changes_nothing() {
     at.ok("check").await;
 
     drop(taken);
+    // A process that another test is starting has the socket until it runs its program.
+    eventually("the port is free", async || std::net::TcpStream::connect(("127.0.0.1", first + 2)).is_err())
+        .await;
     at.ok(&set).await;
     let text = fs::read_to_string(at.0.join("kernel.toml")).unwrap();
     fs::write(

@@ -3,10 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
+use serde_json::Value;
 use vatkeep_local::{Network, Options, Slot};
 use vatkeep_node::{Dir, Key};
 
-use crate::harness::{At, Workshop, World, committed, eventually};
+use crate::harness::{At, Workshop, World, eventually};
 
 /// The second bank, whose key the escrow's kernel withdraws.
 const ROBBED: usize = 2;
@@ -49,6 +50,8 @@ async fn a_withdrawn_key_stays_out_through_failovers_to_a_copy_that_was_down_and
     world.network.start(slots[2]).unwrap();
     lead_from(&world, slots[2]).await;
     assert_locked_out(&world.at(slots[2])).await;
+    assert!(!settling.is_finished());
+    settling.abort();
     for has_history in [true, false] {
         for slot in slots {
             world.network.kill(slot);
@@ -61,12 +64,16 @@ async fn a_withdrawn_key_stays_out_through_failovers_to_a_copy_that_was_down_and
         assert_locked_out(&world.at(world.network.ready(0).await.unwrap())).await;
     }
     tokio::time::sleep(Duration::from_millis(500)).await;
-    assert!(!settling.is_finished());
+    let status: Value =
+        world.network.client(0).call(world.example.escrow, "status", &("after",)).await.unwrap();
+    assert_eq!(status["outcome"], "pending");
     assert_eq!(world.account(1).await, (5, 0));
 
     lead_from(&world, slots[1]).await;
     world.at(slots[0]).ok(format_args!("member set k{ROBBED} --add-key {key}")).await;
-    assert_eq!(settling.await.unwrap(), committed("after"));
+    // No copy ran through those restarts, so the first try may be dropped as perhaps late.
+    world.insist("after", 7).await;
+    assert_eq!(world.account(1).await, (12, 0));
 }
 
 #[tokio::test]

@@ -20,7 +20,8 @@ async fn both_keys_are_rotated_under_load_and_no_payment_fails() {
         }
     })
     .await;
-    assert!(bank.network.log_tail(0).contains("withdrawn"), "{}", bank.network.log_tail(0));
+    let log = std::fs::read_to_string(bank.network.log(0)).unwrap();
+    assert!(log.contains("withdrawn"), "{log}");
     assert_eq!(bank.network.admin(0).info().await.unwrap().alarms, [""; 0]);
 }
 

@@ -33,7 +33,11 @@ async fn say(bank: &Bank, key: &Key, bytes: &[u8]) -> std::io::Result<String> {
 async fn a_strangers_key_gets_no_byte_of_the_protocol() {
     let bank = Bank::open().await;
     assert!(say(&bank, &Key::generate(), &PREFACE).await.is_err());
-    until(async || bank.network.log_tail(0), |log| log.contains("its key is not on our roster")).await;
+    until(
+        async || std::fs::read_to_string(bank.network.log(0)).unwrap(),
+        |log| log.contains("its key is not on our roster"),
+    )
+    .await;
     bank.pay().await;
 }
 
