@@ -84,6 +84,9 @@ pub struct Bank {
     /// The requests that no payer's bank is known to have had.
     #[map(name = "unpresented")]
     unpresented: Map<String, ()>,
+    /// Those of them that one may have had.
+    #[map(name = "unanswered")]
+    unanswered: Map<String, ()>,
     /// These six are kept for ever too. The terms and the end of each request that has been pruned.
     #[map(name = "pruned_requests")]
     pruned_requests: Map<String, RequestStatus>,
@@ -240,6 +243,7 @@ impl Vat for Bank {
             sendings: Map::new(),
             addresses: Map::new(),
             unpresented: Map::new(),
+            unanswered: Map::new(),
             pruned_requests: Map::new(),
             paying_banks: Map::new(),
             first_names: Map::new(),

@@ -216,17 +216,23 @@ impl Bank {
         let id = &request.id;
         if !self.pruned_requests.contains(id) && (!self.sent.contains(id) || self.unpresented.contains(id)) {
             self.unpresented.insert(id, &());
+            self.unanswered.insert(id, &());
             self.open_request(this, request);
         }
         if is_presented {
-            self.unpresented.remove(id);
+            self.end_presenting(id);
         }
         self.change_request(id, state);
     }
 
+    fn end_presenting(&mut self, id: &str) -> Option<()> {
+        self.unanswered.remove(id);
+        self.unpresented.remove(id)
+    }
+
     /// Frees its ID, unless a payer's bank has had it.
     pub(super) fn withdraw_request(&mut self, id: &str) -> bool {
-        self.unpresented.remove(id).and_then(|()| self.sent.remove(id)).is_some()
+        self.end_presenting(id).and_then(|()| self.sent.remove(id)).is_some()
     }
 
     fn is_paid(&self, request: &Request) -> bool {
@@ -244,13 +250,20 @@ impl Bank {
         match answer {
             Ok(state) => {
                 self.keep_request(this, request)?;
-                if self.unpresented.remove(id).is_some() {
+                if self.end_presenting(id).is_some() {
                     self.record(&log::of_request(id));
                 }
                 self.end_request(id, if self.is_paid(request) { RequestState::Paid } else { *state });
             }
             Err(error) if !is_lasting(error) || self.sent_before(request)?.is_none() => {
+                if self.unpresented.contains(id) {
+                    self.unanswered.insert(id, &());
+                }
                 return Err(error.clone());
+            }
+            // These are not the word of the payer's bank.
+            Err(error) if self.unanswered.contains(id) && has_code(error, &["no_bank", "not_allowed"]) => {
+                return Err(crate::under_way(id));
             }
             Err(error) if self.withdraw_request(id) => {
                 self.record(&log::of_request(id));
@@ -286,7 +299,7 @@ impl Bank {
         let Some(status) = self.sent.get(id).filter(may_change) else { return false };
         let status = RequestStatus { state, ..status };
         self.sent.insert(id, &status);
-        self.unpresented.remove(id);
+        self.end_presenting(id);
         self.note_end(None, id);
         self.notices.update(|notices| notices.add(None, Some(&status)));
         true

@@ -217,3 +217,17 @@ fn a_request_that_was_accepted_and_refunded_is_not_called_declined() {
     assert_eq!(fate(scheme.banks[0].accept(1, full("x")).wait()), "refunded frozen");
     assert_eq!(format!("{:?}", scheme.banks[1].request(&terms).wait().unwrap().state), "Failed");
 }
+
+#[test]
+fn a_request_that_an_expelled_bank_may_have_keeps_its_id() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let terms = request("x", 10, scheme.in_an_hour());
+    let ask = |terms: &Request| scheme.banks[1].request(terms).wait().map_or_else(code, |_| "taken".into());
+    world.cut(scheme.kernels[0], scheme.directory);
+    assert_eq!(ask(&terms), "later: unavailable");
+    world.heal();
+    scheme.centre.hub.expel("north").wait().unwrap();
+    let other = Request { payer: "cy@west".into(), ..terms.clone() };
+    assert_eq!([ask(&terms), ask(&other)], ["later: under_way", "error: id_used"]);
+}
