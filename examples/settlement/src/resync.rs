@@ -99,6 +99,18 @@ pub enum Listing {
     Funded { is_sound: bool },
 }
 
+/// When a page's tries committed. They follow its entries, where version 0.6 neither wrote nor read anything.
+pub type Dates = std::collections::BTreeMap<u64, Time>;
+
+pub fn read_book(page: &[u8]) -> Result<(Vec<Booked>, Dates)> {
+    let (entries, rest) = take(page)?;
+    Ok((entries, if rest.is_empty() { Dates::new() } else { take(rest)?.0 }))
+}
+
 pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<Vec<T>> {
-    postcard::from_bytes(page).map_err(|error| format!("a page cannot be read: {error}").into())
+    Ok(take(page)?.0)
+}
+
+fn take<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(page).map_err(|error| format!("a page cannot be read: {error}").into())
 }

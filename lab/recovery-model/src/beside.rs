@@ -13,7 +13,7 @@ pub enum Errand {
     Mark,
     /// Asks a restored ledger whether a deal's hold stands.
     Confirm,
-    /// Commits a credit beside the escrow.
+    /// Commits a leg beside the escrow.
     Credit,
     /// Gives a ledger elsewhere the end of a try that has none there, or the mark of such a deal.
     Witness,
@@ -39,9 +39,7 @@ impl Model<'_> {
 
     pub fn commits_last(&self, w: &World, t: usize, ledger: usize) -> bool {
         self.needs_witness(w.tries[t].escrow, t)
-            || self.keeps(Rule::CreditBesideCommitsLast)
-                && self.is_beside(w.tries[t].escrow, ledger)
-                && self.amount(t, ledger) > 0
+            || self.keeps(Rule::CreditBesideCommitsLast) && self.is_beside(w.tries[t].escrow, ledger)
     }
 
     /// The ledgers that must confirm a deal of which none has an end. There are none if it cannot go on, or needs none.

@@ -175,6 +175,15 @@ impl History {
         period.since.map(|since| self.check_kept(since)).transpose()?;
         let (time, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
         let first_kept = self.by_number.iter().next().map_or(u64::MAX, |(first, _)| first);
+        if after.is_some()
+            && number >= first_kept
+            && self.by_number.get(&number) != Some((account, Time(time)))
+        {
+            return Err(refusal(
+                "bad_cursor",
+                "this cursor is another account's, or from before a restore; begin again",
+            ));
+        }
         if after.is_some() && number.saturating_add(1) < first_kept {
             self.check_kept(Time(time))?;
         }

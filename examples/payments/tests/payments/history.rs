@@ -22,3 +22,42 @@ fn each_line_counts_at_its_own_time_whatever_the_clock_said_before() {
         assert_eq!(bank.statement(1, Some(period), None, None).wait().unwrap().rows, until);
     }
 }
+
+#[test]
+fn a_restore_changes_neither_yesterdays_balance_nor_todays_limit() {
+    for lost in [NORTH, NORTH | HUB] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, ledger, backups) = (scheme.banks[0], scheme.ledgers[0], scheme.back_up(lost));
+        ledger.open_accounts(9, 1, OPENING, None).wait().unwrap();
+        let limits = settlement::ledger::Limits { day: Some(400), ..Default::default() };
+        ledger.limit_account(9, limits).wait().unwrap();
+        let pay = |id| fate(bank.pay(Order { account: 9, ..order(id, "bo@south", 300) }).wait());
+        assert_eq!(pay("monday"), "committed");
+        let evening = world.now() + HOUR;
+        world.advance(24 * HOUR);
+        scheme.restore(&backups);
+        assert_eq!(bank.balance_at(9, evening).wait(), Ok(700));
+        assert_eq!(pay("tuesday"), "committed");
+    }
+}
+
+#[test]
+fn a_statements_cursor_from_a_lost_history_or_another_account_is_refused() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[1];
+    scheme.pay(0, "kept", "bo@south", 1);
+    let backups = scheme.back_up(SOUTH);
+    ["a", "b", "c"].iter().for_each(|id| scheme.pay(0, id, "bo@south", 1));
+    let [shared, lost] = [2, 3].map(|lines| bank.statement(1, None, None, Some(lines)).wait().unwrap().next);
+    world.advance(A_WHILE);
+    scheme.restore(&backups);
+    let rest = |account, after| {
+        bank.statement(account, None, after, None).wait().map(|it| it.rows.len()).map_err(code)
+    };
+    assert_eq!(rest(1, &shared), Ok(3));
+    let after_lost = rest(1, &lost);
+    assert!(after_lost == Ok(2) || after_lost == Err("error: bad_cursor".into()), "{after_lost:?}");
+    assert_eq!(rest(2, &shared), Err("error: bad_cursor".into()));
+}

@@ -13,7 +13,7 @@ pub(super) struct Duties {
     pub keeps_refund: bool,
     /// Only if no try has the mark's number.
     pub keeps_mark: bool,
-    /// It is beside the escrow, and has a credit, and no other kernel has the end yet.
+    /// It is beside the escrow, and no other kernel has the end yet.
     pub commits_last: bool,
     /// It is beside the escrow, and not known to have agreed.
     pub may_disagree: bool,
@@ -44,7 +44,7 @@ impl Terms {
             let duties = Duties {
                 keeps_refund,
                 keeps_mark: keeps_refund && self.has_when,
-                commits_last: is_beside && part.moves.iter().any(|it| it.amount > 0),
+                commits_last: is_beside,
                 may_disagree: is_beside,
             };
             Progress { duties, ..Progress::default() }

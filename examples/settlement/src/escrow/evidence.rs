@@ -64,6 +64,12 @@ impl Try {
         result
     }
 
+    /// When it ended. That is its submission unless it was slow, or the escrow has lost the note.
+    pub fn decided_at(&self) -> Option<Time> {
+        let ms = self.timeline.iter().find(|it| it.part == DECISION).map(|it| it.ms);
+        ms.or((!self.has_when).then_some(0)).map(|ms| Time(self.terms.submitted.0.saturating_add(ms)))
+    }
+
     /// Comes before the answer is heard.
     pub fn time_answer(&mut self, part: usize, now: Moment) {
         let ms = now.0.saturating_sub(self.begun.0);

@@ -106,7 +106,7 @@ impl Account {
     }
 
     /// Ends a reserved amount, and returns the balance.
-    pub fn end(&mut self, amount: i64, decision: Decision) -> i64 {
+    pub fn end(&mut self, amount: i64, decision: Decision, dated: Option<Time>) -> i64 {
         if amount < 0 {
             self.held = self.held.strict_add(amount);
         } else {
@@ -114,7 +114,7 @@ impl Account {
         }
         if decision == Decision::Commit {
             self.balance = self.balance.strict_add(amount);
-            if self.controls.is_some() && amount < 0 {
+            if amount < 0 && self.controls.is_some_and(|it| dated.is_none_or(|at| at >= it.start_of_day())) {
                 self.controls = Some(self.controls_today().counting(amount.unsigned_abs()));
                 self.counted_at = Moment::now();
             }

@@ -60,11 +60,14 @@ impl Controls {
         Time(((now().0 + shift) / DAY_MS + 1) * DAY_MS - shift)
     }
 
+    pub(super) fn start_of_day(&self) -> Time {
+        Time(self.end_of_day().0.saturating_sub(DAY_MS))
+    }
+
     /// A day that ends after the present one was begun by a fast clock, so the steady clock says whether its payments were today's.
     pub(super) fn today(self, counted_at: Moment) -> Self {
-        let left_ms = self.end_of_day().0 - now().0;
         let is_stale = self.day_ends > self.end_of_day()
-            && counted_at.elapsed() > Duration::from_millis(DAY_MS - left_ms);
+            && counted_at.elapsed() > Duration::from_millis(now().0 - self.start_of_day().0);
         if now() < self.day_ends && !is_stale {
             self
         } else {

@@ -245,7 +245,7 @@ pub struct Summary {
 impl Ledger {
     /// For a vat that has a ledger inside it. No log has the account, so a restore does not give it back.
     pub fn open_unlogged(&mut self, account: u64, balance: i64) {
-        self.open_range(account..account + 1, balance, false);
+        self.open_range(account..account + 1, balance, false, None);
     }
 }
 
@@ -328,19 +328,25 @@ impl Ledger {
         ensure!(balance >= 0, "an opening balance cannot be negative");
         self.check_has_log()?;
         let end = first.checked_add(count).ok_or("account numbers must be below 2^64 - 1")?;
-        let opened = self.open_range(first..end, balance, unlimited == Some(true));
+        let opened = self.open_range(first..end, balance, unlimited == Some(true), None);
         if opened > 0 {
-            self.log(&Act::Open(first, count, balance, unlimited == Some(true)));
+            self.log(&Act::OpenAt(first, count, balance, unlimited == Some(true), now()));
         }
         Ok(opened)
     }
 
-    fn open_range(&mut self, accounts: std::ops::Range<u64>, balance: i64, unlimited: bool) -> u64 {
+    fn open_range(
+        &mut self,
+        accounts: std::ops::Range<u64>,
+        balance: i64,
+        unlimited: bool,
+        dated: Option<Time>,
+    ) -> u64 {
         let before = self.counts.opened;
         for account in accounts {
             if !self.accounts.contains(&account) {
                 self.accounts.insert(&account, &Account::open(balance, unlimited));
-                self.enter(Change { account, amount: balance, balance, ..Change::default() });
+                self.enter(Change { account, amount: balance, balance, dated, ..Change::default() });
                 self.counts.opened += 1;
             }
         }

@@ -36,7 +36,7 @@ impl Ledger {
                 let offers = self.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
                 for ((_, name), amount) in offers.take_while(|(key, _)| key.0 == it.account) {
                     if self.held.contains(&name) {
-                        funds.end(amount, Decision::Release);
+                        funds.end(amount, Decision::Release, None);
                         has_offers = true;
                     }
                 }

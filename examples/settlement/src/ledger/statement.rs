@@ -40,6 +40,9 @@ pub(super) struct Change {
     /// This ledger's name, if that is not its connection's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<String>,
+    /// When it first happened, if a recovery gave it back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<Time>,
 }
 
 impl Row for Change {
@@ -75,8 +78,9 @@ impl Ledger {
                 other,
                 reference,
                 named,
+                dated,
             } = change;
-            let (at, id) = (Some(at.0).filter(|at| at.0 > 0), id.map(String::from));
+            let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
             let tie = (connection > 0)
                 .then(|| &*own_names.entry(connection).or_insert_with(|| self.connection_name(connection)));

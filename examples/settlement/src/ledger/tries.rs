@@ -52,6 +52,8 @@ pub(super) struct Session {
     pub sums: Sums,
     /// A row that is on the disk looks absent, in a run that is then dropped. Going on has them all fetched together.
     lacks_an_account: bool,
+    /// When the try that a book is putting back first committed.
+    pub dated: Option<Time>,
 }
 
 impl Session {
@@ -83,7 +85,7 @@ pub(super) fn check_size(share: &Share) -> Result<()> {
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
         let sums = connection.mandate.as_ref().map(|(name, _)| self.sums(name)).unwrap_or_default();
-        Session { connection, terms: None, sums, lacks_an_account: false }
+        Session { connection, terms: None, sums, lacks_an_account: false, dated: None }
     }
 
     pub(super) fn end_session(&mut self, session: &Session) {
@@ -293,7 +295,7 @@ impl Ledger {
     /// Returns the balance.
     pub(super) fn end_funds(&mut self, account: u64, amount: i64, decision: Decision) -> i64 {
         self.accounts
-            .update(&account, |funds| funds.end(amount, decision))
+            .update(&account, |funds| funds.end(amount, decision, None))
             .expect("accounts are never closed")
     }
 
@@ -387,7 +389,9 @@ impl Ledger {
             self.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
-            let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision)) else {
+            let Some(balance) =
+                self.accounts.update(&account, |funds| funds.end(amount, decision, session.dated))
+            else {
                 session.lacks_an_account = true;
                 continue;
             };
@@ -410,6 +414,7 @@ impl Ledger {
                         other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
                         reference: share.reference.clone(),
                         named: share.named.clone(),
+                        dated: session.dated,
                         ..Change::default()
                     });
                 }

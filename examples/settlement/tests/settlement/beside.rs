@@ -231,3 +231,14 @@ fn a_hold_whose_terms_are_lost_is_committed_if_another_ledger_has_that_end() {
     world.advance(A_WHILE);
     assert_eq!([3, 4].map(|it| ledgers[it].balance(1).wait().unwrap().balance), [1166, 1166]);
 }
+
+#[test]
+fn a_debit_beside_the_escrow_has_no_line_while_its_settlement_is_pending() {
+    for steps in 0..12 {
+        let world = World::new();
+        let market = beside(&world);
+        market.settle("x", 10);
+        market.cut_after(steps);
+        assert_eq!(market.balances()[0] == 990, market.outcome("x") == Some(Outcome::Committed), "{steps}");
+    }
+}

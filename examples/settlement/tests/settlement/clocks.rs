@@ -72,3 +72,19 @@ fn outcomes_since_a_time_leave_out_earlier_ones_that_followed_a_fast_clock() {
     let rows = market.escrow.outcomes(None, None, Some(filter)).wait().unwrap().rows;
     assert_eq!(Vec::from_iter(rows.iter().map(|it| &it.id)), ["fast"]);
 }
+
+#[test]
+#[should_panic = "TooOld"]
+fn known_issue_a_prune_bars_the_waiting_items_of_a_dated_file() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let date = world.now().0;
+    let id = format!("{:08x}-{:04x}-7000-8000-000000000011", date >> 16, date & 0xffff);
+    let part = |first| PaymentFile { id: id.clone(), count: Some(2), first, ..market.file([1]) };
+    market.escrow.submit_file(part(0)).wait().unwrap();
+    world.advance(6 * DAY);
+    market.export();
+    market.escrow.submit_file(part(1)).wait().unwrap();
+    let rows = market.escrow.file_outcomes(&id, Some(1), None).wait().unwrap().rows;
+    assert_eq!(rows[0].outcome, Some(Outcome::Committed), "{rows:?}");
+}

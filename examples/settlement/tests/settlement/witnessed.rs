@@ -60,7 +60,7 @@ fn outcomes_outlast_the_loss_of_the_witness_and_then_of_the_bank() {
     assert_eq!(market.settle_inside("short", 1100), Outcome::Refunded);
     let mixed = |it: u32| {
         let id = it.to_string();
-        market.escrow.settle(if it % 3 == 0 { market.swap(&id, -1) } else { market.inside(&id, 1) })
+        market.escrow.settle(if it.is_multiple_of(3) { market.swap(&id, -1) } else { market.inside(&id, 1) })
     };
     assert!(Vec::from_iter((0..1200).map(mixed)).into_iter().all(|it| it.wait().unwrap().applied));
     assert_eq!(market.settle_inside("back", -900), Outcome::Committed);

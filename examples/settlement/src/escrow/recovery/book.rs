@@ -52,6 +52,21 @@ impl Try {
 }
 
 impl Escrow {
+    fn dated_page(&self, entries: &[Booked]) -> Option<Bytes> {
+        let date = |entry: &Booked| match *entry {
+            Booked::End { number, end: End::Committed, .. }
+            | Booked::Try { number, end: Some((End::Committed, _)), .. } => {
+                // A restore loses count of how long a deal has waited.
+                let attempt = self.attempt(number).filter(|it| !it.has_when || number > self.epoch.after)?;
+                Some((number, attempt.decided_at()?))
+            }
+            _ => None,
+        };
+        let mut page = page(entries)?;
+        crate::packing::append(&mut page, &crate::resync::Dates::from_iter(entries.iter().filter_map(date)));
+        Some(page)
+    }
+
     pub(super) fn index_try(&mut self, ledger: &str, number: u64) {
         self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
     }
@@ -128,7 +143,7 @@ impl Escrow {
             let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end);
             ends.extend(end.map(|end| Booked::End { number, end, tag: secret.tag(number, end) }));
         }
-        Ok(page(&ends))
+        Ok(self.dated_page(&ends))
     }
 
     pub(super) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
@@ -196,6 +211,6 @@ impl Escrow {
         unread
             .into_iter()
             .for_each(|number| _ = self.revise(self.this(), number, |it| it.end_as(End::Dropped)));
-        Ok((page(&entries), next))
+        Ok((self.dated_page(&entries), next))
     }
 }

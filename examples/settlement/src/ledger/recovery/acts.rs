@@ -48,6 +48,8 @@ pub(crate) enum Act {
     /// Whether a member's mandate follows the acceptance.
     Accepted(String, bool),
     Memo((String, String), String, u64),
+    /// As `Open`, with its time.
+    OpenAt(u64, u64, i64, bool, Time),
 }
 
 impl From<Note> for Act {
@@ -97,8 +99,10 @@ impl Ledger {
             Act::LateCurrency => self.has_late_currency = true,
             Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
-            Act::Open(first, count, balance, unlimited) => {
-                self.open_range(first..first + count, balance, unlimited);
+            Act::Open(first, count, balance, unlimited)
+            | Act::OpenAt(first, count, balance, unlimited, _) => {
+                let dated = if let Act::OpenAt(.., at) = act { Some(at) } else { None };
+                self.open_range(first..first + count, balance, unlimited, dated);
                 return Ok(count as usize);
             }
             Act::Mandate(name, state) => self.restore_mandate(&name, state),

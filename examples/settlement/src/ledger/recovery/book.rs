@@ -15,7 +15,7 @@ use crate::{
     },
     packing::{pack, unpack},
     party::{Role, Tie},
-    resync::{Booked, read_page},
+    resync::{Booked, Dates, read_book},
     wire::{End, Move, Share},
 };
 
@@ -43,7 +43,8 @@ impl Ledger {
         self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
         let has_switched = self.mandate_of(&connection, 0).is_some();
-        for entry in read_page(page)? {
+        let (entries, dates) = read_book(page)?;
+        for entry in entries {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
                 Booked::Earlier { .. } | Booked::Listed(..) => 0,
@@ -56,7 +57,7 @@ impl Ledger {
         }
         for (former, run) in runs {
             let mandate = former.unwrap_or_else(|| connection.mandate.clone());
-            if let Some(lack) = self.take_run(tie, Connection { mandate, ..connection }, gap, run)? {
+            if let Some(lack) = self.take_run(tie, Connection { mandate, ..connection }, gap, run, &dates)? {
                 return Ok(Some(lack));
             }
         }
@@ -76,6 +77,7 @@ impl Ledger {
         connection: Connection,
         gap: u64,
         run: Vec<Booked>,
+        dates: &Dates,
     ) -> Result<Option<String>> {
         let scope = connection.mandate.as_ref().map(|(name, generation)| {
             let present = self.terms_in_force(name, Some(*generation));
@@ -102,6 +104,12 @@ impl Ledger {
             if lack.is_some() {
                 break;
             }
+            session.dated = match entry {
+                Booked::End { number, .. } | Booked::Try { number, .. } => {
+                    dates.get(&number).map(|at| now().min(*at))
+                }
+                _ => None,
+            };
             fetched += u64::from(self.put_back(&mut session, entry, scope.as_deref())?);
         }
         self.end_session(&session);
