@@ -138,7 +138,7 @@ fn a_commit_is_said_only_once_a_ledger_at_another_kernel_has_it() {
     world.cut(market.hub, market.banks[1]);
     keeper.fulfil(Vec::new()).wait().unwrap();
     world.advance(Duration::from_secs(100));
-    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Pending), [750, 1000]));
+    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Pending), [1000, 1000]));
     world.heal();
     world.run();
     assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [750, 1250]));

@@ -166,3 +166,33 @@ fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
     assert_eq!((market.settle_inside("x", 10), market.balances()[0]), (Outcome::Committed, 990));
     market.assert_nothing_frozen();
 }
+
+#[test]
+#[should_panic = "it has opened without the settlement"]
+fn known_issue_an_escrow_that_had_neither_witness_nor_directory_opens_without_its_settlement() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    let backups = back_up(&world, &[market.hub]);
+    world.cut(market.hub, market.home);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    restore(&world, &backups);
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(!recovery(market.escrow).open, "it has opened without the settlement");
+}
+
+#[test]
+#[should_panic = "its line has moved"]
+fn known_issue_a_deals_line_moves_to_the_recovery_if_its_escrow_was_restored_too() {
+    let world = World::new();
+    let market = beside(&world);
+    let backups = back_up(&world, &[market.hub]);
+    market.offer(market.inside("deal", 10), "keeper").fulfil(Vec::new()).wait().unwrap();
+    world.advance(A_WHILE);
+    let lost_at = world.now();
+    restore(&world, &backups);
+    let line = statement(market.ledgers[0]).pop().unwrap();
+    assert_eq!(line.amount, 10);
+    assert!(line.at < Some(lost_at), "its line has moved");
+}
