@@ -61,7 +61,8 @@ old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
         counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
-        unkeyed, retention, swept, listens_in, only_debtor, has_screened, has_late_currency, earlier_since
+        unkeyed, retention, swept, listens_in, only_debtor, has_screened, has_late_currency, earlier_since,
+        has_had_offers
     }
 }
 
