@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow};
-use vatkeep_api::operators::Pass;
-use vatkeep_kernel::admin::{Action, Command, Paging, SHOWN, UrlId, UrlInfo};
+use vatkeep_api::operators::{Pass, Role};
+use vatkeep_kernel::admin::{Action, Command, Paging, RESTORED, SHOWN, UrlId, UrlInfo};
 
 use crate::console::Console;
 use crate::operator::ask;
 use crate::output::{Consent, printable};
 use crate::paging::Pages;
+
+/// Comes before an operator's key, once all that a restore may have hidden has been revoked or kept.
+const SETTLED: &str = "settle the URLs of ";
 
 #[derive(clap::Args)]
 pub struct Shown {
@@ -33,11 +36,14 @@ impl Shown {
         let list = String::from_iter(urls.iter().map(describe));
         self.consent
             .ask(format_args!(
-                "They were shown these URLs. To revoke them also stops any service that uses them.{list}"
+                "They were shown these URLs, or a restore may have hidden that. To revoke them also stops any service that uses them.{list}"
             ))
             .map_err(|_| anyhow!("add --yes to revoke them, with --keep ID for any that must stay"))?;
         for UrlInfo { id, .. } in urls {
             console.admin.kernel(Command::RevokeUrl { id }).await?;
+        }
+        for Pass { key, .. } in passes {
+            console.admin.kernel(Command::Note { what: format!("{SETTLED}{key}") }).await?;
         }
         eprintln!("What was made with them stays. `vatkeep action list` shows it, by those IDs.");
         Ok(())
@@ -46,7 +52,18 @@ impl Shown {
 
 async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
+    // Those that may have lost lines in a restore, though the URLs were in its backup.
+    let mut in_doubt = Vec::new();
     let take = |actions: Vec<Action>| {
+        for Action { what, .. } in &actions {
+            if what == RESTORED {
+                in_doubt = Vec::from_iter(passes);
+            }
+            in_doubt.retain(|pass| {
+                let is_new = pass.changes == 0 && what.starts_with("give operator ");
+                !((is_new || what.starts_with(SETTLED)) && what.contains(&pass.key))
+            });
+        }
         let theirs = actions.iter().filter(|action| passes.iter().any(|pass| pass.name == action.by));
         let words =
             theirs.filter_map(|action| action.what.strip_prefix(SHOWN)).flat_map(str::split_whitespace);
@@ -59,5 +76,17 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
         let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;
         live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));
     }
+    if !in_doubt.is_empty() {
+        eprintln!("A restore may have hidden other URLs that they were shown; see `vatkeep url list`.");
+    }
+    if in_doubt.iter().any(|pass| pass.role == Role::Admin || pass.changes > 0) {
+        let take = |urls: Vec<UrlInfo>| {
+            live.extend(urls.into_iter().filter(|url| url.kind == "root"));
+            Ok(())
+        };
+        Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
+    }
+    live.sort_by_key(|url| url.id);
+    live.dedup_by_key(|url| url.id);
     Ok(live)
 }

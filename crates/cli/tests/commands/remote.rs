@@ -299,3 +299,25 @@ async fn known_issue_a_url_that_an_operator_made_at_the_client_port_outlasts_the
     bank.ok("operator withdraw ada --yes").await;
     assert_ne!(bank.run(format_args!("call {reader} summary")).await.code, Some(0), "it still works");
 }
+
+#[tokio::test]
+async fn a_root_that_an_admin_was_shown_after_the_backup_is_revoked_after_its_restore() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    bank.ok("vat deploy ledger example:ledger").await;
+    bank.ok("backup saved").await;
+    let root = ada.ok("vat url ledger").await;
+    bank.ok("stop").await;
+    bank.ok("restore saved --yes").await;
+    let _running = shop.run(&bank).await;
+
+    bank.ok("operator withdraw ada --yes").await;
+    bank.refuses(format_args!("call {root} recovery"), "UrlRevoked").await;
+
+    let next = bank.ok("vat url ledger").await;
+    bank.ok("operator withdraw ada --yes").await;
+    bank.ok(format_args!("call {next} recovery")).await;
+}

@@ -156,3 +156,25 @@ async fn a_member_that_had_rotated_and_was_suspended_while_a_kernel_left_and_joi
     enact(&all[2], "reinstate k1").await;
     comes_to_list(&all[0], "k1", "keys", keys).await;
 }
+
+#[tokio::test]
+async fn a_copy_that_began_as_the_only_one_is_counted_among_those_that_use_a_key() {
+    let mut shop = Workshop::new();
+    let ports = [(); 3].map(|()| shop.ports(3));
+    let places = [1, 2, 3].map(|number| format!("{number}=127.0.0.1:{}", ports[number - 1])).join(" ");
+    let first = shop.home("first");
+    first.ok(format_args!("init --address 127.0.0.1:{}", ports[0])).await;
+    let _running = shop.run(&first).await;
+    for line in [&format!("copies set {places}"), "copies prepare 2 second", "copies prepare 3 third"] {
+        first.ok(line).await;
+    }
+    let [second, third] = ["second", "third"].map(|name| At(first.0.with_file_name(name)));
+    let _running = (shop.start(&second), shop.start(&third));
+    first.ok("copies status --wait").await;
+    second.ok("key prepare").await;
+    second.ok("key switch --yes").await;
+    first.ok("copies status --wait").await;
+
+    let withdraw = format!("member set first --yes --withdraw-key {}", first.ok("key show").await);
+    second.refuses(&withdraw, "copies [1, 3] still use that key").await;
+}

@@ -353,7 +353,7 @@ impl Shared {
         };
         self.alarm(Condition::Charter, charter.as_deref().and_then(trouble));
         let copies = lock(&self.figures).copies.upgrade();
-        let client_url = self.config.copies.as_ref().map(|copies| (copies.this, self.config.client_url()));
+        let client_url = lock(&self.copies).as_ref().map(|copies| (copies.this, self.config.client_url()));
         if let Some(copies) = copies {
             let saved = state.saved.apply(&state.history.file);
             let notice = Notice {
