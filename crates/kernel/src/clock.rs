@@ -80,7 +80,8 @@ impl Clock {
         let (mut least_ms, most_ms) =
             measure(now, machine, saved, &last).unwrap_or((0, last_record_ms.unwrap_or(u64::MAX)));
         let mut gaps = last.gaps;
-        if most_ms > least_ms && saved.0 > 0 {
+        let has_run = saved.0 > 0 || last.wall_lead_ms.is_some();
+        if most_ms > least_ms && has_run {
             least_ms = least_ms.max(LEAST_GAP_MS);
             gaps.push(Moment(saved.0 + least_ms), most_ms.saturating_sub(least_ms));
         }

@@ -122,29 +122,34 @@ async fn connect(world: &mut World) {
 }
 
 /// Sees the stored settlement end, and returns the ID under which its money is paid. No ledger makes a hold in the way of 0.5
-/// any more, so one of that time which lacks a hold moves nothing, and is sent anew.
+/// any more, so one of that time which lacks a hold moves nothing. Nor can an upgraded escrow tell how long the store has lain.
 async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
-    let mut end = world.network.client(0).await_outcome::<Value>(world.example.escrow, "stranded").await;
+    let (client, escrow) = (world.network.client(0), world.example.escrow);
+    let end = client.await_outcome::<Value>(escrow, "stranded").await;
     if is_before(archive, "0.5") {
         connect(world).await;
     }
-    if is_before(archive, "0.6") && end != Ok(committed("stranded")) {
-        assert!(
-            format!("{end:?}").contains("serves no escrow from before"),
-            "{}: {end:?}",
-            archive.display()
-        );
+    if end == Ok(committed("stranded")) {
+        return "stranded";
+    }
+    let cause = if is_before(archive, "0.6") {
+        "serves no escrow from before"
+    } else {
+        "could not measure an outage"
+    };
+    assert!(format!("{end:?}").contains(cause), "{}: {end:?}", archive.display());
+    if is_before(archive, "0.6") {
         assert_eq!((world.account(0).await, world.account(1).await), ((-12, 0), (12, 0)));
-        world.settle("anew", 40).await;
-        return "anew";
     }
-    // The store is from another machine, so an escrow that is upgraded in time cannot tell how long it has been open.
-    if end.as_ref().is_err_and(|error| error.message.contains("could not measure an outage")) {
-        let (client, terms) = (world.network.client(0), (world.terms("stranded", 40),));
-        end = client.call(world.example.escrow, "settle", &terms).await;
+    let again = client.call::<Value>(escrow, "settle", &(world.terms("stranded", 40),)).await;
+    if end.is_err() {
+        assert_eq!(again, Ok(committed("stranded")), "{}", archive.display());
+        return "stranded";
     }
-    assert_eq!(end, Ok(committed("stranded")), "{}", archive.display());
-    "stranded"
+    assert!(is_before(archive, "0.5"), "{}: {end:?}", archive.display());
+    assert_eq!(again.unwrap()["outcome"], "refunded");
+    world.settle("anew", 40).await;
+    "anew"
 }
 
 async fn open_parties(world: &World) {
@@ -308,8 +313,7 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         }
         assert_eq!((world.account(0).await, world.account(1).await), ((-1152, 0), (1152, 0)));
         let outcomes = async || client.call::<Value>(escrow, "outcomes", &()).await.unwrap()["rows"].take();
-        let status: Value = client.call(escrow, "status", &("stranded",)).await.unwrap();
-        let count = 5 + usize::from(status["outcome"] == "refunded");
+        let count = 5 + usize::from(stranded == "anew");
         eventually("every outcome was listed", async || outcomes().await.as_array().unwrap().len() == count)
             .await;
     })

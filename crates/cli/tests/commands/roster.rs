@@ -7,7 +7,7 @@ use serde_json::Value;
 use vatkeep_local::{Network, Options, Slot};
 use vatkeep_node::{Dir, Key};
 
-use crate::harness::{At, Workshop, World, eventually};
+use crate::harness::{At, Workshop, World, committed, eventually};
 
 /// The second bank, whose key the escrow's kernel withdraws.
 const ROBBED: usize = 2;
@@ -45,13 +45,12 @@ async fn a_withdrawn_key_stays_out_through_failovers_to_a_copy_that_was_down_and
     lead_from(&world, slots[0]).await;
     world.network.kill(slots[2]);
     world.at(slots[0]).ok(format_args!("member set k{ROBBED} --withdraw-key {key}")).await;
-    let settling = world.submit("after", 7);
+    let (client, escrow, terms) = (world.network.client(0), world.example.escrow, world.terms("after", 7));
+    let settling = tokio::spawn(async move { client.call::<Value>(escrow, "settle", &(terms,)).await });
 
     world.network.start(slots[2]).unwrap();
     lead_from(&world, slots[2]).await;
     assert_locked_out(&world.at(slots[2])).await;
-    assert!(!settling.is_finished());
-    settling.abort();
     for has_history in [true, false] {
         for slot in slots {
             world.network.kill(slot);
@@ -64,15 +63,16 @@ async fn a_withdrawn_key_stays_out_through_failovers_to_a_copy_that_was_down_and
         assert_locked_out(&world.at(world.network.ready(0).await.unwrap())).await;
     }
     tokio::time::sleep(Duration::from_millis(500)).await;
-    let status: Value =
-        world.network.client(0).call(world.example.escrow, "status", &("after",)).await.unwrap();
-    assert_eq!(status["outcome"], "pending");
+    assert!(!settling.is_finished());
     assert_eq!(world.account(1).await, (5, 0));
 
     lead_from(&world, slots[1]).await;
     world.at(slots[0]).ok(format_args!("member set k{ROBBED} --add-key {key}")).await;
     // No copy ran through those restarts, so the first try may be dropped as perhaps late.
-    world.insist("after", 7).await;
+    match settling.await.unwrap() {
+        Err(error) if error.message.contains("could not measure an outage") => world.settle("after", 7).await,
+        end => assert_eq!(end, Ok(committed("after"))),
+    }
     assert_eq!(world.account(1).await, (12, 0));
 }
 
