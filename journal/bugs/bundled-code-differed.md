@@ -8,4 +8,5 @@
 - **Fix:** The bundle imports the vat's files, and the build fails if one of those needs the bundle. It loads with a
   fixed time and sequence. Its functions are not frozen, and esbuild lists its exports.
 - **Cost:** A seed that a package draws as it loads is predictable.
-- **Test:** The last test in crates/typescript/package/test/kit.test.ts. It failed without the fix.
+- **Test:** "bundled code shares the vat's files" in crates/typescript/package/test/kit.test.ts. It failed
+  without the fix.

@@ -19,6 +19,11 @@ pub const MODULE: &str = "node_modules";
 const OPTIONS: [&str; 6] =
     ["--bundle", "--format=esm", "--platform=browser", "--target=es2023", "--minify", "--log-level=error"];
 
+/// A bundle calls this for a file that was left out of it.
+const REQUIRE: &str = "function require(name) { \
+    if ($required.has(name)) return $required.get(name); \
+    throw Error(`Dynamic require of \"${name}\" is not supported`) }";
+
 /// The lines of the module that esbuild starts from.
 #[derive(Default)]
 pub struct Bundle {
@@ -68,16 +73,28 @@ impl Bundle {
             ));
         }
         let code = self.esbuild(&self.lines.join("\n"), sources)?;
+        let (mut head, mut required) = (String::new(), String::new());
         for id in sources.running() {
             let name = &sources.files[id].name;
             let path = quoted(&if name.starts_with("../") { name.clone() } else { format!("./{name}") });
-            let is_shared = ["from", "import"].iter().any(|word| code.contains(&format!("{word}{path}")));
+            let is_required = code.contains(&format!("({path})"));
+            let is_shared =
+                is_required || ["from", "import"].iter().any(|word| code.contains(&format!("{word}{path}")));
             ensure!(
                 !(is_shared && sources.needs_bundle(id)),
                 "a `.js` file imports {name}, which itself needs a package or a `.js` file; make the importer a `.ts` file"
             );
+            if is_required {
+                head += &format!("import * as $file{id} from {path};");
+                required += &format!(
+                    "[{path}, Object.defineProperty({{ ...$file{id} }}, '__esModule', {{ value: true }})],"
+                );
+            }
         }
-        modules.push((MODULE.into(), format!("$packages(true);{code}\n$packages(false);")));
+        if !required.is_empty() {
+            head += &format!("const $required = new Map([{required}]);{REQUIRE}");
+        }
+        modules.push((MODULE.into(), format!("{head}$packages(true);{code}\n$packages(false);")));
         Ok(modules)
     }
 
@@ -97,7 +114,11 @@ impl Bundle {
     /// The vat's own files are left out, so that each runs once.
     fn esbuild(&self, start: &str, sources: &Sources<'_>) -> Result<String> {
         let folder: &Path = &sources.folder;
-        let own = sources.running().into_iter().map(|id| format!("--external:./{}", sources.files[id].name));
+        // A relative path would also match an import with the same text in any other folder.
+        let own = sources
+            .running()
+            .into_iter()
+            .map(|id| format!("--external:{}", sources.files[id].path.display()));
         let installed =
             folder.ancestors().map(|it| it.join("node_modules/.bin/esbuild")).find(|it| it.is_file());
         let mut command = Command::new(installed.unwrap_or("esbuild".into()));

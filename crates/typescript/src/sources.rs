@@ -37,7 +37,7 @@ pub enum Origin {
 pub struct File<'a> {
     /// Its path from the entry's folder.
     pub name: String,
-    path: PathBuf,
+    pub path: PathBuf,
     pub tree: &'a Program<'a>,
     line_ends: Vec<usize>,
     /// By what its imports and exports say.

@@ -61,10 +61,10 @@ fn listener(value: Js, method: &str) -> vatkeep_abi::Handle {
 }
 
 /// One that is about to be used.
-fn resolver(value: Js) -> (vatkeep_abi::Handle, usize) {
+fn resolver(value: Js) -> &'static promises::Promise {
     let resolver = RESOLVERS.of(value).unwrap_or_else(|| trap("this needs a Resolver"));
     helpers::note_change();
-    (resolver.handle, resolver.result.get())
+    resolver
 }
 
 fn saved_text(bytes: &[u8]) -> Option<&str> {
@@ -184,13 +184,16 @@ natives! {
         Js::array(&[promise.js, promises::seen_as(&RESOLVERS, pair[1], index(result)).js])
     }
     fulfil(this, value) {
-        let (handle, of) = resolver(this);
-        let of = PROMISES.of(value).inspect(|it| it.check_is_within(of)).map_or(of, |_| UNKNOWN);
-        let value = write::message(value, of).unwrap_or_else(|error| trap(&error.of("value")));
-        number_step(|host| host.fulfil(handle, value).map(u64::from)) == 1
+        let resolver = resolver(this);
+        let value = match PROMISES.of(value).inspect(|it| it.check_is_within(resolver.result.get())) {
+            Some(_) => write::message(value, UNKNOWN),
+            None => resolver.message(value),
+        };
+        let value = value.unwrap_or_else(|error| trap(&error.of("value")));
+        number_step(|host| host.fulfil(resolver.handle, value).map(u64::from)) == 1
     }
     reject(this, error) {
-        let ((handle, _), (message, data)) = (resolver(this), call::thrown(error));
+        let (handle, (message, data)) = (resolver(this).handle, call::thrown(error));
         number_step(|host| host.reject(handle, message, data).map(u64::from)) == 1
     }
 

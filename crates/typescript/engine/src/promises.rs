@@ -8,9 +8,10 @@ use rquickjs_sys::{self as quick, JSClassID, JSContext, JSPromiseHookType, JSVal
 use vatkeep_abi::{Code, Effect, Handle, Host, Rejection, Settled, Value};
 
 use crate::js::{self, Js};
+use crate::misfit::Misfit;
 use crate::native::Native;
 use crate::objects::OBJECTS;
-use crate::program::{TypeId, UNKNOWN};
+use crate::program::{Type, TypeId, UNKNOWN};
 use crate::read::{self, Rules};
 use crate::waits::{self, Wanted};
 use crate::{compare, fault, helpers, history, vat, write};
@@ -24,6 +25,8 @@ pub struct Promise {
     pub js: Js,
     /// The most exact of the types that it has come by in this call.
     pub result: Cell<TypeId>,
+    /// All of those types.
+    types: RefCell<Vec<TypeId>>,
     /// The type that its value is sure to have been cut to.
     pub cut_to: Cell<TypeId>,
     outcome: Cell<Option<Result<Js, Js>>>,
@@ -116,16 +119,21 @@ pub fn seen_as(kind: &Native<Promise>, handle: Handle, result: TypeId) -> &'stat
         }
         is_more_exact
     };
-    BY_HANDLE.with_borrow_mut(|all| {
+    let seen = BY_HANDLE.with_borrow_mut(|all| {
         all.resize(all.len().max(handle.0 as usize + 1), Vec::new());
         let all = &mut all[handle.0 as usize];
         all.iter().copied().find(takes_it).unwrap_or_else(|| {
             let (result, cut_to) = (Cell::new(result), Cell::new(UNKNOWN));
-            let new = kind.wrap(|js| Promise { handle, js, result, cut_to, outcome: Cell::new(None) }).1;
+            let (types, outcome) = (RefCell::default(), Cell::new(None));
+            let new = kind.wrap(|js| Promise { handle, js, result, types, cut_to, outcome }).1;
             all.push(new);
             new
         })
-    })
+    });
+    if !seen.types.borrow().contains(&result) {
+        seen.types.borrow_mut().push(result);
+    }
+    seen
 }
 
 pub fn sent(value: Js) -> &'static Promise {
@@ -159,6 +167,19 @@ impl Promise {
         if self.result.get() != UNKNOWN && compare::drops(self.result.get(), of) {
             fault::trap("this promise's value has more in it than is declared where it goes; await it first");
         }
+    }
+
+    /// A resolver takes a value of any type that it has come by. As with a union, the type that drops least is used.
+    pub fn message(&self, value: Js) -> Result<Value<'static>, Misfit> {
+        let (written, mut types) = (write::write(value, write::Form::Message)?, self.types.borrow().clone());
+        if types.len() > 1 && value != Js::UNDEFINED {
+            // It would take any value, and drop it.
+            types.retain(|&of| *vat::type_of(of) != Type::Void);
+        }
+        let declared = types.iter().filter(|&&of| of != UNKNOWN).map(|&of| read::trimmed(written, of));
+        let best = declared.max_by_key(|cut| cut.as_ref().ok().map(|it| it.body.len()));
+        best.filter(|cut| cut.is_ok() || !types.contains(&UNKNOWN))
+            .unwrap_or_else(|| read::trimmed(written, UNKNOWN))
     }
 
     pub fn is_rejected(&self) -> bool {

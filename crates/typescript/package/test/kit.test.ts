@@ -5,8 +5,10 @@ import { startWorld } from "@vatkeep/vat/test";
 
 import type Bank from "./vats/bank.js";
 import type Escrow from "./vats/escrow.js";
+import type Fees from "./vats/fees.js";
 import type Forms from "./vats/forms.js";
 import type Shop from "./vats/shop.js";
+import type Till from "./vats/till.js";
 
 const {
   kernels: [home, away],
@@ -55,4 +57,14 @@ test("bundled code shares the vat's files, is exported whole, is not frozen, and
   const shop = home.object(await home.deploy<Shop>("shop", "test/vats/shop.ts"));
   assert.deepEqual([await shop.isDeclined(5), await shop.isDeclined(500)], [false, true]);
   assert.deepEqual(await shop.clocks(), [0, true, true]);
+});
+
+test("a bundled file gets the file that it imports, though one of the vat's has the same name", async () => {
+  const fees = home.object(await home.deploy<Fees>("fees", "test/vats/fees.ts"));
+  assert.deepEqual(await fees.fees(), [1, 25]);
+});
+
+test("a bundled file can require one of the vat's", async () => {
+  const till = home.object(await home.deploy<Till>("till", "test/vats/till.ts"));
+  assert.equal(await till.isDeclined(), true);
 });

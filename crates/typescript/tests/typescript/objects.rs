@@ -92,3 +92,27 @@ fn a_stored_promise_or_resolver_is_itself() {
     let (world, [kernel, _]) = world();
     assert_eq!(deploy(&world, kernel, &module(&source)).call("all", ()).wait(), Ok([true; 7]));
 }
+
+#[test]
+fn a_resolver_takes_what_it_took_before_it_was_read_as_another_type() {
+    for (opened, stored, value, expected) in [
+        ("string | null", "string", "null", "null"),
+        ("unknown", "string", "7", "7"),
+        ("{ a: number, b?: number } | null", "{ a: number }", "{ a: 1, b: 2, c: 3 }", r#"{"a":1,"b":2}"#),
+        ("{ a: number }", "unknown", "{ a: 1, c: 3 }", r#"{"a":1}"#),
+    ] {
+        let source = class(&format!(
+            "waiting = new StoredMap<number, Resolver<{stored}>>();
+            async ask() {{
+              const {{ promise, resolver }} = openPromise<{opened}>();
+              this.waiting.set(1, resolver);
+              await sleep(0);
+              const isSame = this.waiting.get(1) === resolver;
+              resolver.fulfil({value});
+              return `${{isSame}} ${{JSON.stringify(await promise)}}`;
+            }}"
+        ));
+        let (world, [kernel, _]) = world();
+        assert_eq!(deploy(&world, kernel, &module(&source)).ask("ask", ()), format!("true {expected}"));
+    }
+}

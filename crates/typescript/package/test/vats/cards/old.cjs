@@ -1,0 +1,3 @@
+const { Declined } = require("../declined.ts");
+
+exports.decline = () => new Declined();

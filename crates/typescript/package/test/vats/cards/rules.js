@@ -1,0 +1,3 @@
+import { FEE } from "./fee.ts";
+
+export const cardFee = FEE;

@@ -1,0 +1,10 @@
+import { Stored } from "@vatkeep/vat";
+
+import { decline } from "./cards/old.cjs";
+import { Declined } from "./declined.js";
+
+export default class Till extends Stored {
+  isDeclined(): boolean {
+    return decline() instanceof Declined;
+  }
+}
