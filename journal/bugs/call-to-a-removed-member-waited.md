@@ -1,7 +1,7 @@
-# A new call by name to a removed member waited without end
+# A new call by name to a removed member waits without end (open)
 - **Found by:** the independent test of the Rust SDK (sdk/07).
-- **How it showed:** No answer came, where a member that was never met gave `NoSuchObject`.
-- **Cause:** An existing pair was taken before the roster was asked.
-- **Fix:** The roster is asked first. A suspended member stays on it, so calls to one still wait, as behind a cut.
-- **Cost:** Two look-ups in memory for each call by name.
-- **Test:** `a_call_by_name_to_a_member_that_was_removed_fails_at_once` in lab/sim/tests/scenarios/grants.rs, seen to fail without the fix.
+- **How it shows:** No answer comes, where a member that was never met gives `NoSuchObject`.
+- **Cause:** An existing pair is taken before the roster is asked.
+- **Tried, and undone:** Asking the roster first cured the case. But an escrow takes `NoSuchObject` for a lost ledger, so a member that was removed for 2.5 s
+  had committed legs left in doubt, as `changes_of_members_and_keys_break_no_invariant` showed. That is worse than the wait. A cure needs an error that tells a removal from a loss.
+- **Test:** `known_issue_a_call_by_name_to_a_member_that_was_removed_waits` in lab/sim/tests/scenarios/grants.rs.

@@ -107,7 +107,6 @@ impl VatStep<'_> {
             member if member == self.past.party().id => {
                 self.vats.by_name.get(&*granted.vat).copied().map(Queue::Vat)
             }
-            member if !self.past.is_member(member) => None,
             member => self.peers.present(member).map(Queue::Outbox),
         }
     }

@@ -102,9 +102,11 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
     if fine { None } else { error_flaw(run, track, reason) }
 }
 
-/// Only backpressure and lost state may make one of these operations fail.
+/// Only backpressure, lost state and an outage of its escrow that may have hidden its timeout may make an operation fail.
 fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str)> {
-    if is_backpressure(error) {
+    let may_be_late =
+        error.contains("could not measure an outage") && run.faults.disturbed_during(track, track.op.escrow);
+    if is_backpressure(error) || may_be_late {
         None
     } else if !run.faults.excuses_any(track) {
         Some((4, "an operation failed with no disk lost"))

@@ -153,6 +153,18 @@ impl<'a> Settlement<'a> {
         self.record.unrepaired(from_ms, until_ms).any(|fault| fault.kernel == kernel)
     }
 
+    /// Whether its escrow's store moved or its lead passed meanwhile. Even an election with no fault may outlast a short timeout.
+    fn may_have_been_late(&self) -> bool {
+        let ((from_ms, until_ms), has_copies) = (self.span_ms(), self.record.copies > 1);
+        let faults = self.record.faults.iter().filter(|it| it.kernel == self.home);
+        has_copies && matches!(self.request.ask, Ask::Settle { timeout_ms: ..1000, .. })
+            || faults.filter(|it| it.from_ms <= until_ms && from_ms <= it.until_ms).any(|it| match it.kind {
+                FaultKind::Move | FaultKind::Restore => true,
+                FaultKind::Upgrade | FaultKind::Audit => false,
+                _ => has_copies,
+            })
+    }
+
     fn was_full(&self, is_its: impl Fn(&Leg) -> bool) -> bool {
         let (from_ms, until_ms) = self.span_ms();
         self.record.was_full(
@@ -211,6 +223,9 @@ impl<'a> Settlement<'a> {
                             || self.legs.iter().any(|leg| self.was_recovering(leg.kernel()))
                     }
                     Some("under_way") => self.was_recovering(self.home),
+                    Some("busy") if error.message.contains("could not measure an outage") => {
+                        self.may_have_been_late()
+                    }
                     Some("busy") => error.message.contains("disk") && self.was_full(|leg| leg.amount < 0),
                     _ => false,
                 };
