@@ -16,6 +16,7 @@ These are the ones that stay on purpose, judged by reading. The rest are bugs: t
 | Two escrows' IDs do not collide. | They do if the payer is the same. | That is what makes a repeat at another escrow safe. |
 | Only given references work. | Any vat can call a grant. | A vat has none until it makes one, and is told who calls. |
 | HTTP calls keep their order. | Only those of one method do. | Calls that overlap in time never had a sure order on the network. A stream keeps its own. |
+| Nothing leaves a kernel until two copies have synced it. | One disk is enough while it grows from one copy. | It is still a kernel of one copy until the new ones vote, and as safe as it was before. Until then `check` is critical and `copies status --wait` does not succeed. |
 
 | A duty that stays | Why no default can take it over |
 |---|---|
