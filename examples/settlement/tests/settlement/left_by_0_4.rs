@@ -23,24 +23,24 @@ fn no_kernel_deploys_one_or_upgrades_a_vat_to_one() {
 
 #[test]
 fn an_escrow_and_a_ledger_settle_nothing_while_just_one_of_them_is_of_0_4_and_only_a_refund_uses_up_an_id() {
-    for (first, then) in [(&[0][..], &[1, 2][..]), (&[1, 2], &[0])] {
+    for (first, then, why, outcome, repeated) in [
+        (&[0][..], &[1, 2][..], "older than", None, Outcome::Committed),
+        (&[1, 2], &[0], "upgrade the escrow", Some(Outcome::Refunded), Outcome::Refunded),
+    ] {
         let world = sandboxed();
         let market = Market::new(&world, escrow_0_4(), ledger_0_4());
         first.iter().for_each(|&part| market.upgrade(part));
         let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
         let refusal = market.escrow.connect("north", mandate).wait().unwrap_err();
-        assert!(
-            ["older than", "upgrade the escrow"].iter().any(|it| refusal.message().contains(it)),
-            "{refusal}"
-        );
+        assert!(refusal.message().contains(why), "{refusal}");
         let answer = market.settle("x", 250).wait();
         assert!(format!("{answer:?}").contains("upgrade"), "{answer:?}");
+        assert_eq!(answer.ok().map(|it| it.outcome), outcome);
         assert_eq!(market.balances(), [OPENING; 2]);
 
         then.iter().for_each(|&part| market.upgrade(part));
         assert_eq!(market.settle("y", 250).wait().unwrap().outcome, Outcome::Committed);
-        let first = answer.map_or(Outcome::Committed, |it| it.outcome);
-        assert_eq!(market.spare(ESCROW).settle("x", 250).wait().unwrap().outcome, first);
+        assert_eq!(market.spare(ESCROW).settle("x", 250).wait().unwrap().outcome, repeated);
         world.advance(Duration::from_secs(1));
         market.assert_nothing_frozen();
     }

@@ -46,12 +46,14 @@ fn a_restored_ledger_of_0_4_takes_no_direct_leg() {
     let world = sandboxed();
     let (market, own, second) = spend_twice(&world);
     world.upgrade(market.hub, "ledger", LEDGER, ()).unwrap();
-    second.wait().unwrap_err();
+    let refusal = second.wait().unwrap_err();
+    assert!(refusal.message().contains("upgrade the escrow"), "{refusal}");
     market.upgrade(0);
     market.escrow.open_without("directory").wait().unwrap();
     let teller = own.reference().cast();
     let again = Market { tellers: [teller; 2], ..market }.settle("y", OPENING);
-    assert!(again.wait().is_err(), "the money was spent twice");
+    let error = again.wait().expect_err("the money was spent twice");
+    assert!(error.message().contains("the ledger was restored or replaced, and is still closed"), "{error}");
     world.run();
     assert_eq!([1, 2].map(|account| own.balance(account).wait().unwrap().balance), [OPENING; 2]);
     assert_eq!(own.summary().wait().unwrap().open_holds, 0);

@@ -82,10 +82,11 @@ fn waiting_calls() -> (World, [Vat; 2], Id, Vec<Id>) {
     (world, [a, b], promise, calls)
 }
 
-/// The reserve is room, which the store gives up when it is needed.
 fn assert_room_is_left(world: &World, vat: Vat) {
-    let disk = world.disk(vat.kernel);
-    let used = disk.used_bytes() - disk.open("reserve").unwrap().size().unwrap();
+    assert_leaves_room(world.disk(vat.kernel).used_bytes());
+}
+
+fn assert_leaves_room(used: u64) {
     assert!(used < DISK_BYTES - (2 << 20), "{used} bytes are used");
 }
 
@@ -136,7 +137,9 @@ fn copies_for_a_peer_that_is_away_leave_room_to_drain_them_however_often_the_ker
         world.start(a.kernel);
     }
     world.run_for_ms(5000);
-    assert_room_is_left(&world, a);
+    // The store has refilled its reserve, which it gives up when the room is needed.
+    let disk = world.disk(a.kernel);
+    assert_leaves_room(disk.used_bytes() - disk.open("reserve").unwrap().size().unwrap());
     world.join(a.kernel, b.kernel);
 
     assert_all_settle(&mut world, &calls);
