@@ -17,6 +17,11 @@ pub const PAGE_LEGS: usize = 100;
 pub const BOOK_PAGE_LEGS: usize = 25;
 pub const PAGE_BYTES: usize = 128 << 10;
 
+/// How many legs a row of these legs and bytes counts for in a page.
+pub(crate) fn weight(legs: usize, bytes: usize) -> usize {
+    legs.max(bytes / 512).max(1)
+}
+
 /// What a restored ledger shows of its escrow.
 pub(crate) const TOO_OLD_LEDGER: &str =
     "it has pruned settlements that this ledger lacks; restore a newer backup";

@@ -25,6 +25,17 @@ impl Accounts {
         Ok(())
     }
 
+    pub(crate) fn union(self, other: Self) -> Self {
+        let mut ranges = [self.0, other.0].concat();
+        ranges.sort();
+        ranges.dedup_by(|next, kept| {
+            let touches = next.0 <= kept.1.saturating_add(1);
+            kept.1 = if touches { kept.1.max(next.1) } else { kept.1 };
+            touches
+        });
+        Self(ranges)
+    }
+
     pub(crate) fn contains(&self, account: u64) -> bool {
         self.0.iter().any(|&(first, last)| (first..=last).contains(&account))
     }

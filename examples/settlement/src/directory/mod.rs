@@ -81,6 +81,19 @@ impl Vat for Directory {
         directory.wake_on_restore();
         Ok(directory)
     }
+
+    /// Version 0.6 never called a party again once that call had been cancelled.
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        args.finish().map(|()| this.update(|directory| directory.call_anew(this)))
+    }
+
+    fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
+        ensure!(call.method == "call_roll", "an operator cancelled `{}`", call.method);
+        let roll_call::Call { party, .. } = call.args.take("call")?;
+        this.update(|directory| directory.uncalled.insert(&party, &()));
+        this.wake_at_group_end();
+        Ok(Reply::new(&()))
+    }
 }
 
 #[methods]

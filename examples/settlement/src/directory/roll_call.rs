@@ -24,7 +24,7 @@ const MOST_HEARSAY: u64 = 1 << 58;
 /// One party's part in a roll call.
 #[record]
 pub(super) struct Call {
-    party: String,
+    pub party: String,
     history: u64,
     after: Option<Tie>,
     failures: u32,
@@ -81,6 +81,11 @@ impl Directory {
         self.uncalled.remove(&party);
         this.wake_at_group_end();
         Some(party)
+    }
+
+    pub(super) fn call_anew(&mut self, this: Ref<Self>) {
+        Vec::from_iter(self.unheard.iter()).iter().for_each(|(party, _)| self.uncalled.insert(party, &()));
+        this.wake_at_group_end();
     }
 
     /// Notes an epoch that a party has had, and calls it unless this roll call has.

@@ -5,7 +5,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
-use crate::{Cursor, Page, Side, id::Id};
+use crate::{Cursor, Page, Side, id::Id, resync::weight};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
 const PAGE_LEGS: usize = 25_000;
@@ -22,6 +22,8 @@ pub(super) struct Kept {
     pub settled_by: Option<String>,
     pub reference: Option<String>,
     pub is_finished: bool,
+    /// Of a try's row, which has its memos until they are sent.
+    pub bytes: usize,
 }
 
 /// For comparing legs in any order.
@@ -62,6 +64,7 @@ impl Escrow {
             when: attempt.when,
             settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
             is_finished: attempt.is_finished(),
+            bytes: attempt.row.len(),
             reference: attempt.terms.reference.clone(),
         }
     }
@@ -147,7 +150,7 @@ impl Escrow {
 fn page_of<C>(rows: impl Iterator<Item = (C, Option<Kept>)>, limit: Option<usize>) -> Page<Status, C> {
     let mut legs = 0;
     let has_room = |row: &Option<Kept>| {
-        legs += row.as_ref().map_or(0, |kept| kept.legs.len());
+        legs += row.as_ref().map_or(0, |kept| weight(kept.legs.len(), kept.bytes));
         legs < PAGE_LEGS
     };
     Page::within(rows, limit, has_room, |_, row| row.map(|kept| kept.status))

@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, EscrowReader, Filter, Status,
+    Escrow, EscrowCalls, EscrowReader, Filter, Status,
     courier::{Courier, Task},
     flight::Flight,
     lone::Lone,
@@ -11,7 +11,7 @@ use super::{
 use crate::{Cursor, Side, id::Id};
 
 impl Escrow {
-    /// [`Vat::cancel`], also for a vat that has an escrow inside it. The call's undecided tries are refunded. Its messages
+    /// [`Vat::cancel`], also for a vat that has an escrow inside it. The call's undecided try is refunded. Its messages
     /// still need their answers read, so another call takes its place.
     pub fn cancelled(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         let answer: Option<Promise<Status>> = match call.method {
@@ -46,9 +46,26 @@ impl Escrow {
                 }
                 None
             }
+            "consult" => {
+                this.read(crate::party::consult_anew);
+                None
+            }
+            "upkeep" => this.notify().upkeep(None).map(|()| None)?,
             _ => return Self::cancel_earlier(this, call),
         };
         Ok(answer.map_or_else(|| Reply::new(&()), |answer| Reply::new(&answer)))
+    }
+
+    pub(super) fn cancel_by_id(&mut self, this: Ref<Self>, id: &str, payer: Option<&Side>) -> Result<()> {
+        let is_open = |number: &u64| self.attempt(*number).is_some_and(|it| it.can_be_cancelled());
+        let Some(number) = self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt)).filter(is_open)
+        else {
+            bail!("`{id}` is unknown, is decided, or began before version 0.6; see its `status`")
+        };
+        ensure!(self.may_decide(number), "the escrow was restored, and has yet to hear how `{id}` stands");
+        self.forget_condition(number);
+        self.revise(this, number, |attempt| attempt.cancel());
+        Ok(())
     }
 
     fn cancel_deal(

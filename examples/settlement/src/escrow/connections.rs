@@ -321,7 +321,10 @@ impl Escrow {
                 party.end_wait(&(name.clone(), name.clone()));
             });
         }
-        link.standing.is_gone = false;
+        if std::mem::take(&mut link.standing.is_gone) {
+            self.returned.insert(name, &());
+            self.confirmed_before.remove(name);
+        }
         link
     }
 

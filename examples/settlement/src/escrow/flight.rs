@@ -392,7 +392,7 @@ impl Escrow {
         }
     }
 
-    /// Refunds the undecided tries of a flight that an operator has cancelled, and has another call carry it. Returns the
+    /// Refunds the only undecided try of a flight that an operator has cancelled, and has another call carry it. Returns the
     /// promise of the answer to the try of its `client`.
     pub(super) fn cancel_flight(
         &mut self,
@@ -404,6 +404,12 @@ impl Escrow {
         let sent = messages.iter().flat_map(|it| &it.parts).map(|(number, _)| *number);
         let all = sent.chain(timeouts.iter().map(|(number, _)| *number)).chain(client).collect();
         let (mut round, aloft) = self.read_answers(this, flight, all);
+        let count = round.iter().filter(|it| it.attempt.can_be_cancelled()).count();
+        // Only a trap leaves the call as it was, and tells the operator why.
+        assert!(
+            count <= 1,
+            "{count} settlements share this call; give the ID of one to the escrow's `cancel`"
+        );
         for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
             it.attempt.timing(Moment::now(), Try::cancel);
         }
@@ -422,6 +428,10 @@ impl Escrow {
 }
 
 impl Try {
+    pub fn can_be_cancelled(&self) -> bool {
+        self.end.is_none() || self.is_deferred()
+    }
+
     /// One that has been put off cannot be refunded any more, so it leaves that to the firm try.
     pub fn cancel(&mut self) {
         if self.is_deferred() {

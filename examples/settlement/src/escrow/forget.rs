@@ -47,7 +47,7 @@ impl Escrow {
             }
             self.exported.remove(&key);
             let kept = self.look_up(number).expect("a settlement is kept until now");
-            room = room.saturating_sub(kept.legs.len().max(2));
+            room = room.saturating_sub(crate::resync::weight(kept.legs.len(), kept.bytes).max(2));
             if kept.is_finished && !self.may_be_booked(number) {
                 self.delete(kept, horizon);
             } else {

@@ -124,6 +124,15 @@ pub struct Escrow {
     /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
     #[map(name = "gaps")]
     gaps: Map<String, u64>,
+    /// The ledgers that have asked for a book, until they have had a whole one.
+    #[map(name = "owed_books")]
+    owed_books: Map<String, ()>,
+    /// Those that were connected after `gone`, until the holds that they kept have been ended.
+    #[map(name = "returned")]
+    returned: Map<String, ()>,
+    /// By the log, each of these had confirmed every earlier try when it was gone.
+    #[map(name = "confirmed_before")]
+    confirmed_before: Map<String, u64>,
     /// What ledgers have reported of tries whose terms have not come.
     #[map(name = "strays")]
     strays: Map<(u64, String), Bytes>,
@@ -251,6 +260,9 @@ impl Escrow {
             helpers: Map::new(),
             unjudged: Map::new(),
             gaps: Map::new(),
+            owed_books: Map::new(),
+            returned: Map::new(),
+            confirmed_before: Map::new(),
             strays: Map::new(),
             spans: Map::new(),
             forgotten: Map::new(),
@@ -376,19 +388,27 @@ impl Escrow {
         self.find_by(&id, &Id::of(&id), Some(&payer)).map(book::Found::status)
     }
 
+    /// Has an undecided settlement refunded. Its `status` shows that once its ledgers have confirmed it.
+    pub fn cancel(&mut self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<()> {
+        self.cancel_by_id(this, &id, payer.as_ref())
+    }
+
     /// Its status, its terms, and the ledgers' answers that were slow.
     pub fn evidence(&self, id: String, payer: Option<Side>) -> Option<Evidence> {
         self.gather_evidence(&id, payer.as_ref())
     }
 
-    /// Takes a file of payments, or a part of one, and answers once it has stored that. It may be repeated.
+    /// Takes a file of payments, or a part of one, and answers once its directory has that. It may be repeated.
     pub async fn submit_file(this: Ref<Self>, file: PaymentFile) -> Result<FileStatus> {
         let status = this.update(|escrow| escrow.take_file(this, &file, true))?;
         files::answer(this, status, file.items.len()).await
     }
 
-    async fn answer_after(_this: Ref<Self>, ms: u64, status: FileStatus) -> Result<FileStatus> {
-        sleep(Duration::from_millis(ms)).await;
+    async fn answer_after(this: Ref<Self>, ms: u64, status: FileStatus) -> Result<FileStatus> {
+        if ms > 0 {
+            sleep(Duration::from_millis(ms)).await;
+        }
+        recorded(this).await?;
         Ok(status)
     }
 
@@ -495,8 +515,9 @@ impl Escrow {
     }
 
     /// Says that a ledger, by its name or its address, or the directory is gone for good.
-    pub fn gone(&mut self, party: String) -> Result<()> {
-        self.give_up(&party)
+    pub async fn gone(this: Ref<Self>, party: String) -> Result<()> {
+        this.update(|it| it.give_up(&party))?;
+        if this.read(Self::is_sure) { recorded(this).await } else { Ok(()) }
     }
 
     /// This and the next two are as the [ledger's](crate::Ledger::note).

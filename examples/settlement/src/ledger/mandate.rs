@@ -94,6 +94,16 @@ impl Grant {
 }
 
 impl Terms {
+    /// What either allows.
+    pub(super) fn union(self, other: Self) -> Self {
+        let credit = self.credit.zip(other.credit).map(|(own, other)| own.union(other));
+        Self { debit: self.debit.union(other.debit), credit, limit: self.limit.max(other.limit) }
+    }
+
+    pub(super) fn ranges(&self) -> usize {
+        self.debit.0.len() + self.credit.as_ref().map_or(0, |credit| credit.0.len())
+    }
+
     /// No other mandate may use up that account's IDs.
     pub(super) fn check_debit(&self, name: &str, account: u64) -> Result<(), Reason> {
         if self.debit.contains(account) {
@@ -160,7 +170,7 @@ impl Ledger {
     ) -> Page<Position, String> {
         let mut ranges = 0;
         let has_room = |Grant { terms, .. }: &Grant| {
-            ranges += terms.debit.0.len() + terms.credit.as_ref().map_or(0, |credit| credit.0.len());
+            ranges += terms.ranges();
             ranges < PAGE_RANGES
         };
         Page::within(self.mandates.iter_after(after), limit, has_room, |name, grant| {

@@ -276,6 +276,10 @@ impl Vat for Ledger {
         args.finish().and_then(|()| Self::upgraded(this, currency.as_deref()))
     }
 
+    fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
+        Self::cancelled(this, call)
+    }
+
     fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
         warn!("one-way `{}` failed: {}", failure.method, failure.error);
         if failure.method == "upkeep" && failure.error.is_backpressure() {
@@ -606,8 +610,9 @@ impl Ledger {
     }
 
     /// Says that an escrow, or the directory, is gone for good.
-    pub fn gone(&mut self, party: String) -> Result<()> {
-        self.give_up(&party)
+    pub async fn gone(this: Ref<Self>, party: String) -> Result<()> {
+        this.update(|it| it.give_up(&party))?;
+        if this.read(Self::is_sure) { recorded(this).await } else { Ok(()) }
     }
 
     pub fn conflicts(&self, after: Option<String>, limit: Option<usize>) -> Page<String, String> {

@@ -18,6 +18,9 @@ const BLIND_STEP: u64 = 16;
 /// While acts keep coming, as when many escrows connect, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(25);
 
+/// So much of an act counts as a row of a slice.
+const ROW_BYTES: usize = 1024;
+
 const REPEAT: &str = "`connect` any newer counterparty again, repeat all other changes since the backup in their first order, \
                       such as a revocation, a freeze or a `split`, and call `open_without` with \"directory\"";
 
@@ -107,6 +110,16 @@ pub(crate) fn roll<R: Role>(this: Ref<R>, after: Option<&Tie>) -> Roll {
 pub(crate) fn record_again<R: Role>(this: Ref<R>) {
     this.read(R::party).update(Party::note_unrecorded);
     this.read(R::wake);
+}
+
+/// Has a new call take the turn, since the one that had it may have been cancelled, or have trapped.
+pub(crate) fn consult_anew<R: Role>(role: &R) {
+    role.party().update(|party| {
+        if party.turn.take().is_some() && party.is_sure() {
+            party.note_unrecorded();
+        }
+    });
+    role.wake();
 }
 
 /// Returns a turn if there is something to do, and no call is doing it.
@@ -395,7 +408,7 @@ fn replay_slice<R: Role>(role: &mut R, mut late: u64) -> Result<()> {
             party.update(|party| party.stage = Stage::Meeting(Tie::default()));
             return Ok(());
         };
-        rows += role.replay(decode(&act)?, party.read(|party| party.is_alone))?;
+        rows += role.replay(decode(&act)?, party.read(|party| party.is_alone))? + act.len() / ROW_BYTES;
         late += u64::from(is_late);
         party.update(|party| {
             party.counts.done += u64::from(!is_late);

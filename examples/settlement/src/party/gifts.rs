@@ -30,6 +30,7 @@ pub(crate) fn give<T: Object>(role: &impl Role, object: T) -> Ref<T> {
 pub(crate) fn take_back<T: Object>(role: &impl Role, given: Ref<T>) {
     if given.is_own() {
         role.log(&Gift::Revoked(given.fingerprint()).into());
+        role.party().update(|party| party.count_revocation(given.fingerprint()));
         given.revoke();
     }
 }
@@ -37,9 +38,20 @@ pub(crate) fn take_back<T: Object>(role: &impl Role, given: Ref<T>) {
 impl Party {
     pub(crate) fn replay_gift(&mut self, gift: &Gift) {
         match gift {
-            Gift::Revoked(print) => self.revoked.insert(print, &()),
+            Gift::Revoked(print) => {
+                self.revoked.insert(print, &());
+                self.count_revocation(*print);
+            }
             Gift::Made(print) => _ = self.revoked.remove(print),
         }
+    }
+
+    fn count_revocation(&mut self, print: u64) {
+        self.revocations.insert(&print, &(self.revocations_of(print) + 1));
+    }
+
+    pub(crate) fn revocations_of(&self, print: u64) -> u32 {
+        self.revocations.get(&print).unwrap_or(0)
     }
 
     pub(crate) fn has_revoked(&self, given: Ref) -> bool {

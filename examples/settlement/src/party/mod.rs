@@ -11,7 +11,7 @@ mod log;
 mod notes;
 mod waits;
 
-pub(crate) use consult::{Turn, enrol, notice, record_again, roll, take_turn, trust_operator};
+pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
 pub(crate) use gifts::{Gift, give, take_back};
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
@@ -104,6 +104,9 @@ pub struct Party {
     waits: Map<Tie, waits::Wait>,
     /// The fingerprints of [objects](gifts) that were revoked in a history that was lost.
     revoked: Map<u64, ()>,
+    /// How often one with each fingerprint has been revoked, in any history.
+    #[map(name = "revocations")]
+    revocations: Map<u64, u32>,
     /// Those of its companion, from 0, and their IDs.
     notes: Map<u64, Bytes>,
     note_ids: Map<u64, ()>,

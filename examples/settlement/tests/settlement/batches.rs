@@ -72,23 +72,6 @@ fn a_crash_of_any_kernel_at_any_step_of_a_batch_changes_no_outcome() {
 }
 
 #[test]
-fn cancelling_the_call_that_carries_a_batch_refunds_its_tries() {
-    let world = World::new();
-    let market = Market::native(&world);
-    world.cut(market.hub, market.banks[1]);
-    let settling: Vec<_> = (0..10).map(|id| market.settle(&id.to_string(), 1)).collect();
-    world.run();
-    let calls = world.suspended_calls(market.hub);
-    assert_eq!((calls.len(), market.open_holds(0)), (2, 10));
-    calls.iter().for_each(|call| _ = world.admin(market.hub, Command::CancelCall { id: call.id }).unwrap());
-    world.run();
-    assert_eq!(market.open_holds(0), 0);
-    world.heal();
-    settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().code, Some(Cause::ByOperator)));
-    market.assert_nothing_frozen();
-}
-
-#[test]
 fn an_operator_finds_the_call_that_waits_for_a_settlement_by_its_id() {
     let world = World::new();
     let market = Market::native(&world);

@@ -208,7 +208,17 @@ impl Escrow {
         // A call that has yet to be taken over has left no note of its history.
         let history = || self.waiting.get(&number).map_or(self.counts.born, |it| it.history);
         status.funded = status.funded && history() == incarnation();
-        Kept { number, status, submitted, legs, when, settled_by: None, reference: None, is_finished }
+        Kept {
+            number,
+            status,
+            submitted,
+            legs,
+            when,
+            settled_by: None,
+            reference: None,
+            is_finished,
+            bytes: 0,
+        }
     }
 
     pub(in crate::escrow) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {

@@ -3,8 +3,10 @@
 //! Each item is a settlement of its own, whose ID is the file's, a slash and its place. So a file can be sent again, to any
 //! escrow, and pays nothing twice.
 
+mod logged;
 mod paying;
 
+pub(super) use logged::FileAct;
 pub(super) use paying::Step;
 use vatkeep_sdk::prelude::*;
 
@@ -13,6 +15,7 @@ use crate::{
     Cause, DEFAULT_TIMEOUT_MS, Page, feed,
     packing::{pack, unpack},
     page_rows,
+    party::{Role, recorded},
     wire::MAX_LEGS,
 };
 
@@ -81,7 +84,7 @@ pub struct ItemOutcome {
 
 /// What all the parts of a file must agree on.
 #[record(compact)]
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Header {
     payer: (String, u64),
     ledgers: Vec<String>,
@@ -109,6 +112,12 @@ pub struct File {
     /// One row, if its counts have the outcomes of earlier sendings. Version 0.6 counted those again, chunk by chunk.
     #[map(name = "has_all_counts")]
     has_all_counts: Map<u8, ()>,
+    /// One row, unless version 0.6 took it.
+    #[map(name = "sending")]
+    sending: Map<u8, logged::Sending>,
+    /// The refusals that the log has given back, by pass and item.
+    #[map(name = "refusals")]
+    refusals: Map<(u32, u32), Bytes>,
 }
 
 #[methods]
@@ -168,21 +177,24 @@ pub(super) async fn outcomes(
         must_wait.then(|| file.news.get_or_insert_with(Promise::open).0)
     });
     feed::wait_for(news).await;
-    Ok(file.read(|file| {
+    let page = file.read(|file| {
         let rows: Vec<_> = file.ended_from(first).take(page_rows(limit)).collect();
         let next = Some(first + rows.len() as u32).filter(|next| *next < file.status.count);
         Page { rows, next, more: None }
-    }))
+    });
+    // No ledger keeps a refusal.
+    if page.rows.iter().any(|it| it.outcome.is_none()) {
+        recorded(escrow).await?;
+    }
+    Ok(page)
 }
 
 /// To store a part is one long crank. So the sender of the next is kept back, and other clients catch up in between.
 #[tails]
 pub(super) async fn answer(escrow: Ref<Escrow>, status: FileStatus, items: usize) -> Result<FileStatus> {
     const ITEMS_PER_MS: usize = 40;
-    match (items / ITEMS_PER_MS) as u64 {
-        ms @ 1.. if status.received < status.count => tail!(Escrow::answer_after(escrow, ms, status)),
-        _ => Ok(status),
-    }
+    let ms = if status.received < status.count { items / ITEMS_PER_MS } else { 0 };
+    tail!(Escrow::answer_after(escrow, ms as u64, status))
 }
 
 impl Escrow {
@@ -193,6 +205,9 @@ impl Escrow {
         is_operator: bool,
     ) -> Result<FileStatus> {
         let PaymentFile { id, payer, ledgers, items, count, first, timeout_ms } = given;
+        if !self.is_sure() {
+            return Err(Cause::LedgerUnavailable.refusal("the escrow was restored, and is still closed"));
+        }
         let end = u64::from(*first) + items.len() as u64;
         let count = count.map_or(end, u64::from);
         ensure!((1..=MAX_ID_BYTES).contains(&id.len()), "a file's ID must be 1 to {MAX_ID_BYTES} bytes");
@@ -213,24 +228,30 @@ impl Escrow {
             count: count as u32,
             timeout_ms: timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS),
         };
+        let is_new = !self.files.contains(id);
         let file = match self.files.get(id) {
             Some(file) => file,
-            None => self.open_file(id, &header, payer.ledger)?,
+            None => self.check_currencies(&header).map(|()| self.open_file(id, &header, payer.ledger))?,
         };
-        file.update(|it| {
+        let (status, known, is_anew) = file.update(|it| -> Result<_> {
             ensure!(
                 it.header.get(&0).as_ref() == Some(&header),
                 "the ID `{id}` was used for a file with other terms"
             );
+            let known = it.status.received;
             it.receive(*first, items)?;
             it.teller = payer.ledger;
             (0..).zip(ledgers).for_each(|(place, teller)| it.payees.insert(&place, teller));
-            it.go_on(this, file, *first == 0);
-            Ok(it.status.clone())
-        })
+            let is_anew = *first == 0 && it.begin_anew();
+            it.go_on(this, file);
+            Ok((it.status.clone(), known, is_anew))
+        })?;
+        self.log_sending(file, given, header, is_new, is_anew);
+        self.log_items(id, known, items.get((known - first) as usize..).unwrap_or_default());
+        Ok(status)
     }
 
-    fn open_file(&mut self, id: &str, header: &Header, teller: Ref<Teller>) -> Result<Ref<File>> {
+    fn check_currencies(&self, header: &Header) -> Result<()> {
         let currency = self.connected(&header.payer.0)?.currency;
         for ledger in &header.ledgers {
             ensure!(
@@ -238,6 +259,10 @@ impl Escrow {
                 "`{ledger}` is in another currency than the payer"
             );
         }
+        Ok(())
+    }
+
+    fn open_file(&mut self, id: &str, header: &Header, teller: Ref<Teller>) -> Ref<File> {
         let status = FileStatus { id: id.to_owned(), count: header.count, ..FileStatus::default() };
         let (items, ends, pace, payees) = Default::default();
         let file = Ref::new(File {
@@ -250,10 +275,12 @@ impl Escrow {
             news: None,
             payees,
             has_all_counts: Map::new(),
+            sending: Map::new(),
+            refusals: Map::new(),
         });
         file.update(|file| file.header.insert(&0, header));
         self.files.insert(id, &file);
-        Ok(file)
+        file
     }
 
     pub(super) fn file_status(&self, id: &str) -> Option<FileStatus> {

@@ -70,6 +70,10 @@ impl Ending {
         ItemOutcome { item, outcome, code, reason }
     }
 
+    pub fn refusal(&self) -> Option<&Reason> {
+        if let Self::Refused(reason) = self { Some(reason) } else { None }
+    }
+
     fn count_in<'a>(&self, status: &'a mut FileStatus) -> &'a mut u32 {
         match self {
             Self::Committed => &mut status.committed,
@@ -136,7 +140,7 @@ impl Step {
             None if self.has_lane => {
                 self.file.update(|file| {
                     file.pace.lanes -= 1;
-                    file.go_on(this, self.file, false);
+                    file.go_on(this, self.file);
                 });
                 Some(Self { has_lane: false, ..self })
             }
@@ -155,18 +159,35 @@ impl Escrow {
             .file
             .read(|file| (file.status.id.clone(), file.teller, file.header.get(&0), file.items.get(&last)));
         let (header, row) = header.zip(row).expect("a file keeps its header and its items");
+        // It keeps its lane, so that a file waits in one call.
+        if !self.is_open() || self.find_link(&header.payer.0).is_some_and(|link| link.standing.gap.is_some())
+        {
+            let begin_at = Moment::now() + PAUSE;
+            return Step { begin_at: Some(begin_at), late_at: step.late_at + PAUSE, ..step.clone() };
+        }
         let payments: Vec<Payment> = unpack(&row);
+        let refusals = step.file.read(|file| file.replayed_refusals(step.chunk));
         let works = |teller, amount| {
             self.ledger_of(this, &Leg::new::<Teller>(teller, header.payer.1, amount), true).is_ok()
         };
         let payees: Vec<_> =
             step.file.read(|file| payments.iter().map(|it| file.payees.get(&(it.0 as u32))).collect());
-        let has_payer = works(teller, -1);
-        let may_pay =
-            Vec::from_iter(payees.into_iter().map(|payee| has_payer && payee.is_none_or(|it| works(it, 1))));
+        let may_pay = match self.replayed_tellers(step.file) {
+            Some(works) => Vec::from_iter(payments.iter().map(|it| works(0) && works(1 + it.0))),
+            None => {
+                let has_payer = works(teller, -1);
+                Vec::from_iter(
+                    payees.into_iter().map(|payee| has_payer && payee.is_none_or(|it| works(it, 1))),
+                )
+            }
+        };
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
-        let (mut lasts, mut known) = (BTreeMap::new(), KnownLinks::new());
+        let (mut lasts, mut known, mut replayed) = (BTreeMap::new(), KnownLinks::new(), Vec::new());
         for (item, _) in unpack::<Items>(&step.items) {
+            if let Some(end) = super::logged::replayed_refusal(&refusals, item) {
+                replayed.push((item, end));
+                continue;
+            }
             match self.draft_item(
                 this,
                 &format!("{id}/{item}"),
@@ -183,7 +204,7 @@ impl Escrow {
                     lasts.insert(group, (item, round.len()));
                     round.push(self.enter(self.counts.admitted, attempt));
                 }
-                Err(answer) => match Ending::of(answer) {
+                Err(answer) => match Ending::of(answer).filter(|end| self.may_end(end)) {
                     Some(end) => ends.push((item, end)),
                     None => items.push((item, None)),
                 },
@@ -201,11 +222,13 @@ impl Escrow {
             flight.is_bulk = true;
             Courier::spawn(this, Task::Carry(flight));
         }
+        self.log_refusals(step.file, &ends);
+        ends.append(&mut replayed);
         step.file.update(|file| {
             file.note_ends(this, step.chunk, ends.clone());
             if step.has_lane {
                 file.pace.is_waiting = false;
-                file.go_on(this, step.file, false);
+                file.go_on(this, step.file);
             }
         });
         Step { items: pack(&items), answers, begin_at: None, looks: 0, ..*step }
@@ -246,11 +269,12 @@ impl Escrow {
                 },
                 (promised, _) => promised,
             };
-            match answer.and_then(Ending::of) {
+            match answer.and_then(Ending::of).filter(|end| self.may_end(end)) {
                 Some(end) => ends.push((item, end)),
                 None => items.push((item, None)),
             }
         }
+        self.log_refusals(step.file, &ends);
         step.file.update(|file| file.note_ends(this, step.chunk, ends.clone()));
         let begin_at = answers.is_empty().then(|| Moment::now() + pause);
         (!items.is_empty()).then(|| Step {
@@ -326,17 +350,27 @@ impl Escrow {
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {
-        self.done_files.insert(&(now(), id.to_owned()), &());
+        let this = self.this();
+        match self.files.get(id).filter(|file| file.update(File::catch_up)) {
+            Some(file) => file.update(|it| it.go_on(this, file)),
+            None => self.done_files.insert(&(now(), id.to_owned()), &()),
+        }
     }
 }
 
 impl File {
-    /// Gives a free lane the next chunk. A file that is sent `anew` once it is done tries its refused items again.
-    pub(super) fn go_on(&mut self, escrow: Ref<Escrow>, this: Ref<Self>, anew: bool) {
-        if anew && self.status.done && self.status.refused > 0 {
+    /// A file that is sent again once it is done tries its refused items again. Returns whether it has any.
+    pub(super) fn begin_anew(&mut self) -> bool {
+        let has_any = self.status.done && self.status.refused > 0;
+        if has_any {
             (self.status.refused, self.status.done, self.pace.begun) = (0, false, 0);
             self.has_all_counts.insert(&0, &());
         }
+        has_any
+    }
+
+    /// Gives a free lane the next chunk.
+    pub(super) fn go_on(&mut self, escrow: Ref<Escrow>, this: Ref<Self>) {
         if self.pace.lanes < LANES
             && !self.pace.is_waiting
             && let Some((last, _)) = self.items.iter_from(&self.pace.begun).next()

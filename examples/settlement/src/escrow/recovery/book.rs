@@ -40,6 +40,10 @@ pub(super) fn page(entries: &[Booked]) -> Option<Bytes> {
 }
 
 impl Try {
+    pub(super) fn weight(&self) -> usize {
+        crate::resync::weight(self.leg_count as usize, self.row.len())
+    }
+
     /// Whether the part's ledger is known to have held it, or used up its keys, and is not to free them.
     fn is_booked(&self, part: usize) -> bool {
         match (self.end, self.progress[part].stage) {
@@ -69,6 +73,11 @@ impl Escrow {
 
     pub(super) fn index_try(&mut self, ledger: &str, number: u64) {
         self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
+    }
+
+    /// No later try has been sent there, unless it has been rebuilt since.
+    pub(super) fn end_of_last_span(&self, ledger: &str) -> u64 {
+        self.link(ledger).standing.span * SPAN_TRIES + (SPAN_TRIES - 1)
     }
 
     /// For tries of which the ledger may be hearing for the first time, in order.
@@ -105,12 +114,14 @@ impl Escrow {
         self.keep_link(ledger, &link);
     }
 
-    /// Whether one of the try's ledgers is being resynced.
+    /// Whether one of the try's ledgers is being resynced, or has yet to get a whole book.
     pub(in crate::escrow) fn may_be_booked(&self, number: u64) -> bool {
-        let is_recovering = |standing: super::Standing| standing.has_session() && !standing.is_gone;
-        self.attempt(number).is_some_and(|attempt| {
-            attempt.terms.parts.iter().any(|part| is_recovering(self.link(&part.ledger).standing))
-        })
+        let is_recovering = |ledger: &str| {
+            let standing = self.link(ledger).standing;
+            !standing.is_gone && (standing.has_session() || self.owed_books.contains(ledger))
+        };
+        self.attempt(number)
+            .is_some_and(|attempt| attempt.terms.parts.iter().any(|part| is_recovering(&part.ledger)))
     }
 
     /// A ledger that lacks this try can no longer be given it.
@@ -133,17 +144,42 @@ impl Escrow {
         }
     }
 
-    /// The ends of tries that the ledger holds. One that the escrow lacks was dropped, if the escrow `is_whole`.
-    pub(super) fn ends_of(&self, ledger: &str, holds: &[u64], is_whole: bool) -> Result<Option<Bytes>> {
+    /// The ends of the first of these tries that the ledger holds, and the last that it looked at. One that the escrow lacks was
+    /// dropped, if the escrow `is_whole`. Or it may have been pruned, if the ledger `was_restored`.
+    pub(super) fn ends_of(
+        &self,
+        ledger: &str,
+        holds: &[u64],
+        is_whole: bool,
+        was_restored: bool,
+    ) -> Result<(Vec<(u64, End)>, u64)> {
         ensure!(holds.len() <= PAGE_LEGS, "its list of holds is too long");
-        let (secret, mut ends) = (self.secret(), Vec::new());
+        let (mut ends, mut scanned, mut last) = (Vec::new(), 0, 0);
         for &number in holds {
             let attempt = self.attempt(number);
-            ensure!(attempt.is_some() || self.forgotten.get(ledger) < Some(number), "{TOO_OLD}");
+            ensure!(
+                attempt.is_some() || !was_restored || self.forgotten.get(ledger) < Some(number),
+                "{TOO_OLD}"
+            );
+            (scanned, last) = (scanned + attempt.as_ref().map_or(0, Try::weight), number);
             let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end);
-            ends.extend(end.map(|end| Booked::End { number, end, tag: secret.tag(number, end) }));
+            ends.extend(end.map(|end| (number, end)));
+            if scanned >= SCANNED_LEGS {
+                break;
+            }
         }
-        Ok(self.dated_page(&ends))
+        Ok((ends, last))
+    }
+
+    pub(super) fn page_of_ends(
+        &self,
+        ledger: &str,
+        holds: &[u64],
+        is_whole: bool,
+    ) -> Result<(Option<Bytes>, u64)> {
+        let ((ends, last), secret) = (self.ends_of(ledger, holds, is_whole, true)?, self.secret());
+        let book = |(number, end)| Booked::End { number, end, tag: secret.tag(number, end) };
+        Ok((self.dated_page(&Vec::from_iter(ends.into_iter().map(book))), last))
     }
 
     pub(super) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
@@ -195,7 +231,7 @@ impl Escrow {
                 }
                 _ => {}
             }
-            scanned += attempt.leg_count as usize;
+            scanned += attempt.weight();
             if std::mem::replace(&mut span, number / SPAN_TRIES) != span
                 && !self.spans.contains(&(span, ledger.to_owned()))
             {

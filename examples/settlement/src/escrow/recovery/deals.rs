@@ -24,7 +24,7 @@ const QUIET_FAILURES: u32 = 6;
 const LOST: Alarm = Alarm::new(
     "lost_when",
     "A lost disk broke this funded deal's `when`, so its money stays on hold. Have its client repeat `settle` with the `when`. \
-     To refund it, `vatkeep vat cancel` the call that `vatkeep why` finds by its ID.",
+     To refund it, give its ID to the escrow's `cancel`.",
 );
 
 /// The grant of a settlement's `when_from`. Its method `when(id)` gives the promise again, in a list.

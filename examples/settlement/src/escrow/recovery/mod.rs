@@ -6,6 +6,7 @@ mod agent;
 mod book;
 mod deals;
 mod earlier;
+mod gone;
 mod reports;
 mod session;
 
@@ -87,6 +88,9 @@ pub(crate) enum Act {
     Upgraded,
     /// It begins, or ceases, to answer for tries that no other kernel has.
     Unwitnessed,
+    /// As `Gone`. The ledger had confirmed every try before the first number, and has none after the second.
+    GoneAfter(String, u64, u64),
+    File(String, super::files::FileAct),
 }
 
 impl From<Note> for Act {
@@ -133,7 +137,7 @@ impl Role for Escrow {
         self.epoch.changes
     }
 
-    fn replay(&mut self, act: Act, _insists: bool) -> Result<usize> {
+    fn replay(&mut self, act: Act, insists: bool) -> Result<usize> {
         match act {
             Act::Connect(name, ledgers) => {
                 self.name = name;
@@ -147,6 +151,10 @@ impl Role for Escrow {
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),
+            Act::GoneAfter(ledger, first_open, last) => {
+                self.replay_gone(&ledger, first_open, last, insists)?
+            }
+            Act::File(id, act) => return Ok(self.replay_file(&id, act)),
             Act::Gift(gift) => {
                 self.party().update(|party| party.replay_gift(&gift));
                 self.epoch.has_revoked |= matches!(gift, Gift::Revoked(_));
@@ -283,31 +291,5 @@ impl Escrow {
         );
         party::trust_operator(self, false);
         Ok(())
-    }
-
-    /// `party` is a ledger's name or its address.
-    pub(super) fn give_up(&mut self, party: &str) -> Result<()> {
-        party::notice(self);
-        if party == DIRECTORY {
-            party::trust_operator(self, true);
-            return Ok(());
-        }
-        let is_it = |(name, row): &(String, Bytes)| name == party || unpack::<Link>(row).address == party;
-        let names = Vec::from_iter(self.links.iter().filter(is_it).map(|(name, _)| name));
-        ensure!(!party.is_empty() && !names.is_empty(), "the escrow knows no ledger `{party}`");
-        for name in names {
-            self.part_with(&name);
-            self.begin_session(&name, self.link(&name), 0);
-            self.log(&Act::Gone(name));
-        }
-        Ok(())
-    }
-
-    fn part_with(&mut self, name: &str) {
-        self.remove_ledger(name);
-        if let Some(mut link) = self.find_link(name) {
-            (link.standing.is_gone, link.standing.gap) = (true, None);
-            self.keep_link(name, &link);
-        }
     }
 }

@@ -369,7 +369,13 @@ impl Escrow {
         for it in &mut round {
             self.judge(it);
             for part in 0..it.attempt.progress.len() {
-                if self.link(&it.attempt.terms.parts[part].ledger).standing.is_gone {
+                let ledger = &it.attempt.terms.parts[part].ledger;
+                if self.link(ledger).standing.is_gone {
+                    if it.attempt.end == Some(End::Committed)
+                        && Some(it.number) < self.confirmed_before.get(ledger)
+                    {
+                        it.attempt.progress[part].stage = Stage::Done;
+                    }
                     it.attempt.abandon(part);
                 }
             }

@@ -53,6 +53,9 @@ enum Step {
     Book(Sending, Vec<String>),
     /// For a ledger that is gone for good.
     Abandon(u64),
+    /// For one that has come back after all.
+    #[serde(rename = "Free")]
+    Free(u64),
 }
 
 /// A book's pages leave this far apart, which leaves most of the escrow's time to payments. With so many unanswered, that
@@ -121,12 +124,16 @@ impl Escrow {
             "a process that a later restore has replaced answers for it"
         );
         link.standing.epoch = greeting.epoch;
+        match greeting.gap {
+            Some(_) => self.owed_books.insert(ledger, &()),
+            None => _ = self.owed_books.remove(ledger),
+        }
         self.keep_link(ledger, &link);
         if self.party().read(|party| party.waits_for(&link.tie(ledger))) {
             return Ok(Some(if link.standing.gap.is_some() { Step::Ask(0) } else { Step::Judge(0) }));
         }
         if greeting.gap.is_none() {
-            return Ok(None);
+            return Ok(self.returned.contains(ledger).then_some(Step::Free(0)));
         }
         let known = link.currency.as_deref();
         ensure!(
@@ -143,6 +150,7 @@ impl Escrow {
         if !link.standing.is_gone {
             (link.met_in, link.standing.session, link.standing.floor) = (incarnation(), 0, 0);
             self.keep_link(ledger, &link);
+            self.returned.remove(ledger);
             self.resume(self.this(), ledger);
         }
     }
@@ -172,7 +180,9 @@ impl Session {
                     Ok(link.standing.is_gone)
                 });
                 let step = if is_gone.ok()? { Step::Abandon(0) } else { Step::Greet };
-                if error.code().is_none() && self.gap.is_some() {
+                if matches!(error.code(), None | Some(Code::Trapped | Code::OutOfFuel | Code::OutOfMemory))
+                    && self.gap.is_some()
+                {
                     _ = ledger.explain(&self.ledger, error.message());
                 }
                 // One that comes far and then fails, as for a backup that is too old, would otherwise never slow down.
@@ -236,13 +246,15 @@ impl Session {
                 match self.act(this, |escrow| Ok(escrow.judge_slice(name, after)))? {
                     Some(last) => Step::Judge(last),
                     // So the link opens in the crank that ends the wait. A ledger that is restored meanwhile asks for its book.
-                    None if self.gap.is_none() => return Ok(None),
+                    None if self.gap.is_none() && !this.read(|escrow| escrow.returned.contains(name)) => {
+                        return Ok(None);
+                    }
                     None => Step::Greet,
                 }
             }
             Step::Holds(after, absentees) => {
                 let holds = ledger.holds(name, epoch, after).await?;
-                let Some(&last) = holds.last() else {
+                if holds.is_empty() {
                     let start = this.read(|escrow| {
                         let gap = self.gap.unwrap_or(0);
                         let lacks_refunds = self.earlier_since.is_some() && escrow.has_records_after(gap);
@@ -252,8 +264,9 @@ impl Session {
                         Sending { place: start, sent: 0, answers: Vec::new(), at: Moment::now() },
                         absentees,
                     )));
-                };
-                let page = self.act(this, |escrow| escrow.ends_of(name, &holds, absentees.is_empty()))?;
+                }
+                let (page, last) =
+                    self.act(this, |escrow| escrow.page_of_ends(name, &holds, absentees.is_empty()))?;
                 if let Some(page) = page {
                     taken(ledger.put_back(name, epoch, page, 0).await)?;
                 }
@@ -264,7 +277,20 @@ impl Session {
                     return Ok(Some(Step::Book(sending, absentees)));
                 }
                 self.act(this, |_| Ok(()))?;
-                return ledger.close_book(name, epoch, absentees).await.map(|()| None);
+                ledger.close_book(name, epoch, &absentees).await?;
+                if absentees.is_empty() {
+                    self.act(this, |escrow| Ok(escrow.owed_books.remove(name).is_some()))?;
+                }
+                return Ok(None);
+            }
+            Step::Free(after) => {
+                let holds = ledger.holds(name, epoch, after).await?;
+                if holds.is_empty() {
+                    return Ok(None);
+                }
+                let (freed, last) = self.act(this, |escrow| escrow.free_holds(name, &holds))?;
+                crate::wire::read_answer(freed.await, holds.len())?;
+                Step::Free(last)
             }
             Step::Abandon(after) => {
                 sleep(Duration::ZERO).await;

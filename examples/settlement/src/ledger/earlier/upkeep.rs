@@ -65,6 +65,8 @@ impl Ledger {
             } else {
                 currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
             }
+            ledger.ask_again();
+            crate::party::consult_anew(ledger);
             ledger.begin_upkeep(this)
         })
     }

@@ -14,6 +14,8 @@ use crate::{
     wire::{End, Move},
 };
 
+const RANGES_PER_ROW: usize = 100;
+
 const ORPHANED: Alarm = Alarm::new(
     "orphaned_holds",
     "An escrow that is gone for good has left money on hold. `holds` lists it. Find out what became of each settlement's \
@@ -105,7 +107,11 @@ impl Ledger {
                 self.open_range(first..first + count, balance, unlimited, dated);
                 return Ok(count as usize);
             }
-            Act::Mandate(name, state) => self.restore_mandate(&name, state),
+            Act::Mandate(name, state) => {
+                self.restore_mandate(&name, state);
+                let ranges: usize = self.former_terms(&name).iter().map(Terms::ranges).sum();
+                return Ok(1 + ranges / RANGES_PER_ROW);
+            }
             Act::Shift(id, name, amount) if !self.shifts.contains(&id) => self.shift_net(&id, &name, amount),
             Act::Shift(..) => {}
             Act::Join(tie, joiner, last_try) => self.admit(&tie, joiner, last_try)?,
@@ -129,9 +135,8 @@ impl Ledger {
 
     pub(in crate::ledger) fn keep_former_terms(&mut self, mandate: &str, more: Vec<Terms>) {
         if !more.is_empty() && !self.is_whole() {
-            let mut all = self.former_terms(mandate);
-            all.retain(|terms| !more.contains(terms));
-            self.former_terms.insert(mandate, &[all, more].concat());
+            let widest = [self.former_terms(mandate), more].concat().into_iter().reduce(Terms::union);
+            self.former_terms.insert(mandate, &Vec::from_iter(widest));
         }
     }
 

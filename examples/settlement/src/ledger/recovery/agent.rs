@@ -55,8 +55,7 @@ impl LedgerAgent {
     pub fn holds(&self, name: String, epoch: u64, after: u64) -> Result<Vec<u64>> {
         self.serve(name, Some(epoch), |ledger, _, connection| {
             ledger.check_takes_books()?;
-            let holds = ledger.holds_of(connection.number, after.saturating_add(1));
-            Ok(holds.take(crate::resync::PAGE_LEGS).map(|((_, number), _)| number).collect())
+            Ok(ledger.page_of_holds(connection.number, after))
         })
     }
 
@@ -166,6 +165,37 @@ impl LedgerAgent {
 }
 
 impl Ledger {
+    /// [`Vat::cancel`]. An errand of the ledger's own is begun again.
+    pub(in crate::ledger) fn cancelled(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
+        match call.method {
+            "consult" => this.read(party::consult_anew),
+            "ask" => {
+                let tie: Tie = call.args.take("tie")?;
+                this.update(|ledger| ledger.unasked.insert(&tie, &()));
+                this.read(Self::wake);
+            }
+            "seek" => {
+                let connection = call.args.take("connection")?;
+                this.update(|ledger| {
+                    ledger.watched.remove(&connection);
+                    ledger.watch_escrow(connection);
+                });
+            }
+            "upkeep" => this.update(|ledger| ledger.begin_upkeep(this))?,
+            other => bail!("an operator cancelled `{other}`"),
+        }
+        Ok(Reply::new(&()))
+    }
+
+    /// Asks once more for each book that it lacks.
+    pub(in crate::ledger) fn ask_again(&mut self) {
+        if self.is_sure() && !self.is_whole() {
+            let waiting =
+                self.connections.iter().filter(|(_, it)| matches!(it.lack, Lack::Book | Lack::Absentees));
+            Vec::from_iter(waiting).iter().for_each(|(tie, _)| self.unasked.insert(tie, &()));
+        }
+    }
+
     fn take_empty_book(&mut self, tie: &Tie) -> Result<()> {
         let Some(connection) = self.connections.get(tie).filter(|it| it.lack == Lack::Book) else {
             return Ok(());

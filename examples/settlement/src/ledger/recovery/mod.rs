@@ -212,10 +212,7 @@ impl Ledger {
 
     fn trust_operator(&mut self, is_gone: bool) {
         party::trust_operator(self, is_gone);
-        if self.party().read(Party::is_sure) {
-            let waiting = self.connections.iter().filter(|(_, it)| it.lack == Lack::Book && it.gap.is_some());
-            Vec::from_iter(waiting).iter().for_each(|(tie, _)| self.unasked.insert(tie, &()));
-        }
+        self.ask_again();
     }
 
     pub(super) fn ask_for_book(&mut self, tie: &Tie, connection: Connection) {

@@ -8,7 +8,7 @@ use crate::{
         tries::{Ended, Held},
     },
     packing::{pack, unpack},
-    resync::{PAGE_BYTES, PAGE_LEGS, Reported, Said},
+    resync::{PAGE_BYTES, PAGE_LEGS, Reported, Said, weight},
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
@@ -37,6 +37,17 @@ impl Ledger {
         from: u64,
     ) -> impl Iterator<Item = (TryName, Bytes)> {
         rows_of(&self.held, connection, from)
+    }
+
+    /// No more than one crank can end.
+    pub(super) fn page_of_holds(&self, connection: ConnectionNo, after: u64) -> Vec<u64> {
+        let mut legs = 0;
+        let take = |((_, number), row): (TryName, Bytes)| {
+            let has_room = legs < PAGE_LEGS;
+            legs += weight(unpack::<Held>(&row).share.moves.len(), row.len());
+            has_room.then_some(number)
+        };
+        self.holds_of(connection, after.saturating_add(1)).map_while(take).collect()
     }
 
     /// A map is read only forwards, and to store this would cost every batch a write. So it is found by halving.

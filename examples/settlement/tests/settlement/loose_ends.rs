@@ -1,0 +1,195 @@
+//! Every recovery ends, whatever its size and whatever an operator does meanwhile.
+
+use std::time::Duration;
+
+use vatkeep_testkit::{Limits, admin::Command};
+
+use crate::{recovery::*, *};
+
+#[test]
+fn an_escrow_that_lacks_settlements_of_a_ledger_that_is_gone_waits_for_its_operator() {
+    for lacks_them in [true, false] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let before = back_up(&world, &[market.hub]);
+        market.pay("x", 100);
+        market.exchange("within", &[(1, 1, -5), (1, 2, 5)]).wait().unwrap();
+        let after = back_up(&world, &[market.hub]);
+        market.exchange("elsewhere", &[(0, 1, -5), (0, 2, 5)]).wait().unwrap();
+        world.crash(market.banks[1]);
+        market.escrow.gone("west").wait().unwrap();
+        restore(&world, if lacks_them { &before } else { &after });
+        assert_eq!(recovery(market.escrow).open, !lacks_them);
+        if lacks_them {
+            assert_waits(market.escrow, "directory", "`west`, which is gone");
+            market.escrow.open_without("directory").wait().unwrap();
+            world.advance(A_WHILE);
+        }
+        assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
+        assert_eq!(market.escrow.unfinished(None, None).wait().unwrap().rows, []);
+    }
+}
+
+#[test]
+fn a_ledger_that_is_connected_again_after_gone_is_rid_of_its_holds() {
+    for is_restored in [false, true] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        market
+            .escrow
+            .settle(Settlement { when: Some(market.condition("when")), ..market.swap("deal", 1000) });
+        world.run();
+        market.escrow.gone("east").wait().unwrap();
+        if is_restored {
+            restore(&world, &back_up(&world, &[market.hub]));
+        }
+        assert_eq!(market.open_holds(0), 1);
+        market.connect(market.escrow);
+        world.advance(A_WHILE);
+        market.pay("deal", 1000);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn a_backup_with_many_large_holds_recovers() {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::built(&world));
+    let [payer, payee] = market.tellers;
+    market.ledgers[0].open_accounts(10, 1, 100_000, None).wait().unwrap();
+    market.ledgers[1].open_accounts(10, 999, 0, None).wait().unwrap();
+    let mut legs = Vec::from_iter((10..1009).map(|account| Leg::new(payee, account, 1)));
+    legs.push(Leg::new(payer, 10, -999));
+    world.cut(market.hub, market.banks[0]);
+    let settling = Vec::from_iter(
+        (0..100).map(|id| market.escrow.settle(Settlement::new(id.to_string(), legs.clone()))),
+    );
+    world.run();
+    let backups = back_up(&world, &[market.banks[1]]);
+    world.heal();
+    assert!(settling.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
+    restore(&world, &backups);
+    assert_eq!(market.ledgers[1].balance(10).wait().unwrap().balance, 100);
+    assert!(recovery(market.ledgers[1]).open);
+}
+
+#[test]
+fn many_changes_of_a_wide_mandate_and_long_notes_are_replayed() {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::built(&world));
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    market.pay("x", 100);
+    for limit in 0..400 {
+        let ranges = (1..=100).map(|it| (it << 40) + limit % 40 * 2).map(|it| (it, it));
+        ledger
+            .mandate("hub", Terms { debit: Accounts(ranges.collect()), credit: None, limit })
+            .wait()
+            .unwrap();
+    }
+    (0..40).for_each(|id| ledger.note(id, vatkeep_sdk::Bytes::from(vec![0; 1 << 20])).wait().unwrap());
+    let before = ledger.mandates(None, None).wait();
+    restore(&world, &backups);
+    assert!(recovery(ledger).open);
+    assert_eq!(ledger.mandates(None, None).wait(), before);
+}
+
+#[test]
+fn a_prune_spares_what_a_ledger_needs_for_its_second_book() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    market.escrow.keep_for(0).wait().unwrap();
+    let backups = back_up(&world, &[market.hub, market.banks[0]]);
+    world.crash(market.banks[1]);
+    restore(&world, &backups);
+    market.ledgers[0].open_without(market.banks[1].address_of("ledger")).wait().unwrap();
+    world.advance(A_WHILE);
+    market.exchange("meanwhile", &[(0, 1, -5), (0, 2, 5)]).wait().unwrap();
+    world.restart(market.banks[1]);
+    let end = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+    for _ in 0..200 {
+        market.escrow.prune(&end).wait().unwrap();
+        world.advance(Duration::from_millis(50));
+    }
+    assert_eq!(recovery(market.ledgers[0]).waits_for, []);
+    assert!(market.escrow.status("meanwhile").wait().unwrap().unwrap().pruned);
+    market.pay("afterwards", 1);
+}
+
+#[test]
+fn no_cancel_stops_a_log_or_a_recovery() {
+    for (lost, away) in [(0, 2), (1, 2), (1, 0), (0, 1), (2, 1)] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let kernels = [market.hub, market.banks[0], market.home];
+        let backups = back_up(&world, &[kernels[lost]]);
+        market.pay("x", 100);
+        world.crash(kernels[away]);
+        restore(&world, &backups);
+        cancel_calls(&world, kernels[lost]);
+        world.restart(kernels[away]);
+        world.advance(A_WHILE);
+        market.pay("y", 100);
+        assert!(recovery(market.directory).open);
+        market.ledgers[0].revoke_mandate("hub").wait().unwrap();
+        market.escrow.disconnect("east").wait().unwrap();
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn an_upgrade_takes_up_a_log_that_a_cancel_stopped_under_0_6() {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::new(&world, ESCROW_0_6, LEDGER_0_6));
+    world.crash(market.home);
+    _ = (market.ledgers[0].keep_for(1), market.escrow.keep_for(1));
+    world.run();
+    _ = [market.hub, market.banks[0]].map(|kernel| cancel_calls(&world, kernel));
+    world.restart(market.home);
+    _ = [0, 1].map(|part| market.upgrade(part));
+    market.ledgers[0].revoke_mandate("hub").wait().unwrap();
+    market.escrow.disconnect("east").wait().unwrap();
+}
+
+#[test]
+fn a_call_that_many_settlements_share_is_not_cancelled_but_each_can_be() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    world.cut(market.hub, market.banks[1]);
+    let settling = Vec::from_iter((0..10).map(|id| market.settle(&id.to_string(), 1)));
+    world.run();
+    let cancel = |call: vatkeep_testkit::admin::CallInfo| {
+        world.admin(market.hub, Command::CancelCall { id: call.id }).err()
+    };
+    let refusals = Vec::from_iter(world.suspended_calls(market.hub).into_iter().filter_map(cancel));
+    assert!(matches!(&refusals[..], [it] if it.message().contains("9 settlements")), "{refusals:?}");
+    market.escrow.call::<()>("cancel", ("5",)).wait().unwrap();
+    world.advance(Duration::from_secs(2));
+    assert_eq!(market.open_holds(0), 8);
+    world.heal();
+    for (id, settling) in settling.into_iter().enumerate() {
+        assert_eq!(settling.wait().unwrap().code, [0, 5].contains(&id).then_some(Cause::ByOperator));
+    }
+    _ = ["6", "unknown"].map(|id| market.escrow.call::<()>("cancel", (id,)).wait().unwrap_err());
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn unsent_memos_stop_no_listing_and_no_book() {
+    let limits = Limits { peer_outbox_bytes: 4 << 20, vat_overdraft_bytes: 4 << 20, ..Limits::default() };
+    let world = World::with_limits(limits);
+    let market = Enrolled::new(&world);
+    let before = back_up(&world, &[market.banks[0]]);
+    world.cut(market.hub, market.banks[1]);
+    for id in 0..40 {
+        let mut settlement = Settlement { timeout_ms: Some(1 << 30), ..market.swap(&id.to_string(), 1) };
+        settlement.legs[1].memo = Some(vec![0; 1_500_000].into());
+        market.escrow.settle(settlement);
+    }
+    world.advance(A_WHILE);
+    assert!(market.escrow.unfinished(None, None).wait().unwrap().next.is_some());
+    assert!(market.escrow.settlements(None, None).wait().unwrap().next.is_some());
+    for backups in [back_up(&world, &[market.banks[0]]), before] {
+        restore(&world, &backups);
+        assert!(recovery(market.ledgers[0]).open);
+    }
+}
