@@ -193,3 +193,18 @@ fn unsent_memos_stop_no_listing_and_no_book() {
         assert!(recovery(market.ledgers[0]).open);
     }
 }
+
+#[test]
+#[should_panic = "earlier restore gave up"]
+fn known_issue_a_newer_backup_is_refused_after_one_that_was_too_old() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let old = back_up(&world, &[market.hub]);
+    market.pay("x", 1);
+    let new = back_up(&world, &[market.hub]);
+    market.prune_all();
+    restore(&world, &old);
+    assert_waits(market.escrow, &market.banks[0].address_of("ledger"), "restore a newer backup");
+    restore(&world, &new);
+    assert_eq!(recovery(market.escrow).waits_for, []);
+}
