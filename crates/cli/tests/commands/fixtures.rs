@@ -147,7 +147,8 @@ async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
         return "stranded";
     }
     assert!(is_before(archive, "0.5"), "{}: {end:?}", archive.display());
-    assert_eq!(again.unwrap()["outcome"], "refunded");
+    // A ledger that never answered an old escrow is not known again, so the repeat may be refused, with the first one's status.
+    assert_eq!(again.unwrap_or_else(|error| error.data.unwrap())["outcome"], "refunded");
     world.settle("anew", 40).await;
     "anew"
 }
