@@ -148,7 +148,7 @@ async fn finish_stranded(world: &mut World, archive: &Path) -> &'static str {
     }
     assert!(is_before(archive, "0.5"), "{}: {end:?}", archive.display());
     // A ledger that never answered an old escrow is not known again, so the repeat may be refused, with the first one's status.
-    assert_eq!(again.unwrap_or_else(|error| error.data.unwrap())["outcome"], "refunded");
+    assert_eq!(again.unwrap_or_else(|error| json!(error.data))["outcome"], "refunded");
     world.settle("anew", 40).await;
     "anew"
 }
