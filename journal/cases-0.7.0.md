@@ -1,0 +1,34 @@
+# Cases whose steps the fixes changed, and faults that have no test yet
+
+The cases are those of the independent tests of 0.6.0. Each of the first ten rows is right with its change, and a second reader checked the first five.
+
+| Case | Change |
+|---|---|
+| admitted/08, 30, operator/13 | A try that is dropped, with an error to repeat, is right. The control allows none. |
+| admitted/15 | `operator withdraw` gets `--yes`. |
+| members/01 | It waits for the thief's key at north, since south no longer lists it. |
+| record/07 | Its escrow has no witness, so it gets `open_without "directory"`. |
+| sdk/04, suspicions/21 | A refusal to build, or a clear one before anything runs, is right. |
+| admitted/02 | It waits for the payee's hold, since the payer's leg is no longer applied first. |
+| admitted/07 | `shift_position` gets its ID. |
+| suspicions/13 | It repeats `split`, as the steps in recovery.md now say. |
+| suspicions/46 | It connects before it repeats `disconnect`, likewise. |
+| recovery/12 | `open_accounts` gives its error while the directory is away. |
+| admitted/23, recovery/03, suspicions/01 | Not adapted. They cannot run, since they need a running module of 0.5. |
+| admitted/44 | Not adapted. It still says "BUG", since a peer of 0.5 is refused. |
+| admitted/31 | Not adapted. The restore now refuses the archive that has lost its end. |
+| stress/04 | Not adapted. The trace stops with an alarm, and the cycle stays. |
+
+## Seen or read, with no test yet
+
+- `enrol` accepts a directory on its party's own kernel. `demo`, `up --example --kernels 3` and the example in network-file.md make that layout.
+- A ledger's `resolve` is answered before the directory has it. `agree` may take effect though it failed, since any one ledger's memo brings it back.
+- A bank's upgrade writes no notes for orders that 0.6 had queued. A restore can forget a payroll's account whose rows were all refunded, or the mark that spares a queued ID from pruning.
+- A statement's cursor may skip lines if the clock falls between pages. Lines and windows that 0.6 filed by a wrong clock stay so.
+- A trapped errand of a bank starts again only at `vat retry`, `vat cancel` or an upgrade.
+- A withdrawn operator's `ref share` strings still work.
+- Plain `settle` shares IDs between an escrow's clients, and a hold may last for any time.
+- `boot.rs` and `roster/live.rs` use the `copies` of the start, which a kernel that has grown to three lacks until it restarts.
+- At 4 to 10 Mbit/s, `OutboxFull` comes with the outbox shown as nearly empty.
+- An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
+  Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.
