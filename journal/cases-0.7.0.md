@@ -17,6 +17,8 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 | admitted/23, recovery/03, suspicions/01 | Not adapted. They cannot run, since they need a running module of 0.5. |
 | admitted/44 | Not adapted. It still says "BUG", since a peer of 0.5 is refused. |
 | admitted/31 | Not adapted. The restore now refuses the archive that has lost its end. |
+| assumptions/05 | Not adapted. It says "BUG" because `check` names its old test vat as one to rebuild. |
+| assumptions/04 | It was right once, and on a busier machine its first upload was not done in time. The cause is not known. |
 | stress/04 | Not adapted. The trace stops with an alarm, and the cycle stays. |
 
 ## Seen or read, with no test yet

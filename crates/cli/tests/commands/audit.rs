@@ -125,11 +125,18 @@ async fn known_issue_whoever_can_read_the_live_store_has_its_urls() {
     let mut shop = Workshop::new();
     let bank = shop.init("bank").await;
     let _running = shop.run(&bank).await;
-    let root: vatkeep_client::Ref = bank.ok("vat deploy questions example:questions").await.parse().unwrap();
+    // The end of a sector may split any one of them.
+    let mut roots = Vec::<vatkeep_client::Ref>::new();
+    for vat in 0..6 {
+        roots.push(bank.ok(format_args!("vat deploy q{vat} example:questions")).await.parse().unwrap());
+    }
     bank.ok("stop").await;
     let files = fs::read_dir(bank.0.join("store")).unwrap().flat_map(|file| fs::read(file.unwrap().path()));
     for bytes in files {
-        assert!(!bytes.windows(16).any(|window| window == root.0.0), "the store has the token");
+        assert!(
+            !bytes.windows(16).any(|window| roots.iter().any(|root| window == root.0.0)),
+            "the store has the token"
+        );
     }
 }
 
