@@ -42,3 +42,19 @@ def test_a_fork_waits_for_a_step_of_tls_but_not_for_the_network(monkeypatch: pyt
         fork()
         link.break_off()
         assert isinstance(connecting.exception(PATIENCE_S), ssl.SSLEOFError)
+
+
+def test_no_thread_that_has_been_in_openssl_ends(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As it ended it would take a lock of OpenSSL's, at a moment that no fork can wait for."""
+    entered = []
+
+    def step(_: object) -> None:
+        entered.append(threading.current_thread())
+        raise ssl.SSLEOFError
+
+    monkeypatch.setattr(ssl.SSLObject, "do_handshake", step)
+    with socket.create_server(("127.0.0.1", 0)) as silent, ThreadPoolExecutor() as threads:
+        link = _Link(Address(True, *silent.getsockname()), ssl.create_default_context())
+        link.timeout = PATIENCE_S
+        assert isinstance(threads.submit(link.connect).exception(PATIENCE_S), ssl.SSLEOFError)
+    assert [thread.is_alive() for thread in entered] == [True]

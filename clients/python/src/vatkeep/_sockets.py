@@ -7,13 +7,12 @@ import selectors
 import socket
 import ssl
 import struct
-import sys
-import threading
 import time
-import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Any, TypeVar
+
+from . import _openssl
 
 _HEAD_START_S = 0.1
 # A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
@@ -64,20 +63,13 @@ def _set_options(sock: socket.socket) -> None:
 
 
 class TlsSocket(socket.socket):
-    """Has what `http.client` needs.
-
-    A child that is forked while a thread is in OpenSSL may inherit one of its locks, held. So a fork waits
-    for each such step, and no step waits for the network.
-    """
+    """Has what `http.client` needs. No step in OpenSSL waits for the network, since it holds up others."""
 
     def __init__(self, plain: socket.socket, trust: ssl.SSLContext, host: str) -> None:
         super().__init__(fileno=plain.detach())
         self.settimeout(plain.gettimeout())
         self._received, self._unsent = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._no_fork = threading.RLock()
-        with _NO_FORK:
-            self._tls = trust.wrap_bio(self._received, self._unsent, server_hostname=host)
-            _LOCKS.add(self._no_fork)
+        self._tls = _openssl.run(trust.wrap_bio, self._received, self._unsent, False, host)
 
     def do_handshake(self) -> None:
         self._finish(self._tls.do_handshake)
@@ -98,8 +90,7 @@ class TlsSocket(socket.socket):
     def _finish(self, step: Callable[..., T], *args: object) -> T:
         while True:
             with suppress(ssl.SSLWantReadError):
-                with self._no_fork:
-                    result = step(*args)
+                result = _openssl.run(step, *args)
                 self._flush()
                 return result
             self._flush()
@@ -114,26 +105,7 @@ class TlsSocket(socket.socket):
 
 
 def default_trust() -> ssl.SSLContext:
-    with _NO_FORK:
-        trust = ssl.create_default_context()
-        if authorities := os.environ.get("VATKEEP_CA"):
-            trust.load_verify_locations(authorities)
+    trust = _openssl.run(ssl.create_default_context)
+    if authorities := os.environ.get("VATKEEP_CA"):
+        _openssl.run(trust.load_verify_locations, authorities)
     return trust
-
-
-def _before_fork() -> None:
-    _NO_FORK.acquire()
-    for lock in _LOCKS:
-        _HELD.enter_context(lock)
-
-
-def _after_fork() -> None:
-    _HELD.close()
-    _NO_FORK.release()
-
-
-_NO_FORK = threading.RLock()
-_LOCKS: "weakref.WeakSet[threading.RLock]" = weakref.WeakSet()
-_HELD = ExitStack()
-if sys.platform != "win32":
-    os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork)
