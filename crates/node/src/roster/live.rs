@@ -305,7 +305,7 @@ impl Shared {
     fn vet_if_restored(&self, stored: &Amendments) -> Amendments {
         let History { mut amendments, file, .. } = lock(&self.roster.state).history.clone();
         // Only other copies can have told the store of a change that this directory missed. When unsure, admit less.
-        if self.config.copies.is_some() && !self.dir.roster_restored_path().try_exists().unwrap_or(true) {
+        if lock(&self.copies).is_some() && !self.dir.roster_restored_path().try_exists().unwrap_or(true) {
             return stored.clone();
         }
         for key in amendments.merge_backup(stored, &file) {
