@@ -1,0 +1,142 @@
+"""Forges a true record in many ways, and exits with 1 unless each breaks the claim that it aims at."""
+
+import json
+import pathlib
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from judge import Judge, data, read, result
+
+
+class Record:
+    def __init__(self, text: str) -> None:
+        self.events = json.loads(text)
+        self.state = next(it for it in self.events if it["e"] == "state")
+
+    def op(self, method: str, test: Callable[[dict], Any] = result) -> dict:
+        return next(it for it in self.events if it.get("method") == method and it.get("body") and test(it))
+
+    def ended(self, method: str, outcome: str, **fields: Any) -> dict:
+        return self.op(
+            method, lambda it: {"outcome": outcome, **fields}.items() <= (result(it) or {}).items()
+        )
+
+    def lines(self, bank: str = "north") -> list[dict]:
+        return self.state["banks"][bank]["lines"]
+
+    def pay(self, id: str, **fields: Any) -> None:
+        self.lines().append(self.lines()[-1] | {"id": id} | fields)
+
+    def window(self) -> dict:
+        return next(
+            it
+            for hub in self.state["hubs"].values()
+            for it in hub["windows"]
+            if it["closed"] and any(row["amount"] for row in it["payments"]["north"])
+        )
+
+    def swap_queue(self) -> None:
+        bank, account, queue = next(
+            (bank, int(n), it)
+            for bank in self.state["banks"].values()
+            for n, it in bank["queues"].items()
+            if len(it) == 2
+        )
+        line = next(it for it in bank["lines"] if it["account"] == account and it["amount"] < 0)
+        line["id"], queue[-1]["id"] = queue[-1]["id"], line["id"]
+
+
+def barred(method: str, why: str) -> Callable[[Record], None]:
+    return lambda r: r.pay(r.op(method, lambda it: it.get("barred") == why)["args"][0]["id"])
+
+
+FORGERIES = [
+    ("a call runs once", lambda r: r.state["bumps"].update(north=r.state["bumps"]["north"] + 1)),
+    ("a call runs once", lambda r: r.op("bump").update(body={"error": {"effect": "did_not_run"}})),
+    ("a call is answered", lambda r: r.op("pay").update(t1=1e9)),
+    ("a key has one", lambda r: r.events.append(r.op("pay") | {"body": {"result": None}})),
+    ("a statement has no gap", lambda r: r.lines().pop(400)),
+    ("a settlement is whole", lambda r: r.lines().pop()),
+    ("an ID is paid once", lambda r: r.lines().append(r.lines()[-1])),
+    ("money moves only", lambda r: r.pay("unasked")),
+    ("nothing stays on hold", lambda r: r.state["banks"]["north"]["balances"][0].update(held=1)),
+    ("a mandate's net", lambda r: r.state["banks"]["north"]["mandates"][0].update(net=10**8)),
+    ("what was called committed", lambda r: result(r.ended("pay", "refunded")).update(outcome="committed")),
+    ("what was called refunded", lambda r: result(r.ended("settle", "committed")).update(outcome="refunded")),
+    ("committed is said only", lambda r: result(r.ended("pay", "committed")).update(amount=10**6)),
+    (
+        "nothing times out early",
+        lambda r: result(
+            r.op("settle", lambda it: result(it) and it["args"][0].get("timeout_ms") == 8000)
+        ).update(outcome="refunded", code="timed_out"),
+    ),
+    (
+        "only what someone cancelled",
+        lambda r: result(r.ended("pay", "refunded", code="insufficient_funds")).update(code="cancelled"),
+    ),
+    ("outcomes lists each", lambda r: (it := r.state["hubs"]["centre"]["outcomes"]).append(it[0])),
+    (
+        "every item of a file",
+        lambda r: next(filter(None, r.state["hubs"]["centre"]["files"].values())).update(done=False),
+    ),
+    (
+        "a wrong name",
+        lambda r: r.pay(r.op("pay", lambda it: data(it).get("code") == "name_mismatch")["args"][0]["id"]),
+    ),
+    ("a queue is paid", Record.swap_queue),
+    ("nothing is paid after", lambda r: r.pay(r.ended("cancel", "refunded")["args"][1])),
+    (
+        "returns never pass",
+        lambda r: r.pay(result(r.ended("return_payment", "committed"))["id"] + "0", amount=10**6),
+    ),
+    (
+        "a request's state",
+        lambda r: result(r.op("request", lambda it: (result(it) or {}).get("state") == "expired")).update(
+            state="paid"
+        ),
+    ),
+    ("`balance_at`", lambda r: r.op("balance_at")["body"].update(result=-1)),
+    ("a bank's statement", lambda r: r.state["banks"]["north"]["statements"]["1"].pop()),
+    (
+        "each queued payment ends",
+        lambda r: [
+            result(it)["rows"].clear()
+            for it in r.events
+            if (it.get("vat"), it.get("method")) == ("bank", "follow") and result(it)
+        ],
+    ),
+    ("a frozen account", barred("pay", "frozen")),
+    ("a screen takes", barred("pay", "screened")),
+    ("a revoked teller", barred("settle", "revoked")),
+    (
+        "a revoked reader",
+        lambda r: next(it for it in r.events if "revoked" in it).update(body={"result": None}),
+    ),
+    ("positions sum", lambda r: r.window()["positions"].pop()),
+    ("a payment is in one window", lambda r: r.window()["payments"]["north"].pop()),
+    ("a closed window keeps its positions", lambda r: result(r.op("close_window")).update(closed=1)),
+    ("a closed window keeps its payments", lambda r: r.op("window_of")["body"].update(result=999)),
+    (
+        "a follower stores",
+        lambda r: result(r.op("follow", lambda it: it["vat"] == "feed" and result(it)))["rows"].pop(),
+    ),
+]
+
+
+def main() -> None:
+    events = read(sys.argv[1] if sys.argv[1:] else pathlib.Path(__file__).with_name("true-record.gz"))
+    if broken := Judge(events).broken:
+        sys.exit(f"the true record breaks {list(broken)}")
+    text, missed = json.dumps(events), []
+    for claim, forge in FORGERIES:
+        forge(record := Record(text))
+        if not any(name.startswith(claim) for name in Judge(record.events).broken):
+            missed.append(claim)
+    print(f"{len(FORGERIES) - len(missed)} of {len(FORGERIES)} forgeries caught")
+    if missed:
+        sys.exit(f"missed: {missed}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,693 @@
+"""Checks a record against the promises. `judge.py RECORD` exits with 1 if one is broken.
+
+The ledgers' final lines are the truth, and every earlier answer must fit them. Nothing is excused. If a
+restore or a wrong clock may explain a broken claim, that cause follows its name in brackets.
+"""
+
+import gzip
+import json
+import math
+import pathlib
+import re
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+
+def read(path: str | pathlib.Path) -> list[dict]:
+    with gzip.open(path, "rt") as file:
+        return [json.loads(line) for line in file]
+
+
+def result(op: dict) -> Any:
+    return op.get("body", {}).get("result")
+
+
+def error(op: dict) -> dict:
+    return op.get("body", {}).get("error", {})
+
+
+def data(op: dict) -> dict:
+    return error(op).get("data") if isinstance(error(op).get("data"), dict) else {}
+
+
+class Judge:
+    def __init__(self, events: list[dict]) -> None:
+        self.tested, self.broken, self.zero = Counter(), defaultdict(list), events[0]["t0"]
+        self.ops, self.faults, self.losses, states = (
+            [it for it in events if it["e"] == kind] for kind in ("op", "fault", "loss", "state")
+        )
+        self.by_method, self.limit = (
+            defaultdict(list),
+            next(it for it in events if it["e"] == "head").get("limit", 10**9),
+        )
+        for op in self.ops:
+            if op.get("body"):
+                self.by_method[op["method"]].append(op)
+        for fault in self.faults:
+            self.claim("kernels and parties come back unaided", "complaint" not in fault, fault)
+        self.calls()
+        if self.claim(
+            "the final state can be read",
+            states,
+            events[-1] if not states else [it for it in events if it["e"] == "no state"],
+        ):
+            self.state, self.lines = states[0], defaultdict(list)
+            for name, bank in self.state["banks"].items():
+                for line in bank["lines"]:
+                    if line["id"]:
+                        self.lines[line["id"]].append(line | {"ledger": name})
+            for part in (
+                self.counts,
+                self.books,
+                self.answers,
+                self.queues,
+                self.requests,
+                self.returns,
+                self.controls,
+                self.statements,
+                self.windows,
+                self.followers,
+                self.rest,
+            ):
+                part()
+
+    def claim(self, name: str, holds: Any, *evidence: Any, limit: Any = None) -> Any:
+        self.tested[name] += 1
+        if not holds:
+            self.broken[name + (f" [{limit}]" if limit else "")].append(" | ".join(map(self.brief, evidence)))
+        return holds
+
+    def brief(self, it: Any) -> str:
+        if isinstance(it, dict) and it.get("e") == "op":
+            span = f"{it['t0'] - self.zero:.2f}-{it.get('t1', math.inf) - self.zero:.2f}"
+            return re.sub(
+                r'\{"\$ref": "[^"]*"\}',
+                "REF",
+                f"{span} {it['kernel']}.{it['vat']}.{it['method']}{json.dumps(it['args'])[:330]}"
+                f" -> {json.dumps(it.get('body'))[:500]}",
+            )
+        return str(it)[:1500]
+
+    def lost(self, kernel: str, t0: float, t1: float) -> list[dict]:
+        """The restores of a kernel that may lack what it did between two moments."""
+        return [it for it in self.losses if it["kernel"] == kernel and it["since"] <= t1 and t0 <= it["t0"]]
+
+    def joint(self, op: dict) -> str | None:
+        """Whether an escrow and a ledger may both have lost this, with no recovery between."""
+        hubs, banks = (
+            [it for name in self.state[kind] for it in self.lost(name, op["t0"], op["t1"] + 30)]
+            for kind in ("hubs", "banks")
+        )
+        if any(
+            a["t0"] <= b.get("t1", math.inf) and b["t0"] <= a.get("t1", math.inf) for a in hubs for b in banks
+        ):
+            return "an escrow and a ledger were lost together"
+
+    def skewed(self, t1: float, *kernels: str) -> bool:
+        return any(
+            it["kind"] == "clock" and it["t0"] < t1 and (not kernels or it["kernels"][0] in kernels)
+            for it in self.faults
+        )
+
+    def calls(self) -> None:
+        first = {}
+        for op in self.ops:
+            healed = max(
+                [op["t0"], *(it.get("t1", 0) for it in self.faults if it["t0"] < op.get("t1", math.inf))]
+            )
+            if op["method"] != "follow" or "t1" in op:
+                self.claim(
+                    "a call is answered within 60 s of the last fault",
+                    op.get("body") and op["t1"] <= healed + 60,
+                    op,
+                    op["tries"][-2:],
+                )
+            if error(op):
+                self.claim(
+                    "an error has its fields", {"code", "effect", "message", "retry"} <= set(error(op)), op
+                )
+            if op.get("body") and (earlier := first.setdefault(op["key"], op)) is not op:
+                lost = self.lost(op["kernel"], earlier["t0"], max(op["t1"], earlier["t1"]))
+                self.claim(
+                    "a key has one outcome",
+                    earlier["body"] == op["body"],
+                    earlier,
+                    op,
+                    limit=lost and "its kernel was restored",
+                )
+            if (
+                error(op)
+                and op["method"]
+                in ("pay", "accept", "decline", "cancel", "request", "return_payment", "settle")
+                and op.get("barred") != "revoked"
+            ):
+                self.claim(
+                    "an error says whether to repeat", "repeat" in data(op) or "outcome" in data(op), op
+                )
+
+    def counts(self) -> None:
+        for name, count in self.state["bumps"].items():
+            ops = [op for op in self.by_method["bump"] if op["kernel"] == name]
+            told = sorted(result(op) or 0 for op in ops if error(op).get("effect") != "did_not_run")
+            limit = self.lost(name, 0, math.inf) and "its kernel was restored"
+            is_exact = told == list(range(1, count + 1))
+            self.claim(
+                "a call runs once, unless it is told that it did not",
+                is_exact,
+                name,
+                count,
+                told,
+                limit=limit,
+            )
+
+    def legs(self, id: str) -> list[list]:
+        return sorted([it["ledger"], it["account"], it["amount"]] for it in self.lines.get(id, []))
+
+    def books(self) -> None:
+        names = {it["name"]: name for name, it in self.state["hubs"].items()}
+        for name, bank in self.state["banks"].items():
+            balances, nets, was_lost = Counter(), Counter(), self.lost(name, 0, math.inf)
+            for number, line in enumerate(bank["lines"], 1):
+                balances[line["account"]] += line["amount"]
+                nets[names.get(line.get("escrow"))] += line["amount"]
+                self.claim(
+                    "a statement has no gap, and adds up",
+                    (line["number"], line["balance"]) == (number, balances[line["account"]]),
+                    name,
+                    line,
+                )
+                if line["id"] and (not was_lost):
+                    self.claim(
+                        "M23: a mandate stays within its limit",
+                        abs(nets[names.get(line["escrow"])]) <= self.limit,
+                        name,
+                        line,
+                    )
+                if not was_lost:
+                    self.claim("M16: no account is overdrawn", line["balance"] >= 0, name, line)
+            for it in bank["balances"]:
+                self.claim(
+                    "a statement has no gap, and adds up", it["balance"] == balances[it["account"]], name, it
+                )
+                self.claim(
+                    "no account is overdrawn",
+                    it["balance"] >= 0,
+                    name,
+                    it,
+                    limit=bank["conflicts"] and "listed as a conflict",
+                )
+                self.claim(
+                    "nothing stays on hold",
+                    not (it["held"] or it["incoming"] or bank["holds"]),
+                    name,
+                    it,
+                    bank["holds"][:2],
+                )
+            for it in bank["mandates"]:
+                self.claim(
+                    "a mandate's net is the sum of its legs", it["net"] == nets[it["name"]], name, it, nets
+                )
+                self.claim("a mandate stays within its limit", abs(it["net"]) <= self.limit, name, it)
+        asked = {
+            op["args"][0]["id"]
+            for method in ("pay", "settle", "request", "submit_file")
+            for op in self.ops
+            if op["method"] == method
+        }
+        for id, lines in self.lines.items():
+            self.claim("an ID is paid once", len({it["leg"] for it in lines}) == len(lines), lines)
+            self.claim(
+                "a settlement is whole",
+                sum(it["amount"] for it in lines) == 0 and len(lines) >= lines[0]["legs"],
+                lines,
+            )
+            self.claim(
+                "money moves only when asked",
+                id.startswith("return~") or re.sub(r"^request~\w+~|/\d+$", "", id) in asked,
+                lines,
+            )
+
+    def told(self) -> Iterator[tuple]:
+        """Each answer that gives an outcome: the request, the ID, the outcome, and its legs."""
+        for method in "pay", "payment", "cancel", "accept", "decline", "return_payment":
+            for op in self.by_method[method]:
+                if it := result(op):
+                    yield (
+                        op,
+                        it["id"],
+                        it["outcome"],
+                        [
+                            [op["kernel"], it["account"], -it["amount"]],
+                            [it["payee"]["ledger"], it["payee"]["account"], it["amount"]],
+                        ],
+                    )
+        for op in self.by_method["follow"]:
+            for it in (row["payment"] for row in (result(op) or {"rows": []})["rows"] if "payment" in row):
+                began = min((self.first_asked.get(it["id"].split("~")[-1], op["t0"]), op["t0"]))
+                yield op | {"t0": began, "body": {"result": it}}, it["id"], it["outcome"], None
+        for op in self.by_method["settle"] + self.by_method["status"]:
+            if it := result(op) or ("outcome" in data(op) and data(op)):
+                yield op, it["id"], it["outcome"], op.get("legs") if result(op) else None
+
+    def answers(self) -> None:
+        self.first_asked, by_id = {}, defaultdict(list)
+        for op in self.ops:
+            if op["method"] == "submit_file":
+                self.first_asked.setdefault(op["args"][0]["id"], op["t0"])
+            if op["method"] in ("pay", "settle", "request"):
+                self.first_asked.setdefault(op["args"][0]["id"], op["t0"])
+                by_id[op["args"][0]["id"]].append(op)
+        enders = {op["args"][1] for op in self.ops if op["method"] in ("cancel", "decline")}
+        for op, id, outcome, legs in self.told():
+            paid, code = self.legs(id), (result(op) or {}).get("code")
+            limit = self.joint(op | {"t0": self.first_asked.get(id, op["t0"])})
+            if outcome == "committed":
+                # Once every ledger has applied it, every one must have lost it too.
+                is_kept = (
+                    not paid
+                    and legs
+                    and (result(op) or {}).get("applied")
+                    and not all(self.lost(it[0], self.first_asked[id], op["t1"]) for it in legs)
+                )
+                if (
+                    self.claim(
+                        "what was called committed is paid",
+                        paid,
+                        op,
+                        limit=not paid and not is_kept and limit,
+                    )
+                    and legs
+                ):
+                    self.claim(
+                        "committed is said only of the legs that were paid",
+                        sorted(legs) == paid,
+                        op,
+                        paid,
+                        limit=limit,
+                    )
+            elif outcome == "refunded":
+                self.claim(
+                    "what was called refunded is never paid",
+                    not paid,
+                    op,
+                    self.lines.get(id),
+                    limit=paid and limit,
+                )
+                if code in ("cancelled", "request_declined"):
+                    self.claim("only what someone cancelled or declined is called so", id in enders, op)
+                if code == "expired" and not self.skewed(op["t1"]):
+                    self.claim(
+                        "nothing expires early",
+                        op["wall"] + 1000 * (op["t1"] - op["t0"]) + 5 >= result(op)["deadline"],
+                        op,
+                    )
+                if code == "timed_out" and op["method"] == "settle" and not op.get("early"):
+                    self.claim(
+                        "nothing times out early",
+                        op["t1"] - self.first_asked[id] >= op["args"][0].get("timeout_ms", 60_000) / 1000,
+                        op,
+                    )
+            self.claim("only what the escrow will never take is refused", outcome != "refused", op)
+            if op["method"] == "pay" and "queue" not in op["args"][0] and outcome == "committed":
+                self.claim(
+                    "committed is said only of the legs that were paid",
+                    result(op)["amount"] == op["args"][0]["amount"],
+                    op,
+                )
+        for id, ops in by_id.items():
+            if ops[0]["method"] != "request" and all(error(op).get("effect") == "did_not_run" for op in ops):
+                lost = any(self.lost(op["kernel"], op["t0"], op["t1"]) for op in ops)
+                self.claim(
+                    "what did not run paid nothing",
+                    not self.legs(id),
+                    *ops,
+                    limit=lost and "its kernel was restored",
+                )
+            for op in (op for op in ops if op["method"] == "pay"):
+                if op["args"][0].get("name") == "Someone Else":
+                    self.claim("a wrong name pays nothing", not self.legs(id), op)
+                elif "name" in op["args"][0]:
+                    self.claim("a right name matches", data(op).get("code") != "name_mismatch", op)
+                if data(op).get("code") == "paid_before":
+                    self.claim("`paid_before` is true", self.legs(id), op, limit=self.joint(op))
+                if str(op["args"][0]["to"]).startswith("a"):
+                    self.claim(
+                        "an alias that was set is known",
+                        data(op).get("code") not in ("no_alias", "no_bank"),
+                        op,
+                    )
+            if len({json.dumps(op.get("legs") or op["args"][0]["amount"]) for op in ops}) == 1:
+                for op in (op for op in ops if op.get("body")):
+                    is_denied = data(op).get("code") in (
+                        "id_used",
+                        "paid_before",
+                    ) or "other ledgers" in error(op).get("message", "")
+                    self.claim(
+                        "a true repeat is not called another payment", not is_denied, op, self.lines.get(id)
+                    )
+        for name, hub in self.state["hubs"].items():
+            self.claim(
+                "outcomes lists each settlement once",
+                len({it["id"] for it in hub["outcomes"]}) == len(hub["outcomes"]),
+                name,
+                [it for it in Counter(it["id"] for it in hub["outcomes"]).items() if it[1] > 1][:5],
+            )
+            for it in hub["outcomes"]:
+                elsewhere = "settled_by" in it or it["outcome"] == "refunded"
+                limit = elsewhere and self.joint(
+                    {
+                        "t0": (
+                            t := self.first_asked.get(
+                                re.sub(r"^request~\w+~|^return~|~.*|/\d+$", "", it["id"]), 0
+                            )
+                        ),
+                        "t1": t + 30,
+                    }
+                )
+                self.claim(
+                    "an escrow's outcomes match the lines",
+                    (it["outcome"] == "committed") == bool(self.legs(it["id"])),
+                    name,
+                    it,
+                    self.lines.get(it["id"]),
+                    limit=limit,
+                )
+            listed = {it["id"] for it in hub["outcomes"] if it["outcome"] == "committed" and it["legs"]}
+            for id in (id for id, lines in self.lines.items() if lines[0]["escrow"] == hub["name"]):
+                self.claim("an escrow's outcomes match the lines", id in listed, name, self.lines[id])
+            for op in (op for op in self.by_method["submit_file"] if op["kernel"] == name and result(op)):
+                file = hub["files"][op["args"][0]["id"]]
+                paid = sum(
+                    f"{op['args'][0]['id']}/{place}" in self.lines
+                    for place in range(len(op["args"][0]["items"]))
+                )
+                limit = (
+                    not file and self.lost(name, op["t0"], op["t1"]) and "sent after the backup"
+                ) or self.joint(op)
+                self.claim(
+                    "every item of a file gets its outcome",
+                    file and file["done"] and (file["committed"], file["refused"]) == (paid, 0),
+                    op,
+                    file,
+                    paid,
+                    limit=limit,
+                )
+
+    def queues(self) -> None:
+        stories, refunded = (
+            defaultdict(list),
+            {id for _, id, outcome, _ in self.told() if outcome == "refunded"},
+        )
+        for op in self.by_method["pay"]:
+            if op.get("story") == "ordered" and result(op):
+                stories[op["kernel"], op["args"][0]["account"]].append(op)
+        for (name, account), ops in stories.items():
+            lines = [it for it in self.state["banks"][name]["lines"] if it["account"] == account and it["id"]]
+            if len(ops) == 5 and any(it["amount"] == 30 for it in lines):
+                due = [
+                    op["args"][0]["id"]
+                    for op in sorted(ops, key=lambda op: -op["args"][0]["queue"]["priority"])
+                ]
+                paid = [it["id"] for it in lines if it["amount"] < 0]
+                kept = set(paid) | {it["id"] for it in self.state["banks"][name]["queues"][str(account)]}
+                lost = self.lost(name, ops[0]["t0"], ops[-1]["t1"])
+                due = [id for id in due if id not in refunded]
+                if self.claim(
+                    "a queued payment is kept until it ends",
+                    kept == set(due),
+                    name,
+                    account,
+                    due,
+                    kept,
+                    limit=lost and "queued after the backup",
+                ):
+                    self.claim(
+                        "a queue is paid by priority and age",
+                        set(paid) == set(due[:3]),
+                        name,
+                        account,
+                        f"due {due}",
+                        f"paid {paid}",
+                        ops[-1],
+                    )
+
+    def requests(self) -> None:
+        declined = {op["args"][1] for op in self.ops if op["method"] == "decline"}
+        for op in self.by_method["request"]:
+            if it := result(op):
+                paid = self.legs(id := f"request~{op['kernel']}~{it['terms']['id']}")
+                if it["state"] != "open" or op.get("last"):
+                    same = [op["kernel"], it["terms"]["account"], it["terms"]["amount"]] in paid
+                    self.claim(
+                        "a request's state is true",
+                        (it["state"] == "paid") == same,
+                        op,
+                        paid,
+                        limit=self.joint(op | {"t0": self.first_asked[it["terms"]["id"]]}),
+                    )
+                if it["state"] == "declined":
+                    self.claim("only what someone cancelled or declined is called so", id in declined, op)
+        for op in self.by_method["cancel"] + self.by_method["decline"]:
+            if (result(op) or {}).get("outcome") == "refunded":
+                self.claim(
+                    "nothing is paid after `cancel` or `decline` has answered, through any restore",
+                    not self.legs(op["args"][1]),
+                    op,
+                    self.lines.get(op["args"][1]),
+                )
+
+    def returns(self) -> None:
+        returned = Counter()
+        for id, lines in self.lines.items():
+            if id.startswith("return~"):
+                returned[id.split("~")[1]] += sum(it["amount"] for it in lines if it["amount"] > 0)
+        for id, amount in returned.items():
+            paid = sum(it["amount"] for it in self.lines.get(id, []) if it["amount"] > 0)
+            limit = self.joint({"t0": self.first_asked[id], "t1": self.first_asked[id]})
+            self.claim(
+                "returns never pass their payment",
+                amount <= paid,
+                id,
+                f"returned {amount} of {paid}",
+                limit=(not paid or amount == paid + 1) and limit,
+            )
+
+    def controls(self) -> None:
+        limited = Counter()
+        for op in (op for op in self.ops if op.get("body")):
+            if "barred" in op:
+                names = {
+                    "frozen": "a frozen account pays nothing",
+                    "unnamed": "a removed alias gets nothing",
+                    "screened": "a screen takes only what was agreed",
+                }
+                names |= {
+                    "revoked": "a revoked teller pays nothing",
+                    "late": "nothing commits after its timeout",
+                }
+                self.claim(names[op["barred"]], not self.legs(op["args"][0]["id"]), op)
+            if "free" in op:
+                self.claim("an unfrozen account pays", (result(op) or {}).get("code") != op["free"], op)
+            if "payee" in op and not data(op).get("repeat") and data(op).get("code") != "not_allowed":
+                self.claim(
+                    "an alias that was set is known",
+                    result(op) and result(op)["payee"]["account"] == op["payee"],
+                    op,
+                )
+            if "revoked" in op:
+                self.claim("a revoked reader reads nothing", error(op), op, op["revoked"])
+        for name, account, id in {
+            (op["kernel"], op["args"][0]["account"], op["args"][0]["id"])
+            for op in self.ops
+            if op.get("story") == "limited"
+        }:
+            limited[name, account] += 60 * bool(self.legs(id))
+        for account, paid in limited.items():
+            self.claim("an account keeps to its day's limit", paid <= 100, account, paid)
+
+    def statements(self) -> None:
+        keys = "number", "amount", "balance", "id"
+        for name, bank in self.state["banks"].items():
+            for account, rows in bank["statements"].items():
+                lines = [[it[key] for key in keys] for it in bank["lines"] if it["account"] == int(account)]
+                self.claim(
+                    "a bank's statement has every line",
+                    [[it[key] for key in keys] for it in rows] == lines,
+                    name,
+                    account,
+                )
+        for op in self.by_method["balance_at"]:
+            if "result" in op["body"]:
+                (account, time), lines = op["args"], self.state["banks"][op["kernel"]]["lines"]
+                true = sum(it["amount"] for it in lines if it["account"] == account and it["at"] <= time)
+                lost = any(it["t0"] > op["t0"] for it in self.lost(op["kernel"], op["t0"] - 6, op["t1"]))
+                limit = (lost and "recovered lines have new times") or (
+                    self.skewed(math.inf, op["kernel"]) and "its clock was wrong at some time"
+                )
+                self.claim(
+                    "`balance_at` is the balance after every line up to then",
+                    result(op) == true,
+                    op,
+                    true,
+                    limit=limit,
+                )
+        for op in self.by_method["balance"]:
+            if (it := result(op)) and not self.losses:
+                self.claim("no account is overdrawn", 0 <= it["held"] <= it["balance"], op)
+
+    def windows(self) -> None:
+        places, has_joint = defaultdict(list), self.joint({"t0": 0, "t1": math.inf})
+        for name, hub in self.state["hubs"].items():
+            was_lost = self.lost(name, 0, math.inf)
+            limit = was_lost and (
+                has_joint or (self.skewed(math.inf, name) and "restored after its clock was wrong")
+            )
+            if not self.claim(
+                "a hub answers once its escrow has recovered",
+                "unavailable" not in hub,
+                name,
+                hub.get("unavailable"),
+                limit=limit,
+            ):
+                continue
+            for window in hub["windows"]:
+                nets = {it["ledger"]: it["net"] for it in window["positions"]}
+                self.claim("positions sum to zero", sum(nets.values()) == 0, name, window["number"], nets)
+                for ledger, rows in window["payments"].items():
+                    total = sum(it["amount"] for it in rows)
+                    self.claim(
+                        "a position is the sum of its window's payments",
+                        total == nets.get(ledger, 0),
+                        name,
+                        window["number"],
+                        ledger,
+                        total,
+                        nets,
+                        limit=limit,
+                    )
+                    for it in rows:
+                        places[it["id"], ledger].append((name, window["number"], it["amount"]))
+            for ledger, bank in self.state["banks"].items():
+                netted = sum(
+                    it["net"]
+                    for window in hub["windows"]
+                    for it in window["positions"]
+                    if it["ledger"] == ledger
+                )
+                moved = sum(it["amount"] for it in bank["lines"] if it.get("escrow") == hub["name"])
+                self.claim(
+                    "all windows add up to what has moved", netted == moved, name, ledger, netted, moved
+                )
+            for id, lines in self.lines.items():
+                if lines[0]["escrow"] == hub["name"]:
+                    found = [places[id, ledger] for ledger in {it["ledger"] for it in lines}]
+                    self.claim(
+                        "a payment is in one window, with all its legs",
+                        all(len(it) == 1 for it in found) and len({it[0][:2] for it in found}) == 1,
+                        id,
+                        found,
+                    )
+            for op in (
+                op
+                for op in self.by_method["close_window"] + self.by_method["window"]
+                if op["kernel"] == name and op["vat"] == "hub"
+            ):
+                if (it := result(op)) and it["closed"]:
+                    last = hub["windows"][it["number"] - 1] if it["number"] <= len(hub["windows"]) else {}
+                    self.claim(
+                        "a closed window keeps its positions",
+                        all(it[key] == last.get(key) for key in it),
+                        op,
+                        last.get("positions"),
+                    )
+            for op in (op for op in self.by_method["window_of"] if op["kernel"] == name and result(op)):
+                found = {
+                    it[1]
+                    for ledger in self.state["banks"]
+                    for it in places.get((op["args"][0], ledger), [])
+                    if it[0] == name
+                }
+                self.claim(
+                    "a closed window keeps its payments", found == {result(op)}, op, found, limit=limit
+                )
+
+    def followers(self) -> None:
+        for name, bank in self.state["banks"].items():
+            stored, notices, ops = (
+                [],
+                set(),
+                [op for op in self.ops if op["kernel"] == name and op.get("body")],
+            )
+            for op in (op for op in ops if op["vat"] == "feed"):
+                if "last_shared" in data(op):
+                    stored = [it for it in stored if it["number"] <= data(op)["last_shared"]]
+                stored += (result(op) or {"rows": []})["rows"]
+                last = op
+            self.claim(
+                "a follower stores each line once",
+                stored == bank["lines"],
+                name,
+                len(stored),
+                len(bank["lines"]),
+                last,
+            )
+            for op in (op for op in ops if (op["vat"], op["method"]) == ("bank", "follow") and result(op)):
+                notices |= {
+                    it["payment"]["id"]
+                    for it in result(op)["rows"]
+                    if it.get("payment", {}).get("outcome") in ("committed", "refunded", "refused")
+                }
+            for op in (
+                op
+                for op in ops
+                if op["method"] == "pay"
+                and "story" not in op
+                and (result(op) or {}).get("outcome") == "queued"
+            ):
+                limit = (
+                    self.lost(name, self.first_asked[result(op)["id"]], op["t1"])
+                    and "queued after the backup"
+                )
+                self.claim(
+                    "each queued payment ends, with a notice", result(op)["id"] in notices, op, limit=limit
+                )
+
+    def rest(self) -> None:
+        self.claim("all that was begun ends", self.state["quiet"])
+        for name, it in self.state["kernels"].items():
+            self.claim("no copy exits by itself", all(it["running"]), name)
+            self.claim("`audit` finds no difference", it["audit"][0] == 0, name, it["audit"])
+            self.claim(
+                "no alarm outlasts its cause",
+                it["check"][0] < 2,
+                name,
+                it["check"],
+                limit=self.state["banks"].get(name, {}).get("conflicts") and "listed as a conflict",
+            )
+
+
+def report(events: list[dict]) -> tuple[bool, str]:
+    judge = Judge(events)
+    for name, count in sorted(judge.tested.items()):
+        if not any(it.startswith(name) for it in judge.broken):
+            print(f"held   {name}: {count}")
+    for name, failures in sorted(judge.broken.items()):
+        print(
+            f"BROKEN {name}: {len(failures)} of {judge.tested[name.split(' [')[0]]}",
+            *failures[: 1 if "[" in name else 3],
+            sep="\n         ",
+        )
+    print("faults:", dict(Counter(it["kind"] for it in judge.faults)))
+    return (
+        bool(judge.broken),
+        f"{len(judge.ops)} requests, {len(judge.faults)} faults, {len(judge.losses)} restores, "
+        f"{len(judge.broken)} claims broken",
+    )
+
+
+if __name__ == "__main__":
+    is_broken, finding = report(read(sys.argv[1]))
+    print(finding)
+    sys.exit(is_broken)

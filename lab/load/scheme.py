@@ -1,0 +1,141 @@
+"""Sets up a directory, two hubs and three banks, runs the load, and reads what it left."""
+
+import itertools
+import threading
+
+import judge
+from clients import EMPTY, LIMIT, OPENING, RICH, SHARED, SPARE, TREASURY, Client, close_windows, follow
+from faults import adopt_governors, kernel_settings, prepare_faults, storm
+from net import ROOT, Kernel, Ref, Scheme, each, now, sleep, until
+from record import ARGS, EVENTS, PATIENCE_S, ask, note, save
+
+
+def set_up() -> Scheme:
+    net = Scheme(("north", "south", "west"), ("centre", "spare"), LIMIT, **kernel_settings())
+    net.sent, net.paid, net.asked = [], [], []
+    net.spare, net.moving = itertools.count(), threading.Lock()
+    adopt_governors(net, "--directory", "registry/directory")
+
+    def furnish(it: Kernel) -> None:
+        it.deploy("tracer", ROOT / "lab/known/rig/tracer.wasm")
+        if ARGS.libraries:
+            from libraries import Libraries
+
+            it.libraries = Libraries(it, PATIENCE_S)
+        if it in net.banks:
+            for first, count, balance in (
+                (1, SHARED, OPENING),
+                (TREASURY, 2, 10**6),
+                (RICH, SPARE, 1000),
+                (EMPTY, SPARE, 0),
+            ):
+                it.call(it.ledger, "open_accounts", first, count, balance)
+            it.call(
+                it.bank,
+                "set_aliases",
+                [{"alias": f"a{n}", "account": n, "name": f"Holder {n}"} for n in range(1, SHARED + 1)],
+            )
+            it.deploy("screen", "example:screen")
+            it.call(
+                it.ledger, "screen", {"hook": it.address.replace("/bank", "/screen"), "credits": [[100, 100]]}
+            )
+            it.feed = Ref(it.call(it.ledger, "reader"))
+        else:
+            it.desk = Ref(it.call(it.escrow, "desk"))
+            it.doomed = [
+                Ref(it.call(it.escrow, "teller", "north", [[TREASURY, TREASURY]])) for _ in range(12)
+            ]
+        it.readers = {
+            vat: [Ref(it.call(getattr(it, vat), "reader")) for _ in range(6)]
+            for vat in ("bank", "ledger", "hub", "escrow")
+            if hasattr(it, vat)
+        }
+
+    each(furnish, net.parties)
+    prepare_faults(net)
+    return net
+
+
+def final_state(net: Scheme) -> dict:
+    def is_quiet() -> bool:
+        busy = any(it.call(it.escrow, "unfinished")["rows"] for it in net.hubs)
+        return not busy and not any(
+            it.call(it.bank, how, n)["rows"]
+            for it in net.banks
+            for n in range(1, SHARED + 1)
+            for how in ("queued", "requests")
+        )
+
+    state = {"quiet": bool(until(is_quiet, 90, 1)), "banks": {}, "hubs": {}, "kernels": {}}
+    sleep(7)  # The longest pause of a queue
+    patience = now() + 310  # A hub waits five minutes for payments that every party has lost.
+    ops = [it for it in EVENTS if it["e"] == "op"]
+    for it in net.banks:
+        lines = it.rows(it.ledger, "statement")
+        used = {line["account"] for line in lines if line["id"]}
+        state["banks"][it.name] = {
+            name: it.rows(it.ledger, name) for name in ("balances", "holds", "mandates", "conflicts")
+        } | {
+            "lines": lines,
+            "statements": {n: it.rows(it.bank, "statement", n, None) for n in used},
+            "queues": {n: it.rows(it.bank, "queued", n) for n in used},
+        }
+        for terms in {
+            op["args"][0]["id"]: op["args"][0]
+            for op in reversed(ops)
+            if op["method"] == "request" and op["kernel"] == it.name
+        }.values():
+            ask(it, "bank", "request", terms, last=True)
+    for hub in net.hubs:
+        files = {
+            op["args"][0]["id"] for op in ops if op["method"] == "submit_file" and op["kernel"] == hub.name
+        }
+        state["hubs"][hub.name] = found = {
+            "outcomes": hub.rows(hub.escrow, "outcomes"),
+            "name": hub.call(hub.escrow, "name"),
+            "windows": [],
+        }
+        found["files"] = {id: hub.call(hub.desk, "file", id) for id in files}
+        until(lambda hub=hub: "result" in hub.ask(hub.hub, "window"), patience - now(), 2)
+        if "result" not in (body := hub.ask(hub.hub, "window")):
+            found["unavailable"] = body
+            continue
+        for it in net.banks:
+            it.call(it.bank, "join", hub.address)
+        for number in range(1, body["result"]["number"] + 1):
+            found["windows"].append(
+                hub.call(hub.hub, "window", number)
+                | {"payments": {it.name: it.rows(it.bank, "window_payments", number) for it in net.banks}}
+            )
+    for it in net.kernels:
+        # It may be the first to learn of a peer's new incarnation, and then is unfinished.
+        it.cli("audit", check=False)
+        state["kernels"][it.name] = {
+            "check": it.cli("check", check=False),
+            "audit": it.cli("audit", check=False),
+            "running": [copy.runs for copy in it.copies],
+        }
+    state["bumps"] = {it.name: it.call(it.tracer, "bumps") for it in net.parties}
+    return state
+
+
+def case() -> tuple[bool, str]:
+    net, over = set_up(), threading.Event()
+    followers = [
+        threading.Thread(target=follow, args=(it, vat, over), daemon=True)
+        for it in net.banks
+        for vat in ("feed", "bank")
+    ]
+    for it in followers:
+        it.start()
+    jobs = [Client(net, n).run for n in range(ARGS.clients)] + [
+        Client(net, 100 + n).run_slow for n in range(12)
+    ]
+    storm(net, jobs + [lambda it=it: close_windows(it) for it in net.hubs])
+    try:
+        note("state", **final_state(net))
+    except Exception as error:
+        note("no state", error=repr(error)[:2000])
+    over.set()
+    until(lambda: not any(it.is_alive() for it in followers), 45)
+    return judge.report(judge.read(save()))
