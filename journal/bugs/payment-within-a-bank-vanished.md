@@ -9,4 +9,3 @@
   With the other fixes since 0.6.0, any swap takes 5% more fuel.
 - **Test:** examples/settlement/tests/settlement/witnessed.rs, all of which failed before the fix. The model fails without `InsideHasAWitness`,
   `InsideAwaitsEveryReport` or `WitnessIsBooked`. It also showed that a restored escrow must ask who has an end that its backup has.
-- **Left:** An escrow with no ledger elsewhere does not wait for the directory to learn that. If that is away until the disk is lost, the escrow opens by itself.

@@ -17,6 +17,8 @@ pub use crate::{
 pub const GRANT: &str = "ledger";
 pub const MAX_LEGS: usize = 1000;
 pub const MAX_REFERENCE_BYTES: usize = 140;
+/// The ID under which a witness is told of a deal.
+pub(crate) const DEAL_FACT: &str = "+";
 
 /// A try ends once, and in the same way at every ledger.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -13,8 +13,10 @@ pub enum Errand {
     Mark,
     /// Asks a restored ledger whether a deal's hold stands.
     Confirm,
-    /// Commits a leg beside the escrow.
+    /// Ends a leg beside the escrow.
     Credit,
+    /// Gives the directory the end of a deal, and then frees its leg beside the escrow.
+    Log,
     /// Gives a ledger elsewhere the end of a try that has none there, or the mark of such a deal.
     Witness,
 }
@@ -35,6 +37,11 @@ impl Model<'_> {
     /// The ledgers that may have a record of the try.
     pub fn keepers(&self, escrow: u8, t: usize) -> Set {
         if self.needs_witness(escrow, t) { Set::of(A..PARTIES) } else { self.ledgers(t) }
+    }
+
+    pub fn ends_elsewhere_first(&self, t: usize, end: Record) -> bool {
+        end == Committed
+            || end > Held && self.scenario.requests[t].mode == Mode::When && self.keeps(Rule::DealIsFreedLast)
     }
 
     pub fn commits_last(&self, w: &World, t: usize, ledger: usize) -> bool {
@@ -76,11 +83,16 @@ impl Model<'_> {
                 Some(Errand::Confirm)
             }
             Held if me.yes[t] == ledgers && !other.store.marks.has(t) && needs_mark() => Some(Errand::Mark),
-            Committed if self.commits_last(w, t, ledger) && other.store.records[t] == Held => self
-                .keepers(me.name, t)
-                .iter()
-                .any(|it| w.slots[it].store.records[t] == Committed)
-                .then_some(Errand::Credit),
+            end if self.ends_elsewhere_first(t, end)
+                && self.commits_last(w, t, ledger)
+                && other.store.records[t] == Held =>
+            {
+                let is_kept = self.keepers(me.name, t).iter().any(|it| w.slots[it].store.records[t] == end);
+                let may_log = end != Committed
+                    && !self.is_inside(me.name, t)
+                    && w.directory.epochs[me.name as usize] <= me.epoch;
+                is_kept.then_some(Errand::Credit).or(may_log.then_some(Errand::Log))
+            }
             _ => None,
         }
     }
@@ -96,17 +108,23 @@ impl Model<'_> {
             Errand::Mark | Errand::Witness => {
                 [slot, ledger].into_iter().for_each(|it| w.slots[it].store.marks.add(t))
             }
-            Errand::Credit => w.slots[ledger].store.records[t] = Committed,
+            Errand::Credit => w.slots[ledger].store.records[t] = w.slots[slot].store.records[t],
+            Errand::Log => {
+                w.directory.ends[t] = w.slots[slot].store.records[t];
+                w.slots[ledger].store.records[t] = w.directory.ends[t];
+            }
             Errand::Confirm => {
                 let me = &w.slots[ledger];
                 let rivals = self.rivals(w, t, ledger);
                 let is_taken = rivals.iter().any(|u| matches!(me.store.records[u], Held | Committed));
+                let is_only_hold = (0..TRIES)
+                    .all(|u| (u == t) == (me.store.records[u] == Held && self.amount(u, ledger) < 0));
                 let vote = match me.store.records[t] {
                     Held if !self.keeps(Rule::RevivedHoldIsChecked) => Held,
                     Held if is_taken => Dropped,
                     // A ledger's record of a refund uses up the key only if it confirmed that.
                     Held if rivals.meets(w.ghost.said_refunded) => Refunded,
-                    Held if self.amount(t, ledger) < 0 && self.spendable(me) < 0 => Refunded,
+                    Held if is_only_hold && self.spendable(me) < 0 => Refunded,
                     Held => Held,
                     _ => Dropped,
                 };

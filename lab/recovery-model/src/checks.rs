@@ -117,9 +117,12 @@ impl Model<'_> {
         w.ghost.hit.has(w.tries[t].escrow as usize) && self.ledgers(t).iter().any(|it| w.ghost.hit.has(it))
     }
 
-    /// The excuse: the try's escrow and one of its ledgers have lost state, and at some moment no party had its end.
+    /// The excuse: the try's escrow and one of its ledgers have lost state, in two losses or more, and at some moment no party had its end.
     fn is_excused(&self, w: &World, t: usize) -> bool {
-        self.scenario.excuses && w.ghost.forgotten.has(t) && self.is_hit_on_both_sides(w, t)
+        self.scenario.excuses
+            && w.ghost.losses > 1
+            && w.ghost.forgotten.has(t)
+            && self.is_hit_on_both_sides(w, t)
     }
 
     /// The other excuse, that of amendment 5: the ledger chose to open without an absentee.
@@ -172,17 +175,17 @@ impl Model<'_> {
                     && (self.is_excused(w, t) || !is_whole(ledger, t))
             };
             let owed: i8 = tries.clone().filter(|&t| lacks_credit(t)).map(|t| self.amount(t, ledger)).sum();
-            // A deal's hold from before a loss spends nothing while no escrow counts it.
-            let is_idle = |&t: &usize| {
-                let counts = |it: &Process| it.yes[t].has(ledger) || it.store.records[t] == Committed;
+            // It may also have spent what a deal freed, if every party has forgotten that end.
+            let is_back = |&t: &usize| {
+                let was_freed = w.ghost.ends[t].meets(Set::of([Refunded as usize, Dropped as usize]));
                 self.scenario.requests[t].mode == Mode::When
-                    && me.store.records[t] == Held
-                    && self.is_hit_on_both_sides(w, t)
-                    && !w.slots[..PARTIES].iter().any(counts)
+                    && matches!(me.store.records[t], Held | Committed)
+                    && was_freed
+                    && self.is_excused(w, t)
             };
-            let idle: i8 = tries.clone().filter(is_idle).map(|t| self.amount(t, ledger).min(0)).sum();
+            let freed: i8 = tries.clone().filter(is_back).map(|t| self.amount(t, ledger).min(0)).sum();
             require(
-                !me.open || self.is_hasty(w, ledger) || self.spendable(me) + owed - idle >= 0,
+                !me.open || self.is_hasty(w, ledger) || self.spendable(me) + owed - freed >= 0,
                 "money is spent twice",
             )?;
         }

@@ -10,7 +10,7 @@ impl Model<'_> {
     pub fn lose_directory(&self, w: &mut World) {
         let ties = self.first_ties();
         let unheard = Set::of((0..PARTIES).filter(|&it| !ties[it].is_empty()));
-        w.directory = Directory { epochs: [1; PARTIES], ties, unheard, heard: Set::default() };
+        w.directory = Directory { epochs: [1; PARTIES], ties, unheard, heard: Set::default(), ..w.directory };
         w.ghost.directory_losses += 1;
     }
 

@@ -24,6 +24,8 @@ pub enum Rule {
     WitnessIsBooked,
     DealIsRevived,
     RevivedHoldIsChecked,
+    DealIsFreedLast,
+    LoggedEndStands,
     LossBeginsAnEpoch,
     Fence,
     DirectoryHasEpochs,
@@ -199,9 +201,13 @@ impl Model<'_> {
         w.slots[slot].store.records[t] = end;
         w.slots[slot].yes[t] = Set::default();
         w.slots[slot].revived[t] = Set::default();
-        let is_unconfirmed = end == Committed && w.slots[slot].reports.iter().all(|it| it[t] != Committed);
+        let is_unconfirmed =
+            self.ends_elsewhere_first(t, end) && w.slots[slot].reports.iter().all(|it| it[t] != end);
         for ledger in self.ledgers(t).iter() {
-            if w.slots[slot].gave.has(ledger) && !(is_unconfirmed && self.commits_last(w, t, ledger)) {
+            let is_in_book = end != Committed && w.slots[slot].listeners.has(ledger);
+            if w.slots[slot].gave.has(ledger)
+                && (is_in_book || !(is_unconfirmed && self.commits_last(w, t, ledger)))
+            {
                 send(w, slot, ledger, about(Kind::End, t, end));
             }
         }
@@ -356,7 +362,9 @@ impl Model<'_> {
             };
             if me.doubts.has(t) && !(me.awaits.meets(awaited) && self.keeps(Rule::EveryReport)) {
                 me.doubts.remove(t);
-                match self.verdict(me, t) {
+                let logged =
+                    Some(w.directory.ends[t]).filter(|&it| it > Held && self.keeps(Rule::LoggedEndStands));
+                match logged.unwrap_or_else(|| self.verdict(me, t)) {
                     Held => {
                         me.revived[t] = self.to_revive(me, t);
                         me.yes[t] = Set::of(self.ledgers(t).iter().filter(|&it| !me.revived[t].has(it)));

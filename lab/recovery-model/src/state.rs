@@ -218,6 +218,8 @@ pub struct Directory {
     /// Who has yet to answer its roll call since its own loss, and who has.
     pub unheard: Set,
     pub heard: Set,
+    /// The ends of deals that their escrows have logged.
+    pub ends: Records,
 }
 
 #[derive(Clone, Copy)]

@@ -19,6 +19,7 @@ fn the_small_scenarios_have_no_violation() {
         "inside-1",
         "inside-3",
         "inside-deal-3",
+        "inside-deal-spend",
         "directory-2",
     ]);
 }
@@ -52,5 +53,7 @@ fn each_rule_for_parties_that_share_a_kernel_is_needed() {
         "WitnessIsBooked",
         "DealIsRevived",
         "RevivedHoldIsChecked",
+        "DealIsFreedLast",
+        "LoggedEndStands",
     ]);
 }

@@ -210,7 +210,7 @@ impl Try {
             (Progress { stage: Stage::Asked, .. }, None) => Some(Owed::Reserve),
             (Progress { stage: Stage::Revived, .. }, None | Some(End::Refunded)) => Some(Owed::Reserve),
             (Progress { stage: Stage::Unmarked, .. }, None) => Some(Owed::Mark),
-            _ if self.waits_to_commit(part) => None,
+            _ if self.waits_to_end(part) => None,
             (_, end) => end.map(Owed::End),
         }
     }
@@ -243,9 +243,9 @@ impl Try {
     /// Whether it waits for no ledger but those that are lost.
     fn is_over(&self) -> bool {
         self.unwitnessed().is_none()
-            && (0..).zip(&self.progress).all(|(part, it)| {
-                matches!(it.stage, Stage::Done | Stage::Unknown) || self.waits_to_commit(part)
-            })
+            && (0..)
+                .zip(&self.progress)
+                .all(|(part, it)| matches!(it.stage, Stage::Done | Stage::Unknown) || self.waits_to_end(part))
     }
 
     /// Ends it without a commit. The first end stands.
@@ -302,6 +302,9 @@ impl Try {
         }
         if matches!(self.end, None | Some(End::Committed)) {
             return;
+        }
+        if self.has_when && !self.may_be_revived() {
+            self.let_all_end();
         }
         let needs_payers = self.end == Some(End::Refunded) && self.bar.is_none();
         // Once one ledger has failed to confirm a repeat, the others have no try to be asked about.

@@ -14,7 +14,7 @@ pub(super) struct Duties {
     /// Only if no try has the mark's number.
     pub keeps_mark: bool,
     /// It is beside the escrow, and no other kernel has the end yet.
-    pub commits_last: bool,
+    pub ends_last: bool,
     /// It is beside the escrow, and not known to have agreed.
     pub may_disagree: bool,
 }
@@ -22,14 +22,14 @@ pub(super) struct Duties {
 impl Duties {
     /// For the high half of a byte.
     pub fn to_bits(self) -> u8 {
-        let flags = [self.keeps_refund, self.keeps_mark, self.commits_last, self.may_disagree];
+        let flags = [self.keeps_refund, self.keeps_mark, self.ends_last, self.may_disagree];
         flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)) << 4
     }
 
     pub fn from_bits(bits: u8) -> Self {
-        let [keeps_refund, keeps_mark, commits_last, may_disagree] =
+        let [keeps_refund, keeps_mark, ends_last, may_disagree] =
             std::array::from_fn(|nth| bits >> (4 + nth) & 1 == 1);
-        Self { keeps_refund, keeps_mark, commits_last, may_disagree }
+        Self { keeps_refund, keeps_mark, ends_last, may_disagree }
     }
 }
 
@@ -44,7 +44,7 @@ impl Terms {
             let duties = Duties {
                 keeps_refund,
                 keeps_mark: keeps_refund && self.has_when,
-                commits_last: is_beside,
+                ends_last: is_beside,
                 may_disagree: is_beside,
             };
             Progress { duties, ..Progress::default() }
@@ -90,14 +90,23 @@ impl Try {
         }
     }
 
-    pub fn waits_to_commit(&self, part: usize) -> bool {
-        self.end == Some(End::Committed)
-            && (self.progress[part].duties.commits_last || self.unwitnessed().is_some())
+    /// Whether it is a deal that every ledger may still hold. A restored escrow would go on with that.
+    pub fn may_be_revived(&self) -> bool {
+        self.has_when
+            && !self
+                .progress
+                .iter()
+                .any(|it| matches!(it.stage, Stage::Done | Stage::Absent | Stage::Recalled))
+    }
+
+    pub fn waits_to_end(&self, part: usize) -> bool {
+        (self.progress[part].duties.ends_last || self.unwitnessed().is_some())
+            && self.end.is_some_and(|end| end == End::Committed || self.may_be_revived())
     }
 
     /// Another kernel has the end, or none ever will.
-    pub fn let_all_commit(&mut self) {
-        self.progress.iter_mut().for_each(|it| it.duties.commits_last = false);
+    pub fn let_all_end(&mut self) {
+        self.progress.iter_mut().for_each(|it| it.duties.ends_last = false);
     }
 
     pub fn mark(&self) -> Share {

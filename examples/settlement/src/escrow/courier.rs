@@ -42,6 +42,8 @@ pub(super) enum Task {
     /// Tells this ledger of refunds from before version 0.6, from this one on.
     #[serde(rename = "SendRefunds")]
     SendRefunds(String, u64),
+    #[serde(rename = "Release")]
+    Release(super::release::Release),
 }
 
 /// Only the kernel ever holds it.
@@ -98,6 +100,10 @@ impl Task {
             },
             Self::Search(search) => match search.step(this).await {
                 Some(search) => tail!(Escrow::run_errand(this, Self::Search(search))),
+                None => return,
+            },
+            Self::Release(release) => match release.step(this).await {
+                Some(release) => tail!(Escrow::run_errand(this, Self::Release(release))),
                 None => return,
             },
             Self::EndStrays if recovery::end_a_stray(this).await => {

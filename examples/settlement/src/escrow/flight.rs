@@ -283,7 +283,7 @@ impl Escrow {
             let stage = it.attempt.progress[part].stage;
             if stage == Stage::Done && message.is_remote {
                 it.is_confirmed = true;
-                it.attempt.let_all_commit();
+                it.attempt.let_all_end();
             }
             if before == Stage::Revived && !it.attempt.is_revived() {
                 Courier::spawn(this, Task::GoOnFunded(number));

@@ -26,6 +26,7 @@ mod outcomes;
 mod payees;
 mod post;
 mod recovery;
+mod release;
 mod round;
 mod routes;
 mod row;
@@ -121,6 +122,9 @@ pub struct Escrow {
     /// The tries that wait for their ledgers' reports, since a restore.
     #[map(name = "unjudged")]
     unjudged: Map<u64, ()>,
+    /// The ends that the log has given back, until their deals are judged.
+    #[map(name = "logged_ends")]
+    logged_ends: Map<u64, Bytes>,
     /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
     #[map(name = "gaps")]
     gaps: Map<String, u64>,
@@ -259,6 +263,7 @@ impl Escrow {
             secrets: Map::new(),
             helpers: Map::new(),
             unjudged: Map::new(),
+            logged_ends: Map::new(),
             gaps: Map::new(),
             owed_books: Map::new(),
             returned: Map::new(),

@@ -80,6 +80,7 @@ impl Escrow {
         if self.lacks_witness(&round[0].attempt) {
             self.require_witness(&mut round[0].attempt, false);
         }
+        self.end_elsewhere_first(&mut round[0].attempt);
         let result = round[0].attempt.timing(Moment::now(), change);
         self.advance(&mut round);
         self.gather(this, &round);
@@ -114,6 +115,7 @@ impl Escrow {
     pub(super) fn put_down(&mut self, round: &mut Round) {
         self.announce(round);
         self.epoch.changes += u64::from(self.epoch.history == incarnation());
+        self.begin_release(round);
         let mut finished = Vec::new();
         for InHand { number, attempt, .. } in round {
             let has_outcome = attempt.outcome != Outcome::Pending;

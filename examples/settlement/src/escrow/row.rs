@@ -110,6 +110,11 @@ impl Try {
         }
     }
 
+    /// Whether it has an end that its row lacked.
+    pub fn has_just_ended(&self) -> bool {
+        self.end.is_some() && self.row.get(1).is_some_and(|state| state & 3 == 0)
+    }
+
     pub fn to_row(&self) -> Bytes {
         let flags = [
             self.has_reply,

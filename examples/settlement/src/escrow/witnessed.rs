@@ -46,6 +46,7 @@ impl Try {
         let matters = match self.end {
             None => witnessed.has_mark && self.due.is_none() && self.all(Stage::Held),
             Some(End::Committed) => true,
+            Some(_) if self.may_be_revived() => true,
             Some(End::Refunded) if self.bar.is_none() => self.has_kept_refund(),
             Some(_) => witnessed.may_be_marked,
         };
@@ -81,7 +82,8 @@ impl Try {
     pub fn testimony(&self, number: u64, fact: Fact, secret: &Secret) -> (u64, [u8; 8], Share) {
         let sealed = secret.seal_with_id(number, &self.id, &self.terms);
         let place = number + u64::from(fact.is_none());
-        (place, secret.fact_tag(place, fact), Share { id: Id::of("-"), sealed, ..self.mark() })
+        let id = Id::of(if self.has_when { crate::wire::DEAL_FACT } else { "-" });
+        (place, secret.fact_tag(place, fact), Share { id, sealed, ..self.mark() })
     }
 
     /// What a restored ledger is given back, if it was the witness.

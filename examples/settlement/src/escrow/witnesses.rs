@@ -2,7 +2,7 @@
 //! the facts. No try ends for a witness's failure.
 //!
 //! An escrow that has no directory, or no ledger at another kernel, does without. Its log says when it begins and ceases to,
-//! so that it does not open by itself on a backup that may lack such tries.
+//! so that it does not open by itself on a backup that may lack such tries. The first of them wait until the directory has that.
 
 use vatkeep_sdk::prelude::*;
 
@@ -26,7 +26,7 @@ const TURN: Duration = Duration::from_secs(1);
 const NO_WITNESS: Alarm = Alarm::new(
     "no_witness",
     "Settlements within this kernel wait until a connected ledger at another has a sealed copy, and none takes one. They go \
-     on once one does. If all are gone or have revoked their mandates, `disconnect` them.",
+     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected, they wait for the directory.",
 );
 
 #[record(compact)]
@@ -37,6 +37,8 @@ pub(super) struct Witnesses {
     silent_in: u64,
     /// It has done without one, and may go on so.
     pub are_waived: bool,
+    /// The directory knows that.
+    is_waiver_recorded: bool,
 }
 
 #[record(compact)]
@@ -58,13 +60,17 @@ pub(super) struct Search {
     asked: Vec<Asked>,
     /// The ledger that it asked last.
     place: Option<String>,
+    /// For the waiver, if there is no ledger to ask.
+    receipt: Option<Promise<()>>,
 }
 
 impl Search {
     /// Returns what is left to do.
     pub async fn step(self, this: Ref<Escrow>) -> Option<Self> {
         let answers = Vec::from_iter(self.asked.iter().map(|it| it.answer));
-        if answers.is_empty() {
+        if let Some(receipt) = self.receipt {
+            _ = timeout(TURN, receipt).await;
+        } else if answers.is_empty() {
             sleep(TURN / 4).await;
         } else {
             _ = timeout(TURN, first(&answers)).await;
@@ -88,6 +94,7 @@ impl Escrow {
 
     fn waive_witnesses(&mut self, are_waived: bool) {
         if std::mem::replace(&mut self.witnesses.are_waived, are_waived) != are_waived {
+            self.witnesses.is_waiver_recorded = false;
             self.log(&Act::Unwitnessed);
         }
     }
@@ -120,7 +127,7 @@ impl Escrow {
 
     /// For a try that is inside.
     pub(super) fn require_witness(&mut self, attempt: &mut Try, has_mark: bool) {
-        if self.witnesses.are_waived || !self.can_be_witnessed() {
+        if self.witnesses.is_waiver_recorded || !self.party().read(Party::is_enrolled) {
             return self.waive_witnesses(true);
         }
         attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
@@ -146,8 +153,11 @@ impl Escrow {
         }
         if !facts.is_empty() {
             let (history, begun) = (incarnation(), Moment::now());
-            let mut search = Search { history, facts: pack(&facts), begun, asked: Vec::new(), place: None };
-            self.ask_another(&mut search);
+            let mut search =
+                Search { history, facts: pack(&facts), begun, asked: Vec::new(), place: None, receipt: None };
+            if !self.may_do_without(&mut search) {
+                self.ask_another(&mut search);
+            }
             Courier::spawn(this, Task::Search(search));
         }
     }
@@ -162,7 +172,7 @@ impl Escrow {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
             objections.is_some_and(|it| it.is_empty()) && self.link(&it.ledger).standing.epoch == it.epoch
         });
-        if witness.is_some() || !self.can_be_witnessed() {
+        if witness.is_some() || self.may_do_without(&mut search) {
             self.end_search(this, facts, witness.map(|it| it.ledger.as_str()));
             return None;
         }
@@ -174,6 +184,18 @@ impl Escrow {
             self.ask_another(&mut search);
         }
         Some(search)
+    }
+
+    /// Whether there is no ledger to ask, and any directory knows that.
+    fn may_do_without(&mut self, search: &mut Search) -> bool {
+        let earlier = search.receipt.take().filter(|_| self.witnesses.are_waived);
+        if self.can_be_witnessed() {
+            return false;
+        }
+        self.waive_witnesses(true);
+        search.receipt =
+            earlier.filter(|it| !matches!(it.settled(), Some(Err(_)))).or_else(|| self.receipt());
+        search.receipt.is_none_or(|it| it.settled().is_some())
     }
 
     fn ask_another(&mut self, search: &mut Search) {
@@ -201,7 +223,7 @@ impl Escrow {
         self.end_silence();
         match witness {
             Some(ledger) => ledger.clone_into(&mut self.witnesses.last),
-            None => self.waive_witnesses(true),
+            None => self.witnesses.is_waiver_recorded = true,
         }
         let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());
         for (number, fact) in facts {

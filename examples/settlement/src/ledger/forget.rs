@@ -21,7 +21,7 @@ impl Ledger {
                 self.swept = 0;
                 return true;
             };
-            let Ended { share, at, .. } = unpack(&row);
+            let Ended { share, at, end, tag } = unpack(&row);
             room = room.saturating_sub(share.moves.len());
             if at > horizon {
                 self.swept = name.0;
@@ -36,6 +36,10 @@ impl Ledger {
                         self.free_key(&share.id, it.account);
                     }
                 }
+            }
+            if share.leg_count == 0 && share.id.as_bytes() == crate::wire::DEAL_FACT.as_bytes() {
+                let share = crate::wire::Share { sealed: Default::default(), ..share };
+                self.deal_facts.insert(&name, &crate::packing::pack(&Ended { share, at, end, tag }));
             }
             self.ended.remove(&name);
             self.forgotten.insert(&name.0, &self.forgotten.get(&name.0).unwrap_or(0).max(name.1));

@@ -86,6 +86,9 @@ pub struct Ledger {
     held: Map<TryName, Bytes>,
     #[map(name = "ended")]
     ended: Map<TryName, Bytes>,
+    /// The rows that it had as a deal's witness, without their terms, once those are pruned.
+    #[map(name = "deal_facts")]
+    deal_facts: Map<TryName, Bytes>,
     /// The latest try of each connection whose end has been deleted.
     #[map(name = "forgotten")]
     forgotten: Map<ConnectionNo, u64>,

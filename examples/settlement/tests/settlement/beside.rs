@@ -173,6 +173,7 @@ fn a_deal_whose_money_was_freed_gives_way_to_the_one_that_took_it() {
     assert!(market.is_funded("old"));
     world.cut(market.hub, market.banks[1]);
     keeper.refuse().wait().unwrap();
+    world.advance(Duration::from_secs(1));
     let legs = vec![Leg::new(market.tellers[0], 1, -1000), Leg::new(teller, 1, 1000)];
     market.offer(Settlement::new("new", legs), "second");
     assert!(market.is_funded("new"));

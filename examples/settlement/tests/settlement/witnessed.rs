@@ -168,18 +168,107 @@ fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
 }
 
 #[test]
-#[should_panic = "it has opened without the settlement"]
-fn known_issue_an_escrow_that_had_neither_witness_nor_directory_opens_without_its_settlement() {
+fn with_no_witness_the_first_settlement_waits_until_the_directory_knows_that() {
+    for is_lost in [false, true] {
+        let world = World::new();
+        let market = beside(&world);
+        market.escrow.disconnect(NAMES[1]).wait().unwrap();
+        let backups = back_up(&world, &[market.hub]);
+        world.cut(market.hub, market.home);
+        market.escrow.settle(market.inside("x", 10));
+        world.advance(5 * A_WHILE);
+        assert_eq!((market.outcome("x"), market.balances()[0]), (Some(Outcome::Pending), 1000));
+        if is_lost {
+            restore(&world, &backups);
+        }
+        world.heal();
+        world.advance(A_WHILE);
+        market.assert_nothing_frozen();
+        assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+        world.cut(market.hub, market.home);
+        assert_eq!(market.settle_inside("y", 10), Outcome::Committed);
+        restore(&world, &backups);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_waits(market.escrow, "directory", "with no witness");
+    }
+}
+
+#[test]
+fn a_restore_brings_back_no_deal_whose_money_was_freed_and_refunds_no_other() {
+    for case in 0..16 {
+        let [is_inside, is_in_backup, is_cancelled, lacks_directory] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let world = World::new();
+        let market = beside(&world);
+        let spare = market.spare();
+        let early = back_up(&world, &[market.hub]);
+        market.offer(market.swap("shipped", 500), "first");
+        let keeper = market
+            .offer(if is_inside { market.inside("off", 500) } else { market.swap("off", 500) }, "second");
+        assert!(market.is_funded("shipped") && market.is_funded("off"));
+        let backups = if is_in_backup { back_up(&world, &[market.hub]) } else { early };
+        world.cut(market.hub, market.banks[1]);
+        if lacks_directory {
+            world.cut(market.hub, market.home);
+        }
+        if is_cancelled {
+            market.escrow.cancel("off", None).wait().unwrap();
+        } else {
+            keeper.refuse().wait().unwrap();
+        }
+        world.advance(Duration::from_secs(2));
+        let legs = vec![Leg::new(spare.tellers[0], 1, -500), Leg::new(spare.tellers[0], 3, 500)];
+        let is_spent =
+            spare.escrow.settle(Settlement::new("rent", legs)).wait().unwrap().outcome == Outcome::Committed;
+        restore(&world, &backups);
+        world.heal();
+        world.advance(2 * A_WHILE);
+        assert_eq!((market.is_funded("shipped"), market.is_funded("off")), (true, !is_spent), "{case}");
+        assert_eq!(is_spent, !is_inside && !lacks_directory, "{case}");
+        assert!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows.is_empty());
+    }
+}
+
+#[test]
+fn if_all_forget_which_deal_was_freed_none_is_refunded_and_the_account_is_listed() {
     let world = World::new();
     let market = beside(&world);
-    market.escrow.disconnect(NAMES[1]).wait().unwrap();
-    let backups = back_up(&world, &[market.hub]);
-    world.cut(market.hub, market.home);
-    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    let spare = market.spare();
+    market.offer(market.swap("shipped", 500), "first");
+    let keeper = market.offer(market.swap("off", 500), "second");
+    assert!(market.is_funded("off"));
+    let backups = back_up(&world, &market.banks);
+    keeper.refuse().wait().unwrap();
+    world.run();
+    spare.pay("rent", 500);
     restore(&world, &backups);
-    world.heal();
-    world.advance(A_WHILE);
-    assert!(!recovery(market.escrow).open, "it has opened without the settlement");
+    assert!(market.is_funded("shipped"));
+    let conflicts = || market.ledgers[0].conflicts(None, None).wait().unwrap().rows;
+    assert_eq!(conflicts(), ["account 1 is overdrawn"]);
+    keeper.refuse().wait().unwrap();
+    assert!(market.is_funded("shipped"));
+    assert_eq!(market.ledgers[0].balance(1).wait().unwrap().held, 500);
+}
+
+#[test]
+fn a_deal_that_is_older_than_what_its_witness_keeps_outlasts_a_restore() {
+    let world = World::new();
+    let market = beside(&world);
+    let keeper = market.offer(market.inside("deal", 10), "keeper");
+    assert!(market.is_funded("deal"));
+    market.pay("later", 1);
+    market.prune_all();
+    let backups = back_up(&world, &[market.hub]);
+    restore(&world, &backups);
+    assert_eq!(recovery(market.escrow).waits_for, []);
+    assert!(market.is_funded("deal"));
+
+    keeper.refuse().wait().unwrap();
+    world.run();
+    market.prune_all();
+    restore(&world, &backups);
+    assert_eq!(market.outcome("deal"), Some(Outcome::Refunded));
 }
 
 #[test]

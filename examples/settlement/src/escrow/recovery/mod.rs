@@ -91,6 +91,8 @@ pub(crate) enum Act {
     /// As `Gone`. The ledger had confirmed every try before the first number, and has none after the second.
     GoneAfter(String, u64, u64),
     File(String, super::files::FileAct),
+    /// Deals that ended while none of their ledgers elsewhere answered.
+    Ended(Vec<(u64, crate::wire::End)>),
 }
 
 impl From<Note> for Act {
@@ -148,6 +150,11 @@ impl Role for Escrow {
             }
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Unwitnessed => self.witnesses.are_waived = true,
+            Act::Ended(ends) => {
+                ends.iter()
+                    .for_each(|(number, end)| self.logged_ends.insert(number, &crate::packing::pack(end)));
+                return Ok(ends.len());
+            }
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),

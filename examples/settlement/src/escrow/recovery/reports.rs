@@ -56,7 +56,7 @@ impl Try {
 
     fn abandon(&mut self, part: usize) {
         self.end_as(End::Dropped);
-        self.let_all_commit();
+        self.let_all_end();
         if self.progress[part].stage != Stage::Done {
             let stage = if self.end == Some(End::Committed) { Stage::Unknown } else { Stage::Done };
             (self.progress[part].stage, self.progress[part].is_sent) = (stage, false);
@@ -122,7 +122,8 @@ impl Escrow {
     }
 
     /// A page of the undecided tries before the ledger's gap, with the marks that they need, and the last number that was looked at.
-    pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Option<u64>) {
+    /// The second list has the deals of which it can only be the witness.
+    pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Vec<u64>, Option<u64>) {
         let (gap, mut load) = (self.link(ledger).standing.gap, Load::default());
         let before_gap = self.owed_after(ledger, after).take_while(|number| Some(*number) <= gap);
         let last = before_gap.take(PAGE_LEGS / 2).take_while(|number| load.add(self.in_hand(*number))).last();
@@ -130,7 +131,16 @@ impl Escrow {
             it.number..=it.number + u64::from(it.attempt.has_mark() && it.attempt.may_disagree())
         };
         let is_asked = |it: &&InHand| it.attempt.end.is_none() || it.attempt.awaits_every_report();
-        (load.round.iter().filter(is_asked).flat_map(numbers).collect(), last)
+        let is_deal = |it: &InHand| it.attempt.has_when && it.attempt.part_at(ledger).is_none();
+        let list = |of_deals| {
+            load.round
+                .iter()
+                .filter(is_asked)
+                .filter(|it| is_deal(it) == of_deals)
+                .flat_map(numbers)
+                .collect()
+        };
+        (list(false), list(true), last)
     }
 
     /// Returns the page's last number.
@@ -320,13 +330,17 @@ impl Escrow {
         }
         if it.attempt.has_when {
             self.take_mark(it);
+            if let Some(end) = self.logged_ends.remove(&it.number) {
+                it.attempt.end_as(unpack(&end));
+                it.attempt.let_all_end();
+            }
         }
         let had_agreed = it.attempt.has_mark() && !it.attempt.may_disagree();
         for part in 0..it.attempt.progress.len() {
             match (it.attempt.progress[part].stage, self.link(it.attempt.ledger(part)).is_remote) {
                 (Stage::Done, true) => {
                     it.is_confirmed = true;
-                    it.attempt.let_all_commit();
+                    it.attempt.let_all_end();
                 }
                 (Stage::Unknown, false) if had_agreed => it.attempt.progress[part].stage = Stage::Revived,
                 _ => {}

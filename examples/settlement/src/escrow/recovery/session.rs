@@ -219,13 +219,22 @@ impl Session {
                 return self.act(this, |escrow| escrow.after_greeting(name, &greeting));
             }
             Step::Ask(after) => {
-                let (numbers, last) = this.read(|escrow| escrow.undecided_at(name, after));
+                let (numbers, deals, last) = this.read(|escrow| escrow.undecided_at(name, after));
                 let Some(last) = last else {
                     let gap = this.read(|escrow| escrow.link(name).standing.gap.unwrap_or(0));
                     return Ok(Some(Step::Fetch(gap, vec![ledger.report_after(name, epoch, Some(gap))])));
                 };
                 let page = ledger.report(name, epoch, numbers).await?;
                 self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                if !deals.is_empty() {
+                    let page = match self.earlier_since {
+                        Some(_) => ledger.facts(name, epoch, deals),
+                        // Version 0.6 prunes them.
+                        None => ledger.report(name, epoch, deals),
+                    }
+                    .await?;
+                    self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                }
                 Step::Ask(last)
             }
             Step::Fetch(after, mut asked) => {

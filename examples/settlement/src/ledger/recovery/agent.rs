@@ -40,6 +40,11 @@ impl LedgerAgent {
         })
     }
 
+    /// As `report`, for deals of which it may be the witness. Those stay open for longer than tries are kept.
+    pub fn facts(&self, name: String, epoch: u64, numbers: Vec<u64>) -> Result<Bytes> {
+        self.serve(name, Some(epoch), |ledger, _, connection| ledger.facts_about(connection.number, &numbers))
+    }
+
     /// A page of the tries after this one, or else after the last page, so that several can be asked for at once. Also returns
     /// which try that was.
     pub fn report_after(&self, name: String, epoch: u64, after: Option<u64>) -> Result<(u64, Bytes)> {

@@ -35,7 +35,8 @@ impl Ledger {
         !share.debits().all(is_own) || self.rivals.get(&name).is_some_and(stands)
     }
 
-    /// Deals are asked about oldest first, so the one that gives way is the one whose money a later one took.
+    /// No single loss leaves an account overdrawn. After several, the ledger cannot tell which of its holds had been freed, so
+    /// only a sole one gives way. Otherwise the account stays listed.
     #[cold]
     pub(in crate::ledger) fn confirm_hold(
         &mut self,
@@ -51,8 +52,13 @@ impl Ledger {
         }
         let held = self.hold_named(name);
         let was_freed = |it: &Move| {
+            let own: i64 =
+                held.share.debits().filter(|other| other.account == it.account).map(|it| -it.amount).sum();
             self.is_refunded_later(&held.share.id, it.account)
-                || self.accounts.get(&it.account).is_some_and(|funds| funds.is_overdrawn())
+                || self
+                    .accounts
+                    .get(&it.account)
+                    .is_some_and(|funds| funds.is_overdrawn() && funds.show(it.account).held == own)
         };
         if !held.share.debits().any(was_freed) {
             self.unscreened.remove(&name);

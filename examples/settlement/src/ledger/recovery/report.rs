@@ -79,6 +79,15 @@ impl Ledger {
         Ok(self.pack_report(connection, numbers.iter().filter_map(find).collect::<Result<_, _>>()?))
     }
 
+    pub(super) fn facts_about(&self, connection: ConnectionNo, numbers: &[u64]) -> Result<Bytes> {
+        ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
+        let find = |name: TryName| {
+            Some(ended((name, self.ended.get(&name).or_else(|| self.deal_facts.get(&name))?)))
+        };
+        let found = numbers.iter().filter_map(|&number| find((connection, number)));
+        Ok(pack(&Vec::from_iter(found.map(|it| Reported { sealed: Bytes::new(), ..it }))))
+    }
+
     /// Returns how far it has come, and a page. One that ends for its size has at least one try.
     pub(super) fn report_after(&self, connection: ConnectionNo, after: u64) -> Result<(u64, Bytes)> {
         ensure!(self.forgotten.get(&connection).unwrap_or(0) <= after, "{TOO_OLD}");

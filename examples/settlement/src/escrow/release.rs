@@ -1,0 +1,94 @@
+//! Freeing a deal's holds [beside](super::beside) the escrow. Their money may be spent at once, so another kernel must have the
+//! end first, or a restore would bring the deal back. If none of the deal's own ledgers answers, the directory is given it.
+
+use std::time::Duration;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Act, Courier, Escrow, Task, attempt::Try, round::Round};
+use crate::{
+    party::{Party, Role, recorded},
+    wire::End,
+};
+
+/// How long the deal's own ledgers have. The log is never pruned, so it gets no end that they confirm in time.
+const GRACE: Duration = Duration::from_millis(500);
+
+#[record(compact)]
+#[derive(Clone)]
+pub(super) struct Release {
+    numbers: Vec<u64>,
+    /// The history in which the log was given their ends.
+    logged_in: u64,
+}
+
+impl Try {
+    fn awaits_release(&self) -> bool {
+        self.may_be_revived()
+            && self.end.is_some_and(|end| end != End::Committed)
+            && self.progress.iter().any(|it| it.duties.ends_last)
+    }
+}
+
+impl Release {
+    /// Returns what is left to do.
+    pub async fn step(self, this: Ref<Escrow>) -> Option<Self> {
+        sleep(GRACE).await;
+        let logged_in = this.read(|escrow| {
+            let ends = Vec::from_iter(
+                self.waiting(escrow).iter().filter_map(|it| Some((it.number, it.attempt.end?))),
+            );
+            ends.first()?;
+            if self.logged_in != incarnation() {
+                escrow.log(&Act::Ended(ends));
+            }
+            Some(incarnation())
+        })?;
+        if recorded(this).await.is_err() || logged_in != incarnation() {
+            return Some(Self { logged_in, ..self });
+        }
+        this.update(|escrow| {
+            let mut round = self.waiting(escrow);
+            round.iter_mut().for_each(|it| it.attempt.let_all_end());
+            escrow.gather(this, &round);
+            escrow.put_down(&mut round);
+        });
+        None
+    }
+
+    fn waiting(&self, escrow: &Escrow) -> Round {
+        let mut round = escrow.take_up(self.numbers.clone());
+        round.retain(|it| it.attempt.awaits_release());
+        round
+    }
+}
+
+impl Escrow {
+    /// Version 0.6 gave an open deal's parts no duties.
+    pub(super) fn end_elsewhere_first(&self, attempt: &mut Try) {
+        if attempt.has_when && attempt.end.is_none() && !attempt.has_mark() {
+            let first = self.located(attempt.terms.clone()).first_progress();
+            attempt
+                .progress
+                .iter_mut()
+                .zip(first)
+                .for_each(|(it, first)| it.duties.ends_last |= first.duties.ends_last);
+        }
+    }
+
+    /// For the deals that have ended in this crank.
+    pub(super) fn begin_release(&mut self, round: &mut Round) {
+        let mut numbers = Vec::new();
+        for it in round.iter_mut().filter(|it| it.attempt.awaits_release() && it.attempt.has_just_ended()) {
+            if self.party().read(Party::is_enrolled) {
+                numbers.push(it.number);
+            } else {
+                it.attempt.let_all_end();
+                self.enqueue(self.this(), it.number);
+            }
+        }
+        if !numbers.is_empty() {
+            Courier::spawn(self.this(), Task::Release(Release { numbers, logged_in: 0 }));
+        }
+    }
+}

@@ -1,0 +1,7 @@
+# An escrow that had neither witness nor directory opened without its settlement
+- **Found by:** the work on witnesses, which left it open.
+- **How it showed:** A commit within one kernel vanished in a restore, and nothing said so.
+- **Cause:** The escrow logged that it did without witnesses, but answered before the directory had that.
+- **Fix:** Such settlements wait for the directory's receipt, as they would for a witness, until one has come.
+- **Cost:** One round trip, once. With the directory away they wait, and after 10 s new ones are refused.
+- **Test:** `with_no_witness_the_first_settlement_waits_until_the_directory_knows_that`, which failed before the fix.
