@@ -180,6 +180,7 @@ impl Model<'_> {
                 let was_freed = w.ghost.ends[t].meets(Set::of([Refunded as usize, Dropped as usize]));
                 self.scenario.requests[t].mode == Mode::When
                     && matches!(me.store.records[t], Held | Committed)
+                    && (me.store.records[t] == Held || w.ghost.in_company.has(t))
                     && was_freed
                     && self.is_excused(w, t)
             };

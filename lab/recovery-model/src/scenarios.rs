@@ -210,7 +210,7 @@ pub fn exhaustive() -> Vec<Scenario> {
         // A mesh.
         in_turn(mesh(new("mesh-2", TWO, &[PAY, BACK], &[BOTH; 2]))),
         in_turn(mesh(new("mesh-when", HUB, &[WHEN, ASIDE], &[&[E]]))),
-        mesh(new("mesh-forgotten", HOOK, &[WHEN, INSIDE], &[&[B], &[E]])),
+        mesh(new("mesh-forgotten", HUB, &[WHEN, ASIDE], &[&[B], &[E]])),
         in_turn(mesh(new("mesh-early", HUB, &[EARLY, ASIDE], &[&[E]]))),
         in_turn(mesh(new("mesh-credit", HUB, &[PULL, PASS_ON], &[&[E]]))),
         in_turn(mesh(new("mesh-deal-3", ONE, &[WHEN], &[&[E], &[B], &[E]]))),
