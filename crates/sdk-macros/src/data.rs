@@ -42,11 +42,21 @@ pub fn derive(whole: &Container<'_>, compact: bool) -> TokenStream {
         .for_each(|field| bounder.visit_type_mut(&mut field.ty.clone()));
     bounder.0.make_where_clause().predicates.push(parse_quote!(Self: ::vatkeep_sdk::__private::Codec));
     let (name, (generics, arguments, bounds)) = (&whole.ident, bounder.0.split_for_impl());
+    let is_converted = whole.attrs.type_from().or(whole.attrs.type_try_from()).is_some();
     let arms = match &whole.data {
-        Data::Struct(_, fields) => vec![comparison(&quote!(Self), fields, whole.attrs.is_packed())],
+        Data::Struct(_, fields) => {
+            vec![comparison(&quote!(Self), fields, whole.attrs.is_packed(), is_converted)]
+        }
         Data::Enum(variants) => (variants.iter())
             .filter(|variant| !variant.attrs.skip_serializing() && !variant.attrs.skip_deserializing())
-            .map(|Variant { ident, fields, .. }| comparison(&quote!(Self::#ident), fields, false))
+            .map(|Variant { ident, fields, attrs, .. }| {
+                comparison(
+                    &quote!(Self::#ident),
+                    fields,
+                    false,
+                    is_converted || attrs.deserialize_with().is_some(),
+                )
+            })
             .collect(),
     };
     let proof = proof(whole, compact).into_iter();
@@ -88,7 +98,7 @@ impl VisitMut for Bounder {
 }
 
 /// An arm of a `match` on a value and its copy. The fields of a `repr(packed)` struct cannot be borrowed.
-fn comparison(path: &TokenStream, fields: &[Field<'_>], is_packed: bool) -> TokenStream {
+fn comparison(path: &TokenStream, fields: &[Field<'_>], is_packed: bool, is_converted: bool) -> TokenStream {
     let (bind, borrow) = if is_packed { (quote!(), quote!(&)) } else { (quote!(ref), quote!()) };
     let (mut ours, mut theirs, mut tests) = (Vec::new(), Vec::new(), Vec::new());
     for (nth, Field { member, ty, attrs, .. }) in fields.iter().filter(is_compared).enumerate() {
@@ -97,9 +107,10 @@ fn comparison(path: &TokenStream, fields: &[Field<'_>], is_packed: bool) -> Toke
         ours.push(quote!(#member: #bind #value));
         theirs.push(quote!(#member: #bind #copy));
         let is_same = quote_spanned!(ty.span()=> #judge.is_same(#borrow #value, #borrow #copy));
-        // How a flattened field is read depends on those beside it.
+        // A field's type cannot speak for a conversion, nor for the fields that are flattened beside it.
+        let is_read_by_type = !is_converted && !attrs.flatten() && attrs.deserialize_with().is_none();
         let may_differ =
-            (!attrs.flatten()).then(|| quote_spanned!(ty.span()=> || #judge.may_differ(#borrow #value)));
+            is_read_by_type.then(|| quote_spanned!(ty.span()=> || #judge.may_differ(#borrow #value)));
         tests.push(quote!((#is_same #may_differ)));
     }
     quote!((&#path { #(#ours,)* .. }, &#path { #(#theirs,)* .. }) => true #(&& #tests)*)

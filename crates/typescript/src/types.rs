@@ -149,15 +149,7 @@ impl<'s, 'a> Types<'s, 'a> {
     pub fn finish(mut self) -> (Vec<Type>, Vec<TypeId>) {
         let (mut all, mut parameters) = (Vec::new(), Vec::new());
         while all.len() < self.slots.len() {
-            let list = self.parameter_lists.get(&self.resolved(all.len())).and_then(|&it| self.get(it));
-            let checkable = |of: TypeId| self.problem(of).map_or(of, |_| UNKNOWN);
-            parameters.push(match list {
-                Some(Type::List { items, rest }) => self.add(Type::List {
-                    items: items.into_iter().map(checkable).collect(),
-                    rest: rest.map(checkable),
-                }),
-                _ => UNKNOWN,
-            });
+            parameters.push(self.parameter_lists.get(&self.resolved(all.len())).copied().unwrap_or(UNKNOWN));
             all.push(match self.get(all.len()).expect("all have been read") {
                 Type::Union(_) => Type::Union(self.variants(all.len())),
                 Type::Method(result) => Type::Method(self.or_problem(result)),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use vatkeep_sdk::{
     prelude::*,
-    serde::{Deserialize, Serialize, Serializer},
+    serde::{Deserialize, Deserializer, Serialize, Serializer},
 };
 use vatkeep_testkit::{Remote, World};
 
@@ -44,6 +44,29 @@ pub enum Event {
     },
 }
 
+#[record]
+#[serde(from = "Sum")]
+pub struct Cents(u64);
+
+impl From<Sum> for Cents {
+    fn from(sum: Sum) -> Self {
+        match sum {
+            Sum::Euros(euros) => Self(100 * euros),
+            Sum::Cents(cents) => Self(cents),
+        }
+    }
+}
+
+fn cents<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+    Cents::deserialize(from).map(|it| it.0)
+}
+
+#[record]
+pub struct Order {
+    #[serde(deserialize_with = "cents")]
+    cents: u64,
+}
+
 #[object]
 pub struct Till {}
 
@@ -57,6 +80,14 @@ impl Vat for Till {
 impl Till {
     pub fn charge(&self, in_cents: bool) -> Event {
         Event::Charged { card: "4111".into(), sum: if in_cents { Sum::Cents(5) } else { Sum::Euros(5) } }
+    }
+
+    pub fn cents(&self, cents: u64) -> Cents {
+        Cents(cents)
+    }
+
+    pub fn order(&self, cents: u64) -> Order {
+        Order { cents }
     }
 
     pub fn invoice(&self) -> Invoice {
@@ -101,6 +132,16 @@ fn a_part_that_changes_as_its_type_chooses_is_no_misread_variant() {
     assert!(
         till.charge(true).wait().is_err_and(|it| it.message().contains("would be read as another value"))
     );
+}
+
+#[test]
+fn a_variant_that_is_misread_on_the_way_to_a_field_is_not_sent() {
+    let world = World::new();
+    let till = till(&world);
+    let sent = |cents| {
+        [till.cents(cents).wait().map(|it| it.0).ok(), till.order(cents).wait().map(|it| it.cents).ok()]
+    };
+    assert_eq!([0, 5].map(sent), [[Some(0); 2], [None; 2]]);
 }
 
 #[test]

@@ -169,7 +169,7 @@ pub fn drive(class: &Class, method: &Method, begun: Result<Js, Js>, may_wait: bo
     let bug = |what: &str| End::Trap(format!("{}.{} ({}) {what}", class.name, method.name, method.place));
     // The kernel would follow a promise to all of its value.
     let awaited = (begun.ok().and_then(|it| promises::PROMISES.of(it)))
-        .filter(|it| results(method).any(|of| compare::drops(it.cut_to.get(), of)));
+        .filter(|it| may_wait && results(method).any(|of| compare::drops(it.cut_to.get(), of)));
     let begun =
         begun.map(|it| if it.is_instance() || awaited.is_some() { vat::hook("adopt", &[it]) } else { it });
     // Whether the method had returned when the call was last suspended.

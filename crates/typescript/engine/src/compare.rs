@@ -1,6 +1,7 @@
 //! Whether every value of one type can be read as another.
 
 use crate::program::{ClassId, Literal, Schema, Type, TypeId};
+use crate::read::is_void;
 use crate::vat::vat;
 
 /// Whether `place` is one of `listed`, or under one.
@@ -25,6 +26,9 @@ pub fn serves(one: TypeId, other: TypeId) -> bool {
 /// Whether a value of the type `one` may have more in it than `other` declares.
 pub fn drops(one: TypeId, other: TypeId) -> bool {
     let schema = &vat().program.schema;
+    if is_void(other) {
+        return !is_void(one) && !matches!(schema.types[one], Type::Undefined | Type::Null);
+    }
     one != other
         && schema.has_properties(other, 0)
         && Comparison::new(schema, schema, &[]).check(one, other, "").is_err()

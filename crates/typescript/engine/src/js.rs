@@ -128,6 +128,7 @@ impl Atom {
 }
 
 /// What a value is, as far as storing and sending care.
+#[derive(PartialEq)]
 pub enum Kind {
     Undefined,
     Null,

@@ -12,6 +12,7 @@ mod fault;
 mod heap;
 mod helpers;
 mod history;
+mod identity;
 mod js;
 mod keys;
 mod maps;

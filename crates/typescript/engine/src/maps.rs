@@ -128,12 +128,12 @@ impl Map {
         }
     }
 
-    /// Whether `other` could be stored in the place of `value`, and is neither a part nor a copy of it.
+    /// Whether `other` is of the same kind as `value`, and is neither a part nor a copy of it.
     fn is_replacement(&self, other: Js, value: Js) -> bool {
         matches!(
             (other.kind(), value.kind()),
             (Kind::Plain, Kind::Plain) | (Kind::Array, Kind::Array) | (Kind::Bytes, Kind::Bytes)
-        ) && matches!((self.row(other), self.row(value)), (Ok(new), Ok(old)) if new != old)
+        ) && self.row(other).ok() != self.row(value).ok()
             && !all_parts(value).contains(&other)
     }
 

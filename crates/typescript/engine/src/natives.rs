@@ -12,7 +12,7 @@ use crate::promises::{self, PROMISES, RESOLVERS};
 use crate::read::{self, Rules};
 use crate::waits::{self, Wanted};
 use crate::write::{self, Form};
-use crate::{call, helpers, maps, send, vat};
+use crate::{call, helpers, identity, maps, send, vat};
 
 /// A span, a time or a label. A fraction is rounded up, and `Infinity` is the most.
 fn amount(value: Js) -> u64 {
@@ -102,6 +102,7 @@ natives! {
     connect(hooks) { vat::HOOKS.set(hooks) }
     declare(id, constructor) { vat::CONSTRUCTORS.with_borrow_mut(|all| all.push((index(id), constructor))) }
     loadPackages(is_now) { vat::ARE_PACKAGES_LOADING.set(is_now == true.into()) }
+    noteConstants(all) { identity::note_constants(all) }
     freeze(value) { write::freeze(value) }
     abort(message) { fault::abort(message.text()) as Js }
     trap(message) { trap(message.text()) as Js }

@@ -12,7 +12,7 @@ use crate::misfit::{Misfit, Step, Why};
 use crate::program::{ClassId, Field, Literal, Type, TypeId, UNKNOWN};
 use crate::promises::{PROMISES, RESOLVERS};
 use crate::vat::{self, Class, type_of, vat};
-use crate::{compare, history, objects, promises};
+use crate::{compare, history, identity, objects, promises};
 
 pub const MAX_DEPTH: usize = 64;
 const MALFORMED: Why = Why::Other("is not well-formed CBOR");
@@ -23,7 +23,8 @@ pub enum Rules {
     Message,
     /// The same, but a class may be another vat's, since that may run the same code.
     Result,
-    /// The same, but any object is of every class, so that a replay decides as its call did.
+    /// The same, but any object is of every class, so that a replay decides as its call did. A part that cannot be
+    /// checked is `unknown`.
     Unclassed,
     /// Undeclared properties are dropped.
     Stored,
@@ -50,7 +51,7 @@ pub fn read(from: Value<'static>, of: TypeId, rules: Rules) -> Result<Js, Misfit
 }
 
 /// Whether it is all of a result that no one looks at. As a part of a type, `void` is `undefined`.
-fn is_void(of: TypeId) -> bool {
+pub fn is_void(of: TypeId) -> bool {
     match type_of(of) {
         Type::Union(variants) => !variants.is_empty() && variants.iter().copied().all(is_void),
         other => matches!(other, Type::Void),
@@ -180,6 +181,9 @@ impl Reader {
                 (self.dropped, self.from.body) = (self.dropped + dropped, rest);
                 return Ok(());
             }
+            Type::Unsupported(_) | Type::Method(_) if self.rules == Rules::Unclassed => {
+                return self.fit(UNKNOWN, depth);
+            }
             Type::Unsupported(why) => crate::fault::trap(why),
             _ => {}
         }
@@ -210,7 +214,7 @@ impl Reader {
             (Type::Own(class), Item::Ref(handle)) => !is_promise(handle) && self.is_of_class(handle, *class),
             (Type::Ref(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
             (Type::Promise(of), Item::Ref(handle)) => {
-                if self.is_written && is_message {
+                if self.is_written {
                     promises::known(handle).inspect(|it| it.check_is_within(*of));
                 }
                 is_promise(handle)
@@ -284,6 +288,9 @@ impl Reader {
             return known.clone();
         }
         let item = self.item()?;
+        if let (Item::Null, Some(&null)) = (item, variants.iter().find(|&&it| *type_of(it) == Type::Null)) {
+            return Ok((null, 0, std::mem::replace(&mut self.from, start).body));
+        }
         let mut best: Result<Choice, Option<Misfit>> = Err(None);
         for &variant in variants {
             (self.from, self.dropped) = (start, 0);
@@ -356,7 +363,7 @@ impl Reader {
             Type::Undefined | Type::Void => return self.fit(UNKNOWN, 0).map(Js::from),
             _ => {}
         }
-        Ok(match self.item()? {
+        let made = match self.item()? {
             Item::Integer(integer) if matches!(wanted, Type::BigInt | Type::Literal(Literal::BigInt(_))) => {
                 big(integer)
             }
@@ -393,7 +400,11 @@ impl Reader {
                 object
             }
             item => plain(item, of),
-        })
+        };
+        if made.is_object() && !self.is_message() {
+            identity::note_copy(made);
+        }
+        Ok(made)
     }
 }
 

@@ -68,25 +68,32 @@ fn written(method: &str, arguments: &[Js]) -> Value<'static> {
 /// A call's arguments, and the types that are declared for its result. A replay sends nothing, so it may get no arguments.
 ///
 /// The signatures that count are those that the arguments fit, and the one that drops least says what leaves. If they fit
-/// none, it is for the receiver to refuse them.
+/// none, nothing says what may leave.
 fn typed(target: Js, method: &str, arguments: &[Js]) -> (Value<'static>, Vec<TypeId>) {
     let mut signatures = signatures(target, method);
+    if signatures.is_empty() {
+        trap(&format!(
+            "this reference's declared type has no public method `{method}`; to give it another type, use check<Ref<T>>()"
+        ));
+    }
     let mut sent = history::NOTHING;
     if history::is_live() || signatures.len() > 1 {
         sent = written(method, arguments);
-        let dropped = |&signature: &Signature| {
+        let (mut fitting, mut misfit) = (Vec::new(), String::new());
+        for &signature in &signatures {
             let mut reader = Reader::of_written(sent, Rules::Unclassed);
-            reader.fit(signature.parameters, 0).ok().map(|()| (reader.dropped, signature))
-        };
-        let fitting: Vec<_> = signatures.iter().filter_map(dropped).collect();
-        if let Some(&(dropped, best)) = fitting.iter().min_by_key(|it| it.0) {
-            sent = if dropped == 0 {
-                sent
-            } else {
-                Reader::of_written(sent, Rules::Unclassed).trim(best.parameters)
-            };
-            signatures = fitting.into_iter().map(|it| it.1).collect();
+            match reader.fit(signature.parameters, 0) {
+                Ok(()) => fitting.push((reader.dropped, signature)),
+                Err(error) => misfit = error.of("arguments"),
+            }
         }
+        let Some(&(dropped, best)) = fitting.iter().min_by_key(|it| it.0) else {
+            trap(&format!("in the call of `{method}`, {misfit}"));
+        };
+        if dropped > 0 {
+            sent = Reader::of_written(sent, Rules::Unclassed).trim(best.parameters);
+        }
+        signatures = fitting.into_iter().map(|it| it.1).collect();
     }
     (sent, signatures.into_iter().map(|it| it.result).collect())
 }
@@ -184,9 +191,6 @@ fn most_exact(results: &[TypeId], method: &str) -> TypeId {
         |&&one: &&TypeId| results.iter().all(|&other| one == other || compare::serves(one, other));
     match results.iter().find(serves_all) {
         Some(&result) => result,
-        None if results.is_empty() => trap(&format!(
-            "this reference's declared type has no public method `{method}`; to give it another type, use check<Ref<T>>()"
-        )),
         None => trap(&format!(
             "this reference's types disagree about what `{method}` returns; use call<Result>()"
         )),

@@ -91,6 +91,7 @@ impl program::Schema {
         match &self.types[of] {
             Type::List { items, rest } => items.iter().chain(rest).any(has),
             Type::Union(variants) => variants.iter().any(has),
+            Type::Promise(of) => has(of),
             other => matches!(other, Type::Object { .. }),
         }
     }
@@ -98,7 +99,7 @@ impl program::Schema {
     /// Whether a value of this type may be `null`, or `undefined`.
     pub fn admits(&self, of: TypeId, nothing: &Type) -> bool {
         match &self.types[of] {
-            Type::Unknown | Type::Void => true,
+            Type::Unknown | Type::Void | Type::Unsupported(_) => true,
             Type::Union(variants) => variants.iter().any(|&variant| self.admits(variant, nothing)),
             other => std::mem::discriminant(other) == std::mem::discriminant(nothing),
         }

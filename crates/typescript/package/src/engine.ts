@@ -28,6 +28,7 @@ interface Engine {
   declare(id: number, type: unknown): void;
   /** Stops the clock at 0 while this is true. */
   loadPackages(isNow: boolean): void;
+  noteConstants(all: unknown[]): void;
   freeze(value: unknown): void;
   /** Both end the crank. `trap` adds the stack. */
   abort(message: string): never;

@@ -56,3 +56,13 @@ fn an_update_that_returns_a_new_value_traps() {
         ("this.rows.update('a', (it) => { const { old } = it; delete it.old; return old })", Ok(json!(10))),
     ]);
 }
+
+#[test]
+fn an_update_that_returns_part_of_a_new_value_traps() {
+    let source = class(
+        "all = new StoredMap<1, { owner: string; sum: number }>();
+        go() { this.all.set(1, { owner: 'ann', sum: 0 }); this.all.update(1, (it) => ({ sum: it.sum + 5 })) }",
+    );
+    let (world, [kernel, _]) = world();
+    deploy(&world, kernel, &module(&source)).fails("go", (), Code::Trapped, "use set()");
+}

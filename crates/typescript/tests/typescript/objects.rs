@@ -116,3 +116,20 @@ fn a_resolver_takes_what_it_took_before_it_was_read_as_another_type() {
         assert_eq!(deploy(&world, kernel, &module(&source)).ask("ask", ()), format!("true {expected}"));
     }
 }
+
+#[test]
+fn a_stored_copy_of_a_constant_is_never_told_from_it_in_silence() {
+    let constants = "const [OPEN, SHUT, TWIN] = [{ is: ['open'] }, { is: ['shut'] }, { is: ['shut'] }]; const FEES = new Map([[SHUT, 5]]);";
+    let source = class(
+        "state: { is: string[] } = SHUT;
+        same() { return this.state === SHUT } listed() { return [OPEN, SHUT].includes(this.state) }
+        chosen() { switch (this.state.is) { case SHUT.is: return 1 } } fee() { return FEES.get(this.state) }
+        others() { return [this.state === OPEN, SHUT === TWIN, { ...SHUT } === SHUT, FEES.has(OPEN), FEES.get(SHUT)] }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("{constants} {source}")));
+    assert_eq!(desk.ask("others", ()), serde_json::json!([false, false, false, false, 5]));
+    for method in ["same", "listed", "chosen", "fee"] {
+        desk.fails(method, (), Code::Trapped, "stored as a copy");
+    }
+}

@@ -183,3 +183,37 @@ fn rusts_some_of_nothing_is_null() {
     let desk = deploy(&world, kernel, &module(&class("isNull(it: number | null) { return it === null }")));
     assert_eq!(desk.ask("isNull", (Some(Some(())),)), true);
 }
+
+#[test]
+fn what_cannot_be_cut_does_not_leave() {
+    let types = "type Name = { name: string }; type Full = Name & { pin: number };
+        interface Other { whole(): void; pair(it: Name, note: string): unknown; echo<T>(it: Name & { more: T }): unknown }";
+    let source = class(
+        "kept?: Sent<Name>; whole(): Full { return { name: 'ann', pin: 4711 } }
+        echo(it: unknown): unknown { return it } pair(it: unknown, _: unknown): unknown { return it }
+        nothing(other: Ref<Other>): Promise<void> { return E(other).whole() }
+        generic(other: Ref<Other>) { return E(other).echo({ ...this.whole(), more: { a: 1 } }) }
+        misfit(other: Ref<Other>) { return E(other).pair(this.whole(), undefined) }
+        cast(other: Ref) { notify(other as Ref<Other>).echo(this.whole()) }
+        keep() { this.kept = openPromise<Full>().promise }",
+    );
+    let (world, kernels) = world();
+    let [desk, other] = kernels.map(|kernel| deploy(&world, kernel, &module(&format!("{types} {source}"))));
+    let outcome = |method| desk.call::<Value>(method, (other.reference(),)).wait().map_err(|it| it.code());
+    let trapped = || Err(Some(Code::Trapped));
+    assert_eq!(
+        ["nothing", "generic", "misfit", "cast"].map(outcome),
+        [Ok(Value::Null), Ok(json!({ "name": "ann", "more": { "a": 1 } })), trapped(), trapped()]
+    );
+    desk.fails("keep", (), Code::Trapped, "await it first");
+}
+
+#[test]
+fn null_stays_null_wherever_it_is_in_a_union() {
+    let (world, [kernel, _]) = world();
+    let source = class("isNull(it: { to: string | undefined | null }) { return it.to === null }");
+    assert_eq!(
+        deploy(&world, kernel, &module(&source)).ask("isNull", (AsWritten(json!({ "to": null })),)),
+        true
+    );
+}

@@ -1,0 +1,7 @@
+# A stored constant was not itself in the next call
+- **Found by:** the independent test of the core, the SDKs and the clients.
+- **How it showed:** After `this.state = FROZEN`, `this.state === FROZEN` was false.
+- **Cause:** Storing copies it, and a frozen value was taken to have no identity.
+- **Fix:** A comparison of a constant with an equal value from storage traps, by a hook in QuickJS. So does a lookup in a constant `Map` or `Set`. To trap on storing would have stopped every program that stores its defaults.
+- **Cost:** One more hunk in the engine's patch. A lookup in a `Map` or `Set` that the call itself has filled with constants is not seen, nor is a constant `Uint8Array`.
+- **Test:** `a_stored_copy_of_a_constant_is_never_told_from_it_in_silence` in crates/typescript/tests/typescript/objects.rs, seen to fail without the fix.
