@@ -8,7 +8,7 @@ use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 /// Kernel `n` has the accounts from `n` times this.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
@@ -29,6 +29,8 @@ pub struct Record {
     pub copies: usize,
     pub open_promise_ms: u64,
     pub faults: Vec<Fault>,
+    /// Each time that a copy began to lead, with its kernel.
+    pub takeovers: Vec<(usize, u64)>,
     /// When the last fault had ended.
     pub calm_ms: u64,
     pub requests: Vec<Request>,

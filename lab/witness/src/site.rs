@@ -380,21 +380,32 @@ impl Site {
 
     /// The lines of any log that tell of a panic, a violation, a repair or, unless `may_fence`, a fence.
     pub fn complaints(&self, may_fence: bool) -> Result<Vec<String>> {
-        let mut complaints = Vec::new();
+        // A vat's panic names no thread.
+        let is_complaint = |line: &str| {
+            line.contains("thread '") && line.contains("panicked")
+                || line.contains("broke the protocol")
+                || line.contains("tables differed")
+                || line.contains("is fenced") && !may_fence
+        };
+        Ok(self.log_lines(is_complaint)?.iter().map(|(slot, line)| format!("{slot}: {line}")).collect())
+    }
+
+    pub fn takeovers(&self) -> Result<Vec<(usize, u64)>> {
+        let date = |(slot, line): &(Slot, String)| {
+            let time: jiff::Timestamp = line.split(' ').next().unwrap_or_default().parse()?;
+            Ok((slot.kernel, time.as_millisecond() as u64))
+        };
+        self.log_lines(|line| line.contains("leading in term"))?.iter().map(date).collect()
+    }
+
+    fn log_lines(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<(Slot, String)>> {
+        let mut lines = Vec::new();
         for slot in self.network.slots() {
             let log = std::fs::read(self.network.log(slot))?;
-            for line in String::from_utf8_lossy(&log).lines() {
-                // A vat's panic names no thread.
-                if line.contains("thread '") && line.contains("panicked")
-                    || line.contains("broke the protocol")
-                    || line.contains("tables differed")
-                    || line.contains("is fenced") && !may_fence
-                {
-                    complaints.push(format!("{slot}: {line}"));
-                }
-            }
+            let log = String::from_utf8_lossy(&log);
+            lines.extend(log.lines().filter(|line| is_wanted(line)).map(|line| (slot, line.to_owned())));
         }
-        Ok(complaints)
+        Ok(lines)
     }
 
     /// What an audit of the kernel's tables and its peers' finds.

@@ -9,6 +9,7 @@ mod money;
 mod outcomes;
 mod reads;
 mod references;
+mod refusals;
 
 use std::collections::BTreeMap;
 
@@ -34,6 +35,7 @@ pub fn judge(record: &Record) -> Verdict {
         calls::judge(&facts, &mut verdict);
         outcomes::judge(&facts, &mut verdict);
         references::judge(&facts, &mut verdict);
+        refusals::judge(&facts, &mut verdict);
         money::judge(record, &mut verdict);
         reads::judge(record, &mut verdict);
         logs(&record.complaints, &mut verdict);

@@ -45,19 +45,18 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         verdict.require(Money, "no money stays held", life.holds.is_empty(), || format!("{:?}", life.holds));
     }
     // By account, the credits that may have been undone. By ledger and escrow, what was entered.
-    let (mut undone, mut nets, mut may_leak) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new(), false);
+    let (mut undone, mut nets) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new());
     for request in &record.requests {
         let Ask::Settle { id, legs, early, .. } = &request.ask else { continue };
         let (home, kept) = (record.lives[request.life].kernel, statuses.remove(&**id));
         let settlement = Settlement { record, request, id, legs, is_early: *early, home, kept };
         settlement.judge_answer(verdict);
         let applied = settlement.judge_legs(&mut entered, verdict);
-        may_leak |= settlement.may_break() && applied.contains(&true) && applied.contains(&false);
-        for (leg, is_applied) in legs.iter().zip(applied) {
+        for (place, (leg, is_applied)) in legs.iter().zip(applied).enumerate() {
             if is_applied {
                 *nets.entry((leg.kernel(), home.to_string())).or_default() += leg.amount;
-            } else if settlement.may_be_undone_at(leg.kernel()) {
-                *undone.entry(leg.account).or_default() += leg.amount.max(0);
+            } else if leg.amount > 0 && settlement.was_undone(place) {
+                *undone.entry(leg.account).or_default() += leg.amount;
             }
         }
     }
@@ -76,9 +75,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     back_offices(record, verdict);
     let total: i64 = living.iter().flat_map(|life| &life.balances).map(|it| it.balance).sum();
     let opened = (record.kernels as u64 * ACCOUNTS) as i64 * OPENING_BALANCE;
-    verdict.require(Money, "money is conserved", total == opened || may_leak, || {
-        format!("{total}, not {opened}")
-    });
+    verdict.require(Money, "money is conserved", total == opened, || format!("{total}, not {opened}"));
 }
 
 /// Followers' copies.
@@ -153,16 +150,22 @@ impl<'a> Settlement<'a> {
         self.record.unrepaired(from_ms, until_ms).any(|fault| fault.kernel == kernel)
     }
 
-    /// Whether its escrow's store moved or its lead passed meanwhile. Even an election with no fault may outlast a short timeout.
+    /// Whether it was open while its escrow's store was moved or restored, or while another copy took over.
+    /// With no fault there, a takeover hides too little time to matter to a long timeout.
     fn may_have_been_late(&self) -> bool {
-        let ((from_ms, until_ms), has_copies) = (self.span_ms(), self.record.copies > 1);
-        let faults = self.record.faults.iter().filter(|it| it.kernel == self.home);
-        has_copies && matches!(self.request.ask, Ask::Settle { timeout_ms: ..1000, .. })
-            || faults.filter(|it| it.from_ms <= until_ms && from_ms <= it.until_ms).any(|it| match it.kind {
-                FaultKind::Move | FaultKind::Restore => true,
-                FaultKind::Upgrade | FaultKind::Audit => false,
-                _ => has_copies,
+        let (from_ms, until_ms) = self.span_ms();
+        let was_open = |at_ms| (from_ms..=until_ms).contains(&at_ms);
+        let faults = self.record.faults.iter();
+        let mut faults =
+            faults.filter(|it| it.kernel == self.home && it.from_ms <= until_ms && from_ms <= it.until_ms);
+        if self.record.takeovers.iter().any(|&(kernel, at_ms)| kernel == self.home && was_open(at_ms)) {
+            matches!(self.request.ask, Ask::Settle { timeout_ms: ..1000, .. })
+                || faults.any(|it| !matches!(it.kind, FaultKind::Upgrade | FaultKind::Audit))
+        } else {
+            faults.any(|it| {
+                matches!(it.kind, FaultKind::Move | FaultKind::Restore) && it.dead_ms.is_some_and(was_open)
             })
+        }
     }
 
     fn was_full(&self, is_its: impl Fn(&Leg) -> bool) -> bool {
@@ -194,17 +197,14 @@ impl<'a> Settlement<'a> {
         self.joint_wipes().any(|lost| self.legs.iter().all(|leg| lost.contains(&leg.kernel())))
     }
 
-    /// Only two ledgers keep its terms. If they are lost with its escrow, a third may keep its legs alone.
-    fn may_break(&self) -> bool {
-        let kernels = BTreeSet::from_iter(self.legs.iter().map(Leg::kernel));
-        self.joint_wipes().any(|lost| (2..kernels.len()).contains(&lost.intersection(&kernels).count()))
-    }
-
-    /// Whether this ledger may have applied it, and lost that together with its escrow before any other had heard.
-    fn may_be_undone_at(&self, kernel: usize) -> bool {
-        let was_refunded =
-            self.answer().and_then(Answer::result).is_some_and(|it| it["outcome"] == "refunded");
-        !was_refunded && self.kept.is_none() && self.joint_wipes().any(|lost| lost.contains(&kernel))
+    /// Whether its ledger had applied this leg, and lost that together with the escrow.
+    fn was_undone(&self, place: usize) -> bool {
+        let kernel = self.legs[place].kernel();
+        let lives = self.record.lives.iter().filter(|life| life.lost && life.kernel == kernel);
+        let mut lines = lives.flat_map(|life| &life.statement);
+        self.joint_wipes().any(|lost| lost.contains(&kernel))
+            && self.kept.is_none()
+            && lines.any(|line| (line.id.as_deref(), line.leg) == (Some(self.id), Some(place)))
     }
 
     fn judge_answer(&self, verdict: &mut Verdict) {
@@ -268,10 +268,9 @@ impl<'a> Settlement<'a> {
                 (&kept.id, &kept.outcome, &kept.reason) == (&told.id, &told.outcome, &told.reason)
             }
             // Only its payers' ledgers need have had it.
-            (None, "refunded") => self.joint_wipes().any(|lost| {
-                self.may_break()
-                    || self.legs.iter().all(|leg| leg.amount >= 0 || lost.contains(&leg.kernel()))
-            }),
+            (None, "refunded") => self
+                .joint_wipes()
+                .any(|lost| self.legs.iter().all(|leg| leg.amount >= 0 || lost.contains(&leg.kernel()))),
             (None, _) => {
                 let shares_a_loss =
                     |lost: BTreeSet<_>| self.legs.iter().any(|leg| lost.contains(&leg.kernel()));
@@ -280,9 +279,7 @@ impl<'a> Settlement<'a> {
                     .iter()
                     .any(|it| it.id == self.id && it.applied);
                 let was_only_decided = self.is_early && !told.applied && !was_applied;
-                self.may_be_forgotten()
-                    || self.may_break()
-                    || was_only_decided && self.joint_losses(|_| true).any(shares_a_loss)
+                self.may_be_forgotten() || was_only_decided && self.joint_losses(|_| true).any(shares_a_loss)
             }
         };
         verdict.require(Money, "a client is told what the escrow keeps", stands, example);
@@ -318,14 +315,7 @@ impl<'a> Settlement<'a> {
             if is_committed {
                 verdict.require(Money, "a committed leg is entered once", entered == [*leg], example);
             } else {
-                let is_left_over =
-                    !was_refunded && self.kept.is_none() && self.may_break() && entered == [*leg];
-                verdict.require(
-                    Money,
-                    "no other leg is entered",
-                    entered.is_empty() || is_left_over,
-                    example,
-                );
+                verdict.require(Money, "no other leg is entered", entered.is_empty(), example);
             }
             !entered.is_empty()
         };

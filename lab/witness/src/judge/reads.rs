@@ -6,7 +6,6 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use serde_json::Value;
 use vatkeep_abi::Effect::DidNotRun;
 
-use super::outcomes::CLOCKS_DIFFER_MS;
 use crate::{
     Promise::Money,
     Verdict,
@@ -43,6 +42,17 @@ fn applied_ms(request: &Request) -> u64 {
     applied.map(|(tried, _)| tried.answered_ms).min().unwrap_or(u64::MAX)
 }
 
+/// When the ledger had heard of all that the escrow did before that time, since it had applied a later commit.
+fn heard_ms(record: &Record, life: usize, ledger: usize, done_ms: u64) -> u64 {
+    let is_later = |it: &&Request| {
+        matches!(&it.ask, Ask::Settle { legs, .. } if legs.iter().any(|leg| leg.kernel() == ledger))
+            && it.life == life
+            && it.began_ms() > done_ms
+            && statuses(it).any(|(_, status)| status["outcome"] == "committed")
+    };
+    record.requests.iter().filter(is_later).map(applied_ms).min().unwrap_or(u64::MAX)
+}
+
 /// One ledger's statement, and what clients knew of it when.
 struct Ledger<'a> {
     lines: &'a [Entry],
@@ -69,12 +79,16 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         // An error does not wait for the holds' end if it is early, or if a restore has parted escrow and ledger.
         let has_waited =
             |it: &Try| !early && record.unrepaired(request.began_ms(), it.answered_ms).count() == 0;
-        let dropped = request.outcome().filter(
-            |it| matches!(&it.answer, Answer::Error(error) if error.effect == DidNotRun || has_waited(it)),
-        );
-        let span = request.began_ms()..=dropped.map_or(applied_ms(request), |it| it.answered_ms);
         for leg in legs {
-            ledgers[leg.kernel()].holds.entry(leg.account).or_default().push((leg.amount, span.clone()));
+            let freed_ms = match request.outcome().map(|it| (it, &it.answer)) {
+                Some((it, Answer::Error(error))) if error.effect == DidNotRun || has_waited(it) => {
+                    it.answered_ms
+                }
+                Some((it, Answer::Error(_))) => heard_ms(record, request.life, leg.kernel(), it.answered_ms),
+                _ => applied_ms(request),
+            };
+            let holds = ledgers[leg.kernel()].holds.entry(leg.account).or_default();
+            holds.push((leg.amount, request.began_ms()..=freed_ms));
         }
     }
     let kept =
@@ -128,7 +142,7 @@ fn judge_reason(request: &Request, legs: &[Leg], timeout_ms: u64, ledgers: &[Led
     let (span, example) =
         (request.began_ms()..=outcome.answered_ms, || format!("{legs:?}: {:?}", request.tries));
     if reason == "timed out" {
-        let is_due = span.end() + CLOCKS_DIFFER_MS >= span.start() + timeout_ms;
+        let is_due = *span.end() >= span.start() + timeout_ms;
         verdict.require(Money, "no settlement times out early", is_due, example);
     } else if reason.contains("insufficient") {
         let is_true = legs.iter().enumerate().any(|(place, leg @ &Leg { account, amount })| {

@@ -168,6 +168,7 @@ impl Storm {
             copies: self.site.network.copies(),
             open_promise_ms: OPEN_PROMISE_MS,
             faults,
+            takeovers: self.site.takeovers()?,
             calm_ms,
             requests: asked.into_iter().map(|asked| asked.request).collect(),
             lives: lives.into_iter().map(|(_, life)| life).collect(),

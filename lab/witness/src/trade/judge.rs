@@ -45,8 +45,8 @@ pub fn judge(books: &Books) -> Verdict {
         );
         books.judge_outcomes(payment, !legs.is_empty(), &mut verdict, example);
         books.judge_calls(payment, &mut verdict, example);
-        if legs.is_empty() && books.may_be_undone(payment) {
-            payment.legs.iter().for_each(|leg| *undone.entry(leg.account).or_default() += leg.amount.max(0));
+        for leg in payment.legs.iter().filter(|leg| legs.is_empty() && books.may_be_undone(payment, leg)) {
+            *undone.entry(leg.account).or_default() += leg.amount.max(0);
         }
     }
     books.escrows.iter().for_each(|escrow| judge_escrow(escrow, &entered, &mut verdict));
@@ -85,13 +85,13 @@ impl Books {
         self.losses.iter().any(|(loser, lost)| *loser == kernel && overlap(lost, span))
     }
 
-    /// Whether a ledger may have applied it, and lost that together with its escrow.
-    fn may_be_undone(&self, payment: &Payment) -> bool {
+    /// Whether the leg's ledger may have applied it, and lost that together with its escrow.
+    fn may_be_undone(&self, payment: &Payment, leg: &Leg) -> bool {
         let tries = payment.tries.iter().map(|(span, _)| *span.start());
-        tries.chain([payment.began_ms]).map(|from_ms| from_ms..=from_ms + OPEN_MS).any(|span| {
-            self.was_lost(payment.escrow, &span)
-                && payment.legs.iter().any(|leg| self.was_lost(leg.kernel(), &span))
-        })
+        tries
+            .chain([payment.began_ms])
+            .map(|from_ms| from_ms..=from_ms + OPEN_MS)
+            .any(|span| self.was_lost(payment.escrow, &span) && self.was_lost(leg.kernel(), &span))
     }
 
     fn judge_outcomes(

@@ -183,6 +183,40 @@ pub const ANY_RECORD: &[Doctoring] = &[
     ("each line has its balance, and none is overdrawn", |it| it.lives[0].statement[0].balance += 1),
     ("lines are in the order of real time", |it| it.lives[0].statement[ACCOUNTS as usize..].reverse()),
     ("no settlement times out early", |it| refund_all(it, |_| "timed out".into())),
+    ("no settlement times out early", |it| {
+        let request = committed(it);
+        let (Ask::Settle { timeout_ms, .. }, began_ms) = (request.ask.clone(), request.began_ms()) else {
+            return;
+        };
+        tell_all(request, &Answer::Result(json!({"reason": "timed out"})));
+        request.tries[0].answered_ms = began_ms + timeout_ms - 1;
+    }),
+    ("a try is dropped only if a party cannot answer, and leaves nothing", |it| {
+        it.copies = 3;
+        it.faults.retain(|fault| fault.put_right_ms.is_none());
+        it.requests.retain(|it| it.outcome().is_some_and(|it| it.answer.result().is_some()));
+        drop_a_try(it, "the escrow could not measure an outage");
+    }),
+    ("only open settlements hold money", |it| {
+        let request = drop_a_try(it, "");
+        let Ask::Settle { legs, .. } = &request.ask else { return };
+        let shown = json!({"account": legs[0].account, "balance": 0, "held": 0, "incoming": legs[0].amount});
+        let (sent_ms, answered_ms, answer) = (u64::MAX - 1, u64::MAX - 1, Answer::Result(shown));
+        request.glances.push(Try { form: Form::Balance, sent_ms, answered_ms, line: None, answer });
+    }),
+    ("a refusal has its cause", |it| {
+        committed(it).tries[0].answer = saying("the kernel's disk is full", error("Busy", true));
+        it.faults.retain(|fault| fault.kind != FaultKind::FullDisk);
+    }),
+    ("the repeat of a call that has begun is not refused", |it| {
+        for request in it.requests.iter_mut().filter(|it| matches!(it.ask, Ask::Act(_))) {
+            let Some(pending) = request.glances.iter().rfind(|it| it.answer == Answer::Pending(true)) else {
+                continue;
+            };
+            let (sent_ms, answer) = (pending.answered_ms + 1, error("Busy", true));
+            request.glances.push(Try { form: Form::Call, sent_ms, answered_ms: sent_ms, line: None, answer });
+        }
+    }),
     ("funds that are called insufficient can have been", |it| {
         refund_all(it, |legs| {
             let payer = legs.iter().position(|leg| leg.amount < 0);
@@ -319,6 +353,24 @@ fn doubt_a_call_that_no_copy_held(record: &mut Record) {
 pub fn error(code: &str, retry: bool) -> Answer {
     let (code, effect) = (code.into(), Effect::DidNotRun);
     Answer::Error(Error { code, effect, message: String::new(), retry, state_lost: None, data: None })
+}
+
+fn saying(message: &str, answer: Answer) -> Answer {
+    let Answer::Error(error) = answer else { return answer };
+    Answer::Error(Error { message: message.into(), ..error })
+}
+
+/// Adds a try of a large credit with a short timeout, which its escrow drops as `busy` before its ledger has heard.
+fn drop_a_try<'a>(record: &'a mut Record, why: &str) -> &'a mut Request {
+    let legs = vec![Leg { account: 0, amount: 1 << 40 }];
+    let ask = Ask::Settle { id: "dropped".into(), legs, early: true, timeout_ms: 500 };
+    let mut request = Request { ask, glances: Vec::new(), ..committed(record).clone() };
+    let (code, data) = ("Threw".into(), Some(json!({"code": "busy", "repeat": true})));
+    let error =
+        Error { code, effect: Effect::Ran, message: why.into(), retry: false, state_lost: None, data };
+    tell_all(&mut request, &Answer::Error(error));
+    record.requests.push(request);
+    record.requests.last_mut().expect("it was just added")
 }
 
 /// Replaces each result that an onlooker got in this form.
