@@ -27,9 +27,9 @@ static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
 struct Doctor(Vec<Event>);
 
 impl Doctor {
-    fn first(&self, kind: Kind) -> Operation {
+    fn find(&self, is_wanted: impl Fn(&Operation) -> bool) -> Operation {
         let wanted = |event: &Event| match event {
-            Event::Request { op, .. } if op.kind == kind => Some(op.clone()),
+            Event::Request { op, .. } if is_wanted(op) => Some(op.clone()),
             _ => None,
         };
         self.0.iter().find_map(wanted).unwrap()
@@ -123,7 +123,7 @@ fn entry(op: &Operation, leg: usize) -> Entry {
 /// `edit` is also given the first operation of `kind`.
 fn judge(kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) -> Report {
     let mut doctor = Doctor(SOUND.clone());
-    let op = doctor.first(kind);
+    let op = doctor.find(|op| op.kind == kind);
     edit(&mut doctor, &op);
     let mut checker = Checker::default();
     checker.extend(doctor.0);
@@ -239,6 +239,50 @@ fn a_lost_disk_excuses_no_wrong_book() {
         forget(it, op);
     });
     assert_eq!(lost_by_all.violations, [""; 0]);
+}
+
+#[test]
+fn a_third_ledger_keeps_a_settlement_whole_through_the_loss_of_all_the_others() {
+    let lose_all_but_the_last = |it: &mut Doctor| {
+        let op = it
+            .find(|op| op.legs.len() == 3 && op.kernels().filter(|it| *it == op.legs[2].kernel).count() == 1);
+        it.wipe(&[op.origin, op.legs[0].kernel, op.legs[1].kernel]);
+        it.escrow(&op).committed.retain(|id| *id != op.id);
+        (0..2).for_each(|leg| it.apply(&op, leg, 0));
+    };
+    for violation in
+        ["1: the escrow's record differs", "that did not commit moved", "2: money was not conserved"]
+    {
+        catches(violation, Kind::Swap, |it, _| lose_all_but_the_last(it));
+    }
+}
+
+#[test]
+fn only_another_clock_at_its_own_escrow_excuses_an_unmeasured_outage() {
+    let is_excused = |copies: usize, kind, is_at_the_fault| {
+        let report = judge(kind, |it, _| {
+            let Event::Start(start) = &mut it.0[0] else { panic!("a history begins with its start") };
+            start.copies = copies;
+            let hit = Hit { fault: 0, kind: FaultKind::Crash, kernel: 3, copies: vec![0] };
+            let op = it.find(|op| op.kind == kind && (op.origin == 3) == is_at_the_fault);
+            it.0.push(Event::Fault { t: op.at, hit });
+            let (code, effect) = (vatkeep_api::Code::Threw, vatkeep_api::Effect::Ran);
+            let message = "the escrow could not measure an outage".into();
+            it.answer(&op, Answer::Rejected { code, effect, state_lost: false, message });
+        });
+        !report.violations.iter().any(|it| it.contains("failed with no disk lost"))
+    };
+    assert!(is_excused(3, Kind::Swap, true));
+    assert!(!is_excused(3, Kind::Swap, false) && !is_excused(3, Kind::Churn, true));
+    assert!(!is_excused(1, Kind::Swap, true));
+}
+
+#[test]
+fn a_message_that_is_declined_though_there_is_room_is_caught() {
+    catches("4: a message failed with no disk lost", Kind::Notice, |it, op| {
+        let (code, effect) = (vatkeep_api::Code::QueueFull, vatkeep_api::Effect::DidNotRun);
+        it.escrow(op).failed_sends.push(history::FailedSend { id: op.id, code, effect });
+    });
 }
 
 #[test]

@@ -22,6 +22,14 @@ type Credits = HashMap<(usize, usize, u64), i128>;
 pub fn check(run: &Run, findings: &mut Findings) {
     let mut seen = vec![Seen::default(); run.tracks.len()];
     let is_any_gone = (0..run.workload.kernels).any(|kernel| run.faults.is_gone(kernel));
+    let awaits_what_is_gone = |kernel| {
+        let is_needed = |other| {
+            run.directory == Some(other)
+                || run.workload.settles_at(kernel, other)
+                || run.workload.settles_at(other, kernel)
+        };
+        (0..run.workload.kernels).any(|other| run.faults.is_gone(other) && is_needed(other))
+    };
     for kernel in 0..run.workload.kernels {
         let escrows = (0..run.workload.escrows()).all(|escrow| run.escrows.contains_key(&(kernel, escrow)));
         let ledgers = (0..run.workload.ledgers()).all(|ledger| run.ledgers.contains_key(&(kernel, ledger)));
@@ -51,29 +59,38 @@ pub fn check(run: &Run, findings: &mut Findings) {
             }
         }
         for id in &record.unapplied {
-            let excused =
-                run.track(*id).is_some_and(|track| track.op.kernels().any(|it| run.faults.is_gone(it)));
+            let excused = run.track(*id).is_some_and(|track| run.faults.needs_what_is_gone(track));
             findings.require(excused, 1, "a settlement was never finished", || format!("operation {id}"));
         }
         let example = || format!("escrow {:?}: {:?}", (record.kernel, record.escrow), record.unrecovered);
         findings.require(
-            record.unrecovered.is_none() || is_any_gone,
+            record.unrecovered.is_none() || awaits_what_is_gone(record.kernel),
             4,
             "an escrow never recovered",
             example,
         );
     }
-    // By account, what a settlement that every party may have lost would have brought it.
+    // By account, the credits that its own ledger may have applied, and that every party has lost.
     let mut forgotten = Credits::default();
-    for leg in run.tracks.iter().filter(|track| run.faults.may_be_forgotten(track)).flat_map(|it| &it.op.legs)
-    {
-        *forgotten.entry((leg.kernel, leg.ledger, leg.account)).or_default() += i128::from(leg.amount.max(0));
+    for (track, seen) in run.tracks.iter().zip(&seen) {
+        let may_be_undone = seen.decision != Some(Decision::Committed)
+            && !track.op.kind.calls_for_refund()
+            && run.faults.may_be_forgotten(track);
+        for leg in track.op.legs.iter().filter(|leg| may_be_undone && run.faults.excuses(track, leg.kernel)) {
+            *forgotten.entry((leg.kernel, leg.ledger, leg.account)).or_default() +=
+                i128::from(leg.amount.max(0));
+        }
     }
     for record in run.ledgers.values() {
         statement(run, record, &mut seen, &forgotten, findings);
         holds(run, record, findings);
         let example = || format!("ledger {:?}: {:?}", (record.kernel, record.ledger), record.unrecovered);
-        findings.require(record.unrecovered.is_none() || is_any_gone, 4, "a ledger never recovered", example);
+        findings.require(
+            record.unrecovered.is_none() || awaits_what_is_gone(record.kernel),
+            4,
+            "a ledger never recovered",
+            example,
+        );
     }
     // For each ledger, the receipts that must have come.
     let mut receipts = HashMap::<_, u64>::default();
@@ -92,18 +109,12 @@ pub fn check(run: &Run, findings: &mut Findings) {
         findings.require(got >= due, 3, "a receipt was lost", example);
         findings.require(got <= record.entries.len() as u64, 3, "a receipt came twice", example);
     }
-    if !is_any_gone && !run.tracks.iter().any(|track| may_break(run, track)) {
+    if !is_any_gone {
         let balances = run.ledgers.values().flat_map(|record| &record.balances);
         let gain: i128 =
             balances.map(|balance| i128::from(*balance) - i128::from(run.workload.opening_balance)).sum();
         findings.require(gain == 0, 2, "money was not conserved", || format!("the total changed by {gain}"));
     }
-}
-
-/// Only two of a settlement's ledgers keep its terms. If they and its escrow lose it, a third keeps its leg.
-fn may_break(run: &Run, track: &Track) -> bool {
-    run.faults.may_be_forgotten(track) && track.op.legs.len() > 2
-        || track.op.kernels().any(|it| run.faults.is_gone(it))
 }
 
 /// The place of the operation that has exactly this leg.
@@ -140,8 +151,10 @@ fn statement(
         }
         if let Some(balance) = balances.get_mut(*account as usize) {
             *balance += i128::from(*amount);
-            // A ledger is given its lost lines back escrow by escrow, so only its last balances count.
-            let is_fine = *balance >= 0 || is_unlimited(*account) || run.faults.may_differ(record.kernel);
+            // A ledger is given its lost lines back escrow by escrow, so those may be out of order.
+            let is_recovered =
+                run.track(entry.0).is_some_and(|track| run.faults.excuses(track, record.kernel));
+            let is_fine = *balance >= 0 || *amount >= 0 || is_unlimited(*account) || is_recovered;
             findings.require(is_fine, 2, "an account was overdrawn", example);
         }
     }
@@ -164,7 +177,7 @@ fn holds(run: &Run, record: &LedgerRecord, findings: &mut Findings) {
     let example = |entry: &Entry| format!("{entry:?} in ledger {:?}", (record.kernel, record.ledger));
     for hold in &record.holds {
         match leg_of(run, hold).map(|place| &run.tracks[place]) {
-            Some(track) if track.op.kernels().any(|kernel| run.faults.is_gone(kernel)) => {}
+            Some(track) if run.faults.needs_what_is_gone(track) => {}
             Some(track) if track.op.kind == Kind::Throw && hold.1 == 1 => {
                 findings.add(6, "a crank that threw left a hold", || example(hold));
             }
@@ -193,7 +206,7 @@ fn settlement(run: &Run, track: &Track, seen: &Seen, findings: &mut Findings) {
         "a leg was applied twice",
         example,
     );
-    if may_break(run, track) || !run.escrows.contains_key(&(op.origin, op.escrow)) {
+    if run.faults.needs_what_is_gone(track) || !run.escrows.contains_key(&(op.origin, op.escrow)) {
         return;
     }
     findings.require(seen.decision != Some(Decision::Pending), 1, "a settlement was never decided", example);

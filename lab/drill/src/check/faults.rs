@@ -6,7 +6,7 @@ use vatkeep_local::Placement;
 
 use super::{Findings, Run, Track};
 use crate::{
-    history::{self, Event, Outage},
+    history::{self, Answer, Event, Outage},
     plan::{Micros, Operation, micros},
     workload::{FaultKind, Workload},
 };
@@ -57,6 +57,7 @@ pub struct Faults {
     lost: BTreeMap<usize, Loss>,
     pub recovery: Micros,
     state_loss: bool,
+    has_copies: bool,
 }
 
 impl Faults {
@@ -68,8 +69,9 @@ impl Faults {
         tracks: &[Track],
     ) -> Self {
         let recovery = micros(workload.pass.recovery_s.unwrap_or(0.0));
-        let state_loss = workload.pass.state_loss;
-        let mut faults = Self { windows: Vec::new(), lost: BTreeMap::new(), recovery, state_loss };
+        let (state_loss, has_copies) = (workload.pass.state_loss, workload.copies > 1);
+        let mut faults =
+            Self { windows: Vec::new(), lost: BTreeMap::new(), recovery, state_loss, has_copies };
         for event in events {
             match event {
                 Event::Fault { t, hit } if hit.kind != FaultKind::Backup => {
@@ -210,11 +212,25 @@ impl Faults {
         self.state_loss && self.lost.get(&kernel).is_some_and(|loss| loss.gone_by == NEVER)
     }
 
-    /// Whether no one may be able to recover the settlement: its escrow and both ledgers that keep its terms lost it.
+    /// Whether no one may be able to recover the settlement: its escrow and every ledger that had its end lost it.
     pub fn may_be_forgotten(&self, track: &Track) -> bool {
         let lost_ledgers = track.op.legs.iter().filter(|leg| self.excuses(track, leg.kernel)).count();
-        self.excuses(track, track.op.origin) && lost_ledgers >= 2
-            || track.op.kernels().any(|it| self.is_gone(it))
+        let had_its_end = if track.answer() == Some(&Answer::Committed) { track.op.legs.len() } else { 2 };
+        self.excuses(track, track.op.origin) && lost_ledgers >= had_its_end || self.needs_what_is_gone(track)
+    }
+
+    pub fn needs_what_is_gone(&self, track: &Track) -> bool {
+        track.op.kernels().any(|kernel| self.is_gone(kernel))
+    }
+
+    /// Whether it is a settlement whose escrow's kernel may meanwhile have gone on by another clock: at another
+    /// copy, after its machine's outage, or on an old disk. A restart of the process hides no time.
+    pub fn may_have_hidden_time(&self, track: &Track) -> bool {
+        let home = track.op.origin;
+        let changes_clock = |window: &Window| {
+            self.has_copies || window.fault.is_none() || window.restarts && self.may_differ(home)
+        };
+        track.op.kind.is_settlement() && self.disturbances(track, home).any(changes_clock)
     }
 
     /// Whether `kernel` may have lost its part of this operation, in a workload that allows that.
@@ -268,10 +284,20 @@ impl Faults {
 
     /// Whether a fault may have made one of the kernel's three copies take over from another.
     pub fn disturbed_during(&self, track: &Track, kernel: usize) -> bool {
+        self.disturbances(track, kernel).next().is_some()
+    }
+
+    fn disturbances(&self, track: &Track, kernel: usize) -> impl Iterator<Item = &Window> {
         let ended = track.ended().unwrap_or(NEVER);
-        let during =
-            |window: &Window| window.from <= ended && track.op.at <= window.until + self.recovery + SECOND;
-        self.windows.iter().any(|window| window.kernel == kernel && during(window))
+        self.windows.iter().filter(move |it| {
+            it.kernel == kernel && it.from <= ended && track.op.at <= it.until + self.recovery + SECOND
+        })
+    }
+
+    /// Whether the kernel's disk was full at any time from just before `t` on.
+    pub fn is_full_after(&self, workload: &Workload, kernel: usize, t: Micros) -> bool {
+        let later = self.windows.iter().filter(|it| it.kernel == kernel && t <= it.until + DELIVERY);
+        later.filter_map(|it| it.fault).any(|it| workload.faults[it].get_ref().kind == FaultKind::FullDisk)
     }
 
     pub fn on_path<'a>(&'a self, op: &'a Operation) -> impl Iterator<Item = &'a Window> {

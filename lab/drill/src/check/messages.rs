@@ -31,6 +31,10 @@ pub fn check(run: &Run, findings: &mut Findings) {
             arrivals.entry(*id).or_default().push(*number);
         }
     }
+    let mut callers = HashMap::<_, u64>::default();
+    for leg in run.tracks.iter().flat_map(|track| &track.op.legs) {
+        *callers.entry((leg.kernel, leg.ledger)).or_default() += 1;
+    }
     let mut failures = HashMap::default();
     for (here, record) in &run.escrows {
         for notice in &record.notices {
@@ -52,8 +56,10 @@ pub fn check(run: &Run, findings: &mut Findings) {
             let never_ran = failure.effect == Effect::DidNotRun;
             findings.require(!never_ran || arrived.is_empty(), 3, "a message that failed had run", example);
             let lost = failure.code == Code::PeerRestarted && may_be_lost;
+            let lacked_room = run.faults.is_full_after(&run.workload, target.kernel, op.at)
+                || callers[&(target.kernel, target.ledger)] > run.workload.limits().vat_queue_entries;
             findings.require(
-                lost || failure.code == Code::QueueFull,
+                lost || failure.code == Code::QueueFull && lacked_room,
                 4,
                 "a message failed with no disk lost",
                 example,

@@ -104,8 +104,7 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
 
 /// Only backpressure, lost state and an outage of its escrow that may have hidden its timeout may make an operation fail.
 fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str)> {
-    let may_be_late =
-        error.contains("could not measure an outage") && run.faults.disturbed_during(track, track.op.escrow);
+    let may_be_late = error.contains("could not measure an outage") && run.faults.may_have_hidden_time(track);
     if is_backpressure(error) || may_be_late {
         None
     } else if !run.faults.excuses_any(track) {
