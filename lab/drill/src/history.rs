@@ -131,12 +131,6 @@ pub enum Event {
         kernel: usize,
         objects: u64,
     },
-    /// An escrow has since made an object, for the ledger that it connected under this name.
-    Teller {
-        kernel: usize,
-        escrow: usize,
-        name: String,
-    },
     Escrow(Box<EscrowRecord>),
     Ledger(Box<LedgerRecord>),
     Tables(Box<Tables>),

@@ -16,7 +16,7 @@ pub struct Programs {
     /// Only these kernels run it and the other modules, as in `0,7-150`.
     #[arg(long, global = true, value_name = "KERNELS", value_delimiter = ',', value_parser = kernels)]
     only: Vec<RangeInclusive<usize>>,
-    /// Deploy the modules in this directory (`escrow.wasm`, `ledger.wasm`, `bench.wasm`, `drill.wasm`).
+    /// Deploy the modules in this directory (`escrow.wasm`, `ledger.wasm`, `directory.wasm`, `bench.wasm`, `drill.wasm`).
     #[arg(long, global = true, value_name = "DIR")]
     modules: Option<PathBuf>,
     /// Swap on a test vat, with the messages of 0.5: a hold object, a reserve, a commit and a receipt for each leg.
@@ -44,28 +44,9 @@ impl Programs {
         self.only.is_empty() || self.only.iter().any(|range| range.contains(&kernel))
     }
 
-    pub fn has_other_modules(&self, kernel: usize) -> bool {
-        self.modules.is_some() && self.chooses(kernel)
-    }
-
-    pub fn has_other_escrows(&self) -> bool {
-        self.modules.is_some()
-    }
-
-    /// Whether every escrow and ledger is this release's own, and so can use a directory.
+    /// Whether every escrow and ledger is this release's own.
     pub fn are_all_shipped(&self) -> bool {
         self.modules.is_none() && !self.hold_swaps
-    }
-
-    /// A drill's `escrow` or `ledger`. Escrows are upgraded last, so each is of the other release if any ledger is.
-    pub fn drill_module(
-        &self,
-        kernel: usize,
-        role: &str,
-        built_in: &'static [u8],
-    ) -> Result<Cow<'static, [u8]>> {
-        let chosen = self.only.first().filter(|_| role == "escrow");
-        self.module(chosen.map_or(kernel, |kernels| *kernels.start()), "drill", built_in)
     }
 
     /// The first argument of a drill's `escrow` or `ledger`.

@@ -23,8 +23,8 @@ pub fn check(run: &Run, findings: &mut Findings) {
     if run.is_unbroken() {
         stocked(run, &standing, findings);
     }
-    // By ledger kernel and escrow kernel: the test vat's ledger, and one of 0.5, keeps a reference to each escrow that has
-    // reserved in it. Today's ledger keeps one only to each that has reserved for a `when`.
+    // By ledger kernel and escrow kernel: the test vat's ledger keeps a reference to each escrow that has
+    // reserved in it. The shipped ledger keeps one only to each that has reserved for a `when`.
     let has_when = |kind| matches!(kind, Kind::LongHold | Kind::Throw);
     let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
     for op in run
@@ -99,11 +99,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             findings.require(counted, 0, "objects were not counted before load", example);
             let lent: u64 =
                 workload.peers[kernel].keys().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
-            let tellers = BTreeSet::from_iter(run.others.iter().filter_map(|event| match event {
-                Event::Teller { kernel: its, escrow, name } if *its == kernel => Some((escrow, name)),
-                _ => None,
-            }));
-            let needed = baseline.map(|objects| objects + tellers.len() as u64 + rows.imports + lent);
+            let needed = baseline.map(|objects| objects + rows.imports + lent);
             let example = || format!("{}, and needs {needed:?} objects", example());
             let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;
             findings.require(is_tidy, 5, "garbage remains", example);

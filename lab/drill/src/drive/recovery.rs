@@ -23,11 +23,8 @@ const DIRECTORY: &str = "directory";
 /// The last of the kernels with the fewest faults, of those that keep their state.
 pub fn directory_kernel(workload: &Workload, programs: &Programs) -> Result<Option<usize>> {
     let intact = Vec::from_iter((0..workload.kernels).rev().filter(|kernel| !workload.loses(*kernel)));
-    if !programs.are_all_shipped() {
-        ensure!(
-            intact.len() == workload.kernels,
-            "only this release's escrow and ledger outlast a lost disk"
-        );
+    if programs.hold_swaps {
+        ensure!(intact.len() == workload.kernels, "--hold-swaps outlasts no lost disk");
         return Ok(None);
     }
     let calmest = intact.into_iter().min_by_key(|kernel| workload.faults_on(*kernel).count());
@@ -36,7 +33,8 @@ pub fn directory_kernel(workload: &Workload, programs: &Programs) -> Result<Opti
 
 pub async fn deploy_directory(site: &Site, kernel: usize, admin: &vatkeep_client::Admin) -> Result<()> {
     if site.directory_kernel == Some(kernel) {
-        let root = admin.deploy(DIRECTORY, vatkeep_vats::DIRECTORY, &()).await?;
+        let module = site.programs.module(kernel, DIRECTORY, vatkeep_vats::DIRECTORY)?;
+        let root = admin.deploy(DIRECTORY, &module, &()).await?;
         site.board.post(DIRECTORY, &site.kernels[kernel].client.call::<String>(root, "address", &()).await?);
     }
     Ok(())

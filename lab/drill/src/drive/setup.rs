@@ -57,12 +57,6 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
         !(site.programs.hold_swaps && needs_examples.contains(&true)),
         "--hold-swaps has no `pipelined`, `long_hold`, `throw` or `handoff`"
     );
-    let is_mixed = (0..site.workload.kernels)
-        .any(|it| site.programs.has_other_modules(it) != site.programs.has_other_modules(0));
-    ensure!(
-        !(is_mixed && site.workload.uses(Kind::Throw)),
-        "a network of two releases' modules has no `throw`"
-    );
     site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
     site.network.start_all().await?;
     let mut kernels = JoinSet::new();
@@ -154,7 +148,7 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
     let deploy_one = move |role: &'static str, place: usize| async move {
         let (name, module) =
-            (format!("{role}-{place}"), site.programs.drill_module(kernel, role, vatkeep_vats::DRILL)?);
+            (format!("{role}-{place}"), site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?);
         anyhow::Ok((
             admin.deploy(&name, &module, &(site.programs.drill_role(role), kernel, place)).await?,
             name,

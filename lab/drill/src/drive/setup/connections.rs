@@ -2,11 +2,10 @@
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::de::IgnoredAny;
 use vatkeep_rig::examples;
 
 use super::{Program, Roster, Site};
-use crate::{history::Event, workload::Workload};
+use crate::workload::Workload;
 
 const CALLS_AT_ONCE: usize = 32;
 
@@ -37,16 +36,7 @@ pub async fn connect(
     let one = |pair: usize| async move {
         let (escrow, (peer, roster)) = (pair / peers.len(), peers[pair % peers.len()]);
         let ledgers = Vec::from_iter((0..).zip(roster).map(|(place, it)| (ledger_name(peer, place), it.1)));
-        let root = escrows[escrow].example;
-        // An escrow of 0.5 has no `connect_all`, and a later ledger refuses it unless it has connected.
-        if site.programs.has_other_escrows() && !site.programs.has_other_modules(peer) {
-            for (name, ledger) in ledgers {
-                client.call::<IgnoredAny>(root, "connect", &(&name, ledger)).await?;
-                site.record(Event::Teller { kernel, escrow, name });
-            }
-            return Ok(());
-        }
-        examples::connect_all(client, root, &ledgers).await
+        examples::connect_all(client, escrows[escrow].example, &ledgers).await
     };
     Ok(stream::iter(0..escrows.len() * peers.len())
         .map(one)
