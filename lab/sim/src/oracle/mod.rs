@@ -32,6 +32,8 @@ struct KernelModel {
     lacked_space_at_us: Option<u64>,
     /// `all_made_bytes` when its disk was first full.
     made_before_full_bytes: Option<usize>,
+    /// Calls of which the world has yet to say what outboxes they met.
+    sent_for_clients: Vec<Id>,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,
 }
@@ -310,6 +312,7 @@ impl Oracle {
             expiry: None,
             failed_at_once: false,
             for_client: sender.and(self.made.for_client),
+            met_a_long_outbox: false,
             declined: None,
             last_crank_us: None,
             outlived_key: false,
@@ -317,6 +320,9 @@ impl Oracle {
             ran_in_lost_history,
             waits,
         };
+        if let Some(vat) = call.for_client.and(sender) {
+            self.kernels[vat.kernel].sent_for_clients.push(id);
+        }
         match sender.filter(|_| target.kind == Kind::Object) {
             Some(vat) => [vat.kernel, self.home(target.id)]
                 .into_iter()

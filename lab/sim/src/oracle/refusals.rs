@@ -12,9 +12,12 @@ use super::{
 
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
-/// An outbox may shed clients' calls once this many calls wait in it, and one is this old.
+/// An outbox may shed clients' calls once it is long, this many calls wait in it, and one is this old.
 const SWAMPED_CALLS: usize = 64;
 const SWAMPED_US: u64 = 500_000;
+/// An outbox is long with more entries than this, or more bytes.
+const LONG_ENTRIES: u64 = 256;
+const LONG_BYTES: u64 = 128 << 10;
 /// A kernel may take this long to see that its disk has room again.
 const LOOK_US: u64 = 2_000_000;
 /// What a call that finishes something may add to a full disk.
@@ -181,8 +184,20 @@ impl Oracle {
             || self.calls().any(|(_, call)| call.for_client == Some(id) && self.met_a_swamped_outbox(call))
     }
 
+    pub fn has_sent_for_clients(&self, kernel: usize) -> bool {
+        !self.kernels[kernel].sent_for_clients.is_empty()
+    }
+
+    /// The entries and bytes in each of the kernel's outboxes, which have not shrunk since it last sent for a client.
+    pub fn measure_outboxes(&mut self, kernel: usize, mut outboxes: impl Iterator<Item = (u64, u64)>) {
+        let is_long = outboxes.any(|(entries, bytes)| entries > LONG_ENTRIES || bytes > LONG_BYTES);
+        for id in std::mem::take(&mut self.kernels[kernel].sent_for_clients) {
+            self.call_mut(id).met_a_long_outbox = is_long;
+        }
+    }
+
     fn met_a_swamped_outbox(&self, call: &Call) -> bool {
-        let Some(sender) = call.for_client.and(call.sender) else { return false };
+        let Some(sender) = call.sender.filter(|_| call.met_a_long_outbox) else { return false };
         let was_waiting = |(_, it): &(Id, &Call)| {
             matches!(it.sent, Sent::At(stamp) if stamp.kernel == sender.kernel)
                 && it.turn < call.turn
@@ -298,18 +313,25 @@ mod tests {
 
     #[test]
     fn only_a_clients_call_may_be_shed_and_only_behind_a_long_and_old_outbox() {
-        let cases = [(true, 64, 500_000), (false, 64, 500_000), (true, 60, 500_000), (true, 64, 400_000)];
-        let may_be_shed = cases.map(|(is_for_client, waiting, age_us)| {
+        let cases = [
+            (true, 64, 257, 500),
+            (false, 64, 257, 500),
+            (true, 60, 257, 500),
+            (true, 64, 257, 400),
+            (true, 64, 256, 500),
+        ];
+        let may_be_shed = cases.map(|(is_for_client, waiting, entries, age_ms)| {
             let (mut oracle, object, _) = two_calls();
             let send =
                 |oracle: &mut Oracle| oracle.send(Some(NEAR), Label::new(object, Kind::Object), "go", false);
             let client = oracle.send(None, Label::new(object, Kind::Object), "client", false);
             (0..waiting).for_each(|_| _ = send(&mut oracle));
-            (oracle.now_us, oracle.made.for_client) = (age_us, is_for_client.then_some(client));
+            (oracle.now_us, oracle.made.for_client) = (age_ms * 1000, is_for_client.then_some(client));
             let last = send(&mut oracle);
+            oracle.measure_outboxes(0, [(entries, 0)].into_iter());
             oracle.may_turn_away(last, Some(0), Code::OutboxFull)
         });
-        assert_eq!(may_be_shed, [true, false, false, false]);
+        assert_eq!(may_be_shed, [true, false, false, false, false]);
     }
 
     #[test]

@@ -278,6 +278,17 @@ impl World {
         );
     }
 
+    fn measure_outboxes(&mut self, machine: usize) {
+        let kernel = self.machines[machine].kernel;
+        if self.stage.borrow().oracle.has_sent_for_clients(kernel) && self.machines[machine].leader.is_some()
+        {
+            let peers =
+                self.without_counting_waits(machine, |world| world.peek(machine, |engine| engine.peers()));
+            let outboxes = peers.iter().flatten().map(|peer| (peer.outbox_entries, peer.outbox_bytes));
+            self.stage.borrow_mut().oracle.measure_outboxes(kernel, outboxes);
+        }
+    }
+
     pub(super) fn step(&mut self, machine: usize) -> Result<(), Error> {
         let (now_us, leader) = (self.now_us, self.machines[machine].leader.as_mut());
         if leader.and_then(|leader| leader.step_at_us.take_if(|at_us| *at_us <= now_us)).is_none() {
@@ -286,6 +297,7 @@ impl World {
         let budget_us = self.rng.u64(1..=self.setup.budget_us);
         let has_more = self.drive(machine, |engine| engine.work(budget_us))?;
         self.check_backlog(machine);
+        self.measure_outboxes(machine);
         // A node's turns are far more even than these, so batches must also be safe if they end anywhere.
         let ends_early = self.rng.u32(..8) == 0;
         let leader = self.leader(machine);
