@@ -52,6 +52,8 @@ def barred(method: str, why: str) -> Callable[[Record], None]:
 
 
 FORGERIES = [
+    ("only a fault turns", lambda r: r.op("pay")["tries"].append([0, 0, "Busy", "did_not_run"])),
+    ("only a limit that", lambda r: result(r.ended("pay", "refunded")).update(code="over_limit")),
     ("a call runs once", lambda r: r.state["bumps"].update(north=r.state["bumps"]["north"] + 1)),
     ("a call runs once", lambda r: r.op("bump").update(body={"error": {"effect": "did_not_run"}})),
     ("a call is answered", lambda r: r.op("pay").update(t1=1e9)),

@@ -32,16 +32,20 @@ def data(op: dict) -> dict:
     return error(op).get("data") if isinstance(error(op).get("data"), dict) else {}
 
 
+def amount_of(op: dict) -> int:
+    """The most that it can move. A payment may be returned, through another escrow."""
+    terms = op["args"][0] if op["args"] and isinstance(op["args"][0], dict) else {}
+    return 2 * terms.get("amount", 0) + sum(abs(it[2]) for it in op.get("legs", []) + terms.get("items", []))
+
+
 class Judge:
     def __init__(self, events: list[dict]) -> None:
         self.tested, self.broken, self.zero = Counter(), defaultdict(list), events[0]["t0"]
         self.ops, self.faults, self.losses, states = (
             [it for it in events if it["e"] == kind] for kind in ("op", "fault", "loss", "state")
         )
-        self.by_method, self.limit = (
-            defaultdict(list),
-            next(it for it in events if it["e"] == "head").get("limit", 10**9),
-        )
+        self.by_method, self.head = defaultdict(list), next(it for it in events if it["e"] == "head")
+        self.amounts = [(op["t0"], amount_of(op)) for op in self.ops]
         for op in self.ops:
             if op.get("body"):
                 self.by_method[op["method"]].append(op)
@@ -124,6 +128,9 @@ class Judge:
                     op,
                     op["tries"][-2:],
                 )
+            for t0, t1, code, _ in op["tries"]:
+                if code in ("Busy", "OutboxFull", "QueueFull"):
+                    self.claim("only a fault turns a call away", self.may_lack_room(t0, t1), op, code)
             if error(op):
                 self.claim(
                     "an error has its fields", {"code", "effect", "message", "retry"} <= set(error(op)), op
@@ -146,6 +153,16 @@ class Judge:
                 self.claim(
                     "an error says whether to repeat", "repeat" in data(op) or "outcome" in data(op), op
                 )
+
+    def may_lack_room(self, t0: float, t1: float) -> bool:
+        """With the usual limits, this load fills no queue until a fault does."""
+        return self.head["tight"] or any(
+            it["t0"] <= t1 and t0 <= it.get("t1", math.inf) + 60 for it in self.faults
+        )
+
+    def may_pass_the_limit(self, op: dict) -> bool:
+        """No mandate can have moved or held more than all that had been asked for."""
+        return self.head["limit"] < sum(amount for t0, amount in self.amounts if t0 <= op["t1"])
 
     def counts(self) -> None:
         for name, count in self.state["bumps"].items():
@@ -181,7 +198,7 @@ class Judge:
                 if line["id"] and (not was_lost):
                     self.claim(
                         "M23: a mandate stays within its limit",
-                        abs(nets[names.get(line["escrow"])]) <= self.limit,
+                        abs(nets[names.get(line["escrow"])]) <= self.head["limit"],
                         name,
                         line,
                     )
@@ -209,7 +226,7 @@ class Judge:
                 self.claim(
                     "a mandate's net is the sum of its legs", it["net"] == nets[it["name"]], name, it, nets
                 )
-                self.claim("a mandate stays within its limit", abs(it["net"]) <= self.limit, name, it)
+                self.claim("a mandate stays within its limit", abs(it["net"]) <= self.head["limit"], name, it)
         asked = {
             op["args"][0]["id"]
             for method in ("pay", "settle", "request", "submit_file")
@@ -297,6 +314,8 @@ class Judge:
                 )
                 if code in ("cancelled", "request_declined"):
                     self.claim("only what someone cancelled or declined is called so", id in enders, op)
+                if code == "over_limit":
+                    self.claim("only a limit that is in reach is passed", self.may_pass_the_limit(op), op)
                 if code == "expired" and not self.skewed(op["t1"]):
                     self.claim(
                         "nothing expires early",

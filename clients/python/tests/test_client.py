@@ -92,11 +92,6 @@ def test_a_read_stores_nothing_and_waits_and_refusals_are_counted(cluster: Clust
         return next(float(line.split()[-1]) for line in lines if line.startswith(f"vatkeep_{name} "))
 
     client, probe = cluster.client(), cluster.deploy_probe()
-    # The probe lists no routine methods, so the first calls of each go in the record of actions.
-    for _ in range(100):
-        client.read(probe, "kept")
-        with pytest.raises(Rejected):
-            client.read(probe, "absent")
     records = metric("records_total")
     for _ in range(50):
         assert client.read(probe, "kept") is None
@@ -105,7 +100,7 @@ def test_a_read_stores_nothing_and_waits_and_refusals_are_counted(cluster: Clust
     with pytest.raises(Refused, match="UnknownUrl"):
         client.read(Ref("0" * 32), "kept")
     assert metric("records_total") == records
-    assert metric('call_wait_seconds_count{vat="probe",method="kept"}') == 150
+    assert metric('call_wait_seconds_count{vat="probe",method="kept"}') == 50
     assert metric('client_refusals_total{cause="UnknownUrl"}') == 1
     assert "absent" not in cluster.get(0, "/metrics")
 

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use serde_json::Value;
+use vatkeep_client::{Code, Effect, Json, Request};
 use vatkeep_local::Network;
 
 use crate::harness::{World, committed, eventually};
 
 /// Settlements that come further apart than this never share a message.
-const APART: std::time::Duration = std::time::Duration::from_millis(65);
+const APART: Duration = Duration::from_millis(65);
 
 async fn vat(at: &crate::harness::At, name: &str) -> Value {
     at.rows("vat list").await.into_iter().find(|vat| vat["name"] == name).unwrap()
@@ -81,9 +83,20 @@ async fn a_full_outbox_is_critical_refuses_new_work_and_drains_whole() {
 
     assert_eq!(world.at(0).until("check", "the outbox to k2 is full").await.code, Some(2));
     tokio::time::sleep(APART).await;
-    let refused =
-        world.at(0).run(format_args!("call escrow settle '{}' --timeout 1", world.terms("refused", 1))).await;
-    assert!(refused.err.contains("OutboxFull") || refused.err.contains("TimedOut"), "{refused:?}");
+    let client = world.network.client(0);
+    let try_once = async |id: String| {
+        let args = Json::of(&(world.terms(&id, 1),)).unwrap();
+        let request = Request::call(world.example.escrow, "settle", args, Some(id));
+        let reply = tokio::time::timeout(Duration::from_secs(60), client.attempt(&request)).await;
+        reply.expect("it was taken").and_then(|reply| reply.decode::<Value>()).unwrap_err()
+    };
+    for refused in futures::future::join_all((0..30).map(|n| try_once(format!("refused-{n}")))).await {
+        assert_eq!(
+            (refused.code, refused.effect, refused.retry),
+            (Code::OutboxFull, Effect::DidNotRun, true)
+        );
+    }
+    assert_eq!(world.account(0).await, (0, 20));
 
     world.restart(2).await;
     futures::future::try_join_all(accepted).await.unwrap();

@@ -73,6 +73,30 @@ async fn an_upgrade_that_changes_a_record_type_under_10_000_holds_loses_nothing_
 }
 
 #[tokio::test]
+async fn ten_thousand_waiting_calls_outlast_an_upgrade_and_a_crash_on_their_old_code() {
+    const CALLS: usize = 10_000;
+    let world = World::new().await;
+    let (at, client) = (world.at(0), world.network.client(0));
+    let probe = Ref(world.network.deploy(0, "probe", vatkeep_vats::PROBE, json!([])).await.unwrap());
+    for _ in 0..CALLS {
+        let client = client.clone();
+        tokio::spawn(async move { client.call::<u64>(probe, "add_later", &(1, 3_600_000)).await });
+    }
+    let waiting = async |flags: &str| {
+        let rows = at.rows(format_args!("vat calls probe --all {flags}")).await;
+        Vec::from_iter(rows.iter().map(|call| call["id"].clone()))
+    };
+    eventually("each was waiting", async || waiting("").await.len() == CALLS).await;
+    let before = waiting("").await;
+
+    at.put("probe.wasm", [vatkeep_vats::PROBE, b"\0\x01\0"].concat());
+    at.ok("vat upgrade probe probe.wasm").await;
+    world.network.kill(0);
+    world.restart(0).await;
+    assert!(waiting("--stuck").await == before);
+}
+
+#[tokio::test]
 async fn a_settlement_that_old_code_began_is_cancelled_and_refunded() {
     let world = World::new().await;
     let escrow = world.at(0);
