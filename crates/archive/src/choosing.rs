@@ -111,6 +111,7 @@ impl Archive {
         Ok(Point {
             stream: chosen.stream,
             incarnation: chosen.start.incarnation,
+            first_incarnation: all.iter().map(|it| it.start.incarnation).fold(u64::MAX, u64::min),
             at: chosen.moment.at,
             unfinished: all.iter().rfind(is_unfinished).map(|it| it.moment.at),
             index: chosen.moment.index,

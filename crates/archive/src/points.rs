@@ -12,6 +12,8 @@ use crate::{
 pub struct Point {
     pub stream: StreamId,
     pub incarnation: u64,
+    /// The earliest that the archive has a stream of.
+    pub first_incarnation: u64,
     /// It has nothing that was confirmed after this.
     pub at: Time,
     /// The kernel is known to have run until this later time, but had not finished sending its rows.

@@ -19,13 +19,15 @@ use crate::shown::Shown;
 pub enum OperatorVerb {
     /// At your own machine: make your private key, and print the public one
     Keygen { file: PathBuf },
-    /// Let the holder of a key give commands, or change their role
+    /// Let the holder of a key give commands, or change their role. A lower one revokes the URLs that they were shown
     Add {
         name: String,
         key: PublicKey,
         /// viewer, auditor, operator or admin
         #[arg(long)]
         role: Role,
+        #[command(flatten)]
+        shown: Shown,
     },
     /// Refuse an operator's keys for good, end the commands that they are running, and revoke the URLs that they were shown
     Withdraw {
@@ -65,14 +67,20 @@ impl OperatorVerb {
                     .rows(&["NAME", "ROLE", "KEY"], &all, |it| cells![it.name, role(it), it.key])
                     .map(Exit::from);
             }
-            Self::Add { name, key, role } => {
+            Self::Add { name, key, role, shown } => {
+                let mut may_be_lowered = false;
                 let mut pass = Pass { name, key: key.to_string(), role, changes: 0, withdrawn: false };
                 if let Some(was) = known().await?.into_iter().find(|it| it.key == pass.key) {
                     ensure!(!was.withdrawn, "that key has been withdrawn for good; make a new one");
                     ensure!(was.name == pass.name, "that key is {}'s", was.name);
                     pass.changes = was.changes.saturating_add(1);
+                    may_be_lowered = role < was.role || role < Role::Admin && was.changes > 0;
                 }
-                (vec![pass.clone()], None, format!("{} has the role {role}.", pass.name))
+                (
+                    vec![pass.clone()],
+                    may_be_lowered.then_some(shown),
+                    format!("{} has the role {role}.", pass.name),
+                )
             }
             Self::Withdraw { operator, shown } => {
                 let mut passes = known().await?;
@@ -94,7 +102,7 @@ impl OperatorVerb {
             && let Err(why) = async { shown.revoke(&Console::open(global).await?, &changes).await }.await
         {
             return unfinished(format!(
-                "The key is refused, but URLs that they were shown may still work, so repeat this: {why:#}."
+                "It is in force, but URLs that they were shown may still work, so repeat this: {why:#}."
             ));
         }
         output.done(done).map(Exit::from)

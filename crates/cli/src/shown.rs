@@ -1,4 +1,4 @@
-//! The URLs that an operator was shown, which would outlast their withdrawal. A service may be using one, so none is revoked unasked.
+//! The URLs that an operator was shown, which would outlast their withdrawal or a lower role. A service may be using one, so none is revoked unasked.
 
 use std::collections::BTreeMap;
 
@@ -54,8 +54,14 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
+    let (mut role, mut is_lowered) = (None, false);
     let take = |actions: Vec<Action>| {
         for Action { what, .. } in &actions {
+            if what.contains(&passes[0].key) {
+                let given = what.rsplit_once(" the role ").and_then(|it| it.1.parse::<Role>().ok());
+                is_lowered = given.is_some() && given < role || is_lowered && !what.starts_with(SETTLED);
+                role = given.or(role);
+            }
             if what == RESTORED {
                 in_doubt = Vec::from_iter(passes);
             }
@@ -72,6 +78,9 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     };
     Pages::ALL.walk(async |paging| ask!(console, Command::Actions { paging } => Actions), take).await?;
     let mut live = Vec::new();
+    if !passes[0].withdrawn && !is_lowered && in_doubt.is_empty() {
+        return Ok(live);
+    }
     for (from, ids) in places {
         let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;
         live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));

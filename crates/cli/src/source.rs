@@ -54,9 +54,12 @@ impl Source {
         }
         let time = self.at.unwrap_or(Time::LATEST);
         let (point, archive) = using(operator, |archive| Ok((archive.find(time, self.stream)?, archive)))?;
-        let known = operator.dir.last_incarnation()?.0;
+        let known = match operator.dir.last_incarnation()?.0 {
+            0 => point.first_incarnation,
+            known => known,
+        };
         ensure!(
-            self.stream.is_some() || known == 0 || point.incarnation <= known,
+            self.stream.is_some() || point.incarnation <= known,
             "the archive ends with incarnation {}, but this directory knows of none after {known}, so that may be a \
              rehearsal's. Give --stream {} for it, or another from `vatkeep archive list`",
             point.incarnation,

@@ -76,11 +76,12 @@ pub fn consequences(
         }
     }
     let (last, wanted) = (Applied::load(dir)?.0, Applied::of(roster, config).0);
+    let is_new = last.is_empty() && !dir.may_have_run()?;
     for (what, present) in Applied::of(&before, was).0 {
-        let is_by_hand = !last.is_empty() && last.get(&what) != Some(&present);
+        let is_by_hand = !is_new && last.get(&what) != Some(&present);
         if let Some(wanted) = wanted.get(&what).filter(|wanted| is_by_hand && **wanted != present) {
             consequences.push(format!(
-                "no file that was applied here gave {present} for {what}, and this one makes that {wanted}"
+                "no earlier file is known to have given {present} for {what}, and this one makes that {wanted}"
             ));
         }
     }

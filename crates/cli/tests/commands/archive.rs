@@ -259,4 +259,6 @@ async fn a_rehearsal_in_another_directory_is_not_restored_unasked() {
     }
     at.refuses("restore --archive --yes", "--stream").await;
     twin.ok("restore --archive --yes").await;
+    fs::remove_file(at.0.join("incarnation")).unwrap();
+    at.refuses("restore --archive --yes", "--stream").await;
 }

@@ -224,6 +224,21 @@ async fn a_vat_with_other_arguments_is_reported_and_does_not_hold_up_the_referen
 }
 
 #[tokio::test]
+async fn a_kernel_that_has_run_with_no_note_of_the_last_file_has_no_address_changed_unasked() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let kernel = entry(&at, "machines = ['a']").await;
+    drop(shop.run(&at).await);
+    at.put("network.toml", format!("version = 1\nmachines.a = '127.0.0.2'\n{kernel}"));
+    let roster = || fs::read_to_string(at.0.join("roster.toml")).unwrap();
+
+    assert_ne!(at.run("apply network.toml").await.code, Some(0));
+    assert!(!roster().contains("127.0.0.2"));
+    at.run("apply network.toml --yes").await;
+    assert!(roster().contains("127.0.0.2"));
+}
+
+#[tokio::test]
 async fn an_address_for_clients_follows_its_machine_unless_it_was_set_by_hand() {
     let mut shop = Workshop::new();
     let at = shop.init("alpha").await;

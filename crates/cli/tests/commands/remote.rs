@@ -260,6 +260,28 @@ async fn a_withdrawal_is_not_done_while_a_url_that_the_operator_was_shown_works(
 }
 
 #[tokio::test]
+async fn a_lower_role_takes_back_the_urls_that_the_operator_was_shown() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    let root = ada.ok("vat deploy ledger example:ledger").await;
+    let key = bank.ok("operator list").await.split_whitespace().last().unwrap().to_owned();
+    bank.ok(format_args!("operator add ada {key} --role admin")).await;
+
+    let demote = format!("operator add ada {key} --role operator");
+    for _ in 0..2 {
+        assert_eq!(bank.run(&demote).await.code, Some(3));
+    }
+    bank.ok(format_args!("{demote} --yes")).await;
+
+    bank.refuses(format_args!("call {root} summary"), "UrlRevoked").await;
+    ada.ok("call ledger reader").await;
+    bank.ok(&demote).await;
+}
+
+#[tokio::test]
 async fn an_auditor_makes_no_call_on_a_vat_that_is_no_escrow() {
     let mut shop = Workshop::new();
     let bank = shop.init("bank").await;
