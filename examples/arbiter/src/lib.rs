@@ -7,7 +7,7 @@
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
     Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id, deal_name, earlier_deal_name,
-    escrow::CONDITIONS_GRANT,
+    escrow::{CONDITIONS_GRANT, Evidence},
 };
 
 vat!(Arbiter, Buyer, Seller, Verdicts);
@@ -248,6 +248,34 @@ impl Arbiter {
         Ok((Open { is_interrupted, ..open }, status))
     }
 
+    /// Takes back a funded deal that a restore has lost. A repeat of its `open` gives new parties.
+    fn adopt(&mut self, id: &str, Evidence { status, submitted, when_from, .. }: &Evidence) {
+        let earlier = self.deals.get(id);
+        if *when_from != Some(vatkeep_sdk::address())
+            || earlier.as_ref().is_some_and(|it| !it.is_refused() || it.deal.settlement == status.id)
+        {
+            return;
+        }
+        earlier.inspect(|it| _ = it.resolver.reject("the escrow refused the deal"));
+        let expires = submitted.map_or(now(), |at| at.min(now())) + TERM;
+        let (when, resolver) = Promise::open_for(Duration::from_millis(expires.0.saturating_sub(now().0)));
+        let (outcome, answer) = Promise::open();
+        answer.fulfil(status.clone());
+        let deal = Deal { settlement: status.id.clone(), expires, verdict: None };
+        self.deals.insert(
+            id,
+            &Open {
+                deal,
+                resolver,
+                outcome,
+                attempt: random(),
+                when: Some(when),
+                is_interrupted: true,
+                secret: None,
+            },
+        );
+    }
+
     fn note_earlier_deals(&mut self, may_be_lost: bool) {
         self.earlier = if may_be_lost { Earlier::MayBeLost } else { Earlier::Known };
         if may_be_lost { UNLISTED.raise("arbiter") } else { UNLISTED.clear("arbiter") }
@@ -423,11 +451,17 @@ pub struct Verdicts {
 
 #[methods]
 impl Verdicts {
-    pub fn when(&self, settlement: String) -> Result<(Promise<()>,)> {
-        let when = self.arbiter.read(|arbiter| {
-            arbiter.deals.get(deal_name(&settlement)?).filter(|open| open.deal.settlement == settlement)?.when
-        });
-        Ok((when.ok_or("there is no such deal")?,))
+    pub async fn when(this: Ref<Self>, settlement: String) -> Result<(Promise<()>,)> {
+        const UNKNOWN: &str = "there is no such deal";
+        let (arbiter, id) = (this.read(|it| it.arbiter), deal_name(&settlement).ok_or(UNKNOWN)?);
+        let find =
+            || arbiter.read(|it| it.deals.get(id).filter(|open| open.deal.settlement == settlement)?.when);
+        if find().is_none() {
+            let evidence = arbiter.read(|it| it.escrow.evidence(&settlement, None)).await?;
+            let funded = evidence.filter(|it| it.status.funded).ok_or(UNKNOWN)?;
+            arbiter.update(|it| it.adopt(id, &funded));
+        }
+        Ok((find().ok_or(UNKNOWN)?,))
     }
 }
 

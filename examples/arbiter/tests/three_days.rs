@@ -489,3 +489,37 @@ fn no_client_can_settle_under_a_refused_deals_id() {
     assert_eq!(world.remote(parties.seller).status().wait(), Ok(None));
     world.remote(parties.buyer).release().wait().unwrap_err();
 }
+
+#[test]
+fn a_deal_that_a_restored_arbiter_lacks_can_be_decided_or_else_expires() {
+    for ending in ["ruled", "released", "expired"] {
+        let world = World::new();
+        let sale = Sale::open(&world);
+        sale.seller.refund().wait().unwrap();
+        let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+        let legs =
+            |amount: i64| vec![Leg::new(teller("east"), 1, -amount), Leg::new(teller("west"), 1, amount)];
+        let backup = world.backup(sale.kernels[0]);
+        let expires = sale.arbiter.open("bell", legs(50)).wait().unwrap().expires;
+        world.advance(DAY);
+        world.restore(sale.kernels[0], &backup);
+        world.advance(DAY / 24);
+        sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+        world.advance(Duration::from_secs(60));
+        assert_eq!(sale.arbiter.deal("bell").wait().unwrap().expires, expires);
+        match ending {
+            "ruled" => sale.arbiter.rule("bell", Ruling::Release, "-").wait().unwrap(),
+            "released" => {
+                assert!(sale.arbiter.open("bell", legs(49)).wait().is_err());
+                world
+                    .remote(sale.arbiter.open("bell", legs(50)).wait().unwrap().buyer)
+                    .release()
+                    .wait()
+                    .unwrap()
+            }
+            _ => world.advance(2 * DAY),
+        }
+        world.run();
+        assert_eq!(sale.spendable(), if ending == "expired" { [500, 0] } else { [450, 50] });
+    }
+}

@@ -121,14 +121,17 @@ impl Screen {
     /// Accepts the settlement `id` until a time, if its legs at screened accounts are just these. It cannot be taken back.
     pub async fn agree(this: Ref<Self>, id: String, legs: Vec<Agreed>, until: Time) -> Result<()> {
         let text = serde_json::to_string(&legs).map_err(|error| error.to_string())?;
-        for ledger in this.read(|screen| screen.check_agreement(&id, &legs, until))? {
-            let door = granted::<Any>(&ledger, LEDGERS_GRANT).with_expiry(PATIENCE);
-            let is_kept: bool =
-                answer(&ledger, PATIENCE, door.call("keep_memo", (&id, &text, until))).await?;
-            ensure!(is_kept, "{}", other_terms(&id));
-        }
+        let check = || this.read(|screen| screen.check_agreement(&id, &legs, until));
+        // Any one ledger's memo puts it in force, so none is kept until all would be.
+        send_memo(check()?, "check_memo", (&id, &text, until)).await?;
+        let ledgers = check()?;
         this.update(|screen| screen.keep_agreement(&id, &legs, until));
-        Ok(())
+        send_memo(ledgers, "keep_memo", (&id, &text, until)).await.map_err(|error| {
+            crate::for_now(
+                "unavailable",
+                format_args!("it is in force, but a restore could undo it ({})", error.message()),
+            )
+        })
     }
 
     /// Returns the ledgers of its legs.
@@ -216,6 +219,15 @@ impl Screen {
             is_whole.0
         })
     }
+}
+
+async fn send_memo(ledgers: BTreeSet<String>, method: &str, memo: (&str, &str, Time)) -> Result<()> {
+    for ledger in ledgers {
+        let door = granted::<Any>(&ledger, LEDGERS_GRANT).with_expiry(PATIENCE);
+        let is_kept: bool = answer(&ledger, PATIENCE, door.call(method, memo)).await?;
+        ensure!(is_kept, "{}", other_terms(memo.0));
+    }
+    Ok(())
 }
 
 fn other_terms(id: &str) -> String {

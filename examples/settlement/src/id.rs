@@ -153,6 +153,13 @@ impl Id {
         (bytes[6] >> 4 == 7 && bytes[8] >> 6 == 2 && date >= EARLIEST_DATE).then_some(date)
     }
 
+    /// A file's ID and a place in it, if this has the form of an item's.
+    pub(crate) fn as_item(&self) -> Option<(&str, u32)> {
+        let Self::Text(text) = self else { return None };
+        let (file, digits) = text.rsplit_once('/')?;
+        Some((file, digits.parse().ok().filter(|place: &u32| place.to_string() == digits)?))
+    }
+
     /// An ID of the same deal, if this has the form that arbiters gave them before version 0.6.
     pub(crate) fn as_earlier_deal(&self) -> Option<Self> {
         let Self::Text(text) = self else { return None };

@@ -46,6 +46,8 @@ pub struct Greeting {
     /// Empty if it has none. It is left out if an escrow may have connected the ledger before it had one.
     #[serde(default, rename = "currency")]
     pub currency: Option<String>,
+    #[serde(default, rename = "now")]
+    pub now: Option<Time>,
 }
 
 /// What a ledger has of a try.
@@ -104,16 +106,12 @@ pub enum Listing {
     Funded { is_sound: bool },
 }
 
-/// When a page's tries committed. They follow its entries, where version 0.6 neither wrote nor read anything.
+/// When a page's tries ended, by the ledger's clock. They follow its entries, where version 0.6 neither wrote nor read anything.
 pub type Dates = std::collections::BTreeMap<u64, Time>;
 
-pub fn read_book(page: &[u8]) -> Result<(Vec<Booked>, Dates)> {
+pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(Vec<T>, Dates)> {
     let (entries, rest) = take(page)?;
     Ok((entries, if rest.is_empty() { Dates::new() } else { take(rest)?.0 }))
-}
-
-pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<Vec<T>> {
-    Ok(take(page)?.0)
 }
 
 fn take<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8])> {

@@ -238,3 +238,19 @@ fn a_restored_bank_does_not_call_a_refunded_payment_unknown() {
     assert_eq!(bank.payment(1, "x", None).wait().map_err(code), Err("error: refunded_before".into()));
     assert_eq!(bank.payment(1, "y", None).wait(), Ok(None));
 }
+
+#[test]
+fn an_agreement_that_one_ledger_refuses_is_kept_by_no_other() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let kernel = scheme.kernels[1];
+    let screen = world.deploy::<Screen>(kernel, "screen", screen::run, ());
+    world.deploy::<Ledger>(kernel, "unscreened", vatkeep_settlement::ledger::run, ());
+    let (hook, debits) = (kernel.address_of("screen"), Accounts(Vec::new()));
+    scheme.ledgers[1].screen(Screening { hook, credits: Accounts::all(), debits }).wait().unwrap();
+    let leg = |vat| Agreed { ledger: Some(kernel.address_of(vat)), currency: None, account: 1, amount: 5 };
+    let agree = |legs: Vec<_>| screen.agree("x", legs, scheme.in_an_hour()).wait();
+    let refusal = agree(vec![leg("EUR"), leg("unscreened")]).unwrap_err();
+    assert!(refusal.message().contains("another hook"), "{refusal}");
+    agree(vec![leg("EUR")]).unwrap();
+}

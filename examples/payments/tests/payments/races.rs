@@ -43,6 +43,10 @@ impl Vat for StandIn {
 
 #[methods]
 impl StandIn {
+    pub fn check_memo(&self, _id: String, _text: String, _until: Time) -> bool {
+        true
+    }
+
     pub fn keep_memo(&self, _id: String, _text: String, _until: Time) -> bool {
         true
     }

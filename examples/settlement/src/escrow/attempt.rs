@@ -141,6 +141,8 @@ pub(super) struct Try {
     /// Its ledgers have just agreed to the same legs, or it has only one.
     pub is_firm: bool,
     pub may_wait: bool,
+    /// It is a file's, so no client decides whether it is repeated.
+    pub is_item: bool,
     pub witnessed: Option<Box<Witnessed>>,
 }
 
@@ -169,6 +171,7 @@ impl Try {
             id,
             is_firm: terms.parts.len() == 1,
             may_wait: false,
+            is_item: false,
             witnessed: None,
             leg_count: terms.parts.iter().map(|part| part.moves.len() as u32).sum(),
             is_early: terms.is_early,
@@ -282,7 +285,7 @@ impl Try {
     /// in the vat's queue, through an outage too. With no moment it decides nothing.
     pub fn advance(&mut self, now: Option<Moment>) {
         if let (None, Some(due), Some(now)) = (self.end, self.due, now) {
-            if now > due {
+            if now > due || self.is_item && self.may_be_late(now, due) {
                 self.abort(End::Refunded, Reason::timed_out());
             } else if self.all(Stage::Held) && self.may_be_late(now, due) {
                 let text = "the escrow could not measure an outage, so the timeout may have passed";

@@ -41,6 +41,9 @@ pub struct Evidence {
     /// The ledgers that have yet to answer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaits: Vec<String>,
+    /// The vat that is being asked for its `when` again.
+    #[serde(default, rename = "when_from", skip_serializing_if = "Option::is_none")]
+    pub when_from: Option<String>,
 }
 
 /// When the escrow read a ledger's answer, counted from the settlement's submission.
@@ -58,10 +61,20 @@ impl Try {
     pub fn timing<R>(&mut self, now: Moment, change: impl FnOnce(&mut Self) -> R) -> R {
         let (was_open, ms) = (self.end.is_none(), now.0.saturating_sub(self.begun.0));
         let result = change(self);
-        if ms >= SLOW_MS && was_open && self.end.is_some() {
+        if self.has_when && was_open && self.end.is_some() {
+            self.date_deal(vatkeep_sdk::now());
+        } else if ms >= SLOW_MS && was_open && self.end.is_some() {
             self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms });
         }
         result
+    }
+
+    /// A restore loses count of how long a deal has waited, so that goes by the wall clock. The first date stands.
+    pub fn date_deal(&mut self, at: Time) {
+        let ms = at.0.saturating_sub(self.terms.submitted.0);
+        if self.decided_at().is_none() {
+            self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms });
+        }
     }
 
     /// When it ended. That is its submission unless it was slow, or the escrow has lost the note.
@@ -105,11 +118,18 @@ impl Escrow {
                         timeline,
                         decided_ms,
                         awaits,
+                        when_from: None,
                     });
                 }
             };
         let (mut timeline, mut decided_ms, mut awaits) = (Vec::new(), None, Vec::new());
+        let mut when_from = None;
         if let Some(attempt) = self.attempt(number) {
+            when_from = attempt
+                .terms
+                .when_from
+                .clone()
+                .filter(|_| attempt.end.is_none() && attempt.when == Some(super::recovery::LOST_WHEN));
             let name = |part: usize| attempt.terms.parts[part].name().clone();
             for &Delay { part, is_end, ms } in &attempt.timeline {
                 let step = if is_end { "end" } else { "reserve" }.to_owned();
@@ -121,6 +141,16 @@ impl Escrow {
             awaits
                 .extend((0..attempt.progress.len()).filter(|&part| attempt.progress[part].is_sent).map(name));
         }
-        Some(Evidence { status, submitted, reference, settled_by, legs, timeline, decided_ms, awaits })
+        Some(Evidence {
+            status,
+            submitted,
+            reference,
+            settled_by,
+            legs,
+            timeline,
+            decided_ms,
+            awaits,
+            when_from,
+        })
     }
 }

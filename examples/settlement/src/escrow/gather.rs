@@ -84,9 +84,11 @@ impl Escrow {
     pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
         let (warm, span_ms) = (self.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
         for (part, link) in attempt.terms.parts.iter().zip(links) {
-            if link.is_remote && link.flow == Flow::Open && warm & ledger_bit(&part.ledger) == 0 {
+            let is_cold = warm & ledger_bit(&part.ledger) == 0 || Moment::now() > link.probed + TRUST;
+            if link.is_remote && link.flow == Flow::Open && is_cold {
                 Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
                 self.gathering.warm |= ledger_bit(&part.ledger);
+                self.keep_link(&part.ledger, &Link { probed: Moment::now(), ..self.link(&part.ledger) });
             }
         }
         Ok(())

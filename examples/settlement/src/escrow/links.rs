@@ -49,6 +49,9 @@ pub(super) struct Link {
     /// The history in which it was connected, or last agreed with its ledger.
     pub met_in: u64,
     pub standing: Standing,
+    /// When a try that had company last found room on it. It follows the rest in its row.
+    #[serde(skip)]
+    pub probed: Moment,
 }
 
 impl Link {
@@ -63,6 +66,7 @@ impl Link {
             flow: Flow::Failing,
             met_in: incarnation(),
             standing,
+            probed: Moment(0),
         }
     }
 
@@ -84,7 +88,9 @@ pub(super) fn unavailable(ledger: &str) -> Error {
 
 impl Escrow {
     pub(super) fn find_link(&self, ledger: &str) -> Option<Link> {
-        self.links.get(ledger).map(|row| unpack(&row))
+        let row = self.links.get(ledger)?;
+        let (link, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
+        Some(if rest.is_empty() { link } else { Link { probed: unpack(rest), ..link } })
     }
 
     pub(super) fn link(&self, ledger: &str) -> Link {
@@ -92,7 +98,7 @@ impl Escrow {
     }
 
     pub(super) fn keep_link(&mut self, ledger: &str, link: &Link) {
-        self.links.insert(ledger, &pack(link));
+        self.links.insert(ledger, &pack(&(link, link.probed)));
     }
 
     /// Whether anything may be sent there, now or once there is room.

@@ -125,6 +125,12 @@ pub struct Escrow {
     /// The ends that the log has given back, until their deals are judged.
     #[map(name = "logged_ends")]
     logged_ends: Map<u64, Bytes>,
+    /// One row, unless version 0.6 was the last to run it.
+    #[map(name = "has_witnesses")]
+    has_witnesses: Map<u8, ()>,
+    /// By how many milliseconds each ledger's wall clock was known to be ahead, at its last greeting.
+    #[map(name = "leads")]
+    leads: Map<String, i64>,
     /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
     #[map(name = "gaps")]
     gaps: Map<String, u64>,
@@ -264,6 +270,8 @@ impl Escrow {
             helpers: Map::new(),
             unjudged: Map::new(),
             logged_ends: Map::new(),
+            has_witnesses: Map::new(),
+            leads: Map::new(),
             gaps: Map::new(),
             owed_books: Map::new(),
             returned: Map::new(),
@@ -308,7 +316,10 @@ impl Escrow {
             has_splits: false,
             witnesses: Default::default(),
         });
-        this.update(|escrow| escrow.become_party(this, lacks_nothing));
+        this.update(|escrow| {
+            escrow.has_witnesses.insert(&0, &());
+            escrow.become_party(this, lacks_nothing);
+        });
         this
     }
 
@@ -417,8 +428,8 @@ impl Escrow {
         Ok(status)
     }
 
-    pub fn file(&self, id: String) -> Option<FileStatus> {
-        self.file_status(&id)
+    pub async fn file(this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
+        files::show(this, this.read(|escrow| escrow.file_status(&id))).await
     }
 
     /// Its items' outcomes, in order. If the next has yet to end, it waits a while for that.
@@ -805,8 +816,9 @@ impl Desk {
         files::answer(root, status, file.items.len()).await
     }
 
-    pub fn file(&self, this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.file_status(&id)))
+    pub async fn file(this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
+        let escrow = this.read(|desk| desk.escrow);
+        files::show(escrow, escrow.read(|escrow| escrow.find_for(this, || escrow.file_status(&id)))?).await
     }
 
     /// As [`Escrow::file_outcomes`].

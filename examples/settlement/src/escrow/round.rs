@@ -154,13 +154,13 @@ impl Escrow {
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
-        let Try { when, due, may_wait, is_early, .. } = *deferred;
+        let Try { when, due, may_wait, is_item, is_early, .. } = *deferred;
         let mut fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), deferred.begun);
         fresh.note = deferred.note.clone();
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
         let mut round =
-            vec![self.enter(number, Try { when, due, may_wait, is_early, is_firm: true, ..fresh })];
+            vec![self.enter(number, Try { when, due, may_wait, is_early, is_firm: true, is_item, ..fresh })];
         let answer = self.promise_answer(number, &mut round[0].attempt);
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);

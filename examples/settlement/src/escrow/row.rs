@@ -46,6 +46,7 @@ const SENT: u8 = 8;
 const FINISHED: u8 = 16;
 const UUID: u8 = 32;
 const DUE: u8 = 64;
+const ITEM: u8 = 128;
 
 fn put_count(row: &mut Vec<u8>, mut count: usize) {
     while count >= 0x80 {
@@ -132,7 +133,8 @@ impl Try {
             | (self.outcome as u8) << 2
             | bit(is_finished, FINISHED)
             | bit(matches!(self.id, Id::Uuid(_)), UUID)
-            | bit(self.due.is_some(), DUE);
+            | bit(self.due.is_some(), DUE)
+            | bit(self.is_item, ITEM);
         let mut row = Vec::with_capacity(1024);
         row.extend_from_slice(&[flags, state]);
         put_bytes(&mut row, self.id.as_bytes());
@@ -217,6 +219,7 @@ impl Try {
             is_firm,
             may_wait,
             id_per_payer,
+            is_item: state & ITEM != 0,
             witnessed,
             row,
         }

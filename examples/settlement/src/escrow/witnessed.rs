@@ -72,6 +72,10 @@ impl Try {
         self.witnessed.as_ref().and_then(|it| it.kept.as_ref()).is_some_and(|(fact, _)| *fact == self.end)
     }
 
+    pub fn witness(&self) -> Option<&str> {
+        Some(&self.witnessed.as_ref()?.kept.as_ref()?.1)
+    }
+
     /// After a restore, whether any ledger at all may have a fact that changes it.
     pub fn awaits_every_report(&self) -> bool {
         self.witnessed.is_some()

@@ -26,7 +26,7 @@ const TURN: Duration = Duration::from_secs(1);
 const NO_WITNESS: Alarm = Alarm::new(
     "no_witness",
     "Settlements within this kernel wait until a connected ledger at another has a sealed copy, and none takes one. They go \
-     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected, they wait for the directory.",
+     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected, or after an upgrade from 0.6, the first wait for the directory.",
 );
 
 #[record(compact)]
@@ -39,6 +39,8 @@ pub(super) struct Witnesses {
     pub are_waived: bool,
     /// The directory knows that.
     is_waiver_recorded: bool,
+    /// The directory may lack the act that stops version 0.6, which would recover without the witnesses' facts.
+    is_unannounced: bool,
 }
 
 #[record(compact)]
@@ -60,7 +62,7 @@ pub(super) struct Search {
     asked: Vec<Asked>,
     /// The ledger that it asked last.
     place: Option<String>,
-    /// For the waiver, if there is no ledger to ask.
+    /// For the announcement, or for the waiver if there is no ledger to ask.
     receipt: Option<Promise<()>>,
 }
 
@@ -106,6 +108,15 @@ impl Escrow {
         }
         if self.witnesses.silent_in != incarnation() {
             self.end_silence();
+        }
+    }
+
+    /// After an upgrade.
+    pub(super) fn announce_witnesses(&mut self) {
+        if !self.has_witnesses.contains(&0) {
+            self.has_witnesses.insert(&0, &());
+            self.witnesses.is_unannounced = true;
+            self.log(&Act::Witnessed);
         }
     }
 
@@ -170,7 +181,8 @@ impl Escrow {
         let answered = Vec::from_iter(search.asked.extract_if(.., |it| it.answer.settled().is_some()));
         let witness = answered.iter().find(|it| {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
-            objections.is_some_and(|it| it.is_empty()) && self.link(&it.ledger).standing.epoch == it.epoch
+            let standing = self.link(&it.ledger).standing;
+            objections.is_some_and(|it| it.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
         });
         if witness.is_some() || self.may_do_without(&mut search) {
             self.end_search(this, facts, witness.map(|it| it.ledger.as_str()));
@@ -188,17 +200,25 @@ impl Escrow {
 
     /// Whether there is no ledger to ask, and any directory knows that.
     fn may_do_without(&mut self, search: &mut Search) -> bool {
-        let earlier = search.receipt.take().filter(|_| self.witnesses.are_waived);
-        if self.can_be_witnessed() {
+        let has_none = !self.can_be_witnessed();
+        let earlier = search.receipt.take().filter(|_| self.witnesses.are_waived == has_none);
+        if has_none {
+            self.waive_witnesses(true);
+        } else if !self.witnesses.is_unannounced {
             return false;
         }
-        self.waive_witnesses(true);
         search.receipt =
             earlier.filter(|it| !matches!(it.settled(), Some(Err(_)))).or_else(|| self.receipt());
-        search.receipt.is_none_or(|it| it.settled().is_some())
+        let is_recorded = search.receipt.is_none_or(|it| it.settled().is_some());
+        self.witnesses.is_unannounced &= !is_recorded;
+        search.receipt.take_if(|_| is_recorded && !has_none);
+        is_recorded && has_none
     }
 
     fn ask_another(&mut self, search: &mut Search) {
+        if self.witnesses.is_unannounced {
+            return;
+        }
         let from = search.place.as_ref().map_or(self.witnesses.last.clone(), |last| format!("{last}\0"));
         let Some((ledger, link)) = self.candidates(&from).find(|(name, link)| {
             link.flow == Flow::Open && self.is_ready(link) && search.asked.iter().all(|it| it.ledger != *name)

@@ -114,7 +114,8 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
             (Control::Limit(.., starts_ms), _) => ensure!(u64::from(starts_ms) < DAY_MS, "`day_starts_ms` must be less than a day"),
             (Control::Freeze(_), _) => {}
         }
-        ledger.log(&Act::Control(account, control));
+        if ledger.account(account)?.controls.is_none() { ledger.counts_from.insert(&account, &now()); ledger.log(&Act::CountsFrom(account, now())); }
+ledger.log(&Act::Control(account, control));
         ledger.control(account, control)
     })?;
     recorded(this).await.map(|()| controls)

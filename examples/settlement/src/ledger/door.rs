@@ -134,7 +134,19 @@ impl Door {
     /// For the ledger's hook, which gets `text` back with each proposal of `id`, at least until that time and through any restore.
     pub async fn keep_memo(this: Ref<Self>, id: String, text: String, until: Time) -> Result<bool> {
         let key = (caller().ok_or(BY_GRANT)?, id);
-        super::screening::keep_memo(this.read(|door| door.ledger), &key, &text, until).await
+        super::screening::keep_memo(this.read(|door| door.ledger), &key, &text, until, false).await
+    }
+
+    /// Answers as `keep_memo` would, and keeps nothing.
+    pub async fn check_memo(this: Ref<Self>, id: String, text: String, until: Time) -> Result<bool> {
+        super::screening::keep_memo(
+            this.read(|door| door.ledger),
+            &(caller().ok_or(BY_GRANT)?, id),
+            &text,
+            until,
+            true,
+        )
+        .await
     }
 
     /// For a try that is being screened. It answers as `exchange` would for that reserve alone.

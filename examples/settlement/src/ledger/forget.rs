@@ -15,6 +15,9 @@ impl Ledger {
         if !self.is_whole() {
             return true;
         }
+        if !self.items_floor.contains(&0) {
+            self.items_floor.insert(&0, &self.retention.floor);
+        }
         let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 2 * SLICE_ROWS);
         while room > 0 {
             let Some((name, row)) = self.ended.iter_from(&(self.swept + 1, 0)).next() else {
@@ -34,6 +37,7 @@ impl Ledger {
                         .contains(&self.key_of(&share.id, it.account))
                     {
                         self.free_key(&share.id, it.account);
+                        self.forget_item(&share.id, it.account);
                     }
                 }
             }

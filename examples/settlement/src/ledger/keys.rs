@@ -74,11 +74,43 @@ impl Ledger {
             return Err(Objection::Declined(Reason::new(Cause::RefundedBefore, text)));
         }
         match self.retention.check(id) {
-            Err(reason) if !self.awaited_ids.contains(&(account, id.to_string())) => {
+            Err(reason)
+                if !self.awaited_ids.contains(&(account, id.to_string()))
+                    && !self.is_unpaid_item(id, account) =>
+            {
                 Err(Objection::Refused(reason))
             }
             _ => Ok(()),
         }
+    }
+
+    /// All of a file's items have its date, though some may wait for long after others are forgotten.
+    fn is_unpaid_item(&self, id: &Id, account: u64) -> bool {
+        self.items_floor.get(&0).is_some_and(|floor| id.date() > Some(floor))
+            && self
+                .item_name(id, account)
+                .is_some_and(|name| self.run_from(name).is_none_or(|(_, first)| first > name.1))
+    }
+
+    fn item_name(&self, id: &Id, account: u64) -> Option<(KeyName, u32)> {
+        id.as_item().map(|(file, place)| ((Id::of(file).key(self.counts.salt), account), place))
+    }
+
+    /// The last and the first place of the file's next run of forgotten items.
+    fn run_from(&self, name: (KeyName, u32)) -> Option<(u32, u32)> {
+        let ((file, last), first) = self.forgotten_items.iter_from(&name).next()?;
+        (file == name.0).then_some((last, first))
+    }
+
+    pub(super) fn forget_item(&mut self, id: &Id, account: u64) {
+        let Some((file, place)) = self.item_name(id, account) else { return };
+        let last = match self.run_from((file, place)) {
+            Some((_, first)) if first <= place => return,
+            Some((last, first)) if first - 1 == place => last,
+            _ => place,
+        };
+        let first = place.checked_sub(1).and_then(|before| self.forgotten_items.remove(&(file, before)));
+        self.forgotten_items.insert(&(file, last), &first.unwrap_or(place));
     }
 
     /// An escrow that knows this ledger by several names sends a share of one try under each.

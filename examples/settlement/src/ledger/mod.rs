@@ -142,6 +142,15 @@ pub struct Ledger {
     /// Dated IDs whose keys have never been forgotten, by account.
     #[map(name = "awaited_ids")]
     awaited_ids: Map<(u64, String), ()>,
+    /// The runs of a file's items whose keys have been forgotten: the first place, by the last.
+    #[map(name = "forgotten_items")]
+    forgotten_items: Map<(KeyName, u32), u32>,
+    /// One row, once those are noted: the floor until then.
+    #[map(name = "items_floor")]
+    items_floor: Map<u8, Time>,
+    /// When each account got its first control.
+    #[map(name = "counts_from")]
+    counts_from: Map<u64, Time>,
     /// What each [offer](offers) holds, by account and try.
     #[map(name = "offers")]
     offers: Map<(u64, TryName), i64>,
@@ -713,9 +722,26 @@ impl Ledger {
 
     /// Ends a hold by hand, if its escrow is gone or it is from before version 0.6.
     /// Find out first what became of the settlement's other legs.
-    pub fn resolve(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
+    pub async fn resolve(
+        this: Ref<Self>,
+        hold: u64,
+        decision: Decision,
+        note: String,
+    ) -> Result<HoldResolution> {
         check_note(&note)?;
-        self.resolve_orphan(hold, decision, &note);
+        party::await_log(this).await;
+        let resolution = this.update(|ledger| {
+            ledger.check_has_log()?;
+            ledger.resolve_orphan(hold, decision, &note);
+            if ledger.holds.contains(&hold) {
+                ledger.log(&Act::ResolveEarlier(hold, decision, note.clone()));
+            }
+            ledger.resolve_earlier(hold, decision, note.clone())
+        })?;
+        recorded(this).await.map(|()| resolution)
+    }
+
+    fn resolve_earlier(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
         let Some(open) = self.holds.get(&hold) else {
             return self.resolved(hold, decision)?.ok_or_else(|| {
                 format!("hold {hold} is not open, or is one that only its escrow can end").into()

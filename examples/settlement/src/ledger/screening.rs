@@ -104,7 +104,13 @@ pub(super) async fn change(this: Ref<Ledger>, screening: Option<Screening>) -> R
 }
 
 /// Returns false if the hook has another under that ID, whose time has yet to come.
-pub(super) async fn keep_memo(this: Ref<Ledger>, key: &MemoKey, text: &str, until: Time) -> Result<bool> {
+pub(super) async fn keep_memo(
+    this: Ref<Ledger>,
+    key: &MemoKey,
+    text: &str,
+    until: Time,
+    is_trial: bool,
+) -> Result<bool> {
     super::check_id(&key.1)?;
     ensure!(text.len() <= MAX_MEMO_BYTES, "a memo is at most {MAX_MEMO_BYTES} bytes");
     let is_kept = this.update(|ledger| {
@@ -118,10 +124,15 @@ pub(super) async fn keep_memo(this: Ref<Ledger>, key: &MemoKey, text: &str, unti
         if let Some(earlier) = ledger.memos.get(key).filter(|it| it.1 > now()) {
             return Ok(earlier.0 == text && earlier.1 == until);
         }
-        ledger.set_memo(key, text, until);
-        ledger.log(&Act::Memo(key.clone(), text.to_owned(), until.0));
+        if !is_trial {
+            ledger.set_memo(key, text, until);
+            ledger.log(&Act::Memo(key.clone(), text.to_owned(), until.0));
+        }
         Ok(true)
     })?;
+    if is_trial {
+        return Ok(is_kept);
+    }
     recorded(this).await.map(|()| is_kept).map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))
 }
 

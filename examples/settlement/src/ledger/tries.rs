@@ -389,8 +389,10 @@ impl Ledger {
             self.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
-            let Some(balance) =
-                self.accounts.update(&account, |funds| funds.end(amount, decision, session.dated))
+            // What was paid before the account's first control counts for no day.
+            let dated =
+                session.dated.map(|at| if Some(at) < self.counts_from.get(&account) { Time(0) } else { at });
+            let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision, dated))
             else {
                 session.lacks_an_account = true;
                 continue;

@@ -74,8 +74,7 @@ fn outcomes_since_a_time_leave_out_earlier_ones_that_followed_a_fast_clock() {
 }
 
 #[test]
-#[should_panic = "TooOld"]
-fn known_issue_a_prune_bars_the_waiting_items_of_a_dated_file() {
+fn a_prune_bars_only_the_items_of_a_dated_file_that_it_forgets() {
     let world = World::new();
     let market = Market::native(&world);
     let date = world.now().0;
@@ -87,4 +86,36 @@ fn known_issue_a_prune_bars_the_waiting_items_of_a_dated_file() {
     market.escrow.submit_file(part(1)).wait().unwrap();
     let rows = market.escrow.file_outcomes(&id, Some(1), None).wait().unwrap().rows;
     assert_eq!(rows[0].outcome, Some(Outcome::Committed), "{rows:?}");
+
+    let pay = |item: u32| {
+        market
+            .escrow
+            .settle(Settlement { id_per_payer: true, ..market.swap(&format!("{id}/{item}"), 1) })
+            .wait()
+    };
+    let mut paid = vec![0, 1];
+    for item in [5, 3, 4, 7, 2, 6] {
+        assert_eq!(pay(item).unwrap().outcome, Outcome::Committed);
+        paid.push(item);
+        market.prune_all();
+        assert!(paid.iter().all(|it| pay(*it).unwrap_err().data::<Refusal>().unwrap().code == Cause::TooOld));
+    }
+}
+
+#[test]
+fn a_restore_leaves_what_an_account_has_paid_today() {
+    for skew in [0, -120_000, 120_000] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        world.skew_clock(market.hub, skew);
+        let backups = back_up(&world, &[market.banks[0]]);
+        market.pay("before", 500);
+        world.advance(A_WHILE);
+        let day_starts_ms = (u128::from(world.now().0 - 60_000) % DAY.as_millis()) as u32;
+        let limits = ledger::Limits { payment: None, day: Some(100), day_starts_ms };
+        market.ledgers[0].limit_account(1, limits).wait().unwrap();
+        market.pay("after", 10);
+        restore(&world, &backups);
+        assert_eq!(market.ledgers[0].controls(1).wait().unwrap().paid_today, 10, "{skew}");
+    }
 }

@@ -44,3 +44,20 @@ fn answers_that_wait_in_the_escrows_queue_past_the_timeout_commit_nothing() {
         market.assert_nothing_frozen();
     }
 }
+
+#[test]
+fn a_files_item_is_refunded_after_a_long_outage_that_its_kernel_could_not_measure() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.cut(market.hub, market.banks[1]);
+    market.escrow.submit_file(PaymentFile { timeout_ms: Some(5000), ..market.file([1; 4]) }).wait().unwrap();
+    world.advance(Duration::from_secs(1));
+    world.crash(market.hub);
+    world.heal();
+    world.change_machine(market.hub);
+    world.advance(Duration::from_secs(20));
+    let before = market.balances();
+    world.restart(market.hub);
+    assert!(market.follow_file().iter().any(|it| it.code == Some(Cause::TimedOut)));
+    assert_eq!(market.balances(), before);
+}

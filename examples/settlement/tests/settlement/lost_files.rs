@@ -84,3 +84,19 @@ fn a_file_is_paid_but_not_answered_while_the_directory_lacks_it() {
     world.restart(market.home);
     assert!(market.escrow.submit_file(market.file([1; 10])).wait().unwrap().done);
 }
+
+#[test]
+fn no_refusal_is_counted_in_an_answer_while_the_directory_lacks_it() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    market.ledgers[0].mandate("hub", Terms { debit: Accounts::range(3, 3), ..any_terms() }).wait().unwrap();
+    market.cut_off_the_hub();
+    let id = market.escrow.submit_file(market.file([1; 10])).wait().unwrap().id;
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    world.crash(market.home);
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(market.escrow.file(&id).wait().is_err() && desk.file(&id).wait().is_err());
+    world.restart(market.home);
+    assert_eq!(market.tally(), ([0, 0, 10], true));
+}

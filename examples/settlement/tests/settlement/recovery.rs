@@ -359,6 +359,9 @@ fn no_one_waits_for_a_party_that_is_gone_and_its_holds_are_ended_by_hand() {
         panic!("one hold should be left")
     };
     assert_eq!(market.alarms(market.banks[0]), [("orphaned_holds".to_owned(), 1)]);
+    world.cut(market.banks[0], market.home);
+    assert!(ledger.resolve(hold.hold, Decision::Release, "it is gone").wait().is_err());
+    world.heal();
     ledger.resolve(hold.hold, Decision::Release, "it is gone").wait().unwrap();
     world.run();
     restore(&world, &backups);

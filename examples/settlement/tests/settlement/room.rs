@@ -109,16 +109,15 @@ fn a_settlement_that_has_company_is_refused_for_a_link_that_has_long_been_down()
 }
 
 #[test]
-#[should_panic = "it was taken"]
-fn known_issue_a_dead_link_is_not_probed_if_its_name_shares_a_bit_with_a_busy_one() {
+fn a_dead_link_is_probed_though_its_name_shares_a_bit_with_a_busy_one() {
     let world = World::new();
     let market = Market::native(&world);
-    let (bank, _, teller) = market.another_ledger("bank-213", 1);
-    world.cut(market.hub, bank);
+    let teller = market.escrow.connect("bank-213", market.ledgers[1].reference().cast()).wait().unwrap();
+    world.cut(market.hub, market.banks[1]);
     world.advance(Duration::from_secs(20));
     let legs = |payer| vec![Leg::new(payer, 1, -1), Leg::new(market.tellers[0], 2, 1)];
     (0..19).for_each(|id| _ = market.escrow.settle(Settlement::new(id.to_string(), legs(market.tellers[0]))));
     market.escrow.settle(Settlement { timeout_ms: Some(1000), ..Settlement::new("x", legs(teller)) });
     world.run();
-    assert!(market.outcome("x").is_none(), "it was taken");
+    assert_eq!(market.escrow.status("x").wait(), Ok(None));
 }

@@ -272,16 +272,91 @@ fn a_deal_that_is_older_than_what_its_witness_keeps_outlasts_a_restore() {
 }
 
 #[test]
-#[should_panic = "its line has moved"]
-fn known_issue_a_deals_line_moves_to_the_recovery_if_its_escrow_was_restored_too() {
+fn a_deals_line_keeps_its_time_though_its_escrow_was_restored_too() {
     let world = World::new();
     let market = beside(&world);
     let backups = back_up(&world, &[market.hub]);
-    market.offer(market.inside("deal", 10), "keeper").fulfil(Vec::new()).wait().unwrap();
+    let keeper = market.offer(market.inside("deal", 10), "keeper");
     world.advance(A_WHILE);
-    let lost_at = world.now();
+    let paid_at = world.now();
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    world.advance(A_WHILE);
     restore(&world, &backups);
     let line = statement(market.ledgers[0]).pop().unwrap();
     assert_eq!(line.amount, 10);
-    assert!(line.at < Some(lost_at), "its line has moved");
+    assert_eq!(line.at, Some(paid_at));
+}
+
+#[test]
+fn a_backup_that_lacks_what_a_gone_witness_had_stays_closed() {
+    for is_deal in [false, true] {
+        let world = World::new();
+        let market = beside(&world);
+        market.with_third();
+        let keeper = is_deal.then(|| market.offer(market.inside("deal", 10), "keeper"));
+        world.run();
+        let early = back_up(&world, &[market.hub]);
+        match keeper {
+            Some(keeper) => _ = keeper.fulfil(Vec::new()).wait().unwrap(),
+            None => _ = market.settle_inside("x", 10),
+        }
+        world.run();
+        let late = back_up(&world, &[market.hub]);
+        market.escrow.gone(NAMES[1]).wait().unwrap();
+        restore(&world, &late);
+        assert_eq!((recovery(market.escrow).open, market.balances()[0]), (true, 990));
+        restore(&world, &early);
+        assert_waits(market.escrow, "directory", "restore a newer backup");
+    }
+}
+
+#[test]
+fn a_witness_gets_back_the_facts_that_its_escrow_had_rebuilt() {
+    let world = World::new();
+    let market = beside(&world);
+    let (own, of_witness) = (back_up(&world, &[market.hub]), back_up(&world, &[market.banks[1]]));
+    (0..1100).for_each(|id| _ = market.escrow.settle(market.inside(&id.to_string(), id % 2)));
+    world.run();
+    for backups in [&own, &of_witness, &own] {
+        restore(&world, backups);
+        assert_eq!(market.balances()[0], 450);
+    }
+}
+
+#[test]
+fn a_witness_that_lacks_a_pruned_fact_stays_closed() {
+    let world = World::new();
+    let market = beside(&world);
+    let backups = back_up(&world, &[market.banks[1]]);
+    market.settle_inside("x", 10);
+    market.prune_all();
+    restore(&world, &backups);
+    assert_waits(market.ledgers[1], &market.hub.address_of("escrow"), "restore a newer backup");
+}
+
+#[test]
+fn a_backup_of_0_6_recovers_only_once_it_is_upgraded_again() {
+    for lacks_directory in [false, true] {
+        let world = sandboxed();
+        let mut market = Market::deployed(&world, ESCROW_0_6, LEDGER_0_6);
+        market.hub = market.banks[0];
+        market.escrow = world.deploy(market.hub, "escrow", ESCROW_0_6, ());
+        market.tellers = market.connect(market.escrow);
+        let market = Enrolled::of(market);
+        let backups = back_up(&world, &[market.hub]);
+        if lacks_directory {
+            world.cut(market.hub, market.home);
+        }
+        (0..3).for_each(|part| market.upgrade(part));
+        market.escrow.settle(market.inside("x", 10));
+        world.advance(A_WHILE);
+        let shown = market.balances();
+        restore(&world, &backups);
+        world.heal();
+        world.advance(A_WHILE);
+        (0..3).for_each(|part| market.upgrade(part));
+        world.advance(A_WHILE);
+        assert_eq!((market.balances(), shown[0] == 1000), (shown, lacks_directory));
+        market.assert_nothing_frozen();
+    }
 }

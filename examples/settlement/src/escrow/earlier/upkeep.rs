@@ -28,6 +28,7 @@ impl Escrow {
                 escrow.meet_all(this);
                 Alarm::new("unreconciled", "").clear("escrow");
             }
+            escrow.announce_witnesses();
             crate::party::consult_anew(escrow);
             if escrow.has_old_ledger && !escrow.survey.contains(&0) {
                 escrow.begin_survey();

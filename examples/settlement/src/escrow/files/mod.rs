@@ -118,6 +118,9 @@ pub struct File {
     /// The refusals that the log has given back, by pass and item.
     #[map(name = "refusals")]
     refusals: Map<(u32, u32), Bytes>,
+    /// One row, if the escrow may have forgotten some of its items before it came.
+    #[map(name = "is_too_old")]
+    is_too_old: Map<u8, ()>,
 }
 
 #[methods]
@@ -187,6 +190,13 @@ pub(super) async fn outcomes(
         recorded(escrow).await?;
     }
     Ok(page)
+}
+
+pub(super) async fn show(escrow: Ref<Escrow>, status: Option<FileStatus>) -> Result<Option<FileStatus>> {
+    if status.as_ref().is_some_and(|it| it.refused > 0) {
+        recorded(escrow).await?;
+    }
+    Ok(status)
 }
 
 /// To store a part is one long crank. So the sender of the next is kept back, and other clients catch up in between.
@@ -277,8 +287,12 @@ impl Escrow {
             has_all_counts: Map::new(),
             sending: Map::new(),
             refusals: Map::new(),
+            is_too_old: Map::new(),
         });
         file.update(|file| file.header.insert(&0, header));
+        if self.retention.check(&crate::id::Id::of(id)).is_err() {
+            file.update(|file| file.is_too_old.insert(&0, &()));
+        }
         self.files.insert(id, &file);
         file
     }

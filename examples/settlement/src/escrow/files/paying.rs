@@ -323,7 +323,14 @@ impl Escrow {
         if !may_pay {
             return Err(Err(Cause::NotAllowed.refusal("the payer's or the payee's teller has been revoked")));
         }
-        self.retention.check(&id).map_err(|reason| Err(reason.into()))?;
+        if let Err(reason) = self.retention.check(&id)
+            && id
+                .as_item()
+                .and_then(|(file, _)| self.files.get(file))
+                .is_none_or(|file| file.read(|it| it.is_too_old.contains(&0)))
+        {
+            return Err(Err(reason.into()));
+        }
         let mut routes = Routes::knowing(std::mem::take(known));
         for (leg, (ledger, account, amount)) in (0..).zip(legs) {
             self.route(this, &mut routes, ledger.clone(), Move { leg, account, amount }, None)
@@ -346,7 +353,7 @@ impl Escrow {
         };
         let attempt = Try::new(id, terms, Moment::now());
         self.check_witness(&attempt).map_err(Err)?;
-        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), ..attempt })
+        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), is_item: true, ..attempt })
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {

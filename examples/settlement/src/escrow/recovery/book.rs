@@ -56,13 +56,12 @@ impl Try {
 }
 
 impl Escrow {
-    fn dated_page(&self, entries: &[Booked]) -> Option<Bytes> {
+    fn dated_page(&self, ledger: &str, entries: &[Booked]) -> Option<Bytes> {
+        let lead = self.leads.get(ledger).unwrap_or(0);
         let date = |entry: &Booked| match *entry {
             Booked::End { number, end: End::Committed, .. }
             | Booked::Try { number, end: Some((End::Committed, _)), .. } => {
-                // A restore loses count of how long a deal has waited.
-                let attempt = self.attempt(number).filter(|it| !it.has_when || number > self.epoch.after)?;
-                Some((number, attempt.decided_at()?))
+                Some((number, Time(self.attempt(number)?.decided_at()?.0.saturating_add_signed(lead))))
             }
             _ => None,
         };
@@ -120,8 +119,10 @@ impl Escrow {
             let standing = self.link(ledger).standing;
             !standing.is_gone && (standing.has_session() || self.owed_books.contains(ledger))
         };
-        self.attempt(number)
-            .is_some_and(|attempt| attempt.terms.parts.iter().any(|part| is_recovering(&part.ledger)))
+        self.attempt(number).is_some_and(|attempt| {
+            attempt.terms.parts.iter().any(|part| is_recovering(&part.ledger))
+                || attempt.witness().is_some_and(is_recovering)
+        })
     }
 
     /// A ledger that lacks this try can no longer be given it.
@@ -135,6 +136,9 @@ impl Escrow {
                 .iter_from(&(span, String::new()))
                 .map_while(|(key, ())| (key.0 == span).then_some(key));
             Vec::from_iter(keys).iter().for_each(|key| _ = self.spans.remove(key));
+        }
+        if let Some(witness) = attempt.witness().filter(|it| self.forgotten.get(*it) < Some(number)) {
+            self.forgotten.insert(witness, &number);
         }
         for (place, part) in attempt.terms.parts.iter().enumerate() {
             let matters = attempt.is_booked(place) && (attempt.end == Some(End::Committed) || part.pays());
@@ -179,7 +183,7 @@ impl Escrow {
     ) -> Result<(Option<Bytes>, u64)> {
         let ((ends, last), secret) = (self.ends_of(ledger, holds, is_whole, true)?, self.secret());
         let book = |(number, end)| Booked::End { number, end, tag: secret.tag(number, end) };
-        Ok((self.dated_page(&Vec::from_iter(ends.into_iter().map(book))), last))
+        Ok((self.dated_page(ledger, &Vec::from_iter(ends.into_iter().map(book))), last))
     }
 
     pub(super) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
@@ -247,6 +251,6 @@ impl Escrow {
         unread
             .into_iter()
             .for_each(|number| _ = self.revise(self.this(), number, |it| it.end_as(End::Dropped)));
-        Ok((self.dated_page(&entries), next))
+        Ok((self.dated_page(ledger, &entries), next))
     }
 }

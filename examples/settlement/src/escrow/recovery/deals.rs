@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// In place of its fingerprint.
-pub(super) const LOST_WHEN: u64 = 0;
+pub(in crate::escrow) const LOST_WHEN: u64 = 0;
 /// With their pauses, so many questions to a `when_from` take about a minute.
 const QUIET_FAILURES: u32 = 6;
 
@@ -134,7 +134,7 @@ impl Vigil {
             if let (Some(Ok((when,))), None) = (asked.settled(), answer.settled()) {
                 let answer = this.update(|escrow| escrow.answer_anew(number, fingerprint(when)));
                 next = Some(Task::Watch(number, answer, when, id.clone()));
-            } else if timeout(Duration::from_secs(1 << failures.min(8)), answer).await.is_err() {
+            } else if timeout(Duration::from_secs(1 << failures.min(5)), answer).await.is_err() {
                 return Some(Task::AwaitRepeat(Self { failures: failures + 1, ..self }));
             }
         } else {

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::Act;
 use crate::{
-    escrow::Escrow,
+    escrow::{Escrow, attempt::Try},
     ledger::DoorCalls,
     packing::append,
     party::{self, DIRECTORY, Party, Role},
@@ -55,9 +55,14 @@ impl Escrow {
         last: u64,
         insists: bool,
     ) -> Result<()> {
+        let may_be_there =
+            |it: &Try| it.part_at(name).is_some() || it.awaits_every_report() || self.lacks_witness(it);
+        let first_unsure = self.first_with(self.open_tries(0), may_be_there);
         let gaps = [self.gaps.get(name), self.find_link(name).and_then(|link| link.standing.gap)];
         ensure!(
-            insists || self.first_open_at(name) > last && gaps.into_iter().flatten().all(|gap| gap >= last),
+            insists
+                || first_unsure.unwrap_or(self.counts.admitted + 1) > last
+                    && gaps.into_iter().flatten().all(|gap| gap >= last),
             "its log shows that this store may lack settlements of `{name}`, which is gone; restore a newer backup, or give up \
              those that no other ledger has by `open_without` with \"{DIRECTORY}\""
         );
@@ -66,23 +71,30 @@ impl Escrow {
         Ok(())
     }
 
-    /// The first of these tries that has the ledger, or else at which one crank has read enough.
-    fn first_with(&self, ledger: &str, mut numbers: impl Iterator<Item = u64>) -> Option<u64> {
+    /// The first of these tries that `is_sought`, or else at which one crank has read enough.
+    fn first_with(
+        &self,
+        mut numbers: impl Iterator<Item = u64>,
+        is_sought: impl Fn(&Try) -> bool,
+    ) -> Option<u64> {
         let mut scanned = 0;
         numbers.find(|number| {
             let attempt = self.attempt(*number);
             scanned += attempt.as_ref().map_or(1, |it| it.weight());
-            scanned > SCANNED_LEGS || attempt.is_some_and(|it| it.part_at(ledger).is_some())
+            scanned > SCANNED_LEGS || attempt.is_some_and(|it| is_sought(&it))
         })
     }
 
     fn first_open_at(&self, ledger: &str) -> u64 {
-        self.first_with(ledger, self.open_tries(0)).unwrap_or(self.counts.admitted + 1)
+        self.first_with(self.open_tries(0), |it| it.part_at(ledger).is_some())
+            .unwrap_or(self.counts.admitted + 1)
     }
 
     fn last_try_at(&self, ledger: &str) -> u64 {
         let most = self.end_of_last_span(ledger).max(self.epoch.after).min(self.counts.admitted);
-        self.first_with(ledger, (1..=most).rev()).max(self.forgotten.get(ledger)).unwrap_or(0)
+        self.first_with((1..=most).rev(), |it| it.part_at(ledger).is_some() || it.witness() == Some(ledger))
+            .max(self.forgotten.get(ledger))
+            .unwrap_or(0)
     }
 
     /// For the first of these holds of a ledger that has returned. Also gives the last of those. A commit is owed to it anyway.

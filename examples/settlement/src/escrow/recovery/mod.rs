@@ -12,7 +12,7 @@ mod session;
 
 pub use agent::{EscrowAgent, EscrowAgentCalls};
 pub use deals::CONDITIONS_GRANT;
-pub(super) use deals::Vigil;
+pub(super) use deals::{LOST_WHEN, Vigil};
 pub(super) use reports::end_a_stray;
 use serde::{Deserialize, Serialize};
 pub(super) use session::Session;
@@ -93,6 +93,8 @@ pub(crate) enum Act {
     File(String, super::files::FileAct),
     /// Deals that ended while none of their ledgers elsewhere answered.
     Ended(Vec<(u64, crate::wire::End)>),
+    /// Version 0.6 cannot read this, so a store of that recovers only once it is upgraded.
+    Witnessed,
 }
 
 impl From<Note> for Act {
@@ -155,6 +157,7 @@ impl Role for Escrow {
                     .for_each(|(number, end)| self.logged_ends.insert(number, &crate::packing::pack(end)));
                 return Ok(ends.len());
             }
+            Act::Witnessed => {}
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),

@@ -145,7 +145,8 @@ impl Escrow {
 
     /// Returns the page's last number.
     pub(super) fn take_report(&mut self, ledger: &str, page: &[u8], is_whole: bool) -> Result<Option<u64>> {
-        let rows: Vec<Reported> = read_page(page)?;
+        let ((rows, dates), lead) = (read_page::<Reported>(page)?, self.leads.get(ledger).unwrap_or(0));
+        let date = |number| dates.get(&number).map(|at| Time(at.0.saturating_sub_signed(lead)).min(now()));
         let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
         ensure!(is_sound, "its report is too long, or out of order");
         let (link, secret, last) = (self.link(ledger), self.secret(), rows.last().map(|it| it.number));
@@ -159,9 +160,9 @@ impl Escrow {
             if let Said::Ended(End::Refunded, tag) = said
                 && let Some(fact) = secret.fact_of(number, tag)
             {
-                let number = number - u64::from(fact.is_none());
+                let (at, number) = (fact.and(date(number)), number - u64::from(fact.is_none()));
                 fetched +=
-                    u64::from(self.take_fact(ledger, number, fact, &row.sealed, &secret) == Some(true));
+                    u64::from(self.take_fact(ledger, number, fact, at, &row.sealed, &secret) == Some(true));
                 continue;
             }
             let found = match self.attempt(number) {
@@ -174,6 +175,9 @@ impl Escrow {
                 continue;
             };
             it.hear_report(part, said, is_whole, &secret);
+            if let (Stage::Done, Some(at)) = (it.attempt.progress[part].stage, date(number)) {
+                it.attempt.date_deal(at);
+            }
             it.is_confirmed = link.is_remote && it.attempt.progress[part].stage == Stage::Done;
             if it.attempt.outcome == Outcome::Pending {
                 self.claim_id(&it);
@@ -202,6 +206,7 @@ impl Escrow {
         ledger: &str,
         number: u64,
         fact: Fact,
+        at: Option<Time>,
         sealed: &[u8],
         secret: &Secret,
     ) -> Option<bool> {
@@ -214,7 +219,9 @@ impl Escrow {
             self.in_hand(number).filter(|_| self.unjudged.contains(&number))?
         };
         fact.into_iter().for_each(|end| it.attempt.end_as(end));
+        at.into_iter().for_each(|at| it.attempt.date_deal(at));
         it.attempt.note_witness(fact, ledger);
+        self.index_try(ledger, number);
         if is_new {
             it.attempt.terms.parts.iter().for_each(|part| self.suspect_if_unknown(&part.ledger));
             self.note_open(number);

@@ -117,13 +117,15 @@ impl Escrow {
         })
     }
 
-    fn after_greeting(&mut self, ledger: &str, greeting: &Greeting) -> Result<Option<Step>> {
+    fn after_greeting(&mut self, ledger: &str, greeting: &Greeting, asked: Time) -> Result<Option<Step>> {
         let mut link = self.link(ledger);
         ensure!(
             greeting.epoch >= link.standing.floor,
             "a process that a later restore has replaced answers for it"
         );
         link.standing.epoch = greeting.epoch;
+        let lead = greeting.now.map_or(0, |its| its.0.wrapping_sub(its.max(asked).min(now()).0) as i64);
+        self.leads.insert(ledger, &lead);
         match greeting.gap {
             Some(_) => self.owed_books.insert(ledger, &()),
             None => _ = self.owed_books.remove(ledger),
@@ -212,11 +214,12 @@ impl Session {
         let own_epoch = this.read(|escrow| escrow.party().read(Party::epoch_if_listening))?;
         Ok(Some(match self.step.clone() {
             Step::Greet => {
+                let asked = now();
                 let greeting = ledger.greet(name, own_epoch).await?;
                 (self.epoch, self.gap, self.lacks_earlier, self.is_closed) =
                     (greeting.epoch, greeting.gap, greeting.lacks_earlier, greeting.is_closed);
                 self.earlier_since = greeting.earlier_since;
-                return self.act(this, |escrow| escrow.after_greeting(name, &greeting));
+                return self.act(this, |escrow| escrow.after_greeting(name, &greeting, asked));
             }
             Step::Ask(after) => {
                 let (numbers, deals, last) = this.read(|escrow| escrow.undecided_at(name, after));

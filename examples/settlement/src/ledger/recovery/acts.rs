@@ -52,6 +52,10 @@ pub(crate) enum Act {
     Memo((String, String), String, u64),
     /// As `Open`, with its time.
     OpenAt(u64, u64, i64, bool, Time),
+    /// For a hold from before version 0.6.
+    ResolveEarlier(u64, Decision, String),
+    /// An account gets its first control, and its payments count from then on.
+    CountsFrom(u64, Time),
 }
 
 impl From<Note> for Act {
@@ -122,6 +126,10 @@ impl Ledger {
                     "its log shows that this store lacks settlements of {party}, which is gone; restore a newer backup"
                 );
                 self.part_with(&party);
+            }
+            Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
+            Act::CountsFrom(account, at) => {
+                self.counts_from.insert(&account, &self.counts_from.get(&account).unwrap_or(at))
             }
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }

@@ -228,6 +228,7 @@ impl Ledger {
             excused: party.excused(),
             is_closed: !self.is_open(),
             earlier_since: Some(earlier_since),
+            now: Some(now()),
             currency: (!self.has_late_currency).then(|| self.currency.clone().unwrap_or_default()),
         }))
     }

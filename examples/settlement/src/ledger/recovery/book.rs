@@ -15,7 +15,7 @@ use crate::{
     },
     packing::{pack, unpack},
     party::{Role, Tie},
-    resync::{Booked, Dates, read_book},
+    resync::{Booked, Dates, read_page},
     wire::{End, Move, Share},
 };
 
@@ -43,7 +43,7 @@ impl Ledger {
         self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
         let has_switched = self.mandate_of(&connection, 0).is_some();
-        let (entries, dates) = read_book(page)?;
+        let (entries, dates) = read_page(page)?;
         for entry in entries {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,

@@ -85,7 +85,7 @@ impl Ledger {
             Some(ended((name, self.ended.get(&name).or_else(|| self.deal_facts.get(&name))?)))
         };
         let found = numbers.iter().filter_map(|&number| find((connection, number)));
-        Ok(pack(&Vec::from_iter(found.map(|it| Reported { sealed: Bytes::new(), ..it }))))
+        Ok(self.pack_report(connection, found.map(|it| Reported { sealed: Bytes::new(), ..it }).collect()))
     }
 
     /// Returns how far it has come, and a page. One that ends for its size has at least one try.
@@ -111,6 +111,8 @@ impl Ledger {
         page.iter_mut()
             .filter(|it| is_unscreened(it.number) || has_lapsed(it))
             .for_each(|it| it.said = Said::Unscreened);
-        pack(&page)
+        let date =
+            |it: &Reported| Some((it.number, unpack::<Ended>(&self.ended.get(&(connection, it.number))?).at));
+        pack(&(&page, crate::resync::Dates::from_iter(page.iter().filter_map(date))))
     }
 }
