@@ -24,7 +24,6 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 ## Seen or read, with no test yet
 
 - `enrol` accepts a directory on its party's own kernel. `demo`, `up --example --kernels 3` and the example in network-file.md make that layout.
-- A ledger's `resolve` is answered before the directory has it. `agree` may take effect though it failed, since any one ledger's memo brings it back.
 - A bank's upgrade writes no notes for orders that 0.6 had queued. A restore can forget a payroll's account whose rows were all refunded, or the mark that spares a queued ID from pruning.
 - A statement's cursor may skip lines if the clock falls between pages. Lines and windows that 0.6 filed by a wrong clock stay so.
 - A trapped errand of a bank starts again only at `vat retry`, `vat cancel` or an upgrade.

@@ -357,6 +357,7 @@ fn a_backup_of_0_6_recovers_only_once_it_is_upgraded_again() {
         (0..3).for_each(|part| market.upgrade(part));
         world.advance(A_WHILE);
         assert_eq!((market.balances(), shown[0] == 1000), (shown, lacks_directory));
-        market.assert_nothing_frozen();
+        assert_eq!(market.open_holds(0), 0);
+        market.pay("next", 1);
     }
 }
