@@ -16,8 +16,15 @@ use crate::sources::Sources;
 pub const MODULE: &str = "node_modules";
 
 /// Packages' builds for browsers are the ones that need no Node.js.
-const OPTIONS: [&str; 6] =
-    ["--bundle", "--format=esm", "--platform=browser", "--target=es2023", "--minify", "--log-level=error"];
+const OPTIONS: [&str; 7] = [
+    "--bundle",
+    "--format=esm",
+    "--platform=browser",
+    "--target=es2023",
+    "--minify",
+    "--keep-names",
+    "--log-level=error",
+];
 
 /// A bundle calls this for a file that was left out of it.
 const REQUIRE: &str = "function require(name) { \

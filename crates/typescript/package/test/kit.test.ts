@@ -68,3 +68,8 @@ test("a bundled file can require one of the vat's", async () => {
   const till = home.object(await home.deploy<Till>("till", "test/vats/till.ts"));
   assert.equal(await till.isDeclined(), true);
 });
+
+test("a bundled class keeps its name", async () => {
+  const till = home.object(await home.deploy<Till>("named", "test/vats/till.ts"));
+  assert.equal(await till.refusalsName(), "Refusal");
+});

@@ -1,2 +1,3 @@
 export const loaded: [number, boolean];
 export function vet(amount: number): Error | undefined;
+export function refusal(): Error;

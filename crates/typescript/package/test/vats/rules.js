@@ -7,3 +7,6 @@ export function vet(amount) {
   vet.last = amount;
   return amount > 100 ? new Declined() : undefined;
 }
+
+class Refusal extends Error {}
+export const refusal = () => new Refusal();
