@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_REFS};
 
-use crate::state::REF_BYTES;
+use crate::state::{Load, REF_BYTES};
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -88,6 +88,10 @@ impl Default for Limits {
 }
 
 impl Limits {
+    pub(crate) fn is_short(&self, outbox: Load) -> bool {
+        outbox.fits(self.short_outbox_entries, self.short_outbox_entries.saturating_mul(SHORT_ENTRY_BYTES))
+    }
+
     /// How many rows a step may change. Nothing interrupts a step, and every hop of every call may wait behind one.
     pub(crate) fn step_rows(&self) -> usize {
         self.slice_rows.div_ceil(8)

@@ -253,7 +253,12 @@ impl Link {
             self.waiting.pop_front_if(|(batch, _)| self.outflow.spend(batch.entries.len() as u64))
         {
             self.last_sent = batch.first + u64::from(batch.count) - 1;
-            self.meter.note_sent(self.last_sent, batch.entries.len() as u64);
+            let bytes = batch.entries.len() as u64;
+            self.meter.note_sent(
+                self.last_sent,
+                bytes,
+                backlog.saturating_mul(bytes) / u64::from(batch.count).max(1),
+            );
             self.backlog = backlog;
             self.write(&Frame::Batch { batch, backlog });
         }

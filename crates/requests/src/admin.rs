@@ -434,6 +434,11 @@ pub struct PeerInfo {
     /// How full its outbox is: 100 or more while it refuses sends, though it may be some bytes short of its limit.
     #[serde(default)]
     pub outbox_percent: u64,
+    /// The limits in force: the settings, or what the pair has shown that it can drain in time.
+    #[serde(default)]
+    pub outbox_limit_entries: Option<u64>,
+    #[serde(default)]
+    pub outbox_limit_bytes: Option<u64>,
     /// How long the oldest unacknowledged entry has waited.
     #[serde(default)]
     pub oldest_entry_ms: Option<u64>,

@@ -86,6 +86,7 @@ impl Survey<'_> {
         let sum = |figure: fn(&Pair) -> u64| peer.pairs().map(|pair| figure(&self.peers[pair])).sum();
         let live = peer.live.map(|pair| &self.peers[pair]);
         let of_live = |figure: fn(&Pair) -> u64| live.map_or(0, figure);
+        let limit = peer.pairs().next().map(|pair| self.policy().outbox_limit(pair));
         PeerInfo {
             id,
             incarnation: self.history.members().latest(id),
@@ -98,6 +99,8 @@ impl Survey<'_> {
             outbox_entries: sum(|pair| pair.outbox().entries),
             outbox_bytes: sum(|pair| pair.outbox().bytes),
             outbox_percent: peer.pairs().map(|pair| self.policy().outbox_percent(pair)).max().unwrap_or(0),
+            outbox_limit_entries: limit.map(|limit| limit.entries),
+            outbox_limit_bytes: limit.map(|limit| limit.bytes),
             oldest_entry_ms: peer.pairs().filter_map(|pair| self.policy().oldest_entry_ms(pair)).max(),
             imports: sum(|pair| pair.row.imports.rows),
             exports: sum(|pair| pair.row.exports.rows),

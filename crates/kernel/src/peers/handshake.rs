@@ -71,6 +71,7 @@ impl PairStep<'_> {
             given: Given::since(heard_at + 1),
             heard_at,
         });
+        self.begin_drain(id);
         before != Some(id)
     }
 

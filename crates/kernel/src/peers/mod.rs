@@ -7,6 +7,7 @@ mod account;
 mod canvass;
 mod doubt;
 mod drainable;
+mod drains;
 mod ending;
 mod expiry;
 mod fetching;
@@ -124,7 +125,10 @@ pub(crate) struct Pair {
     awaits_trim: bool,
     /// The size of the last send that found no room, unless the outbox has been emptied since.
     pub refused_bytes: std::cell::Cell<u64>,
+    /// When it last refused a call because the connected peer was behind.
+    pub refused_at_us: std::cell::Cell<Option<u64>>,
     pub drainable: Drainable,
+    drain: Option<Box<drains::Drain>>,
     /// About how much of its outbox is in long entries, past what a short one takes.
     pub long_bytes: u64,
     pub checks: reconcile::Checks,
@@ -157,7 +161,9 @@ impl Pair {
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
-            drainable: Drainable { by_window: drainable::UNTIMED_BYTES, by_line: None },
+            refused_at_us: Default::default(),
+            drainable: Drainable { by_window: drainable::UNTIMED_BYTES, by_line: None, entries: None },
+            drain: None,
             long_bytes: 0,
             checks: Default::default(),
         }
@@ -235,6 +241,8 @@ pub(crate) struct Peers {
     pub trim_at: Option<u64>,
     /// Entries acknowledged or taken since boot.
     drained: u64,
+    /// The cost of those that were acknowledged in [drains].
+    drained_cost: u64,
     drain_rate: drainable::DrainRate,
     ranges: reconcile::Ranges,
     /// The pair that the last search for an object's exports found one in.
@@ -457,6 +465,7 @@ impl PairStep<'_> {
     pub(crate) fn save_pairs(&mut self) {
         while let Some(id) = self.peers.changed.pop() {
             self.close_chunk(id);
+            self.time_drain(id);
             let pair = &mut self.peers[id];
             pair.changed = false;
             let peer = pair.row.peer;

@@ -1,7 +1,7 @@
 //! Counting a waiting call at what it will cost, so that whatever is admitted behind a cut settles in time.
 //!
 //! A plain call ends with its answer. A settlement's answers set off more cranks, calls and drops, several times as much. The
-//! kernel cannot know what a call will do when it wakes, and goes by the fuel of the crank that made it wait. What that
+//! kernel cannot know what a call will do when it wakes, and goes by the fuel and the writes of the crank that made it wait. What that
 //! adds to an outbox's entries is its *surcharge*. It refuses only new work, so the room that it keeps is there for finishing.
 
 use std::collections::BTreeMap;
@@ -43,6 +43,11 @@ impl Peers {
         (u128::from(charged.entries) * u128::from(left) / u128::from(charged.waiting)) as u64
     }
 
+    /// In plain calls.
+    pub fn outbox_cost(&self, id: PairId) -> u64 {
+        self[id].outbox().entries + self.surcharge(id)
+    }
+
     pub fn each_surcharge(&self) -> impl Iterator<Item = u64> {
         self.surcharges.0.keys().map(|pair| self.surcharge(*pair))
     }
@@ -50,7 +55,7 @@ impl Peers {
     pub(super) fn add_surcharge(&mut self, id: PairId, entries: u64, limits: &Limits, db: &mut PairTables) {
         let (pair, waiting) = (&self[id], self[id].outbox().entries);
         // What a live link has in flight is no backlog.
-        if waiting > if pair.link.is_some() { limits.short_outbox_entries } else { 0 } {
+        if waiting > 0 && (pair.link.is_none() || !limits.is_short(pair.outbox())) {
             let surcharge =
                 Surcharge { entries: self.surcharge(id) + entries, waiting, through: pair.row.sent };
             self.surcharges.set(id, surcharge);

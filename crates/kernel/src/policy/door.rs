@@ -59,6 +59,10 @@ impl Policy<'_> {
     pub fn is_peer_swamped(&self, id: PairId, pressure: &mut OutboxPressure) -> bool {
         let (pair, now_us) = (&self.peers[id], self.clock.now.steady_us);
         let waited_us = self.oldest_entry_ms(id).unwrap_or(0) * 1000;
-        pressure.refuses(now_us, pair, waited_us) || pair.outbox_growth() > PEER_GROWTH_ENTRIES
+        let refuses = pressure.refuses(now_us, pair, waited_us) || pair.outbox_growth() > PEER_GROWTH_ENTRIES;
+        if refuses {
+            pair.refused_at_us.set(Some(now_us));
+        }
+        refuses
     }
 }

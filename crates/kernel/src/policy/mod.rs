@@ -142,7 +142,7 @@ impl Policy<'_> {
     #[inline]
     fn admit_to_outbox(&self, class: Class, pair: PairId, cost: Cost) -> Result<Admitted, Code> {
         let has_overdraft = match class {
-            Class::New | Class::Upgrade if self.is_overcommitted(pair) => false,
+            Class::Outside | Class::New | Class::Upgrade if self.is_overcommitted(pair) => false,
             _ if self.outbox_has_room(pair, cost.load, cost.in_outboxes) => {
                 return Ok(Admitted::WithinLimits);
             }

@@ -4,7 +4,6 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use super::Policy;
 use crate::{
-    limits::SHORT_ENTRY_BYTES,
     peers::{ANSWERS_SHARE, LEAST_PATIENCE_MS},
     state::{Load, PairId, VatId},
 };
@@ -14,6 +13,8 @@ const SCATTER_FACTOR: u64 = 3;
 /// Once an entry has waited longer than a call's span, the call needs the wait to be within this share of it. The
 /// clients that were refused meanwhile all come back at once, and would otherwise queue up to the whole span again.
 const WARY_SHARE: u64 = 4;
+/// How long an outbox shows as full after it has refused a call for its delay.
+const BEHIND_US: u64 = 2_000_000;
 
 impl Policy<'_> {
     /// Whether new work may add `load` to this outbox, and so `total` to all of them.
@@ -25,24 +26,24 @@ impl Policy<'_> {
         fits
     }
 
-    /// It is full if it has no room for one more send like the last that it refused.
+    /// It is full if it has no room for one more send like the last that it refused, or has just refused one for its delay.
     pub fn outbox_percent(&self, id: PairId) -> u64 {
-        let (pair, limits) = (&self.peers[id], &self.limits);
+        let (pair, most) = (&self.peers[id], self.outbox_limit(id));
         let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
-        let percent = pair.outbox().percent_of(limits.peer_outbox_entries, self.most_outbox_bytes(id));
-        if self.outbox_fits(id, next, next) && !self.is_overcommitted(id) {
-            percent
-        } else {
-            percent.max(100)
-        }
+        let cost = Load { entries: self.peers.outbox_cost(id), bytes: 0 };
+        let is_behind =
+            pair.refused_at_us.get().is_some_and(|at_us| self.clock.now.steady_us < at_us + BEHIND_US)
+                && pair.outbox().entries > 0;
+        let is_full = is_behind || !self.outbox_fits(id, next, next) || self.is_overcommitted(id);
+        let percent = pair.outbox().percent_of(most.entries, most.bytes);
+        percent.max(cost.percent_of(self.drainable_entries(id), most.bytes)).max(100 * u64::from(is_full))
     }
 
     pub fn outbox_fits(&self, id: PairId, load: Load, total: Load) -> bool {
-        let (limits, outbox) = (&self.limits, self.peers[id].outbox() + load);
-        let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
+        let (limits, outbox, most) = (&self.limits, self.peers[id].outbox() + load, self.outbox_limit(id));
         outbox.entries == 1
-            || outbox.fits(limits.peer_outbox_entries, self.most_outbox_bytes(id))
-                && (short
+            || outbox.fits(most.entries, most.bytes)
+                && (limits.is_short(outbox)
                     || (self.peers.outbox + total)
                         .fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))
     }
@@ -54,17 +55,36 @@ impl Policy<'_> {
             .fits(self.limits.vat_overdraft_entries, self.limits.vat_overdraft_bytes)
     }
 
-    fn most_outbox_bytes(&self, id: PairId) -> u64 {
+    /// The settings, or what the pair can drain in time if that is less.
+    pub fn outbox_limit(&self, id: PairId) -> Load {
         let drainable = self.peers[id].drainable;
-        self.limits.peer_outbox_bytes.min(drainable.by_window).min(drainable.by_line.unwrap_or(u64::MAX))
+        Load {
+            entries: self.limits.peer_outbox_entries.min(self.drainable_entries(id)),
+            bytes: self
+                .limits
+                .peer_outbox_bytes
+                .min(drainable.by_window)
+                .min(drainable.by_line.unwrap_or(u64::MAX)),
+        }
+    }
+
+    /// An owner who raises the limits past the defaults allows as much more time.
+    fn drainable_entries(&self, id: PairId) -> u64 {
+        let most = self.most_backlog_entries();
+        self.peers[id]
+            .drainable
+            .entries
+            .map_or(most, |shown| (shown.saturating_mul(most) / self.limits.backlog_entries).min(most))
     }
 
     /// Whether new work for this peer could not be settled in time. A short outbox is never refused because of others.
     pub fn is_overcommitted(&self, id: PairId) -> bool {
-        let room = self.most_backlog_entries().saturating_sub(self.peers.outbox.entries);
-        SCATTER_FACTOR * self.peers.surcharges.at_most() > room
-            && self.peers[id].outbox().entries > self.limits.short_outbox_entries
-            && self.all_surcharges() > room
+        let (most, entries) = (self.drainable_entries(id), self.peers.outbox.entries);
+        entries + SCATTER_FACTOR * self.peers.surcharges.at_most() > most
+            && match self.limits.is_short(self.peers[id].outbox()) {
+                true => self.peers.outbox_cost(id) > most,
+                false => entries + self.all_surcharges() > most,
+            }
     }
 
     /// How full all outboxes are together, by whichever limit is nearest.
@@ -119,6 +139,9 @@ impl Policy<'_> {
             return None;
         }
 
+        if pair.link.is_some() {
+            pair.refused_at_us.set(Some(self.clock.now.steady_us));
+        }
         let text = match is_late {
             true if pair.link.is_some() => {
                 format!("the target's kernel is behind, and an entry has waited {waited_ms} ms for it")

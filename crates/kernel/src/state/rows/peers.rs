@@ -104,14 +104,17 @@ pub(crate) struct SavedPair {
     pub given: Option<Given>,
 }
 
-/// The bytes that a pair's link can drain in time.
+/// What a pair can drain in time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Drainable {
-    /// At one window in each round trip.
+    /// Bytes, at one window in each round trip.
     pub by_window: u64,
-    /// At the rate that it showed when it was last full. Rows of 0.6 end before this.
+    /// Bytes, at the rate that it showed when it was last full. Rows of 0.6 end before this.
     #[serde(deserialize_with = "super::unless_ended")]
     pub by_line: Option<u64>,
+    /// Entries at their cost, by its earlier backlogs.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub entries: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -391,7 +391,8 @@ impl VatStep<'_> {
                 }
                 let surcharge = match &ending {
                     Ending::Wait { label, .. } => {
-                        self.runner.wakings.entries(vat, self.runner.codes[code.0 as usize].0, label, fuel)
+                        let rows = surcharge::rows_of_others(&draft, cause);
+                        self.runner.wakings.entries(vat, id, label, fuel, rows)
                     }
                     _ => 0,
                 };

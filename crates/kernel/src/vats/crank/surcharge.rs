@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use smol_str::SmolStr;
 use vatkeep_abi::CodeId;
 
-use super::draft::Draft;
+use super::{Cause, draft::Draft};
 use crate::{
     Lookup,
     mail::ToPairs,
@@ -18,7 +18,11 @@ use crate::{
 const PLAIN_FUEL: u64 = 20_000;
 const FUEL_PER_SEQUEL: u64 = 1500;
 const MOST_SEQUELS: u64 = 10;
-/// Fuel past that is also charged for itself. So much fuel takes about as long as an entry does.
+/// One message may carry many calls' work, each with a row that its answers will change. Each such row costs so many entries.
+const ENTRIES_PER_ROW: u64 = 10;
+/// A call may write so many rows for itself. A wake-up at a group's end works only for others.
+const OWN_ROWS: usize = 8;
+/// Fuel past that of the sequels is also charged for itself. So much fuel takes about as long as an entry does.
 const FUEL_PER_ENTRY: u64 = 40_000;
 /// As for a timeout, the answers, and the answers to what follows from them.
 const WAKINGS: u64 = 3;
@@ -58,14 +62,20 @@ impl Wakings {
 
     /// A waking replays the crank that waited, so that is the least that it costs. An interpreter skips nothing of what it
     /// replays, so its three wakings cost two, three and four times that.
-    pub fn entries(&self, vat: VatId, code: CodeId, label: &str, fuel: u64) -> u64 {
+    pub fn entries(&self, vat: VatId, code: CodeId, label: &str, fuel: u64, rows: u64) -> u64 {
         let known = self.dear.get(&vat).and_then(|methods| methods.iter().find(|(known, _)| known == label));
         let least_fuel = if self.interpreted.contains(&code) { fuel.saturating_mul(WAKINGS) } else { fuel };
         let waking_fuel = least_fuel.max(known.map_or(0, |(_, fuel)| *fuel));
         let sequels = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_SEQUEL).min(MOST_SEQUELS);
         let uncharged_fuel = waking_fuel.saturating_sub(PLAIN_FUEL + MOST_SEQUELS * FUEL_PER_SEQUEL);
-        sequels + uncharged_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY
+        sequels.max(rows * ENTRIES_PER_ROW) + uncharged_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY
     }
+}
+
+/// How many calls besides its own the crank's messages are taken to be for.
+pub(super) fn rows_of_others(draft: &Draft, cause: Cause<'_>) -> u64 {
+    let own = if let Cause::GroupEnd { .. } = cause { 0 } else { OWN_ROWS };
+    draft.map_writes().saturating_sub(own) as u64
 }
 
 impl VatStep<'_> {

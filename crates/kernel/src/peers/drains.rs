@@ -1,0 +1,106 @@
+//! Timing the backlog that a pair has when it connects, to learn how much the two machines can settle in time.
+//!
+//! A drain ends once its entries have been answered, and so have those that the answers set off. It bounds the pair's speed from
+//! both sides: it was at least that fast, and would have been no faster than with the thread to itself and no round trips.
+
+use super::{Pair, PairStep};
+use crate::state::PairId;
+
+/// How much of the 60 s a full outbox may take.
+const DRAIN_US: u64 = 45_000_000;
+/// A backlog is timed from this share of the default limit. So much is always admitted, so that a pair can be timed again.
+const TIMED_SHARE: u64 = 256;
+const ROUNDS: u8 = 2;
+/// About so many round trips go to widening the window, and to the rounds.
+const TRIPS: u64 = 8;
+/// A shorter drain does not show that a pair is slow.
+const TELLING_US: u64 = 1_000_000;
+/// One stall says nothing of speed, so a longer gap than this counts for no more than the longest before it.
+const USUAL_GAP_US: u64 = 250_000;
+
+#[derive(Default)]
+pub(super) struct Drain {
+    /// Its entries at their cost, and how much of that is unacknowledged.
+    cost: u64,
+    cost_left: u64,
+    entries: u64,
+    /// What all pairs' drains had got through when it began.
+    all_before: u64,
+    /// The last entry of this round, and the last that the peer had for us when it acknowledged that.
+    through: u64,
+    answers_through: Option<u64>,
+    rounds: u8,
+    /// Entries acknowledged or taken, and when that last grew.
+    moved: u64,
+    moved_at_us: u64,
+    first_trip_us: Option<u64>,
+    longest_gap_us: u64,
+    took_us: u64,
+}
+
+fn moved(pair: &Pair) -> u64 {
+    pair.row.acknowledged + pair.row.received
+}
+
+impl PairStep<'_> {
+    /// The pair has connected. A drain that a reset broke off goes on.
+    pub(super) fn begin_drain(&mut self, id: PairId) {
+        let (cost, pair) = (self.peers.outbox_cost(id), &mut self.peers.pairs[id.0 as usize]);
+        let (entries, through) = (pair.outbox().entries, pair.row.sent);
+        if pair.drain.is_none() && cost >= self.limits.backlog_entries / TIMED_SHARE && entries > 0 {
+            let (moved, all_before) = (moved(pair), self.peers.drained_cost);
+            pair.drain = Some(
+                Drain { cost, cost_left: cost, entries, all_before, through, moved, ..Drain::default() }
+                    .into(),
+            );
+        }
+        pair.drain.iter_mut().for_each(|drain| drain.moved_at_us = self.clock.now.steady_us);
+    }
+
+    /// The pair's row has changed.
+    pub(super) fn time_drain(&mut self, id: PairId) {
+        let Some(mut drain) = self.peers[id].drain.take() else { return };
+        let cost_before = drain.cost_left;
+        drain.follow(&self.peers[id], self.clock.now.steady_us);
+        self.peers.drained_cost += cost_before - drain.cost_left;
+        if drain.rounds < ROUNDS {
+            self.peers[id].drain = Some(drain);
+            return;
+        }
+        let in_time = |cost: u64, us: u64| cost.saturating_mul(DRAIN_US) / us.max(1);
+        let trips_us = TRIPS * drain.first_trip_us.unwrap_or(0);
+        let most = match drain.took_us.saturating_sub(trips_us) {
+            us if us >= TELLING_US.max(trips_us) => in_time(self.peers.drained_cost - drain.all_before, us),
+            _ => u64::MAX,
+        };
+        let (default, drainable) = (self.limits.backlog_entries, &mut self.peers[id].drainable);
+        let entries = drainable.entries.unwrap_or(default).min(most).max(in_time(drain.cost, drain.took_us));
+        drainable.entries = Some(entries.clamp(default / TIMED_SHARE, default));
+        self.db.drainable.put(id, *drainable);
+    }
+}
+
+impl Drain {
+    fn follow(&mut self, pair: &Pair, now_us: u64) {
+        if std::mem::replace(&mut self.moved, moved(pair)) == moved(pair) {
+            return;
+        }
+        let gap_us = now_us - std::mem::replace(&mut self.moved_at_us, now_us);
+        self.took_us += gap_us.min(self.longest_gap_us.max(USUAL_GAP_US));
+        self.longest_gap_us = self.longest_gap_us.max(gap_us);
+        let left = self.through.saturating_sub(pair.row.acknowledged);
+        if self.rounds == 0 && left < self.entries {
+            self.first_trip_us.get_or_insert(self.took_us.max(gap_us));
+            self.cost_left = (u128::from(self.cost) * u128::from(left) / u128::from(self.entries)) as u64;
+        }
+        while self.rounds < ROUNDS
+            && pair.row.acknowledged >= self.through
+            && pair.row.received
+                >= *self
+                    .answers_through
+                    .get_or_insert(pair.row.received.saturating_add(pair.inbound_entries()))
+        {
+            (self.rounds, self.through, self.answers_through) = (self.rounds + 1, pair.row.sent, None);
+        }
+    }
+}
