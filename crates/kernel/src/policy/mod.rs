@@ -173,6 +173,8 @@ impl Policy<'_> {
         self.vats.round.least_ns.is_some_and(|least_ns| self.vats[id].usual.ns >= least_ns)
             && self.is_brisk(id)
             && self.may_run_ahead()
+            // The door would go on storing calls that it could have refused.
+            && !self.is_held_up_by_checkpoints()
     }
 
     /// Not while the disk is filling, a crank may be undone for what it would store or send, or a step may push rows out of memory.

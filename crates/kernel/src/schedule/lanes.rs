@@ -39,18 +39,28 @@ pub(super) enum Lane {
     /// Clients, while many of their calls are under way and the kernel [is behind](Lanes::is_behind). Beginning a call
     /// is the cheap part of it, so with a full share they would begin more than the kernel can finish.
     Crowd,
+    /// A live peer whose stream has kept answers waiting. Calls that have begun cannot be refused, so they must not be left the
+    /// share of a flood, while hundreds of other peers begin more.
+    Answers,
 }
 
 impl Lane {
-    const ALL: [Self; 6] =
-        [Self::Live, Self::Behind, Self::Flood, Self::CatchingUp, Self::Background, Self::Crowd];
+    const ALL: [Self; 7] = [
+        Self::Live,
+        Self::Behind,
+        Self::Flood,
+        Self::CatchingUp,
+        Self::Background,
+        Self::Crowd,
+        Self::Answers,
+    ];
 
     /// The inverse of its share.
     fn price(self, is_late: bool) -> u64 {
         match self {
             // Live work comes at its own rate, so a smaller share would only make it queue until it was `Behind`.
             Self::Live | Self::Flood | Self::CatchingUp if is_late => 1,
-            Self::Behind => 1,
+            Self::Behind | Self::Answers => 1,
             Self::Live => 2,
             Self::Flood => 4,
             Self::CatchingUp | Self::Background => 8,
@@ -206,7 +216,7 @@ impl Lanes {
     /// Whether a live queue is long, or a backlog can spare no time. A peer that is catching up does not count, since
     /// most callers do not need it.
     pub fn is_behind(&self) -> bool {
-        self.is_late || self.has_work(Lane::Behind) || self.has_work(Lane::Flood)
+        self.is_late || [Lane::Behind, Lane::Flood, Lane::Answers].into_iter().any(|lane| self.has_work(lane))
     }
 
     /// Whether a peer with work has only a small share, as one that is catching up or costly does.

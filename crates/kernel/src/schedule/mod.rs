@@ -25,7 +25,7 @@ use crate::{
     admin::TimeSpent,
     clients::Clients,
     clock::Clock,
-    peers::Peers,
+    peers::{Pair, Peers},
     state::{PairId, VatId},
     vats::Vats,
     waits::{Step, Waits},
@@ -44,6 +44,8 @@ const BRIEF_ABSENCE_ENTRIES: u64 = 4096;
 /// How long a crowd may be stuck before it yields to any backlog, and the break that starts that time again.
 const STUCK_US: u64 = 4_000_000;
 const UNSTUCK_US: u64 = 2_000_000;
+/// A stream that may have answers goes first once its entries wait this long.
+const OVERDUE_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
@@ -77,6 +79,30 @@ struct Standing {
     since_boot_ms: u64,
     is_catching_up: bool,
     is_on_this_link: bool,
+    delay: Delay,
+}
+
+/// How long a peer's entries wait to be taken. The newest is followed until it has been, and then the newest again.
+#[derive(Clone, Copy, Default)]
+struct Delay {
+    entry: u64,
+    since_us: u64,
+    last_us: u64,
+}
+
+impl Delay {
+    fn read_us(&mut self, pair: &Pair, now_us: u64) -> u64 {
+        let (taken, waiting) = (pair.row.received, pair.inbound_entries());
+        if waiting == 0 {
+            *self = Self::default();
+            return 0;
+        }
+        if taken >= self.entry {
+            let last_us = if self.entry > 0 { now_us - self.since_us } else { 0 };
+            *self = Self { entry: taken + waiting, since_us: now_us, last_us };
+        }
+        self.last_us.max(now_us - self.since_us)
+    }
 }
 
 #[derive(Default)]
@@ -112,7 +138,7 @@ impl Scheduler {
     }
 
     pub fn note_link(&mut self, pair: PairId) {
-        self.standings.entry(pair).and_modify(|last| last.is_on_this_link = false);
+        self.standings.entry(pair).and_modify(|last| (last.is_on_this_link, last.delay) = Default::default());
     }
 
     /// Takes the source whose turn it is, which lasts until [`ScheduleStep::end_turn`].
@@ -209,8 +235,19 @@ impl<'a> ScheduleStep<'a> {
             since_boot_ms,
             is_catching_up: lanes.is_catching_up(was, backlog),
             is_on_this_link: true,
+            delay: last.delay,
         };
         last.is_catching_up
+    }
+
+    fn lane_of_peer(&mut self, id: PairId) -> Lane {
+        let (is_catching_up, pair) = (self.is_catching_up(id), &self.peers[id]);
+        let delay = &mut self.scheduler.standings.entry(id).or_default().delay;
+        match delay.read_us(pair, self.clock.now.steady_us) {
+            _ if is_catching_up => Lane::CatchingUp,
+            OVERDUE_US.. if pair.row.awaited > 0 => Lane::Answers,
+            _ => Lane::Live,
+        }
     }
 
     /// Whether its calls are stuck, probably behind backlogs that it is keeping from the thread. It yields to those only once that has
@@ -242,10 +279,7 @@ impl<'a> ScheduleStep<'a> {
 
     fn demand(&mut self, source: Source) -> Demand {
         let (lane, entries) = match source {
-            Source::Peer(pair) => {
-                let (is_catching_up, pair) = (self.is_catching_up(pair), &self.peers[pair]);
-                (if is_catching_up { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
-            }
+            Source::Peer(pair) => (self.lane_of_peer(pair), self.peers[pair].backlog_entries()),
             Source::Vat(vat) => {
                 (Lane::Live, self.vats[vat].queue().entries.saturating_sub(self.vats[vat].share.tickets))
             }

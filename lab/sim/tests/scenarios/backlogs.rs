@@ -97,6 +97,76 @@ fn costly_calls_are_admitted_only_as_far_as_they_can_be_finished_and_plain_ones_
     assert!(plain > 590 && (50..60).contains(&costly), "{plain} plain calls fit, and {costly} costly ones");
 }
 
+/// Makes so many hundred calls behind a cut, whose answers each take their caller `fuel`. Returns how many were taken, once
+/// they have ended in time.
+fn await_behind_a_cut(world: &mut World, (a, far): (Vat, Id), hundreds: u64, fuel: u64) -> u64 {
+    let end = world.script(move |vat| {
+        vat.burn(fuel);
+        Finish::DONE
+    });
+    let ask = world.script(move |vat| {
+        let far = vat.get(far);
+        let call = vat.call(far, "ask", &[], Task::Nothing);
+        if vat.outcome(call).is_some() { Finish::DONE } else { Finish::wait_for(&[call], end) }
+    });
+    world.cut(0, 1);
+    world.lose_power_and_recover(a.kernel);
+    for _ in 0..hundreds {
+        world.crank(a, move |vat| (0..100).for_each(|_| _ = vat.notify(vat.root, "go", &[], ask)));
+    }
+    world.run_for_ms(3000);
+    let taken = world.rows(a.kernel).suspended_calls;
+    world.heal();
+    assert!(
+        world.run_until(60_000, |world| world.rows(a.kernel).suspended_calls == 0),
+        "{taken} calls are late"
+    );
+    taken
+}
+
+#[test]
+fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_once_they_are_fast() {
+    let most = 15_000;
+    let limits = Limits {
+        backlog_entries: most,
+        kernel_outbox_entries: most,
+        peer_outbox_entries: most,
+        ..Limits::default()
+    };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 100_000, ..large(limits) });
+    let (pair, five_ms) = ((a, world.share_object(b, a)), 40_000_000);
+
+    await_behind_a_cut(&mut world, pair, 20, five_ms);
+    let shown = world.peer(0, 1).unwrap().outbox_limit_entries.unwrap();
+    let slow = await_behind_a_cut(&mut world, pair, 149, five_ms);
+    await_behind_a_cut(&mut world, pair, 20, 0);
+    let fast = await_behind_a_cut(&mut world, pair, 149, 0);
+
+    assert!((5000..12_000).contains(&slow) && slow.abs_diff(shown) < 10, "{slow} were taken, of {shown}");
+    assert_eq!(fast, 14_900);
+}
+
+#[test]
+fn a_message_for_many_calls_counts_as_all_of_them() {
+    let limits = Limits { backlog_entries: 60_000, kernel_outbox_entries: 60_000, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
+    let ledger = world.share_object(b, a);
+    let batch = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        (0..108).for_each(|number| vat.set_numbered(vat.this, number, Some(&[])));
+        let call = vat.call(ledger, "reserve", &[], Task::Nothing);
+        if vat.outcome(call).is_some() { Finish::DONE } else { Finish::wait_for(&[call], Task::Nothing) }
+    });
+
+    world.cut(a.kernel, b.kernel);
+    world.lose_power_and_recover(a.kernel);
+    world.crank(a, move |vat| (0..100).for_each(|_| _ = vat.notify(vat.root, "go", &[], batch)));
+    world.run_for_ms(1000);
+
+    let peer = world.peer(0, 1).unwrap();
+    assert!((55..65).contains(&peer.outbox_entries) && peer.outbox_percent >= 100, "{peer:?}");
+}
+
 /// Two seconds away, a link carries 2 MiB a second.
 #[test]
 fn a_long_link_is_given_no_more_than_it_can_drain_in_time() {
@@ -156,6 +226,13 @@ fn a_slow_line_is_given_no_more_than_it_has_shown_that_it_can_drain() {
     // It carries a megabyte in a second.
     let taken = drain_in_time(line(10_000, 10_000), 100_000, (80, 800));
     assert!(taken > 400, "only {taken} were taken");
+}
+
+#[test]
+fn a_line_too_slow_to_widen_its_window_is_seen_to_be_full() {
+    // It carries 30 KB in a second.
+    let taken = drain_in_time(line(10_000, 300), 10_000, (60, 400));
+    assert!(taken > 100, "only {taken} were taken");
 }
 
 #[test]

@@ -367,7 +367,9 @@ fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_a
         });
         world.run_for_ms(1);
     }
+    assert_eq!(world.peer(0, 1).unwrap().outbox_percent, 100, "an outbox that refuses calls shows as full");
     world.run_until_settled();
+    assert_eq!(world.peer(0, 1).unwrap().outbox_percent, 0);
 
     let waits_ms = waits_ms.take();
     assert!(
@@ -376,6 +378,42 @@ fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_a
         waits_ms.len(),
         waits_ms.last()
     );
+}
+
+#[test]
+fn a_hubs_own_calls_end_while_its_members_keep_it_full() {
+    let setup = Setup { budget_us: 20_000, ..large(Limits::default()) };
+    let (mut world, [hub, bank, members @ ..]) = World::with_setup::<6>(1, setup);
+    let burning = |world: &mut World, fuel| {
+        world.script(move |vat| {
+            vat.burn(fuel);
+            Finish::DONE
+        })
+    };
+    let (leg, end) = (burning(&mut world, 1_600_000), burning(&mut world, 4_000_000));
+    let (ledger, roots) = (world.share_object(bank, hub), members.map(|it| world.introduce(hub, it)));
+    let (escrow, clients) = (world.deploy(hub.kernel), Clients::default());
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        Finish::wait_for(&[vat.call(ledger, "reserve", &[], Task::Nothing)], end)
+    });
+
+    for _ in 0..1000 {
+        for (member, root) in members.into_iter().zip(roots) {
+            let send = world.script(move |vat| {
+                let root = vat.get(root);
+                (0..12).for_each(|_| _ = vat.notify(root, "leg", &[], leg));
+                Finish::DONE
+            });
+            begin(&mut world, member, send, 1);
+        }
+        clients.call_for(&mut world, escrow, 7, pay);
+        world.run_for_ms(10);
+    }
+    let tally = clients.wait(&mut world);
+
+    assert!(tally.longest_wait_ms < 4000, "a call waited {} ms", tally.longest_wait_ms);
+    assert!(tally.ran > 3000, "{} ran", tally.ran);
 }
 
 /// A kernel restarts behind so many thousand calls, each as costly as it is to begin the payment that is returned.

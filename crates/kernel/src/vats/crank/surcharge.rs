@@ -15,8 +15,8 @@ use crate::{
 };
 
 /// A crank longer than a plain one is likely to set off more calls and drops: one for each so much fuel, up to a limit.
-const PLAIN_FUEL: u64 = 20_000;
-const FUEL_PER_SEQUEL: u64 = 1500;
+const PLAIN_FUEL: u64 = 30_000;
+const FUEL_PER_SEQUEL: u64 = 500;
 const MOST_SEQUELS: u64 = 10;
 /// One message may carry many calls' work, each with a row that its answers will change. Each such row costs so many entries.
 const ENTRIES_PER_ROW: u64 = 10;
