@@ -117,6 +117,7 @@ impl Link {
 
     /// Takes bytes from `input` up to the next event; `None` once it has taken them all.
     pub fn receive(&mut self, now_us: u64, input: &mut &[u8]) -> Result<Option<Event>, Violation> {
+        self.meter.now_us = now_us;
         if !input.is_empty() {
             self.pulse.hear(now_us);
         }
@@ -177,7 +178,7 @@ impl Link {
             }
             Frame::Ack(ack) => {
                 self.last_acknowledged = self.last_acknowledged.max(ack.received);
-                self.meter.hear_ack(now_us, ack.received, self.round_trip.least_us);
+                self.meter.hear_ack(ack.received, self.round_trip.least_us);
                 return Ok(Some(Event::Ack(ack)));
             }
             Frame::Credit { limit } => {
@@ -304,6 +305,7 @@ impl Link {
 
     /// Call this every `tick_ms` at most, and no later than `tick_by_us`.
     pub fn tick(&mut self, now_us: u64, interest: Interest) -> Result<(), Expired> {
+        self.meter.now_us = now_us;
         if !self.is_greeted && now_us >= self.opened_at_us + self.settings.handshake_ms * 1000 {
             return Err(Expired::Handshake);
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 const SAMPLE_US: u64 = 1_000_000;
 /// A fast line's sample ends early, at this many bytes.
 const SAMPLE_BYTES: u64 = 8 << 20;
-/// A line is full only while `FULL_S` of work waits for it, within these bounds, and twice what it carries in a round trip.
+/// A line is full only while `FULL_S` of work waits for it, within these bounds, and each batch takes two round trips.
 const FULL_BYTES: (u64, u64) = (64 << 10, 1 << 20);
 const FULL_S: u64 = 8;
 
@@ -20,19 +20,20 @@ pub struct Throughput {
 struct Sample {
     since_us: u64,
     bytes: u64,
-    /// The least that was on the line when an acknowledgement came.
+    /// Sent or not.
     least_waiting_bytes: u64,
-    /// The least that was left after one, sent or not.
-    least_owed_bytes: u64,
+    least_delay_us: u64,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
-    /// The last entry and the bytes of each unacknowledged batch.
-    sent: VecDeque<(u64, u64)>,
-    waiting_bytes: u64,
+    /// The last entry and the bytes of each unacknowledged batch, and when it was sent.
+    sent: VecDeque<(u64, u64, u64)>,
+    sent_bytes: u64,
     /// About how much more the sender had ready when it sent the last.
     unsent_bytes: u64,
+    /// The link's latest reading of the clock.
+    pub now_us: u64,
     sample: Option<Sample>,
     /// While every sample finds the line full: how long they have counted for, and the best of them.
     full: (u64, u64),
@@ -41,37 +42,37 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn note_sent(&mut self, last: u64, bytes: u64, unsent_bytes: u64) {
-        self.unsent_bytes = unsent_bytes;
-        self.sent.push_back((last, bytes));
-        self.waiting_bytes += bytes;
+        self.sent.push_back((last, bytes, self.now_us));
+        (self.sent_bytes, self.unsent_bytes) = (self.sent_bytes + bytes, unsent_bytes);
     }
 
-    pub fn hear_ack(&mut self, now_us: u64, received: u64, round_trip_us: Option<u64>) {
-        let acknowledged = std::iter::from_fn(|| self.sent.pop_front_if(|(last, _)| *last <= received));
-        let bytes: u64 = acknowledged.map(|(_, bytes)| bytes).sum();
-        self.waiting_bytes -= bytes;
+    pub fn hear_ack(&mut self, received: u64, round_trip_us: Option<u64>) {
+        let (now_us, mut bytes, mut delay_us) = (self.now_us, 0, u64::MAX);
+        while let Some((_, its_bytes, at_us)) = self.sent.pop_front_if(|(last, ..)| *last <= received) {
+            (bytes, delay_us) = (bytes + its_bytes, now_us.saturating_sub(at_us));
+        }
+        self.sent_bytes -= bytes;
+        let waiting_bytes = self.sent_bytes.saturating_add(self.unsent_bytes);
         let next = Sample {
             since_us: now_us,
             bytes: 0,
-            least_waiting_bytes: u64::MAX,
-            least_owed_bytes: self.waiting_bytes + self.unsent_bytes,
+            least_waiting_bytes: waiting_bytes,
+            least_delay_us: u64::MAX,
         };
         let Some(sample) = &mut self.sample else {
             self.sample = Some(next);
             return;
         };
-        sample.bytes += bytes;
-        sample.least_waiting_bytes = sample.least_waiting_bytes.min(self.waiting_bytes + bytes);
-        sample.least_owed_bytes = sample.least_owed_bytes.min(next.least_owed_bytes);
+        (sample.bytes, sample.least_delay_us) = (sample.bytes + bytes, sample.least_delay_us.min(delay_us));
         let took_us = now_us.saturating_sub(sample.since_us);
         if took_us < SAMPLE_US && sample.bytes < SAMPLE_BYTES {
+            sample.least_waiting_bytes = sample.least_waiting_bytes.min(waiting_bytes);
             return;
         }
         let bytes_per_s = sample.bytes * 1_000_000 / took_us.max(1);
-        let in_flight_bytes = bytes_per_s.saturating_mul(round_trip_us.unwrap_or(u64::MAX)) / 1_000_000;
-        // A window that is still widening leaves the line idle. So would one long entry at a time, if it took only a round trip.
-        let is_full = sample.least_owed_bytes >= (FULL_S * bytes_per_s).clamp(FULL_BYTES.0, FULL_BYTES.1)
-            && sample.least_waiting_bytes >= in_flight_bytes.saturating_mul(2);
+        // A window that is still widening keeps much waiting too, but delays nothing that it lets through.
+        let is_full = sample.least_waiting_bytes >= (FULL_S * bytes_per_s).clamp(FULL_BYTES.0, FULL_BYTES.1)
+            && round_trip_us.is_some_and(|us| sample.least_delay_us / 2 >= us);
         // One stall makes one slow sample, however long it is, so it takes two to show a slow line.
         self.full = match is_full {
             true => (self.full.0 + took_us.min(SAMPLE_US), self.full.1.max(bytes_per_s)),

@@ -123,9 +123,12 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
     assert!(report.counters.get("cranks run ahead") > 0);
 }
 
-/// A change to the kernel may move this fault to other seeds.
+/// Each has several cores, cold rows and tiny checkpoints.
 #[test]
-#[should_panic = "never answered"]
-fn known_issue_a_seed_with_the_slowest_disk_settles_late() {
-    assert_eq!(run_seeds(2_000_005_425..2_000_005_426, 3, 1, 1).failures, []);
+fn seeds_with_the_slowest_disk_settle_in_time() {
+    let seeds = [1273, 1459, 1657, 2575, 5425, 8413, 7_200_711, 11_000_491].map(|seed| (seed, 3));
+    for (seed, copies) in seeds.into_iter().chain([(15_000_763, 4)]) {
+        let seed = FIRST_SEED_WITH_CORES + seed;
+        assert_eq!(run_seeds(seed..seed + 1, copies, 1, 1).failures, []);
+    }
 }

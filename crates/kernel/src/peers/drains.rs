@@ -7,7 +7,7 @@ use super::{Pair, PairStep};
 use crate::state::PairId;
 
 /// How much of the 60 s a full outbox may take.
-const DRAIN_US: u64 = 45_000_000;
+const DRAIN_US: u64 = 50_000_000;
 /// A backlog is timed from this share of the default limit. So much is always admitted, so that a pair can be timed again.
 const TIMED_SHARE: u64 = 256;
 const ROUNDS: u8 = 2;

@@ -23,6 +23,8 @@ const USUAL_GAP_US: u64 = 25_000;
 const KEPT_US: u64 = 100_000;
 /// An entry that took longer than this met a cut or a queue.
 const LONGEST_ROUND_TRIP_US: u64 = 1_000_000;
+/// A window widens only while a queue stands, and takes so many round trips over it.
+const WIDENING_TRIPS: u64 = 6;
 
 #[derive(Default)]
 pub(crate) struct Pressure {
@@ -122,7 +124,8 @@ impl Pressure {
 
 /// The pressure on an outbox, whose entries also wait for a round trip that no refusal can shorten.
 ///
-/// So nothing is refused until the oldest has waited three times as long as the last entry that joined a short outbox.
+/// So nothing is refused until the oldest has waited three times as long as the last entry that joined a short outbox,
+/// and on a slow link until its window has had time to widen.
 /// A link may have slowed since, and held to [`KEPT_US`] of work it would pass only that much in each round trip. So while
 /// it is shed, an entry that joins within the limit is timed, and others may wait for twice what that took beyond `KEPT_US`.
 #[derive(Default)]
@@ -166,7 +169,8 @@ impl OutboxPressure {
         let is_long =
             self.queue.refuses_past(short_entries, now_us, pair.outbox_growth(), pair.row.acknowledged);
         let is_short = pair.link.is_some() && pair.outbox().entries <= short_entries;
-        let mut allowed_us = 3 * self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
+        let trip_us = self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
+        let mut allowed_us = 3 * trip_us + WIDENING_TRIPS * trip_us.saturating_sub(KEPT_US);
         if self.queue.is_shedding(now_us) {
             allowed_us =
                 allowed_us.max(2 * self.within_limit.read(now_us, pair, !is_long).saturating_sub(KEPT_US));

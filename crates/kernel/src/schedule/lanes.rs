@@ -42,10 +42,12 @@ pub(super) enum Lane {
     /// A live peer whose stream has kept answers waiting. Calls that have begun cannot be refused, so they must not be left the
     /// share of a flood, while hundreds of other peers begin more.
     Answers,
+    /// Clients that are no crowd, while they queue. As one live source among hundreds, they would have time only to be refused.
+    Door,
 }
 
 impl Lane {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Live,
         Self::Behind,
         Self::Flood,
@@ -53,16 +55,17 @@ impl Lane {
         Self::Background,
         Self::Crowd,
         Self::Answers,
+        Self::Door,
     ];
 
     /// The inverse of its share.
     fn price(self, is_late: bool) -> u64 {
         match self {
             // Live work comes at its own rate, so a smaller share would only make it queue until it was `Behind`.
-            Self::Live | Self::Flood | Self::CatchingUp if is_late => 1,
+            Self::Live | Self::Door | Self::Flood | Self::CatchingUp if is_late => 1,
             Self::Behind | Self::Answers => 1,
             Self::Live => 2,
-            Self::Flood => 4,
+            Self::Flood | Self::Door => 4,
             Self::CatchingUp | Self::Background => 8,
             Self::Crowd => 32,
         }

@@ -289,6 +289,7 @@ impl<'a> ScheduleStep<'a> {
             {
                 (Lane::Crowd, 0)
             }
+            Source::Clients if self.clients.are_queueing(self.clock.now.steady_us) => (Lane::Door, 0),
             Source::Clients | Source::Timers | Source::Consequences | Source::Withheld => (Lane::Live, 0),
             Source::Jobs if self.scheduler.jobs_are_behind => (Lane::Behind, 0),
             // The promises of a pair that has ended are a backlog like any other.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatkeep_abi::Code;
+use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::{Question, Target};
 
 use super::VatStep;
@@ -105,6 +105,14 @@ impl VatStep<'_> {
             _ => self.settle(id, outcome),
         }
         self.mail.post(ToPairs::Finish(pair, question));
+    }
+
+    /// The pair that owed it has ended. If it is a flush's, the calls ahead of that may yet arrive, and later ones would overtake them.
+    pub(super) fn lose_answer(&mut self, id: PromiseId, error: Rejection) {
+        if let Some(Listener::Embargo(held_back)) = self.graph.pending(id).and_then(|it| it.listener) {
+            self.reject(held_back, Rejection { effect: Effect::InDoubt, ..error.clone() });
+        }
+        self.reject(id, error);
     }
 
     /// Whether direct calls to `object` stay behind those already sent along the pair's stream.

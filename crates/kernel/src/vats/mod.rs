@@ -162,7 +162,7 @@ impl VatStep<'_> {
             ToVats::PeerCall(call) => self.take_call(call),
             ToVats::Answer { pair, question, id, outcome } => self.take_answer(pair, question, id, outcome),
             ToVats::Heard(pair) => self.fix_loose_calls(pair),
-            ToVats::Lost(id, error) => self.reject(id, *error),
+            ToVats::Lost(id, error) => self.lose_answer(id, *error),
             ToVats::Broken(id, code) => self.fire_watches(id, code),
             ToVats::SendFailed { vat, label, method, error } => {
                 self.fail(ReplyTo::OneWay { pair: None, vat, label }, &method, *error)

@@ -109,6 +109,7 @@ fn await_behind_a_cut(world: &mut World, (a, far): (Vat, Id), hundreds: u64, fue
         let call = vat.call(far, "ask", &[], Task::Nothing);
         if vat.outcome(call).is_some() { Finish::DONE } else { Finish::wait_for(&[call], end) }
     });
+    world.run_until_quiet();
     world.cut(0, 1);
     world.lose_power_and_recover(a.kernel);
     for _ in 0..hundreds {
@@ -126,24 +127,24 @@ fn await_behind_a_cut(world: &mut World, (a, far): (Vat, Id), hundreds: u64, fue
 
 #[test]
 fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_once_they_are_fast() {
-    let most = 15_000;
+    let most = 60_000;
     let limits = Limits {
         backlog_entries: most,
         kernel_outbox_entries: most,
         peer_outbox_entries: most,
         ..Limits::default()
     };
-    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 100_000, ..large(limits) });
-    let (pair, five_ms) = ((a, world.share_object(b, a)), 40_000_000);
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 30_000, ..large(limits) });
+    let (pair, fuel) = ((a, world.share_object(b, a)), 12_000_000);
 
-    await_behind_a_cut(&mut world, pair, 20, five_ms);
+    await_behind_a_cut(&mut world, pair, 30, fuel);
     let shown = world.peer(0, 1).unwrap().outbox_limit_entries.unwrap();
-    let slow = await_behind_a_cut(&mut world, pair, 149, five_ms);
-    await_behind_a_cut(&mut world, pair, 20, 0);
-    let fast = await_behind_a_cut(&mut world, pair, 149, 0);
+    let slow = await_behind_a_cut(&mut world, pair, 500, fuel);
+    await_behind_a_cut(&mut world, pair, 30, 0);
+    let fast = await_behind_a_cut(&mut world, pair, 500, 0);
 
-    assert!((5000..12_000).contains(&slow) && slow.abs_diff(shown) < 10, "{slow} were taken, of {shown}");
-    assert_eq!(fast, 14_900);
+    assert!((20_000..40_000).contains(&slow) && slow.abs_diff(shown) < 10, "{slow} were taken, of {shown}");
+    assert_eq!(fast, 50_000);
 }
 
 #[test]
@@ -153,7 +154,7 @@ fn a_message_for_many_calls_counts_as_all_of_them() {
     let ledger = world.share_object(b, a);
     let batch = world.script(move |vat| {
         let ledger = vat.get(ledger);
-        (0..108).for_each(|number| vat.set_numbered(vat.this, number, Some(&[])));
+        (0..108).for_each(|number| vat.set_numbered(vat.this, 10_000 + number, Some(&[])));
         let call = vat.call(ledger, "reserve", &[], Task::Nothing);
         if vat.outcome(call).is_some() { Finish::DONE } else { Finish::wait_for(&[call], Task::Nothing) }
     });

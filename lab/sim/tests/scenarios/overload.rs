@@ -341,6 +341,27 @@ fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
 }
 
 #[test]
+fn slow_syncs_get_no_call_refused_while_the_window_widens() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { sync_us: 400_000, ..large(Limits::default()) });
+    let (ledger, clients) = (world.share_object(b, a), Clients::default());
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        vat.padding = 1500;
+        vat.notify(ledger, "reserve", &[], Task::Nothing);
+        vat.padding = 0;
+        Finish::DONE
+    });
+
+    for _ in 0..2000 {
+        clients.call_for(&mut world, a, 6, pay);
+        world.run_for_ms(10);
+    }
+    clients.wait(&mut world);
+
+    assert_eq!(world.deliveries(ledger).len(), 12_000);
+}
+
+#[test]
 fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_are_few() {
     let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 8000, ..large(Limits::default()) });
     let (ledger, waits_ms) = (world.share_object(b, a), Rc::new(RefCell::new(Vec::new())));
@@ -380,21 +401,22 @@ fn a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_a
     );
 }
 
-#[test]
-fn a_hubs_own_calls_end_while_its_members_keep_it_full() {
+/// For 10 s its members fill a hub, and its clients ask for calls that take so much fuel to begin and to end.
+fn call_at_a_full_hub(begin_fuel: u64, end_fuel: u64) -> Tally {
     let setup = Setup { budget_us: 20_000, ..large(Limits::default()) };
-    let (mut world, [hub, bank, members @ ..]) = World::with_setup::<6>(1, setup);
+    let (mut world, [hub, bank, members @ ..]) = World::with_setup::<18>(1, setup);
     let burning = |world: &mut World, fuel| {
         world.script(move |vat| {
             vat.burn(fuel);
             Finish::DONE
         })
     };
-    let (leg, end) = (burning(&mut world, 1_600_000), burning(&mut world, 4_000_000));
-    let (ledger, roots) = (world.share_object(bank, hub), members.map(|it| world.introduce(hub, it)));
+    let (leg, end) = (burning(&mut world, 1_600_000), burning(&mut world, end_fuel));
     let (escrow, clients) = (world.deploy(hub.kernel), Clients::default());
+    let (ledger, roots) = (world.share_object(bank, escrow), members.map(|it| world.introduce(hub, it)));
     let pay = world.script(move |vat| {
         let ledger = vat.get(ledger);
+        vat.burn(begin_fuel);
         Finish::wait_for(&[vat.call(ledger, "reserve", &[], Task::Nothing)], end)
     });
 
@@ -402,7 +424,7 @@ fn a_hubs_own_calls_end_while_its_members_keep_it_full() {
         for (member, root) in members.into_iter().zip(roots) {
             let send = world.script(move |vat| {
                 let root = vat.get(root);
-                (0..12).for_each(|_| _ = vat.notify(root, "leg", &[], leg));
+                (0..3).for_each(|_| _ = vat.notify(root, "leg", &[], leg));
                 Finish::DONE
             });
             begin(&mut world, member, send, 1);
@@ -410,7 +432,19 @@ fn a_hubs_own_calls_end_while_its_members_keep_it_full() {
         clients.call_for(&mut world, escrow, 7, pay);
         world.run_for_ms(10);
     }
-    let tally = clients.wait(&mut world);
+    clients.wait(&mut world)
+}
+
+#[test]
+fn a_hubs_own_clients_are_served_while_its_members_keep_it_full() {
+    let tally = call_at_a_full_hub(1_200_000, 0);
+
+    assert_eq!((tally.ran, tally.refused), (7000, 0));
+}
+
+#[test]
+fn a_hubs_own_calls_end_while_its_members_keep_it_full() {
+    let tally = call_at_a_full_hub(0, 4_000_000);
 
     assert!(tally.longest_wait_ms < 4000, "a call waited {} ms", tally.longest_wait_ms);
     assert!(tally.ran > 3000, "{} ran", tally.ran);

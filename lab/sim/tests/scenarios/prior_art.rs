@@ -251,6 +251,30 @@ fn calls_that_cross_a_resolution_to_the_callers_own_object_run_once_and_in_order
 }
 
 #[test]
+fn no_call_overtakes_one_that_a_retired_decider_still_passes_on() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let (object, root) = (world.share_object(c, b), world.introduce(b, a));
+    let find = world.script(move |vat| Finish::with(vat.get(object)));
+    world.cut(b.kernel, c.kernel);
+    let promise = world.crank(a, move |vat| {
+        let root = vat.get(root);
+        let promise = vat.call(root, "find", &[], find);
+        vat.notify(promise, "first", &[], Task::Nothing);
+        vat.keep(promise)
+    });
+    world.run_for_ms(1000);
+
+    world.order_retirement(a.kernel, b.kernel);
+    world.run_for_ms(1000);
+    world.notify(a, promise, "second");
+    world.run_for_ms(1000);
+    world.heal();
+    world.run_for_ms(10_000);
+
+    assert_eq!(world.deliveries(object), ["first"]);
+}
+
+#[test]
 fn promises_fulfilled_with_each_other_cause_finite_traffic_and_leave_empty_tables() {
     let (mut world, [a, b]) = World::of(1);
     let root = world.introduce(b, a);
