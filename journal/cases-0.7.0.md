@@ -29,6 +29,5 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - A trapped errand of a bank starts again only at `vat retry`, `vat cancel` or an upgrade.
 - A withdrawn operator's `ref share` strings still work.
 - Plain `settle` shares IDs between an escrow's clients, and a hold may last for any time.
-- At 4 to 10 Mbit/s, `OutboxFull` comes with the outbox shown as nearly empty.
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.

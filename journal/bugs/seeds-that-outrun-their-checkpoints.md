@@ -1,9 +1,8 @@
-# Rare seeds with copies and several cores take over 60 s to settle (open)
-
-- **Found by:** simulator seeds at `510e1094`: 7 of 10,000 with three copies and several cores, such as 2000002575 and 2000004813. None of 15,000 on one core did, nor any with one copy.
-- **How it shows:** `settling` fails while the kernels still make steady progress. With four times the patience, all seven pass every check.
-- **Cause, as far as it is known:** each has the slowest disk, on which a step of a checkpoint takes up to 200 ms, and most have a checkpoint every 2,000 bytes. Their kernels then store a few kilobytes a second.
-  A seed adds clients and faults until 2,000 cranks have run, so these are left with 10,000 to 19,000 calls, which their clients repeat until they are answered.
-- **Not known:** why only seeds with several cores get there. They have more vats, and with cold rows their stints leave most of the tasks that they take: 63,525 against 1,825 that ran, in one kernel.
-- **Not done:** to offer such seeds less load, or more time. Either would loosen the test.
-- **Test:** `known_issue_a_seed_with_the_slowest_disk_settles_late`. Any change to the code changes which seeds they are.
+# Rare seeds with copies and several cores took over 60 s to settle
+- **Found by:** simulator seeds: about 1 in 1,000 with three copies and several cores.
+- **How it showed:** `settling` failed while the kernels still made progress. Each had the slowest disk, and stored a few kilobytes a second.
+- **Cause:** On one core, taking a call runs it, which parks a cold vat and holds the door. In rounds it only gave a ticket, so the door stored thousands of calls that it could have refused.
+- **Fix:** There are no rounds while checkpoints set the kernel's speed.
+- **Cost:** Vats run on one core for that time.
+- **Test:** `seeds_with_the_slowest_disk_settle_in_time` in lab/sim/tests/seeds.rs. Any change gives a seed another story, so fresh seeds were run too.
+  On the slowest disk the oracle now lets any vat refuse a call that has waited 30 s, as docs/reference/errors.md says. Seed 2000001657 does that.

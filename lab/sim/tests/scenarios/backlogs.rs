@@ -125,8 +125,8 @@ fn await_behind_a_cut(world: &mut World, (a, far): (Vat, Id), hundreds: u64, fue
     taken
 }
 
-#[test]
-fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_once_they_are_fast() {
+/// With the fuel that makes them so.
+fn slow_machines() -> (World, (Vat, Id), u64) {
     let most = 60_000;
     let limits = Limits {
         backlog_entries: most,
@@ -135,7 +135,20 @@ fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_o
         ..Limits::default()
     };
     let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 30_000, ..large(limits) });
-    let (pair, fuel) = ((a, world.share_object(b, a)), 12_000_000);
+    let far = world.share_object(b, a);
+    (world, (a, far), 12_000_000)
+}
+
+#[test]
+#[should_panic = "calls are late"]
+fn known_issue_the_first_backlog_of_slow_machines_is_late() {
+    let (mut world, pair, fuel) = slow_machines();
+    await_behind_a_cut(&mut world, pair, 500, fuel);
+}
+
+#[test]
+fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_once_they_are_fast() {
+    let (mut world, pair, fuel) = slow_machines();
 
     await_behind_a_cut(&mut world, pair, 30, fuel);
     let shown = world.peer(0, 1).unwrap().outbox_limit_entries.unwrap();
