@@ -60,7 +60,8 @@ pub enum VatVerb {
 #[derive(clap::Args)]
 pub struct Code {
     name: String,
-    /// A .wasm or .ts file, or example:escrow, example:ledger, example:directory or example:questions
+    /// A .wasm or .ts file, or example:escrow, example:ledger, example:directory, example:questions, example:bank,
+    /// example:hub or example:screen
     module: String,
     #[command(flatten)]
     arguments: Arguments,

@@ -144,8 +144,13 @@ async fn chain(operator: &Console, id: u64) -> Result<Vec<PromiseInfo>> {
     }
 }
 
+/// A module states `Time::NEVER` as the last time but one.
+fn comes(deadline: &Time) -> bool {
+    deadline.0 < u64::MAX - 1
+}
+
 fn describe_call(call: &CallInfo) -> String {
-    let state = match (&call.trapped, call.deadline) {
+    let state = match (&call.trapped, call.deadline.filter(comes)) {
         (Some(error), _) => format!("has trapped: {error}"),
         (None, Some(deadline)) => format!("is suspended until {} at most", time(deadline)),
         (None, None) => "is suspended".into(),
@@ -164,11 +169,38 @@ fn describe(operator: &Console, promise: &PromiseInfo) -> String {
         (None, Some(vat)) => format!(", in vat {vat},"),
         (None, None) => String::new(),
     };
-    let until = promise.deadline.map(|deadline| format!(", until {}", time(deadline))).unwrap_or_default();
+    let until = promise
+        .deadline
+        .filter(comes)
+        .map(|deadline| format!(", until {}", time(deadline)))
+        .unwrap_or_default();
     format!(
         "  Promise {}{} waits for {}{until}.",
         promise.id,
         printable(&place),
         printable(&promise.waits_for)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_until_never_has_no_deadline() {
+        let shown = |ms| {
+            let (vat, label, deadline) = ("shop".into(), "buy".into(), Some(Time(ms)));
+            describe_call(&CallInfo {
+                id: 1,
+                vat,
+                label,
+                old_code: false,
+                waits_on: vec![],
+                deadline,
+                trapped: None,
+            })
+        };
+        assert!(shown(0).contains("until 1970"));
+        assert!(shown(u64::MAX - 1).ends_with("is suspended"));
+    }
 }

@@ -85,7 +85,7 @@ pub(crate) async fn dial(
         return Err(Error::refused(
             Code::BadRequest,
             format!(
-                "{address} needs a certificate authority to trust: give `--ca FILE`, or set `Options::trust`"
+                "{address} needs a certificate authority to trust: give `--ca FILE`, or in a Rust program set `Options::trust`"
             ),
         ));
     }

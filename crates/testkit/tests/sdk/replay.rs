@@ -48,6 +48,19 @@ impl Till {
         (cash, next)
     }
 
+    pub fn price(&self, item: u64, _memo: String) -> u64 {
+        100 * item
+    }
+
+    /// Each item, with its price.
+    pub async fn prices(this: Ref<Self>, memo_bytes: usize) -> Result<Vec<(u64, u64)>> {
+        _ = this.price(0, "x".repeat(memo_bytes));
+        let items = order(1, 2);
+        let prices = items.map(|item| this.price(item, String::new()));
+        sleep(Duration::from_secs(60)).await;
+        Ok(items.into_iter().zip(try_join_all(&prices).await.map_err(|it| it.1)?).collect())
+    }
+
     pub async fn count(this: Ref<Self>, swap: String) -> Result<u64> {
         let (given, made) = (this.open().await?, Ref::new(Self { cash: 0 }));
         let promises = [this.open(), this.open()];
@@ -93,6 +106,22 @@ fn a_replay_that_only_swaps_two_steps_traps_and_can_be_retried() {
         world.run();
         assert_eq!(till.add(0).wait(), Ok(counted + 1), "{swap}");
     }
+}
+
+#[test]
+#[should_panic = "the replay went on, and gave Ok([(2, 100), (1, 200)])"]
+fn known_issue_a_replay_that_swaps_arguments_after_64_kib_of_them_goes_on() {
+    let replayed = |memo_bytes: usize| {
+        let world = World::new();
+        SWAPPED.set(false);
+        let prices = world.deploy::<Till>(world.kernels::<1>()[0], "till", run, ()).prices(memo_bytes);
+        world.run();
+        SWAPPED.set(true);
+        prices.wait()
+    };
+    assert!(replayed(60 << 10).unwrap_err().message().contains("took another path on replay"));
+    let prices = replayed(64 << 10);
+    assert!(prices.is_err(), "the replay went on, and gave {prices:?}");
 }
 
 #[test]
