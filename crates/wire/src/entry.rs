@@ -239,7 +239,8 @@ pub enum Entry<'a> {
     /// handed to it so far, and nothing more can be on its way from a peer that has died. It forgets the question when
     /// the connection ends, or a later one is asked for the same kernel.
     Canvass(Canvass),
-    /// The answer to the canvass that was entry number `question`. `heard` are the retired members that have answered.
+    /// The answer to the canvass that was entry number `question`. `heard` are the retired members that have answered,
+    /// and then, with incarnation zero, the sender's roster. Release 0.6 sends no roster, and heeds none.
     Canvassed {
         question: u64,
         heard: Vec<Party>,

@@ -53,7 +53,7 @@ impl Members {
     }
 
     /// Those on the roster that have not been retired.
-    pub(super) fn current(&self) -> impl Iterator<Item = KernelId> {
+    pub fn current(&self) -> impl Iterator<Item = KernelId> {
         self.roster.iter().copied().filter(|peer| !self.is_retired(*peer))
     }
 

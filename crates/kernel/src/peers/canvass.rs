@@ -11,11 +11,14 @@
 //! A taker may hand an object on to a member that has answered, and then be lost itself. So all are asked again, until the
 //! same incarnations have answered two rounds in a row.
 //!
+//! A taker may be a new member that we have yet to add. So each answer names its sender's roster, and a *stranger* among
+//! those holds up the round until we add or retire it. A liar gains nothing that its silence would not give it.
+//!
 //! Only the holds are stored, as pins of the ended pair: each boot and each connection asks again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatkeep_wire::{self as wire, Entry, KernelId, trace::Party};
+use vatkeep_wire::{self as wire, Entry, Incarnation, KernelId, trace::Party};
 
 use super::{PairStep, Peers};
 use crate::{
@@ -23,6 +26,9 @@ use crate::{
     history::Members,
     state::{EndStep, PairId, Work},
 };
+
+/// That of a kernel which an answer names only for being on its sender's roster.
+const LISTED: Incarnation = Incarnation(0);
 
 /// The peer that a member is asked for. `None` is this kernel.
 type For = Option<PairId>;
@@ -36,6 +42,8 @@ pub(super) struct Canvass {
     /// Who has answered in this round, and in the one before, each with the retired members that its answer named.
     heard: Heard,
     heard_before: Option<Heard>,
+    /// The first that each answer of this round has named. A later round finds the next.
+    strangers: BTreeSet<KernelId>,
     /// Peers' questions that wait for the members that those peers have retired.
     passed_on: BTreeMap<PairId, PassedOn>,
     /// Questions that wait for a kernel's word that it has retired us, by that kernel and the peer that asks for it.
@@ -120,7 +128,14 @@ impl Peers {
         let untold = canvass.untold.keys().next().map(|(by, _)| {
             format!("waiting for {by} to say that it has retired this kernel; if it has, retire it here too")
         });
-        [own, passed_on, untold].into_iter().flatten().map(|what| JobInfo { what, rows_done: 0 }).collect()
+        let stranger = canvass.strangers.first().map(|it| {
+            format!("keeping what a lost peer held until {it}, which another member lists, is added or retired here")
+        });
+        [own.or(stranger), passed_on, untold]
+            .into_iter()
+            .flatten()
+            .map(|what| JobInfo { what, rows_done: 0 })
+            .collect()
     }
 }
 
@@ -145,6 +160,7 @@ impl PairStep<'_> {
     fn begin_round(&mut self, heard_before: Option<Heard>) {
         let peers = &mut self.peers;
         peers.canvass.heard.clear();
+        peers.canvass.strangers.clear();
         peers.canvass.heard_before = heard_before;
         let tied = peers.by_id.iter().filter(|(_, peer)| peer.live.is_some()).map(|(id, _)| id);
         let members: BTreeSet<_> = tied
@@ -167,16 +183,23 @@ impl PairStep<'_> {
         canvass.unheard.retain(|(member, _), _| !self.history.members().is_retired(*member));
         members.iter().for_each(|member| self.ask_member(*member, None));
         self.peers.announced.extend(members);
+        let is_held_up = self.peers.canvass.strangers.iter().any(|it| self.is_stranger(*it));
         let canvass = &mut self.peers.canvass;
-        if canvass.unheard_for(None).next().is_some() {
+        if is_held_up || canvass.unheard_for(None).next().is_some() {
             return;
         }
         let heard = std::mem::take(&mut canvass.heard);
-        if canvass.heard_before.as_ref() == Some(&heard) {
+        if canvass.heard_before.as_ref() == Some(&heard) && canvass.strangers.is_empty() {
             std::mem::take(&mut canvass.kept).into_iter().for_each(|pair| self.release_pins(pair));
         } else {
             self.begin_round(Some(heard));
         }
+    }
+
+    fn is_stranger(&self, id: KernelId) -> bool {
+        let members = self.history.members();
+        let is_asked = members.roster().contains(&id) || self.peers.live(id).is_some();
+        !is_asked && !members.is_retired(id) && id != self.history.id()
     }
 
     /// We have retired a member. Those that have answered so far did not ask it for us.
@@ -219,10 +242,17 @@ impl PairStep<'_> {
             if key != Some((pair, answered)) {
                 continue;
             }
+            let stranger = heard.iter().find(|it| it.incarnation == LISTED && self.is_stranger(it.id));
+            if let (Some(&Party { id, .. }), None) = (stranger, behalf) {
+                // That lists it among the peers, for an operator to retire.
+                self.peers.by_id.entry(id).or_default();
+                self.peers.canvass.strangers.insert(id);
+            }
             let canvass = &mut self.peers.canvass;
+            let retired = heard.iter().copied().filter(|it| it.incarnation != LISTED);
             canvass.unheard.remove(&(party.id, behalf));
             match behalf {
-                None => _ = canvass.heard.insert(pair, heard.iter().copied().take(known).collect()),
+                None => _ = canvass.heard.insert(pair, retired.take(known).collect()),
                 Some(asker) => {
                     canvass.passed_on.get_mut(&asker).into_iter().for_each(|it| it.heard.push(party))
                 }
@@ -369,7 +399,8 @@ impl PairStep<'_> {
         unsent.retain(|&(id, last)| !peers[id].has_ended() && !peers[id].has_acknowledged(last));
         let is_due = unsent.is_empty();
         if is_due {
-            let heard = std::mem::take(&mut asked.heard);
+            let listed = self.history.members().current().map(|id| Party { id, incarnation: LISTED });
+            let heard = asked.heard.drain(..).chain(listed).collect();
             self.send(asker, &Entry::Canvassed { question: asked.question, heard });
         }
         is_due

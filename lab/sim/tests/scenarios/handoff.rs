@@ -688,3 +688,41 @@ fn a_lost_peers_holds_end_though_a_member_loses_power_before_it_answers() {
     world.heal();
     assert!(world.run_until(30_000, |world| world.rows(home.kernel).in_flight == 0));
 }
+
+#[test]
+fn an_object_outlives_its_giver_until_its_home_has_added_the_taker() {
+    for is_retired in [false, true] {
+        let (mut world, [home, giver, taker]) = World::of(1);
+        let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+        // It never answers, which would keep the object anyway.
+        (0..3).for_each(|kernel| world.order_retirement(kernel, world.rogue()));
+        world.leave_off_roster(home.kernel, Some(taker.kernel));
+        if !is_retired {
+            world.cut(home.kernel, giver.kernel);
+        }
+        give(&mut world, giver, root, object);
+        world.run_for_ms(1000);
+        world.wipe(giver.kernel);
+        if is_retired {
+            world.order_retirement(home.kernel, giver.kernel);
+            world.order_retirement(taker.kernel, giver.kernel);
+        } else {
+            world.order_new_incarnation(giver.kernel);
+            world.start(giver.kernel);
+            world.run_for_ms(1000);
+            world.order_retirement(giver.kernel, world.rogue());
+            world.heal();
+        }
+        world.run_for_ms(30_000);
+        world.kill(home.kernel);
+        world.start(home.kernel);
+        world.run_for_ms(30_000);
+
+        world.leave_off_roster(home.kernel, None);
+        world.run_for_ms(60_000);
+
+        assert_eq!(ping(&mut world, taker, object), FULFILLED, "retired: {is_retired}");
+        let jobs = world.status(home.kernel).expect("it runs").jobs;
+        assert!(!jobs.iter().any(|job| job.what.starts_with("keeping")), "{jobs:?}");
+    }
+}

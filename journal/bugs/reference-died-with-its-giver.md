@@ -1,0 +1,9 @@
+# A good reference died with its giver, if its taker was not yet on the home's roster
+- **Found by:** the independent test of admitted faults (admitted/36).
+- **How it showed:** `NoSuchObject`, though neither the home nor the taker had lost anything.
+- **Cause:** Before it let go of what a lost peer held, the home asked only its own roster.
+- **Fix:** Each answer names its sender's roster. A kernel among those that the home lacks holds up the release until the home adds or retires it.
+- **Tried first:** The giver named each taker to the home, which stored that. But a liar's inventions then outlasted its retirement, as two tests in nonsense.rs showed.
+- **Cost:** Nine bytes for each member in each answer. Where rosters differ for good, a lost peer's holds stay until an operator acts; `status` names the kernel.
+- **Left:** A taker that no surviving member of the home's roster lists, or a home of 0.6. Nothing that is left then knows of the handoff.
+- **Test:** `an_object_outlives_its_giver_until_its_home_has_added_the_taker` in lab/sim/tests/scenarios/handoff.rs. It was seen to fail without the fix.
