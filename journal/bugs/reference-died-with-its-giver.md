@@ -5,5 +5,5 @@
 - **Fix:** Each answer names its sender's roster. A kernel among those that the home lacks holds up the release until the home adds or retires it.
 - **Tried first:** The giver named each taker to the home, which stored that. But a liar's inventions then outlasted its retirement, as two tests in nonsense.rs showed.
 - **Cost:** Nine bytes for each member in each answer. Where rosters differ for good, a lost peer's holds stay until an operator acts; `status` names the kernel.
-- **Left:** A taker that no surviving member of the home's roster lists, or a home of 0.6. Nothing that is left then knows of the handoff.
+- **Left:** A taker that no remaining member lists, as when the home retires the only one that did. See `known_issue_a_reference_dies_if_its_home_retires_the_only_member_that_lists_its_taker`.
 - **Test:** `an_object_outlives_its_giver_until_its_home_has_added_the_taker` in lab/sim/tests/scenarios/handoff.rs. It was seen to fail without the fix.

@@ -394,3 +394,14 @@ fn known_issue_a_withdrawn_key_can_withdraw_its_successor() {
     agree(&mut owner, &mut behind);
     assert!(!owner.seats()[&id(1)].card.keys.is_empty(), "the member is shut out");
 }
+
+#[test]
+fn the_keys_of_replaced_governors_suspend_no_one_by_way_of_a_kernel_that_is_behind() {
+    let (mut charter, mut behind) = (founded(), founded());
+    decide(&mut charter, Motion::Appoint(two_of([102, 103, 104])));
+    for member in [1, 2] {
+        decide(&mut behind, Motion::Suspend(id(member)));
+    }
+    tell(&behind, &mut charter);
+    assert_eq!([standing(&charter, 1), standing(&charter, 2)], [Standing::Active; 2]);
+}
