@@ -703,8 +703,9 @@ fn lose_a_giver_before_the_home_adds_the_taker<const KERNELS: usize>(is_retired:
     world.run_for_ms(1000);
     world.wipe(giver.kernel);
     if is_retired {
-        world.order_retirement(home.kernel, giver.kernel);
-        world.order_retirement(taker.kernel, giver.kernel);
+        for kernel in (0..KERNELS).filter(|kernel| *kernel != giver.kernel) {
+            world.order_retirement(kernel, giver.kernel);
+        }
     } else {
         world.order_new_incarnation(giver.kernel);
         world.start(giver.kernel);
