@@ -154,6 +154,10 @@ pub trait Host {
     fn member(&mut self, name_or_id: &str) -> Result<Option<&str>, Fault>;
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
+    /// A replay has written this value again, which its call once sent or stored. It earns the fuel that it did then.
+    fn replayed(&mut self, _value: Value<'_>) -> Result<(), Fault> {
+        Ok(())
+    }
     /// Says that the crank will read this entry. If that is not in memory, the crank may end at its next [`Host::map_get`],
     /// to be run again.
     fn map_prefetch(&mut self, _map: MapId, _key: Key<'_>) -> Result<(), Fault> {

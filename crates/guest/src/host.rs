@@ -227,6 +227,12 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn replayed(&mut self, value: Value<'_>) -> Result<(), Fault> {
+        imports::replayed(&raw(value));
+        Ok(())
+    }
+
+    #[inline]
     fn map_prefetch(&mut self, map: MapId, key: Key<'_>) -> Result<(), Fault> {
         imports::map_prefetch(&raw_key(map, key));
         Ok(())

@@ -301,6 +301,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
 
         now() => act(|_, host| Ok(host.now().0));
         moment() => act(|_, host| Ok(host.moment().0));
+        replayed(value: u32) => act(|args, host| host.replayed(args.value(value)?));
         uncounted_ms(since: u64) => act(|_, host| Ok(host.uncounted_ms(Moment(since))));
         random() => act(|_, host| Ok(host.random()));
         incarnation() => act(|_, host| Ok(host.incarnation()));

@@ -345,10 +345,13 @@ pub(crate) fn trace(add: impl FnOnce(&mut Trail)) {
     });
 }
 
-/// A value that is to be traced and sent, or else a cheap one if this is a replay that would do neither.
+/// Traces a value that is sent or stored. That earns fuel, so a replay, which only writes it, must earn as much.
 #[inline(always)]
-pub(crate) fn if_needed(value: &dyn cbor::AnyValue) -> &dyn cbor::AnyValue {
-    if is_replaying() && !with(|history| history.trail.takes_values()) { &&() } else { value }
+pub(crate) fn trace_given(value: Value<'_>) {
+    if is_replaying() {
+        crank::host(|host| host.replayed(value));
+    }
+    trace(|trail| _ = trail.value(value));
 }
 
 enum Begin {

@@ -133,14 +133,12 @@ impl<T> Resolver<T> {
         T: Data,
     {
         AsData.assert_arrives::<T>(value.borrow());
-        self.resolve(&cbor::encode_any(
-            cbor::Form::Plain,
-            history::if_needed(&&Unfollowed::<T>(value.borrow())),
-        ))
+        self.resolve(&cbor::encode(&Unfollowed::<T>(value.borrow())))
     }
 
     fn resolve(self, value: &ValueBuf) -> bool {
-        history::trace(|trail| trail.handles(&[self.0]).given(value.as_value()));
+        history::trace(|trail| _ = trail.handles(&[self.0]));
+        history::trace_given(value.as_value());
         let fulfilled =
             history::number_step(|| crank::host(|host| host.fulfil(self.handle(), value.as_value())).into());
         fulfilled == 1

@@ -130,12 +130,11 @@ impl<T: Object> Ref<T> {
         let listed = crank::host(|_| Ok(crate::vat::find(T::CLASS).is_some()));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
         state.assert_bound(crate::map::Owner::Nobody);
-        history::trace(|trail| {
-            if trail.number(T::CLASS.into()).takes_values() {
-                cbor::with_encoded(Form::Plain, &&state, |state| trail.given(state));
-            }
-        });
         let (at, is_step) = (Location::caller(), crank::with(|crank| crank.is_recording()));
+        if is_step {
+            history::trace(|trail| _ = trail.number(T::CLASS.into()));
+            cbor::with_encoded(Form::Plain, &&state, history::trace_given);
+        }
         let create: &mut dyn FnMut() -> Handle =
             &mut || stored::store(&state, None, |record| crank::host(|host| host.create(T::CLASS, record)));
         Self::from_handle(history::reference_step(|| {
@@ -236,8 +235,9 @@ pub trait Target<T>: Copy {
 
 #[inline(always)]
 fn traced<R>(target: Handle, method: &str, args: &dyn AnyValue, send: impl FnOnce(Value<'_>) -> R) -> R {
-    cbor::with_encoded(Form::Plain, history::if_needed(args), |args| {
-        history::trace(|trail| trail.handles(&[target]).bytes(method.as_bytes()).given(args));
+    cbor::with_encoded(Form::Plain, args, |args| {
+        history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()));
+        history::trace_given(args);
         send(args)
     })
 }

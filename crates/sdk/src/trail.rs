@@ -15,8 +15,6 @@ use vatkeep_abi::{Handle, Value};
 
 /// Most cranks have no more handles than this.
 const FIRST_HANDLES: usize = 16;
-/// Sending earns fuel and a replay earns none, so given values count only until there have been this many bytes of them.
-const VALUE_BYTES: usize = 64 << 10;
 
 pub struct Trail {
     digest: u64,
@@ -24,12 +22,10 @@ pub struct Trail {
     first_places: [u32; FIRST_HANDLES],
     later_places: Vec<u32>,
     met: u32,
-    value_bytes: usize,
 }
 
 impl Trail {
-    pub const EMPTY: Self =
-        Self { digest: 0, first_places: [0; _], later_places: Vec::new(), met: 0, value_bytes: 0 };
+    pub const EMPTY: Self = Self { digest: 0, first_places: [0; _], later_places: Vec::new(), met: 0 };
 
     #[inline(always)]
     pub fn clear(&mut self) {
@@ -96,19 +92,6 @@ impl Trail {
     #[inline(always)]
     pub fn value(&mut self, value: Value<'_>) -> &mut Self {
         self.bytes(value.body).handles(value.refs)
-    }
-
-    /// A value that is sent or stored.
-    #[inline(always)]
-    pub fn given(&mut self, value: Value<'_>) {
-        if self.takes_values() {
-            self.value_bytes += value.body.len();
-            self.value(value);
-        }
-    }
-
-    pub fn takes_values(&self) -> bool {
-        self.value_bytes < VALUE_BYTES
     }
 
     pub fn digest(&self) -> u32 {

@@ -74,3 +74,8 @@ fn the_calls_of_a_commit_group_share_one_message() {
 fn making_an_object_leaves_nothing_in_a_static() {
     assert_eq!(replays(&world()).call("after_making", ()).wait(), Ok(Vec::<u64>::new()));
 }
+
+#[test]
+fn a_replay_has_the_fuel_to_write_again_all_that_its_call_has_sent() {
+    assert_eq!(replays(&world()).call("tell_many", ()).wait(), Ok(4_000_000));
+}

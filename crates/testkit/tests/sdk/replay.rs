@@ -109,8 +109,7 @@ fn a_replay_that_only_swaps_two_steps_traps_and_can_be_retried() {
 }
 
 #[test]
-#[should_panic = "the replay went on, and gave Ok([(2, 100), (1, 200)])"]
-fn known_issue_a_replay_that_swaps_arguments_after_64_kib_of_them_goes_on() {
+fn a_replay_that_swaps_arguments_after_long_ones_traps() {
     let replayed = |memo_bytes: usize| {
         let world = World::new();
         SWAPPED.set(false);

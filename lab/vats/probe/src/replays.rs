@@ -39,6 +39,17 @@ fn in_a_step(this: Ref<Replays>, act: impl Fn() + Sync) {
 
 #[methods]
 impl Replays {
+    pub fn hear(&mut self, list: Vec<u64>) {
+        self.sum += list.len() as u64;
+    }
+
+    pub async fn tell_many(this: Ref<Self>) -> u64 {
+        let list = Vec::from_iter(0..20_000);
+        (0..200).for_each(|_| _ = this.hear(&list));
+        sleep(Duration::from_secs(60)).await;
+        this.read(|it| it.sum)
+    }
+
     pub async fn change(this: Ref<Self>, what: String) {
         let (count, shared) = (AtomicU64::new(0), Arc::new(Mutex::new(0_u64)));
         let counts: Vec<_> = this.read(|_| vec![0; 5000]).into_iter().map(AtomicU64::new).collect();
