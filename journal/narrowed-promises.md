@@ -26,3 +26,6 @@ These are the ones that stay on purpose, judged by reading. The rest are bugs: t
 | Prune, and choose `keep_for`. | Only the operator knows what has been exported, and how old the backups are. |
 | Decide on `open_without` and `gone`. | They give up safety for service, so nothing does them unasked. |
 | Compare `incarnation()` in a vat that must not decide twice. | Only the vat knows what a restore means for its work. |
+| Date an ID when its payment is first sent. | Without a date, a forgotten ID cannot be told from a new one. A wrong date is refused, and never paid twice. |
+| List the deals from before 0.6 for `exclude`, and vouch for types from SDK 0.4. | Those releases did not store the facts. Until then the call is refused. |
+| Keep paths out of a proxy's log. | A URL is the credential, and the proxy is not the kernel's. |
