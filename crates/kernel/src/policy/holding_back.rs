@@ -1,12 +1,15 @@
-//! When a source must wait rather than add to the queue of a vat that is parked.
+//! When a source must wait rather than add to the queue of a vat that is parked, or only just behind.
 
 use super::Policy;
 use crate::{
     limits::{COLD_QUEUE_ENTRIES, SCARCE_QUEUE_ENTRIES},
     schedule::Source,
-    state::VatId,
+    state::{Load, VatId},
     waits::Reason,
 };
+
+/// A queue that takes longer than this is a slow vat's, for which no stream waits.
+const BRIEF_QUEUE_US: u64 = 20_000_000;
 
 impl Policy<'_> {
     /// Whether a peer or the clients must keep their next call to this vat, since enough are waiting behind its errand.
@@ -14,6 +17,12 @@ impl Policy<'_> {
     #[inline]
     pub fn holds_back(&self, vat: VatId, source: Source) -> Option<Reason> {
         let half = self.limits.vat_queue_entries / 2;
+        let half_bytes = self.limits.vat_queue_bytes / 2;
+        if let Some(reason) = self.holds_back_past(vat, half, half_bytes)
+            && self.would_overflow_a_brief_queue(vat, source)
+        {
+            return Some(reason);
+        }
         let most_entries = match self.waits.parked(vat)? {
             Reason::Rows | Reason::Module
                 if source == Source::Clients && self.is_held_up_by_checkpoints() =>
@@ -28,7 +37,20 @@ impl Policy<'_> {
             Reason::Module => half,
             _ => return None,
         };
-        self.holds_back_past(vat, most_entries, self.limits.vat_queue_bytes / 2)
+        self.holds_back_past(vat, most_entries, half_bytes)
+    }
+
+    /// Whether a peer's backlog would be refused by a vat that will soon have run all that it has.
+    fn would_overflow_a_brief_queue(&self, id: VatId, source: Source) -> bool {
+        let (vat, Source::Peer(pair)) = (&self.vats[id], source) else { return false };
+        let entries = self.peers[pair].inbound_entries();
+        let bytes = entries.saturating_mul(vat.queue().bytes / vat.queue().entries.max(1));
+        !self.vat_has_room(id, Load { entries, bytes }, 1)
+            && match (self.waits.parked(id), vat.time_for_queue_us()) {
+                (None | Some(Reason::Aside), Some(us)) => us < BRIEF_QUEUE_US,
+                // The queue has gathered behind one long crank.
+                (parked, _) => parked == Some(Reason::Aside),
+            }
     }
 
     /// No limit refuses a flush, so one that finds a queue far past its limit waits in its peer's buffers.

@@ -138,6 +138,11 @@ impl Vat {
         self.is_slow() || self.shedding.as_ref().is_some_and(Shedding::is_delayed)
     }
 
+    /// At the speed that its queue has moved, if that has lasted long enough to tell.
+    pub fn time_for_queue_us(&self) -> Option<u64> {
+        self.shedding.as_ref()?.time_for_us(self.queue().entries)
+    }
+
     /// Whether its next task has waited for most of the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
         self.shedding.as_ref().is_some_and(Shedding::is_swamped)

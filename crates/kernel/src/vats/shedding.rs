@@ -45,6 +45,10 @@ impl Shedding {
         self.has_waited(SHED_US)
     }
 
+    pub fn time_for_us(&self, tasks: u64) -> Option<u64> {
+        tasks.saturating_mul(self.spent_us).checked_div(self.tasks)
+    }
+
     pub fn is_delayed(&self) -> bool {
         self.has_waited(DELAYED_US)
     }

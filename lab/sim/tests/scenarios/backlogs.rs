@@ -281,3 +281,28 @@ fn a_lost_peers_promises_are_rejected_ahead_of_a_backlog_of_dead_maps() {
     assert!(jobs >= 32, "it waited until only {jobs} jobs were left");
     assert!(world.run_until(60_000, |world| world.status(a.kernel).unwrap().jobs.is_empty()));
 }
+
+#[test]
+fn a_few_long_calls_get_none_of_a_backlog_refused() {
+    let limits = Limits { vat_queue_entries: 2000, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { cold_percent: 1, read_us: 3000, ..large(limits) });
+    let far = world.share_object(b, a);
+    let long = world.script(|vat| {
+        vat.fuel = 20_000_000;
+        Finish::DONE
+    });
+    assert_eq!(ping(&mut world, a, far), FULFILLED);
+    world.cut(a.kernel, b.kernel);
+    for _ in 0..200 {
+        world.crank(a, move |vat| {
+            let far = vat.get(far);
+            vat.notify(far, "long", &[], long);
+            (1..100).for_each(|_| _ = vat.notify(far, "short", &[], Task::Nothing));
+        });
+    }
+
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(far).len(), 20_001);
+}
