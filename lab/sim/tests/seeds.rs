@@ -106,7 +106,7 @@ fn seeds_with_calls_by_name_and_open_results_keep_every_promise() {
 
 #[test]
 fn seeds_on_several_cores_keep_every_promise() {
-    for (copies, seeds) in [(1, 60), (3, 20)] {
+    for (copies, seeds) in [(1, 60), (3, 60), (4, 40)] {
         let report = run_seeds(FIRST_SEED_WITH_CORES..FIRST_SEED_WITH_CORES + seeds, copies, 2, 1);
 
         assert_eq!(report.failures, []);

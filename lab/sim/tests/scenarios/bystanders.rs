@@ -76,8 +76,12 @@ fn heal_after(cut_ms: u64, span_ms: u64) -> (World, Vat, Task) {
 
 /// For 3 s, so many payments come each 10 ms. Returns them, and a bystander's calls to the same vat.
 fn surge(world: &mut World, vat: Vat, pay: Task, count: u64) -> (Callers, Callers) {
+    surge_for(3000, world, vat, pay, count)
+}
+
+fn surge_for(ms: u64, world: &mut World, vat: Vat, pay: Task, count: u64) -> (Callers, Callers) {
     let (payers, bystanders) = (Callers::default(), Callers::default());
-    for _ in 0..300 {
+    for _ in 0..ms / 10 {
         payers.call(world, vat, pay, count);
         bystanders.call(world, vat, Task::Nothing, 1);
         world.run_for_ms(10);
@@ -92,6 +96,18 @@ fn clients_do_not_yield_to_a_peer_that_is_catching_up() {
     let (payers, bystanders) = surge(&mut world, vat, pay, 40);
     bystanders.assert_prompt();
     assert_eq!(payers.fulfilled(), 12_000);
+}
+
+/// They lie on both sides of the scheduler's brief absence, and of the time for which a crowd may be stuck.
+#[test]
+fn no_length_of_cut_or_surge_starves_a_bystander() {
+    for (cut_ms, surge_ms) in [(1000, 8000), (2000, 1000), (2400, 5000), (3000, 8000), (10_000, 5000)] {
+        let (mut world, vat, pay) = heal_after(cut_ms, 60_000);
+        let (_, bystanders) = surge_for(surge_ms, &mut world, vat, pay, 40);
+
+        let longest_ms = bystanders.0.borrow().iter().map(|end| end.0).max().unwrap();
+        assert!(longest_ms < 2000, "one waited {longest_ms} ms, with {cut_ms} and {surge_ms}");
+    }
 }
 
 #[test]
