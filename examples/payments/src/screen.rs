@@ -96,6 +96,9 @@ pub struct Screen {
 }
 
 impl Vat for Screen {
+    /// A call of version 0.6 reads no agreement after its first wait.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Screen.maps.agreements"];
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let asker = args.take("asker")?;
         args.finish()?;

@@ -133,6 +133,9 @@ fn check_calls(old: &[Place], new: &[Place], excused: Excused) -> Result<Vec<Pla
              `Vat::DESPITE_OPEN_CALLS`"
         );
     }
+    for (path, what) in &stranded {
+        crate::info!("open calls cannot read `{path}`, which {what}");
+    }
     let is_kept = |place: &&Place| !place.is_retired && !stranded.iter().any(|(path, _)| *path == place.path);
     Ok(old.iter().filter(is_kept).cloned().collect())
 }

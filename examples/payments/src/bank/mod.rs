@@ -211,10 +211,23 @@ impl Companion for Bank {
     }
 }
 
+fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
+    let args = &mut call.args;
+    Ok(Some(match call.method {
+        "follow" => {
+            let args: (Option<String>, Option<usize>) = (args.take("after")?, args.take("limit")?);
+            Restart::new("follow", args)
+        }
+        "request" => Restart::new("request", (args.take::<Request>("request")?,)),
+        "prompt" => Restart::new("chase", (args.take::<String>("id")?,)),
+        _ => return companion::take_over(call),
+    }))
+}
+
 impl Vat for Bank {
-    /// Version 0.6 cannot read a request that has `failed`. Its errands are taken over, and its other calls are short.
+    /// Version 0.6 cannot read a request that has `failed`. Each call that would is taken over.
     const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "Notices.maps.rows"];
-    const TAKE_OVER: Option<TakeOver> = Some(companion::take_over);
+    const TAKE_OVER: Option<TakeOver> = Some(take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let place = Place::new(args.take("ledger")?);
@@ -582,5 +595,10 @@ impl Counter {
         check_text("an ID", &id, MAX_ID_BYTES)?;
         requests::chase(bank, &id).await;
         Ok(())
+    }
+
+    /// Takes over a `prompt`, whose caller is no longer known.
+    async fn chase(this: Ref<Self>, id: String) {
+        requests::chase(this.read(|counter| counter.bank), &id).await;
     }
 }

@@ -2,6 +2,7 @@ mod accounts;
 mod aliases;
 mod answers;
 mod history;
+mod left_by_0_6;
 mod losses;
 mod queues;
 mod races;

@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, EscrowCalls, EscrowReader, Filter, Status,
+    Desk, Escrow, EscrowCalls, EscrowReader, Filter, Status,
     courier::{Courier, Task},
     flight::Flight,
     lone::Lone,
@@ -100,7 +100,12 @@ impl Escrow {
             return Ok(Some(Restart::new("follow", args)));
         }
         Ok(Some(match call.method {
+            "payee" if this.is_own() || this.cast::<Desk>().is_own() => {
+                Restart::new("payee", (args.take::<String>("member")?,))
+            }
             _ if !this.is_own() => return Ok(None),
+            "connect_member" => Restart::new("connect_member", (args.take::<String>("member")?,)),
+            "connect_all" => Restart::new("connect_all", (args.take::<Vec<(String, Ref)>>("ledgers")?,)),
             "connect" => {
                 Restart::new("connect", (args.take::<String>("ledger")?, args.take::<Ref>("mandate")?))
             }

@@ -64,18 +64,6 @@ impl Release {
 }
 
 impl Escrow {
-    /// Version 0.6 gave an open deal's parts no duties.
-    pub(super) fn end_elsewhere_first(&self, attempt: &mut Try) {
-        if attempt.has_when && attempt.end.is_none() && !attempt.has_mark() {
-            let first = self.located(attempt.terms.clone()).first_progress();
-            attempt
-                .progress
-                .iter_mut()
-                .zip(first)
-                .for_each(|(it, first)| it.duties.ends_last |= first.duties.ends_last);
-        }
-    }
-
     /// For the deals that have ended in this crank.
     pub(super) fn begin_release(&mut self, round: &mut Round) {
         let mut numbers = Vec::new();

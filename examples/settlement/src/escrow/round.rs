@@ -37,7 +37,12 @@ impl Escrow {
     }
 
     pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
-        let attempt = self.attempt(number).filter(|it| !it.is_finished())?;
+        let row = self.tries.get(&number)?;
+        let row = if number > self.witnesses.last_of_0_6 { row } else { self.with_duties(row) };
+        let attempt = Try::from_row(row);
+        if attempt.is_finished() {
+            return None;
+        }
         Some(InHand { number, attempt, is_confirmed: false })
     }
 
@@ -80,7 +85,6 @@ impl Escrow {
         if self.lacks_witness(&round[0].attempt) {
             self.require_witness(&mut round[0].attempt, false);
         }
-        self.end_elsewhere_first(&mut round[0].attempt);
         let result = round[0].attempt.timing(Moment::now(), change);
         self.advance(&mut round);
         self.gather(this, &round);

@@ -9,6 +9,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Act, Courier, Escrow, Task,
     attempt::Try,
+    beside::Duties,
     links::{Flow, Link},
     round::{Round, find},
     witnessed::{Fact, Witnessed},
@@ -41,6 +42,7 @@ pub(super) struct Witnesses {
     is_waiver_recorded: bool,
     /// The directory may lack the act that stops version 0.6, which would recover without the witnesses' facts.
     is_unannounced: bool,
+    pub last_of_0_6: u64,
 }
 
 #[record(compact)]
@@ -115,7 +117,7 @@ impl Escrow {
     pub(super) fn announce_witnesses(&mut self) {
         if !self.has_witnesses.contains(&0) {
             self.has_witnesses.insert(&0, &());
-            self.witnesses.is_unannounced = true;
+            (self.witnesses.is_unannounced, self.witnesses.last_of_0_6) = (true, self.counts.admitted);
             self.log(&Act::Witnessed);
         }
     }
@@ -142,6 +144,23 @@ impl Escrow {
             return self.waive_witnesses(true);
         }
         attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
+    }
+
+    /// Version 0.6 gave a try neither a witness nor a keeper. No number is free for a mark.
+    #[cold]
+    pub(super) fn with_duties(&self, row: Bytes) -> Bytes {
+        let mut attempt = Try::from_row(row);
+        if attempt.end.is_some() || attempt.progress.iter().any(|it| it.duties.keeps_refund) {
+            return attempt.row;
+        }
+        let terms = self.located(attempt.terms.clone());
+        for (it, first) in attempt.progress.iter_mut().zip(terms.first_progress()) {
+            it.duties = Duties { keeps_mark: false, may_disagree: false, ..first.duties };
+        }
+        if terms.parts.iter().all(|it| it.is_beside) && self.party().read(Party::is_enrolled) {
+            attempt.witnessed.get_or_insert_default();
+        }
+        attempt.to_row()
     }
 
     /// Whether it is an open deal inside, which began with no witness.

@@ -17,10 +17,9 @@ pub(super) struct Account {
     pub unlimited: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controls: Option<Controls>,
-    /// When its controls last counted a payment.
-    #[serde(default, skip_serializing_if = "is_default")]
-    counted_at: Moment,
 }
+
+type CountedAt = Map<u64, Moment>;
 
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -39,7 +38,7 @@ pub(super) fn overflow(account: u64) -> Reason {
 
 impl Account {
     pub fn open(balance: i64, unlimited: bool) -> Self {
-        Self { balance, held: 0, incoming: 0, unlimited, controls: None, counted_at: Moment(0) }
+        Self { balance, held: 0, incoming: 0, unlimited, controls: None }
     }
 
     pub fn show(&self, account: u64) -> Balance {
@@ -47,8 +46,16 @@ impl Account {
     }
 
     /// For one of these `moves`.
-    pub fn check_controls(&self, number: u64, amount: i64, moves: &[Move]) -> Result<(), Reason> {
-        let Some(controls) = self.controls.map(|it| it.today(self.counted_at)) else { return Ok(()) };
+    pub fn check_controls(
+        &self,
+        number: u64,
+        amount: i64,
+        moves: &[Move],
+        counted_at: &CountedAt,
+    ) -> Result<(), Reason> {
+        let Some(controls) = self.controls.map(|_| self.controls_today(number, counted_at)) else {
+            return Ok(());
+        };
         let controls =
             Controls { closed: controls.closed && !(amount < 0 && self.is_closed_with_money()), ..controls };
         let own = moves.iter().filter(|it| it.account == number && it.amount < 0);
@@ -84,8 +91,8 @@ impl Account {
         }
     }
 
-    pub fn controls_today(&self) -> Controls {
-        self.controls.unwrap_or_default().today(self.counted_at)
+    pub fn controls_today(&self, number: u64, counted_at: &CountedAt) -> Controls {
+        self.controls.unwrap_or_default().today(|| counted_at.get(&number).unwrap_or_default())
     }
 
     /// As `reserve`, though that overdraws it.
@@ -106,7 +113,7 @@ impl Account {
     }
 
     /// Ends a reserved amount, and returns the balance.
-    pub fn end(&mut self, amount: i64, decision: Decision, dated: Option<Time>) -> i64 {
+    pub fn end(&mut self, amount: i64, decision: Decision) -> i64 {
         if amount < 0 {
             self.held = self.held.strict_add(amount);
         } else {
@@ -114,11 +121,24 @@ impl Account {
         }
         if decision == Decision::Commit {
             self.balance = self.balance.strict_add(amount);
-            if amount < 0 && self.controls.is_some_and(|it| dated.is_none_or(|at| at >= it.start_of_day())) {
-                self.controls = Some(self.controls_today().counting(amount.unsigned_abs()));
-                self.counted_at = Moment::now();
-            }
         }
         self.balance
+    }
+
+    /// As `end`, and has its controls count a payment.
+    pub fn end_and_count(
+        &mut self,
+        number: u64,
+        amount: i64,
+        decision: Decision,
+        dated: Option<Time>,
+        counted_at: &mut CountedAt,
+    ) -> i64 {
+        let counts = |it: Controls| dated.is_none_or(|at| at >= it.start_of_day());
+        if decision == Decision::Commit && amount < 0 && self.controls.is_some_and(counts) {
+            self.controls = Some(self.controls_today(number, counted_at).counting(amount.unsigned_abs()));
+            counted_at.insert(&number, &Moment::now());
+        }
+        self.end(amount, decision)
     }
 }

@@ -65,9 +65,9 @@ impl Controls {
     }
 
     /// A day that ends after the present one was begun by a fast clock, so the steady clock says whether its payments were today's.
-    pub(super) fn today(self, counted_at: Moment) -> Self {
+    pub(super) fn today(self, counted_at: impl Fn() -> Moment) -> Self {
         let is_stale = self.day_ends > self.end_of_day()
-            && counted_at.elapsed() > Duration::from_millis(now().0 - self.start_of_day().0);
+            && counted_at().elapsed() > Duration::from_millis(now().0 - self.start_of_day().0);
         if now() < self.day_ends && !is_stale {
             self
         } else {
@@ -124,7 +124,7 @@ ledger.log(&Act::Control(account, control));
 impl Ledger {
     pub(super) fn control(&mut self, number: u64, control: Control) -> Result<Controls> {
         let mut account = self.account(number)?;
-        let mut controls = account.controls_today();
+        let mut controls = account.controls_today(number, &self.counted_at);
         match control {
             Control::Freeze(frozen) => controls.frozen = frozen,
             Control::Close => controls.closed = true,

@@ -42,9 +42,6 @@ pub(super) struct Connection {
     /// The last try that its latest report has come to.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reported: u64,
-    /// If the ledger's currency came late: the last try that the escrow drafted without knowing it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub knows_currency_after: Option<u64>,
 }
 
 /// An escrow's name in statements, its identity, and the mandate that it has shown.
@@ -209,7 +206,7 @@ impl Ledger {
             predates_keys: self.predates_keys(),
             has_tries,
             receipt: Role::receipt(self),
-            has_late_currency: self.has_late_currency,
+            has_late_currency: self.has_late_currency(),
         })
     }
 
@@ -243,10 +240,17 @@ impl Ledger {
 
     /// Returns whether that is news.
     pub(super) fn note_currency_known(&mut self, tie: &Tie, after: u64) -> bool {
-        let unaware = self.connections.get(tie).filter(|it| it.knows_currency_after.is_none());
-        unaware
-            .map(|it| self.connections.insert(tie, &Connection { knows_currency_after: Some(after), ..it }))
-            .is_some()
+        let unaware = self.connections.get(tie).filter(|it| !self.knows_currency_after.contains(&it.number));
+        unaware.map(|it| self.knows_currency_after.insert(&it.number, &after)).is_some()
+    }
+
+    pub(super) fn has_late_currency(&self) -> bool {
+        self.has_rare_rows && self.late_currency.contains(&0)
+    }
+
+    pub(super) fn note_late_currency(&mut self) {
+        self.has_rare_rows = true;
+        self.late_currency.insert(&0, &());
     }
 
     fn serves(&self, connection: &Connection) -> bool {

@@ -159,6 +159,18 @@ pub struct Ledger {
     memos: Map<screening::MemoKey, (String, Time)>,
     #[map(name = "memo_ends")]
     memo_ends: Map<(Time, String, String), ()>,
+    /// When each account's controls last counted a payment.
+    #[map(name = "counted_at")]
+    counted_at: Map<u64, Moment>,
+    /// One row, if an escrow may have connected it before it had its currency.
+    #[map(name = "late_currency")]
+    late_currency: Map<u8, ()>,
+    /// The last try that each connection's escrow drafted without knowing such a currency.
+    #[map(name = "knows_currency_after")]
+    knows_currency_after: Map<ConnectionNo, u64>,
+    /// One row: it may lack settlements of escrows before version 0.6 that were submitted from then on. Version 0.6 kept none.
+    #[map(name = "earlier_since")]
+    earlier_since: Map<u8, Time>,
     marks: Map<MarkKey, Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// The account and amount of each pruned entry whose leg names no escrow.
@@ -214,17 +226,10 @@ pub struct Ledger {
     /// While books lack a ledger's report, only their escrow knows which IDs that one may have. With several, it is no one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     only_debtor: Option<EscrowNo>,
-    /// It has ever had a hook.
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_screened: bool,
-    /// An escrow may have connected it before it had its currency.
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_late_currency: bool,
-    /// It may lack settlements of escrows before version 0.6 that were submitted from this time on. Version 0.6 kept none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    earlier_since: Option<Time>,
-    #[serde(default, rename = "has_had_offers", skip_serializing_if = "is_default")]
-    has_had_offers: bool,
+    /// It has ever had a hook, an offer or a late currency. Until then, no try looks for their rows.
+    #[serde(default, rename = "has_screened", skip_serializing_if = "is_default")]
+    has_rare_rows: bool,
+    // Open calls of version 0.6 could not read another field, so anything more needs a map.
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -264,7 +269,7 @@ impl Ledger {
 impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
-    /// Every call of an earlier version is taken over.
+    /// Every call from before version 0.6 is taken over. A test of `examples/payments` lists what those of 0.6 cannot read.
     const DESPITE_OPEN_CALLS: &[&str] = &["Ledger"];
     const DROPPED: &[&str] = &[
         "Ledger.maps.greeters",
@@ -395,7 +400,7 @@ impl Ledger {
 
     pub fn controls(&self, account: u64) -> Result<Controls> {
         self.check_has_log()?;
-        Ok(self.account(account)?.controls_today())
+        Ok(self.account(account)?.controls_today(account, &self.counted_at))
     }
 
     /// Has a hook agree to legs from now on.

@@ -10,7 +10,7 @@ use crate::{
 impl Ledger {
     #[cold]
     pub(super) fn note_offer(&mut self, name: TryName, share: &Share) {
-        self.has_had_offers = true;
+        self.has_rare_rows = true;
         for it in share.debits() {
             let key = (it.account, name);
             self.offers.insert(&key, &self.offers.get(&key).unwrap_or(0).saturating_add(it.amount));
@@ -18,7 +18,7 @@ impl Ledger {
     }
 
     pub(super) fn forget_offer(&mut self, name: TryName, share: &Share) {
-        if self.has_had_offers {
+        if self.has_rare_rows {
             share.debits().for_each(|it| _ = self.offers.remove(&(it.account, name)));
         }
     }
@@ -26,7 +26,7 @@ impl Ledger {
     /// Whether the accounts would take a share that they have declined, but for offers.
     #[cold]
     pub(super) fn is_behind_offers(&self, share: &Share) -> bool {
-        if !self.has_had_offers {
+        if !self.has_rare_rows {
             return false;
         }
         let (mut accounts, mut has_offers) = (std::collections::BTreeMap::new(), false);
@@ -36,14 +36,14 @@ impl Ledger {
                 let offers = self.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
                 for ((_, name), amount) in offers.take_while(|(key, _)| key.0 == it.account) {
                     if self.held.contains(&name) {
-                        funds.end(amount, Decision::Release, None);
+                        funds.end(amount, Decision::Release);
                         has_offers = true;
                     }
                 }
                 Some(funds)
             });
             funds.as_mut().is_some_and(|funds| {
-                funds.check_controls(it.account, it.amount, &share.moves).is_ok()
+                funds.check_controls(it.account, it.amount, &share.moves, &self.counted_at).is_ok()
                     && funds.reserve(it.account, it.amount).is_ok()
             })
         });

@@ -177,7 +177,7 @@ impl Ledger {
     }
 
     pub(super) fn set_screening(&mut self, screening: Option<&Screening>) {
-        self.has_screened |= screening.is_some();
+        self.has_rare_rows |= screening.is_some();
         if let Some(Screening { hook, credits, debits }) = screening {
             let (hook, accounts) =
                 (granted::<Any>(hook, USERS_GRANT), [&credits.0[..], &debits.0[..]].concat());
@@ -190,7 +190,7 @@ impl Ledger {
     }
 
     pub(super) fn screens(&self, moves: &[Move]) -> bool {
-        self.has_screened
+        self.has_rare_rows
             && self.screening.get(&0).is_some_and(|screening| moves.iter().any(|it| screening.covers(it)))
     }
 

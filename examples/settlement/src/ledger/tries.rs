@@ -188,7 +188,8 @@ impl Ledger {
                 "the ledger already holds this try",
             )));
         }
-        if self.has_late_currency && session.connection.knows_currency_after.is_none_or(|last| number <= last)
+        if self.has_late_currency()
+            && self.knows_currency_after.get(&name.0).is_none_or(|last| number <= last)
         {
             let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
             return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
@@ -264,7 +265,7 @@ impl Ledger {
                 });
             }
             let reserved = self.accounts.update(&account, |funds| {
-                funds.check_controls(account, amount, moves)?;
+                funds.check_controls(account, amount, moves, &self.counted_at)?;
                 let Some((room, others)) = funds.room(amount) else {
                     return funds.reserve(account, amount).map(|()| true);
                 };
@@ -295,7 +296,9 @@ impl Ledger {
     /// Returns the balance.
     pub(super) fn end_funds(&mut self, account: u64, amount: i64, decision: Decision) -> i64 {
         self.accounts
-            .update(&account, |funds| funds.end(amount, decision, None))
+            .update(&account, |funds| {
+                funds.end_and_count(account, amount, decision, None, &mut self.counted_at)
+            })
             .expect("accounts are never closed")
     }
 
@@ -385,15 +388,16 @@ impl Ledger {
     ) {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
         self.forget_offer((session.connection.number, number), share);
-        if self.has_screened {
+        if self.has_rare_rows {
             self.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
             // What was paid before the account's first control counts for no day.
             let dated =
                 session.dated.map(|at| if Some(at) < self.counts_from.get(&account) { Time(0) } else { at });
-            let Some(balance) = self.accounts.update(&account, |funds| funds.end(amount, decision, dated))
-            else {
+            let Some(balance) = self.accounts.update(&account, |funds| {
+                funds.end_and_count(account, amount, decision, dated, &mut self.counted_at)
+            }) else {
                 session.lacks_an_account = true;
                 continue;
             };

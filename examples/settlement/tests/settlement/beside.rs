@@ -12,9 +12,17 @@ use crate::{
 
 /// The escrow is beside the first ledger.
 pub fn beside(world: &World) -> Enrolled<'_> {
-    let mut market = Market::deployed(world, escrow::run, ledger::run);
+    deploy_beside(world, escrow::run, ledger::run)
+}
+
+pub fn beside_in_0_6(world: &World) -> Enrolled<'_> {
+    deploy_beside(world, ESCROW_0_6, LEDGER_0_6)
+}
+
+fn deploy_beside(world: &World, escrow: impl Program + Copy, ledger: impl Program + Copy) -> Enrolled<'_> {
+    let mut market = Market::deployed(world, escrow, ledger);
     market.hub = market.banks[0];
-    market.escrow = world.deploy(market.hub, "escrow", escrow::run, ());
+    market.escrow = world.deploy(market.hub, "escrow", escrow, ());
     market.tellers = market.connect(market.escrow);
     Enrolled::of(market)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatkeep_testkit::admin::Command;
 
-use super::*;
+use crate::{beside::beside_in_0_6, recovery::*, *};
 
 #[test]
 fn a_file_and_a_large_deal_that_0_6_began_end_after_either_order_of_upgrades() {
@@ -33,5 +33,31 @@ fn a_file_and_a_large_deal_that_0_6_began_end_after_either_order_of_upgrades() {
         world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
         assert_eq!(deal.wait().unwrap().code, Some(Cause::ByOperator));
         market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn a_refund_of_what_0_6_began_beside_a_ledger_outlasts_a_restore() {
+    for is_deal in [true, false] {
+        let world = sandboxed();
+        let market = beside_in_0_6(&world);
+        let keeper = is_deal.then(|| market.offer(market.swap("x", 10), "keeper"));
+        assert_eq!(market.is_funded("x"), is_deal);
+        world.cut(market.hub, market.banks[1]);
+        if !is_deal {
+            market.escrow.settle(Settlement { timeout_ms: Some(5000), ..market.swap("x", 10) });
+        }
+        world.run();
+        (0..3).for_each(|part| market.upgrade(part));
+        let backups = back_up(&world, &[market.hub]);
+        keeper.inspect(|_| market.escrow.cancel("x", None).wait().unwrap());
+        world.advance(A_WHILE);
+        assert_eq!(market.outcome("x"), Some(Outcome::Pending), "{is_deal}");
+        assert_eq!(market.open_holds(0), 0);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(market.outcome("x"), Some(Outcome::Refunded));
+        restore(&world, &backups);
+        assert_eq!(market.outcome("x"), Some(Outcome::Refunded));
     }
 }

@@ -4,10 +4,15 @@ use std::time::Duration;
 
 use vatkeep_settlement::escrow::WaitUntil;
 
-use crate::{beside::beside, conditions::ConditionsCalls, recovery::*, *};
+use crate::{
+    beside::{beside, beside_in_0_6},
+    conditions::ConditionsCalls,
+    recovery::*,
+    *,
+};
 
 impl<'w> Enrolled<'w> {
-    fn inside(&self, id: &str, amount: i64) -> Settlement {
+    pub fn inside(&self, id: &str, amount: i64) -> Settlement {
         Settlement::new(id, vec![Leg::new(self.tellers[0], 1, -amount), Leg::new(self.tellers[0], 2, amount)])
     }
 
@@ -338,11 +343,7 @@ fn a_witness_that_lacks_a_pruned_fact_stays_closed() {
 fn a_backup_of_0_6_recovers_only_once_it_is_upgraded_again() {
     for lacks_directory in [false, true] {
         let world = sandboxed();
-        let mut market = Market::deployed(&world, ESCROW_0_6, LEDGER_0_6);
-        market.hub = market.banks[0];
-        market.escrow = world.deploy(market.hub, "escrow", ESCROW_0_6, ());
-        market.tellers = market.connect(market.escrow);
-        let market = Enrolled::of(market);
+        let market = beside_in_0_6(&world);
         let backups = back_up(&world, &[market.hub]);
         if lacks_directory {
             world.cut(market.hub, market.home);
@@ -359,5 +360,34 @@ fn a_backup_of_0_6_recovers_only_once_it_is_upgraded_again() {
         assert_eq!((market.balances(), shown[0] == 1000), (shown, lacks_directory));
         assert_eq!(market.open_holds(0), 0);
         market.pay("next", 1);
+        market.assert_nothing_frozen();
     }
+}
+
+#[test]
+fn a_restore_lists_no_conflict_over_the_limit_that_a_refunded_deal_had_freed() {
+    let world = World::new();
+    let market = beside(&world);
+    let [far] = world.kernels();
+    let third = world.deploy::<Ledger>(far, "ledger", ledger::run, ());
+    market.enrol(third, None);
+    third.open_accounts(1, 1, 0, None).wait().unwrap();
+    let teller = market.escrow.connect("yonder", third.reference().cast()).wait().unwrap();
+    market.ledgers[0].mandate("hub", Terms { limit: 500, ..any_terms() }).wait().unwrap();
+    let keeper = market.offer(market.swap("deal", 400), "keeper");
+    assert!(market.is_funded("deal"));
+    let backups = back_up(&world, &[market.hub]);
+    world.cut(market.hub, market.banks[1]);
+    keeper.refuse().wait().unwrap();
+    world.advance(Duration::from_secs(2));
+    let legs = vec![Leg::new(market.tellers[0], 3, -200), Leg::new(teller, 1, 200)];
+    assert_eq!(
+        market.escrow.settle(Settlement::new("rent", legs)).wait().unwrap().outcome,
+        Outcome::Committed
+    );
+    restore(&world, &backups);
+    world.heal();
+    world.advance(2 * A_WHILE);
+    assert_eq!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows, [""; 0]);
+    assert_eq!((recovery(market.ledgers[0]).open, market.outcome("deal")), (true, Some(Outcome::Refunded)));
 }

@@ -27,7 +27,7 @@ macro_rules! old {
 
 old! {
     #[record(compact)]
-    OldAccount { balance: i64, held, incoming, unlimited, controls, counted_at }
+    OldAccount { balance: i64, held, incoming, unlimited, controls }
 }
 
 #[record(version = 2, from = OldAccount)]
@@ -61,8 +61,7 @@ old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
         counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed, keeps_keys, connected,
-        unkeyed, retention, swept, listens_in, only_debtor, has_screened, has_late_currency, earlier_since,
-        has_had_offers
+        unkeyed, retention, swept, listens_in, only_debtor, has_screened
     }
 }
 

@@ -7,10 +7,10 @@ use crate::{
     Accounts, Cursor, SLICE_ROWS, check_name,
     feed::{Feed, Row},
     ledger::{
-        Act, Counts, Door, Ledger, LedgerCalls, LedgerReader, Terms,
+        Act, Counts, Door, Ledger, LedgerAgent, LedgerCalls, LedgerReader, Terms,
         mandate::{Grant, OLD_TELLERS},
     },
-    party::Role,
+    party::{Role, Tie},
 };
 
 #[record]
@@ -40,7 +40,7 @@ impl Ledger {
                     && ledger.keeps_keys
                     && (ledger.connected > 0 || !ledger.is_whole())
                 {
-                    ledger.has_late_currency = true;
+                    ledger.note_late_currency();
                     ledger.log(&Act::LateCurrency);
                 }
                 let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
@@ -58,7 +58,7 @@ impl Ledger {
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
             }
-            if ledger.earlier_since.is_none() {
+            if !ledger.earlier_since.contains(&0) {
                 // What is older may have been paid at another ledger of its name, and be in its opening balances.
                 let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
                 ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
@@ -71,16 +71,23 @@ impl Ledger {
         })
     }
 
-    /// [`Vat::TAKE_OVER`], also for a vat that has a ledger inside it. Earlier code cannot read the root, so it keeps no call.
+    /// [`Vat::TAKE_OVER`], also for a vat that has a ledger inside it. Code before 0.6 cannot read the root, so it keeps no call.
+    /// A `vote` of 0.6 stays there, since its hook must not be asked twice.
     pub fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
         let (is_ledger, is_reader) =
             (call.target.cast::<Self>().is_own(), call.target.cast::<LedgerReader>().is_own());
+        let is_agent = call.target.cast::<LedgerAgent>().is_own();
         Ok(match call.method {
             "follow" if is_reader => {
                 let args: (Option<Cursor>, Option<usize>) =
                     (call.args.take("after")?, call.args.take("limit")?);
                 Some(Restart::new("follow", args))
             }
+            "seek" if is_agent => Some(Restart::new("seek", (call.args.take::<u32>("connection")?, 0))),
+            "ask" if is_agent => Some(Restart::new(
+                "ask",
+                (call.args.take::<Tie>("tie")?, call.args.take::<u64>("history")?, 0),
+            )),
             "upkeep" if is_ledger => Some(Restart::new("upkeep", ())),
             "greet" | "misses_no_escrow" | "reserve_after_roll_call" if is_ledger => {
                 Some(Restart::new("reserve_after_roll_call", ()))

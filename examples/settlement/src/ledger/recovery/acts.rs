@@ -102,7 +102,7 @@ impl Ledger {
                     "its log is of a ledger in {currency}, and this one is in {own}; terminate it, and deploy it again"
                 );
             }
-            Act::LateCurrency => self.has_late_currency = true,
+            Act::LateCurrency => self.note_late_currency(),
             Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
             Act::Open(first, count, balance, unlimited)

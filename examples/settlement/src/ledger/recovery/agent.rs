@@ -229,7 +229,7 @@ impl Ledger {
             is_closed: !self.is_open(),
             earlier_since: Some(earlier_since),
             now: Some(now()),
-            currency: (!self.has_late_currency).then(|| self.currency.clone().unwrap_or_default()),
+            currency: (!self.has_late_currency()).then(|| self.currency.clone().unwrap_or_default()),
         }))
     }
 }

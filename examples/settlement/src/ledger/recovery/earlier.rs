@@ -15,7 +15,7 @@ use crate::{
 impl Ledger {
     /// For a connection with this gap. An escrow that has had a try had been upgraded by then.
     pub(super) fn earlier_since_at(&self, gap: Option<u64>) -> Time {
-        if gap == Some(0) { self.earlier_since.unwrap_or(Time(0)) } else { Time::NEVER }
+        if gap == Some(0) { self.earlier_since.get(&0).unwrap_or(Time(0)) } else { Time::NEVER }
     }
 
     fn may_lack_earlier(&self, connection: &Connection) -> bool {

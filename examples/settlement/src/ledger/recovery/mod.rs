@@ -91,7 +91,7 @@ impl Role for Ledger {
         // An alias only stands for what the ledger may lack of version 0.5, or for an escrow that it may have forgotten.
         let met = BTreeSet::from_iter(self.connections.iter().map(|(_, it)| it.escrow));
         let (is_complete, is_vouched_for) =
-            (self.earlier_since == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
+            (self.earlier_since.get(&0) == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
         let is_awaited = |escrow| !is_complete || !is_vouched_for && !met.contains(&escrow);
         for ((escrow, alias), ()) in self.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
             let tie = (self.escrow_name(escrow).unwrap_or_default(), alias);
@@ -132,7 +132,7 @@ impl Role for Ledger {
 
     fn inherit(&mut self) {
         if !self.predates_keys() {
-            self.earlier_since = Some(Time(0));
+            self.earlier_since.insert(&0, &Time(0));
         }
     }
 }
@@ -190,14 +190,14 @@ impl Ledger {
     /// At the start, or at the first upgrade from a version that logged only a currency that came late.
     pub(super) fn open_log(&mut self, earlier_since: Time) {
         self.currency.as_ref().inspect(|it| self.log(&Act::Currency((*it).clone())));
-        self.earlier_since = Some(earlier_since);
+        self.earlier_since.insert(&0, &earlier_since);
         self.note_if_complete();
     }
 
     /// No escrow before version 0.6 can make a hold any more, so no later backup lacks one.
     pub(super) fn note_if_complete(&mut self) {
         if self.is_whole() {
-            self.earlier_since = Some(Time::NEVER);
+            self.earlier_since.insert(&0, &Time::NEVER);
         }
     }
 

@@ -104,7 +104,7 @@ impl Ledger {
     }
 
     fn pack_report(&self, connection: ConnectionNo, mut page: Vec<Reported>) -> Bytes {
-        let is_unscreened = |number| self.has_screened && self.unscreened.contains(&(connection, number));
+        let is_unscreened = |number| self.has_rare_rows && self.unscreened.contains(&(connection, number));
         let has_lapsed = |it: &Reported| {
             matches!(it.said, Said::Held) && self.is_open() && self.has_lost_key((connection, it.number))
         };

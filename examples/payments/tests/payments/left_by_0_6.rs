@@ -1,0 +1,255 @@
+//! Calls that are open on the modules of version 0.6, when each of its vats is upgraded.
+
+use std::{collections::BTreeSet, sync::LazyLock};
+
+use vatkeep_questions::{Questions, QuestionsCalls, Worker, WorkerCalls};
+use vatkeep_sandbox::{Compiler, Sandbox};
+use vatkeep_sdk::Any;
+use vatkeep_settlement::Screening;
+use vatkeep_testkit::Pending;
+use vatkeep_vats as built;
+
+use crate::*;
+
+/// The places that version 0.6 may be unable to read. No call that stays on its code reads them after a wait.
+const UNREAD: [&str; 5] = [
+    "Bank.maps.sent.",
+    "Courier.v1.task.",
+    "Ledger.maps.statement.",
+    "Notices.maps.rows.",
+    "Screen.maps.agreements.",
+];
+
+/// A vat's module of version 0.6, and today's.
+fn modules(vat: &str) -> [&'static [u8]; 2] {
+    match vat {
+        "arbiter" => [include_bytes!("../../../settlement/tests/0.6.0/arbiter.wasm"), built::ARBITER],
+        "directory" => [include_bytes!("../../../settlement/tests/0.6.0/directory.wasm"), built::DIRECTORY],
+        "escrow" => [include_bytes!("../../../settlement/tests/0.6.0/escrow.wasm"), built::ESCROW],
+        "ledger" => [include_bytes!("../../../settlement/tests/0.6.0/ledger.wasm"), built::LEDGER],
+        "bank" => [include_bytes!("../0.6.0/bank.wasm"), built::BANK],
+        "hub" => [include_bytes!("../0.6.0/hub.wasm"), built::HUB],
+        "questions" => [include_bytes!("../0.6.0/questions.wasm"), built::QUESTIONS],
+        "screen" => [include_bytes!("../0.6.0/screen.wasm"), built::SCREEN],
+        other => panic!("there is no `{other}`"),
+    }
+}
+
+fn sandboxed() -> World {
+    static COMPILER: LazyLock<Compiler> = LazyLock::new(|| Compiler::new(None).unwrap());
+    World::new().with_vm(|| Box::new(Sandbox::new(COMPILER.clone())))
+}
+
+/// The second bank puts each payment to its third account to the worker.
+struct Old<'w> {
+    scheme: Scheme<'w>,
+    arbiter: Remote<'w, Any>,
+    worker: Remote<'w, Worker>,
+}
+
+impl<'w> Old<'w> {
+    fn new(world: &'w World) -> Self {
+        let (old, [directory, kernel], kernels) = (|vat| modules(vat)[0], world.kernels(), world.kernels());
+        world.deploy::<Any>(directory, "directory", old("directory"), ());
+        let escrow = world.deploy::<Escrow>(kernel, "escrow", old("escrow"), ());
+        escrow.enrol(directory.address_of("directory"), None).wait().unwrap();
+        let hub = world.deploy::<Hub>(kernel, "hub", old("hub"), (escrow.reference(),));
+        let ledgers = kernels.map(|it| world.deploy::<Ledger>(it, "ledger", old("ledger"), ("EUR",)));
+        let banks = [0, 1, 2].map(|it| {
+            ledgers[it].enrol(directory.address_of("directory"), None).wait().unwrap();
+            ledgers[it].open_accounts(1, 4, OPENING, None).wait().unwrap();
+            let bank = world.deploy::<Bank>(kernels[it], "bank", old("bank"), (ledgers[it].reference(),));
+            bank.set_aliases(vec![alias(HOLDERS[it].0, 1, HOLDERS[it].1)]).wait().unwrap();
+            hub.admit(NAMES[it], kernels[it].address_of("bank")).wait().unwrap();
+            bank.join(kernel.address_of("hub")).wait().unwrap();
+            bank
+        });
+        let tellers = [0, 1, 2].map(|it| connect(escrow, NAMES[it], ledgers[it]));
+        let questions = world.deploy::<Questions>(kernels[1], "questions", old("questions"), ());
+        world.deploy::<Any>(kernels[1], "screen", old("screen"), (questions.asker().wait().unwrap(),));
+        let (hook, credits) = (kernels[1].address_of("screen"), Accounts::range(3, 3));
+        ledgers[1].screen(Screening { hook, credits, debits: Accounts(Vec::new()) }).wait().unwrap();
+        let centre = Centre { kernel, escrow, hub, tellers };
+        Self {
+            scheme: Scheme { world, directory, kernels, ledgers, banks, centre },
+            arbiter: world.deploy(kernels[2], "arbiter", old("arbiter"), (escrow.desk().wait().unwrap(),)),
+            worker: world.remote(questions.worker().wait().unwrap()),
+        }
+    }
+
+    fn kernels(&self) -> [Kernel; 5] {
+        let [north, south, west] = self.scheme.kernels;
+        [north, south, west, self.scheme.centre.kernel, self.scheme.directory]
+    }
+
+    fn open_calls(&self) -> Vec<vatkeep_testkit::admin::CallInfo> {
+        self.kernels().into_iter().flat_map(|it| self.scheme.world.suspended_calls(it)).collect()
+    }
+
+    fn upgrade(&self) {
+        let vats =
+            ["ledger bank", "ledger bank screen questions", "ledger bank arbiter", "escrow hub", "directory"];
+        for (kernel, vats) in self.kernels().into_iter().zip(vats) {
+            vats.split(' ').for_each(|it| self.scheme.world.upgrade(kernel, it, modules(it)[1], ()).unwrap());
+        }
+    }
+
+    /// Each can be repeated.
+    fn call_everything(&self, until: Time) -> Vec<Pending<'w, Any>> {
+        let Scheme { banks, ledgers, centre: Centre { escrow, hub, tellers, .. }, .. } = self.scheme;
+        let legs = |payee| vec![Leg::new(tellers[0], 1, -1), Leg::new(tellers[1], payee, 1)];
+        let queue = Some(Queueing { deadline: until, priority: 0 });
+        vec![
+            banks[2].call("follow", ()),
+            escrow.call("settle", (Settlement::new("plain", legs(1)),)),
+            escrow.call("settle", (Settlement::new("screened", legs(3)),)),
+            escrow.call("connect", ("spare", ledgers[2].reference())),
+            escrow.call("pay_by_name", (true,)),
+            ledgers[0].call("freeze", (4,)),
+            ledgers[0].call("mandate", ("spare", Terms { debit: Accounts::all(), credit: None, limit: 1 })),
+            ledgers[0].call("end_screening", ()),
+            banks[0].call("pay", (order("paid", "bo@south", 1),)),
+            banks[0].call("pay", (Order { queue, ..order("queued", "bo@south", 1) },)),
+            banks[0].call("accept", (1, "request~south~yes")),
+            banks[0].call("decline", (1, "request~south~no")),
+            banks[0].call("set_aliases", (vec![alias("al", 2, "Al")],)),
+            banks[0].call("check_payee", ("cy@west",)),
+            banks[0].call("statement", (1,)),
+            banks[0].call("window", ()),
+            banks[1].call("request", (requests::request("open", 1, until),)),
+            banks[1]
+                .call("return_payment", (Return { payment: "x".into(), account: 1, ..Return::default() },)),
+            hub.call("close_window", (1,)),
+        ]
+    }
+
+    fn accept_for_a_while(&self) {
+        for _ in 0..10 {
+            let questions = self.worker.next();
+            self.scheme.world.advance(A_WHILE / 10);
+            for question in questions.poll().into_iter().flatten().flatten() {
+                self.worker.answer(question, "accept");
+            }
+        }
+    }
+}
+
+/// Upgrades every vat while one kernel is cut off. Returns the calls that were open, and the places that those cannot read.
+fn upgrade_without(absent: usize, restored: Option<usize>) -> [Vec<String>; 2] {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let (scheme, kernels, until) = (&old.scheme, old.kernels(), old.scheme.in_an_hour());
+    scheme.pay(0, "x", "bo@south", 10);
+    for id in ["yes", "no"] {
+        scheme.banks[1].request(requests::request(id, 1, until)).wait().unwrap();
+    }
+    let mut calls = Vec::<Pending<Any>>::new();
+    for party in [scheme.ledgers[1].call::<Ref>("reader", ()), scheme.centre.escrow.call("reader", ())] {
+        let reader = world.remote(party.wait().unwrap());
+        let page: settlement::Page<Any, settlement::Cursor> = reader.call("follow", ()).wait().unwrap();
+        calls.push(reader.call("follow", (page.next,)));
+    }
+    let legs = [(0, -1), (1, 1)].map(|(it, amount)| Leg::new(scheme.centre.tellers[it], 2, amount));
+    calls.push(old.arbiter.call("open", ("deal", legs.to_vec())));
+    while !old.open_calls().iter().any(|it| it.label.contains("seek")) {
+        assert!(world.step());
+    }
+    kernels.iter().filter(|it| **it != kernels[absent]).for_each(|it| world.cut(*it, kernels[absent]));
+    restored.inspect(|it| world.restore(kernels[*it], &world.backup(kernels[*it])));
+    calls.extend(old.call_everything(until));
+    calls.push(old.arbiter.call("open", ("another", legs.to_vec())));
+    world.run();
+    let open = old.open_calls().into_iter().map(|it| it.label).collect();
+    old.upgrade();
+    world.heal();
+    let check = |calls: Vec<Pending<Any>>, is_first: bool| {
+        old.accept_for_a_while();
+        for (nth, error) in calls.into_iter().map(|it| it.wait().err()).enumerate() {
+            let is_cut_off = error.as_ref().is_some_and(|it| it.message().contains("the directory lacks it"));
+            assert!(
+                error.is_none() || is_first && (is_cut_off || restored.is_some()),
+                "{absent}, {restored:?}: call {nth} got {error:?}"
+            );
+        }
+    };
+    check(calls, true);
+    check(old.call_everything(until), false);
+    assert_eq!(Vec::from_iter(old.open_calls().into_iter().filter(|it| it.trapped.is_some())), []);
+    assert_eq!(scheme.balances(), [OPENING - 5, OPENING + 4, OPENING]);
+    [
+        open,
+        world
+            .logs()
+            .iter()
+            .filter_map(|it| Some(it.split_once("open calls cannot read `")?.1.split_once('`')?.0.to_owned()))
+            .collect(),
+    ]
+}
+
+#[test]
+fn every_open_call_outlasts_the_upgrade() {
+    let (mut open, mut unreadable) = (BTreeSet::new(), BTreeSet::new());
+    let restores = [(4, Some(0)), (3, Some(0)), (4, Some(3)), (0, Some(3)), (0, Some(4))];
+    for (absent, restored) in (0..5).map(|it| (it, None)).chain(restores) {
+        let [calls, places] = upgrade_without(absent, restored);
+        open.extend(calls);
+        unreadable.extend(places);
+    }
+    for call in
+        ["Door.vote", "Agent.seek", "Agent.ask", "Agent.consult", "Hook.screen", "Arbiter.", "call_roll"]
+    {
+        assert!(open.iter().any(|it| it.contains(call)), "{call} is not among {open:?}");
+    }
+    unreadable.retain(|place| !UNREAD.iter().any(|it| place.starts_with(it)));
+    assert_eq!(unreadable, BTreeSet::new(), "0.6 cannot read these; store what is new in a map");
+}
+
+#[test]
+fn a_payment_within_one_kernel_that_0_6_was_screening_gets_a_witness() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let Scheme { directory, kernels, ledgers, .. } = old.scheme;
+    let escrow = world.deploy::<Escrow>(kernels[1], "escrow", modules("escrow")[0], ());
+    escrow.enrol(directory.address_of("directory"), None).wait().unwrap();
+    let [_, own] = [0, 1].map(|it| connect(escrow, NAMES[it], ledgers[it]));
+    let paying = escrow.settle(Settlement::new("x", vec![Leg::new(own, 1, -10), Leg::new(own, 3, 10)]));
+    let question = old.worker.next().wait().unwrap().remove(0);
+    world.upgrade(kernels[1], "escrow", built::ESCROW, ()).unwrap();
+    let backups = old.scheme.back_up(SOUTH);
+    old.worker.answer(question, "accept");
+    assert_eq!(paying.wait().unwrap().outcome, settlement::Outcome::Committed);
+    old.scheme.restore(&backups);
+    assert_eq!(old.scheme.balances()[1], OPENING - 10);
+}
+
+#[test]
+fn a_follow_that_0_6_began_shows_a_request_that_has_failed() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let [payer, payee, _] = old.scheme.banks;
+    payee.request(requests::request("x", 1, old.scheme.in_an_hour())).wait().unwrap();
+    old.scheme.ledgers[1].freeze(1, None).wait().unwrap();
+    let following = payee.follow(None, None);
+    world.run();
+    old.upgrade();
+    assert_eq!(fate(payer.accept(1, "request~south~x").wait()), "refunded frozen");
+    let notice = following.wait().unwrap().rows.remove(0);
+    assert_eq!(notice.request.unwrap().state, RequestState::Failed);
+}
+
+#[test]
+fn a_prompt_that_0_6_began_ends_its_request() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let [payer, payee, _] = old.scheme.banks;
+    payee.request(requests::request("x", 1, old.scheme.in_an_hour())).wait().unwrap();
+    payer.decline(1, "request~south~x");
+    while old.open_calls().iter().all(|it| it.label != "Counter.prompt") {
+        assert!(world.step());
+    }
+    old.upgrade();
+    let following = payee.follow(None, None);
+    world.run();
+    let notice = following.poll().unwrap().unwrap().rows.remove(0);
+    assert_eq!(notice.request.unwrap().state, RequestState::Declined);
+}
