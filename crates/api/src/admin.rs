@@ -55,7 +55,7 @@ pub enum AdminRequest {
     Operators(Vec<Pass>),
     /// [`AdminAnswer::Output`] or [`AdminAnswer::Advice`] for each line that it prints, and then [`AdminAnswer::Exited`].
     Run(Invocation),
-    /// [`AdminAnswer::Line`]: this copy's `urls.revoked`, from this byte on.
+    /// [`AdminAnswer::Line`]: a part of this copy's `urls.revoked`, from this byte on.
     Revocations(usize),
 }
 

@@ -166,7 +166,7 @@ impl Restore {
             );
         }
         eprintln!(
-            "A URL that was revoked since works again, unless it was pinned and this copy's urls.revoked lists it.\n\
+            "A URL that was revoked since works again, unless this directory has kept its urls.revoked.\n\
              Check `vatkeep url list` once the kernel runs."
         );
         if self.new_incarnation {

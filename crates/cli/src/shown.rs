@@ -86,7 +86,9 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
         live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));
     }
     if !in_doubt.is_empty() {
-        eprintln!("A restore may have hidden other URLs that they were shown; see `vatkeep url list`.");
+        eprintln!(
+            "A restore that lacked urls.revoked has hidden any other URL that they were shown; see `vatkeep url list`."
+        );
     }
     if in_doubt.iter().any(|pass| pass.role == Role::Admin || pass.changes > 0) {
         let take = |urls: Vec<UrlInfo>| {

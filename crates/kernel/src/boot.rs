@@ -272,6 +272,12 @@ impl Kernel {
         u128::from(last.id) << 64 | u128::from(this.start)
     }
 
+    /// The ID of this boot's branch of history, and that of each earlier one with the position of its last record.
+    pub fn branches(&self) -> (u64, Vec<(u64, u64)>) {
+        let all = &self.secrets.branches;
+        (all[all.len() - 1].id, all.windows(2).map(|pair| (pair[0].id, pair[1].start)).collect())
+    }
+
     /// From now on each secret and random number is drawn from `entropy` as it is made. Otherwise they follow from
     /// [`crate::Boot::entropy`], so that a simulation repeats.
     pub fn set_entropy(&mut self, entropy: fn() -> [u8; 16]) {

@@ -61,6 +61,7 @@ pub(crate) struct Office {
     port: OnceLock<Port>,
     passes: watch::Sender<Passes>,
     notes: notes::Notes,
+    pub revocations: crate::revocations::Revocations,
     /// The operator that each command is being run for, by its process.
     delegates: Mutex<HashMap<u32, String>>,
     turn: tokio::sync::Mutex<()>,

@@ -219,6 +219,7 @@ pub(crate) fn boot(
         "running as incarnation {incarnation}, after a boot of {} ms with {behind} entries to replay",
         began.elapsed().as_millis()
     );
+    shared.list_earlier_revocations(&kernel);
     let options =
         Options { links: config.links, read_barrier: has_copies, is_only_copy, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));

@@ -73,7 +73,7 @@ impl vatkeep_copies::Post for Post {
         if let Ok(peer) = bytes[..].try_into() {
             self.shared.side.spawn(self.shared.clone().fetch(KernelId(peer)));
         } else {
-            self.shared.save_revocations(bytes);
+            self.shared.save_revocations(&bytes);
         }
     }
 

@@ -1,46 +1,103 @@
-//! `urls.revoked`: the IDs of the pinned URLs that have been revoked. It is outside the store, so no restore takes it back.
+//! `urls.revoked`: what must be known of URLs after a restore. It is outside the store, so no restore takes it back.
 //!
-//! The leader sends each to the followers in reach. Each copy also reads what the others have added, and so gets those that it missed.
+//! The leader sends each line to the followers in reach. Each copy also reads what the others have added, and so gets those that it missed.
 
 use std::{
     collections::{BTreeSet, HashMap},
     fs::File,
-    io::Write,
-    sync::Arc,
+    io::{self, BufRead, BufReader, Seek, SeekFrom, Write},
+    ops::Range,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
-use anyhow::Result;
-use tokio::time::sleep;
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::{task::AbortHandle, time::sleep};
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
 use vatkeep_kernel::{
-    Kernel,
+    Kernel, UrlNews,
     admin::{Answer, Command, Paging, UrlId},
 };
 
 use crate::{
     Dir, files,
-    relay::Lead,
     shared::{Shared, lock},
 };
 
 const FILE: &str = "urls.revoked";
-/// A line that says that the file has those in the record of actions, which is all that 0.6 kept.
-const HAS_EARLIER: &str = "has-earlier";
 const ASK_EVERY: Duration = Duration::from_secs(5);
+const RETRY_EVERY: Duration = Duration::from_millis(500);
+/// About the most that is read at once.
+const PART_BYTES: usize = 8 << 20;
 
-fn read(dir: &Dir) -> Result<String> {
+/// Each is true by itself, so they may be merged in any order. One that a crash has torn is no JSON.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Line {
+    Revoked(Vec<UrlId>),
+    Shown(String, Vec<UrlId>),
+    /// The history that a boot went on from: see [`Kernel::branches`].
+    Follows {
+        boot: u64,
+        ends: Vec<(u64, u64)>,
+    },
+    /// All the URLs at these places that still worked, at some time after that boot.
+    Live {
+        boot: u64,
+        places: Range<u64>,
+        urls: BTreeSet<UrlId>,
+    },
+    /// The file accounts for each revocation before this boot, which lists its own. A boot of 0.6 does not.
+    Listed(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct Revocations {
+    unsaved: Mutex<Vec<u8>>,
+    saving: Mutex<()>,
+    census: Mutex<Option<AbortHandle>>,
+}
+
+fn encode(lines: impl IntoIterator<Item = Line>) -> String {
+    lines.into_iter().map(|line| format!("\n{}", serde_json::json!(line))).collect()
+}
+
+/// Each with the offset of its end.
+fn read(dir: &Dir, mut offset: usize) -> Result<impl Iterator<Item = io::Result<(Vec<u8>, usize)>>> {
     let path = dir.path().join(FILE);
-    if files::exists(&path)? { files::read_text(&path) } else { Ok(String::new()) }
+    let mut file = files::exists(&path)?.then(|| File::open(&path)).transpose()?;
+    ensure!(offset <= length(dir), "{FILE} has been replaced");
+    file.as_mut().map(|file| file.seek(SeekFrom::Start(offset as u64))).transpose()?;
+    Ok(file.into_iter().flat_map(|file| BufReader::new(file).split(b'\n')).map(move |line| {
+        let line = line?;
+        offset += line.len() + 1;
+        Ok((line, offset - 1))
+    }))
 }
 
-/// A crash may have torn a line.
-fn ids(text: &str) -> impl Iterator<Item = UrlId> {
-    text.split_whitespace().flat_map(str::parse)
+fn length(dir: &Dir) -> usize {
+    dir.path().join(FILE).metadata().map_or(0, |it| it.len() as usize)
 }
 
-fn lines(ids: impl IntoIterator<Item = UrlId>) -> String {
-    ids.into_iter().map(|id| format!("\n{id}")).collect()
+fn for_each(dir: &Dir, mut take: impl FnMut(Line)) -> Result<()> {
+    read(dir, 0)?.try_for_each(|line| Ok(serde_json::from_slice(&line?.0).map_or((), &mut take)))
+}
+
+/// The next part of the file, up to the end of a whole line. What is torn is blanked.
+fn part(dir: &Dir, offset: usize) -> Result<String> {
+    let mut text = String::new();
+    for line in read(dir, offset)? {
+        let (line, end) = line?;
+        if serde_json::from_slice::<Line>(&line).is_ok() {
+            text += &"\n".repeat(end - line.len() - offset - text.len());
+            text += str::from_utf8(&line)?;
+        }
+        if text.len() > PART_BYTES {
+            break;
+        }
+    }
+    Ok(text)
 }
 
 fn append(dir: &Dir, lines: &[u8]) -> Result<()> {
@@ -51,39 +108,74 @@ fn append(dir: &Dir, lines: &[u8]) -> Result<()> {
 }
 
 fn merge(dir: &Dir, text: &str) -> Result<()> {
-    let mut lacking = BTreeSet::from_iter(ids(text));
-    if !lacking.is_empty() {
-        ids(&read(dir)?).for_each(|id| _ = lacking.remove(&id));
+    let lines = || text.split('\n').map(str::as_bytes).filter(|line| !line.is_empty());
+    let mut lacking = BTreeSet::from_iter(lines());
+    // Most have lately come from the leader.
+    for offset in [length(dir).saturating_sub(PART_BYTES), 0] {
+        if !lacking.is_empty() {
+            read(dir, offset)?.try_for_each(|line| line.map(|(line, _)| _ = lacking.remove(&line[..])))?;
+        }
     }
-    if lacking.is_empty() { Ok(()) } else { append(dir, lines(lacking).as_bytes()) }
+    let new = Vec::from_iter(lines().filter(|line| lacking.remove(line)).flat_map(|line| [b"\n", line]));
+    if new.is_empty() { Ok(()) } else { append(dir, &new.concat()) }
 }
 
 /// Call it at a boot, before any request.
 pub(crate) fn recall(dir: &Dir, kernel: &mut Kernel) -> Result<()> {
-    ids(&read(dir)?).for_each(|id| kernel.recall_revocation(id));
-    Ok(())
+    let (point, mut later) = (kernel.branches().1.pop(), BTreeSet::new());
+    for_each(dir, |line| {
+        if let (Line::Follows { boot, ends }, Some((branch, position))) = (line, point)
+            && ends.iter().any(|&(its, end)| its == branch && position <= end)
+        {
+            later.insert(boot);
+        }
+    })?;
+    let mut shown = BTreeSet::new();
+    for_each(dir, |line| match line {
+        Line::Revoked(urls) => urls.into_iter().for_each(|id| kernel.recall_revocation(id)),
+        Line::Shown(to, urls) if shown.insert((to.clone(), urls.clone())) => kernel.recall_showing(to, urls),
+        Line::Live { boot, places, urls } if later.contains(&boot) => kernel.recall_live_urls(places, &urls),
+        _ => {}
+    })
 }
 
 impl Dir {
     pub fn pass_on_revocations(&self, to: &Self) -> Result<()> {
-        merge(to, &read(self)?)
+        let mut offset = 0;
+        while let Some(text) = Some(part(self, offset)?).filter(|text| !text.is_empty()) {
+            merge(to, &text)?;
+            offset += text.len();
+        }
+        Ok(())
     }
 }
 
 impl Shared {
     /// At this copy, and at each follower that is in reach, beside the sync of their record.
-    pub fn spread_revocations(self: &Arc<Self>, ids: Vec<UrlId>) {
-        if !ids.is_empty() {
-            let lines = lines(ids);
+    pub fn spread_revocations(self: &Arc<Self>, UrlNews { revoked, shown }: UrlNews) {
+        let revoked = Some(revoked).filter(|urls| !urls.is_empty()).map(Line::Revoked);
+        self.spread(shown.into_iter().map(|(to, urls)| Line::Shown(to, urls)).chain(revoked));
+    }
+
+    fn spread(self: &Arc<Self>, lines: impl IntoIterator<Item = Line>) {
+        let lines = encode(lines);
+        if !lines.is_empty() {
             let copies = lock(&self.figures).copies.upgrade();
             copies.inspect(|copies| copies.send_errand(lines.clone().into()));
-            self.save_revocations(lines.into());
+            self.save_revocations(lines.as_bytes());
         }
     }
 
-    pub fn save_revocations(self: &Arc<Self>, lines: bytes::Bytes) {
-        let shared = self.clone();
+    /// Those that come during one sync share the next.
+    pub fn save_revocations(self: &Arc<Self>, lines: &[u8]) {
+        let (shared, unsaved) = (self.clone(), &mut *lock(&self.office.revocations.unsaved));
+        unsaved.extend(lines);
+        if unsaved.len() > lines.len() {
+            return;
+        }
         self.side.spawn_blocking(move || {
+            let _turn = lock(&shared.office.revocations.saving);
+            let lines = std::mem::take(&mut *lock(&shared.office.revocations.unsaved));
             if let Err(error) = append(&shared.dir, &lines) {
                 lock(&shared.alarms)
                     .raise(format!("cannot write {FILE}, so a restore may revive a URL: {error:#}"));
@@ -100,8 +192,7 @@ impl Shared {
     }
 
     pub async fn revocations_from(&self, offset: usize) -> Result<String> {
-        let rest = self.with_dir(read).await?.get(offset..).map(Into::into);
-        rest.ok_or_else(|| anyhow::anyhow!("{FILE} has been replaced"))
+        self.with_dir(move |dir| part(dir, offset)).await
     }
 
     pub async fn keep_fetching_revocations(self: Arc<Self>) {
@@ -112,8 +203,7 @@ impl Shared {
                 let offset = offsets.remove(&copy).unwrap_or(0);
                 let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_EVERY).await;
                 let Some(AdminAnswer::Line(text)) = answer else { continue };
-                let unfinished = text.rsplit('\n').next().filter(|last| last.parse::<UrlId>().is_err());
-                let end = offset + text.len() - unfinished.map_or(0, str::len);
+                let end = offset + text.len();
                 if self.with_dir(move |dir| merge(dir, &text)).await.is_ok() {
                     offsets.insert(copy, end);
                 }
@@ -122,29 +212,40 @@ impl Shared {
         }
     }
 
-    pub async fn list_earlier_revocations(self: Arc<Self>) {
-        while !self.with_dir(read).await.is_ok_and(|text| text.contains(HAS_EARLIER)) {
-            match self.relays.lead() {
-                Lead::Here if self.copy_recorded_revocations().await.is_ok() => {}
-                Lead::Here => sleep(ASK_EVERY).await,
-                lead => self.relays.lead_leaves(lead).await,
+    /// Call it at each boot. If the last one listed no revocations, what is left of the URLs tells which they were.
+    pub fn list_earlier_revocations(self: &Arc<Self>, kernel: &Kernel) {
+        let (shared, (boot, ends)) = (self.clone(), kernel.branches());
+        let census = self.side.spawn(async move {
+            while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
+                sleep(RETRY_EVERY).await;
             }
-        }
+        });
+        lock(&self.office.revocations.census).replace(census.abort_handle()).inspect(AbortHandle::abort);
     }
 
-    async fn copy_recorded_revocations(self: &Arc<Self>) -> Result<()> {
-        let (mut revoked, mut next) = (String::new(), Some(0));
-        while let Some(from) = next {
-            let page = Command::Actions { paging: Paging { from, limit: 1000 } };
-            let Answer::Actions(page) = self.console().command("the kernel", page).await? else {
-                unreachable!("asked for actions")
-            };
-            revoked.extend(page.rows.iter().filter_map(|action| action.what.strip_prefix("revoke")));
-            next = page.next;
+    async fn take_census(self: &Arc<Self>, boot: u64, ends: Vec<(u64, u64)>) -> Result<()> {
+        let save = |line| self.with_dir(|dir| merge(dir, &encode([line])));
+        let mut unlisted = ends.last().map(|&(last, _)| last);
+        let look = move |dir: &Dir| {
+            for_each(dir, |line| {
+                _ = unlisted.take_if(|last| matches!(line, Line::Listed(it) if it == *last))
+            })?;
+            Ok(unlisted.is_some())
+        };
+        if self.with_dir(look).await? {
+            save(Line::Follows { boot, ends }).await?;
+            let mut next = Some(0);
+            while let Some(from) = next {
+                let page = Command::Urls { paging: Paging { from, limit: 1000 } };
+                let Answer::Urls(page) = self.console().command("the kernel", page).await? else {
+                    unreachable!("asked for URLs")
+                };
+                next = page.next;
+                let urls = page.rows.iter().filter(|url| url.local.is_some()).map(|url| url.id).collect();
+                let line = encode([Line::Live { boot, places: from..next.unwrap_or(u64::MAX), urls }]);
+                self.with_dir(move |dir| append(dir, line.as_bytes())).await?;
+            }
         }
-        self.with_dir(move |dir| {
-            merge(dir, &revoked).and_then(|()| append(dir, format!("\n{HAS_EARLIER}").as_bytes()))
-        })
-        .await
+        save(Line::Listed(boot)).await
     }
 }

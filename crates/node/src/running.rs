@@ -225,7 +225,7 @@ impl Running {
         if !may_work {
             self.engine.keep_nothing_back();
         }
-        self.shared.spread_revocations(self.engine.kernel().take_revoked_pins());
+        self.shared.spread_revocations(self.engine.kernel().take_url_news());
         let may_block = may_work && self.may_block();
         self.engine.append_due(|mut record, handover| {
             self.archiving.mark(&self.shared, &mut record.bytes);

@@ -442,7 +442,7 @@ fn lists_a_revocation(at: &At) -> bool {
 }
 
 #[tokio::test]
-async fn a_revocation_is_listed_at_a_copy_that_was_away_and_where_only_the_record_had_it() {
+async fn a_revocation_is_listed_at_a_copy_that_was_away() {
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
     network.start_all().await.unwrap();
     let leader = network.ready(0).await.unwrap();
@@ -454,13 +454,37 @@ async fn a_revocation_is_listed_at_a_copy_that_was_away_and_where_only_the_recor
     let all_list_it =
         async || network.slots().into_iter().all(|slot| lists_a_revocation(&At(network.dir(slot))));
     crate::harness::eventually("the copy that was away listed it", all_list_it).await;
+}
 
-    // As 0.6 left them.
-    network.slots().into_iter().for_each(|slot| network.kill(slot));
-    network
-        .slots()
-        .into_iter()
-        .for_each(|slot| std::fs::remove_file(network.dir(slot).join("urls.revoked")).unwrap());
-    network.start_all().await.unwrap();
-    crate::harness::eventually("it was taken from the record", all_list_it).await;
+#[tokio::test]
+async fn a_url_stays_revoked_after_a_restore_though_it_had_a_lease_or_its_revocation_was_not_listed() {
+    for is_listed in [false, true] {
+        let network = Network::create(Options { kernels: 1, copies: 1, ..World::options() }).unwrap();
+        network.start_all().await.unwrap();
+        let slot = network.ready(0).await.unwrap();
+        let (at, file) = (At(network.dir(slot)), |name| network.root().join(name));
+        let list = at.0.join("urls.revoked");
+        at.ok("vat deploy ledger example:ledger").await;
+        let reader = async || at.call("ledger reader").await["$ref"].take();
+        let (kept, revoked) = (reader().await, reader().await);
+        at.ok(format_args!("backup {:?}", file("older"))).await;
+        at.ok(format_args!("url revoke {revoked} --yes")).await;
+        if !is_listed {
+            // As 0.6 leaves it.
+            network.kill(slot);
+            std::fs::write(&list, "").unwrap();
+            network.start_all().await.unwrap();
+        }
+        let is_saved = async || lists_a_revocation(&at);
+        crate::harness::eventually_within(20, is_saved).await;
+        let later = reader().await;
+        at.ok(format_args!("backup {:?}", file("newer"))).await;
+        for (backup, live) in [("newer", &later), ("older", &kept)] {
+            network.wipe(slot).unwrap();
+            at.ok(format_args!("restore {:?} --yes", file(backup))).await;
+            network.start_all().await.unwrap();
+            at.refuses(format_args!("url pin {revoked}"), "UrlRevoked").await;
+            at.ok(format_args!("url pin {live}")).await;
+        }
+    }
 }

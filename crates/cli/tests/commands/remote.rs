@@ -330,14 +330,18 @@ async fn a_root_that_an_admin_was_shown_after_the_backup_is_revoked_after_its_re
     let _running = shop.run(&bank).await;
     let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
     bank.ok("vat deploy ledger example:ledger").await;
+    bank.ok("call ledger reader --key first").await;
     bank.ok("backup saved").await;
     let root = ada.ok("vat url ledger").await;
+    let reader = ada.ok("call ledger reader --key first").await;
+    let reader = serde_json::from_str::<serde_json::Value>(&reader).unwrap()["$ref"].take();
     bank.ok("stop").await;
     bank.ok("restore saved --yes").await;
     let _running = shop.run(&bank).await;
 
     bank.ok("operator withdraw ada --yes").await;
     bank.refuses(format_args!("call {root} recovery"), "UrlRevoked").await;
+    bank.refuses(format_args!("url pin {reader}"), "UrlRevoked").await;
 
     let next = bank.ok("vat url ledger").await;
     bank.ok("operator withdraw ada --yes").await;

@@ -112,8 +112,8 @@ pub(crate) struct Clients {
 
     filling: keys::Filling,
     pins: keys::Pins,
-    /// See [`crate::Kernel::take_revoked_pins`].
-    pub revoked_pins: std::cell::RefCell<Vec<crate::admin::UrlId>>,
+    /// See [`crate::Kernel::take_url_news`].
+    pub url_news: std::cell::RefCell<crate::UrlNews>,
 }
 
 impl Clients {

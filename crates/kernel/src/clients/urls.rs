@@ -37,15 +37,13 @@ impl ClientStep<'_> {
     }
 
     pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
-        if self.db.urls.get(&token).is_some_and(|url| url.lease.is_none()) {
-            self.clients.revoked_pins.borrow_mut().push(UrlId::of(token));
-        }
         match self.pin(token) {
             Ok(target) => self.release_url(token, target),
             Err(Refusal::UnknownUrl) => self.take_lapsed(token)?,
             Err(refusal) => return Err(refusal),
         }
         self.remember_revoked(token);
+        self.clients.url_news.borrow_mut().revoked.push(UrlId::of(token));
         for (id, is_call) in self.clients.waiters.waiting_at(token) {
             // Libraries take `UrlRevoked` to mean that this try changed nothing.
             let doubt = || Refusal::InDoubt("this URL was revoked while its call was open".into());

@@ -22,6 +22,7 @@ pub(crate) use old_code::STOPPED_ADVICE;
 pub(crate) use record::{Deed, describe_arguments, describe_call};
 pub(crate) use routine::Routines;
 use std::rc::Rc;
+pub use urls::UrlNews;
 
 use vatkeep_abi::{Code, Effect};
 
@@ -219,6 +220,7 @@ impl Kernel {
             Command::Note { .. } if self.is_space_low() => return refuse("the disk is full"),
             Command::Note { ref what } => {
                 self.record_action(crate::clipped(what).into());
+                self.note_any_showing(what);
                 Answer::Done
             }
             Command::Audit { peer, recount } => {

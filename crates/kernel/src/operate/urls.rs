@@ -1,17 +1,54 @@
 //! Listing URLs, and finding one by its ID. No token leaves here.
 
+use std::{collections::BTreeSet, ops::Range};
+
 use vatkeep_wire::Token;
 
-use super::{listings::MAX_PAGE_ROWS, survey::Survey};
+use super::{Deed, listings::MAX_PAGE_ROWS, survey::Survey};
 use crate::{
-    admin::{Page, Paging, UrlId, UrlInfo},
+    admin::{Page, Paging, SHOWN, UrlId, UrlInfo},
     state::{Kind, Slot, Url},
 };
 
+/// What the node remembers outside the store, for after a restore.
+#[derive(Default)]
+pub struct UrlNews {
+    pub revoked: Vec<UrlId>,
+    /// With the operator who saw them.
+    pub shown: Vec<(String, Vec<UrlId>)>,
+}
+
 impl crate::Kernel {
-    /// The pinned URLs that have been revoked since the last call, which the node remembers outside the store.
-    pub fn take_revoked_pins(&self) -> Vec<UrlId> {
-        self.clients.revoked_pins.take()
+    /// Since the last call.
+    pub fn take_url_news(&self) -> UrlNews {
+        self.clients.url_news.take()
+    }
+
+    pub(super) fn note_any_showing(&mut self, what: &str) {
+        if let Some((urls, to)) = what.strip_prefix(SHOWN).zip(self.operator.acting.clone()) {
+            let urls = urls.split_whitespace().flat_map(str::parse).collect();
+            self.clients.url_news.borrow_mut().shown.push((to, urls));
+        }
+    }
+
+    /// For a store that may be from before they were shown. It may wait for the disk.
+    pub fn recall_showing(&mut self, by: String, mut urls: Vec<UrlId>) {
+        urls.retain(|&id| self.survey().find_url(id).is_some());
+        if !urls.is_empty() {
+            let urls = String::from_iter(urls.iter().map(|id| format!("{id} ")));
+            self.record(Deed { by, what: format!("{SHOWN}{urls}before a restore"), call: None });
+        }
+    }
+
+    /// Revokes every other URL at these places. It may wait for the disk.
+    pub fn recall_live_urls(&mut self, places: Range<u64>, live: &BTreeSet<UrlId>) {
+        let (Some(first), mut gone) = (UrlId::first_at(places.start), Vec::new()) else { return };
+        self.survey().clients.rows().urls.scan(&first, |&token, _| {
+            let id = Some(UrlId::of(token)).filter(|id| places.contains(&id.place()));
+            gone.extend(id.filter(|id| !live.contains(id)));
+            id.is_some()
+        });
+        gone.into_iter().for_each(|id| self.recall_revocation(id));
     }
 
     /// For a store that may be from before that URL was revoked. It may wait for the disk.
