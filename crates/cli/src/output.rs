@@ -133,8 +133,11 @@ pub fn or_dash(value: Option<impl Display>) -> String {
 
 /// UTC, to the second. A vat may state a deadline past any calendar, which is shown as its number.
 pub fn time(at: Time) -> String {
-    let stamp = jiff::Timestamp::from_second((at.0 / 1000).cast_signed());
-    stamp.map_or_else(|_| format!("{} ms", at.0), |stamp| stamp.to_string())
+    date(at).map_or_else(|| format!("{} ms", at.0), |date| date.to_string())
+}
+
+pub fn date(at: Time) -> Option<jiff::Timestamp> {
+    jiff::Timestamp::from_second((at.0 / 1000).cast_signed()).ok()
 }
 
 /// Such as "1 entry" or "2 entries".

@@ -1,6 +1,6 @@
 //! The URLs that an operator was shown, which would outlast their withdrawal or a lower role. A service may be using one, so none is revoked unasked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 use vatkeep_api::operators::{Pass, Role};
@@ -54,6 +54,7 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
+    let mut shared = BTreeSet::new();
     let (mut role, mut is_lowered) = (None, false);
     let take = |actions: Vec<Action>| {
         for Action { what, .. } in &actions {
@@ -71,6 +72,7 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
             });
         }
         let theirs = actions.iter().filter(|action| passes.iter().any(|pass| pass.name == action.by));
+        shared.extend(theirs.clone().filter_map(|it| Some(it.what.strip_prefix("share ")?.to_owned())));
         let words =
             theirs.filter_map(|action| action.what.strip_prefix(SHOWN)).flat_map(str::split_whitespace);
         words.flat_map(str::parse).for_each(|id: UrlId| places.entry(id.place()).or_default().push(id));
@@ -80,6 +82,9 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     let mut live = Vec::new();
     if !passes[0].withdrawn && !is_lowered && in_doubt.is_empty() {
         return Ok(live);
+    }
+    for object in shared {
+        eprintln!("They shared {}. Any member can import that until its vat revokes it.", printable(&object));
     }
     for (from, ids) in places {
         let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;

@@ -14,7 +14,7 @@ use vatkeep_node::Statement;
 use crate::Exit;
 use crate::console::Console;
 use crate::operator::ask;
-use crate::output::{printable, span, time};
+use crate::output::{date, printable, span, time};
 use crate::paging::Pages;
 use crate::proof;
 
@@ -152,8 +152,10 @@ fn comes(deadline: &Time) -> bool {
 fn describe_call(call: &CallInfo) -> String {
     let state = match (&call.trapped, call.deadline.filter(comes)) {
         (Some(error), _) => format!("has trapped: {error}"),
-        (None, Some(deadline)) => format!("is suspended until {} at most", time(deadline)),
-        (None, None) => "is suspended".into(),
+        (None, Some(deadline)) if date(deadline).is_some() => {
+            format!("is suspended until {} at most", time(deadline))
+        }
+        (None, _) => "is suspended".into(),
     };
     format!("call {} ({}) of vat {}, which {state}", call.id, call.label, call.vat)
 }

@@ -396,7 +396,7 @@ pub struct VatInfo {
     pub rolled_back: u64,
     /// Its cranks keep running long, so its calls queue apart.
     pub slow: bool,
-    /// It was restored with code from before 0.5, and runs nothing until its upgrade.
+    /// Its code is too old to be safe, so it runs nothing until its upgrade.
     #[serde(default)]
     pub stopped: bool,
     /// Its module lists [`EVIDENCE`] among its reads.

@@ -323,6 +323,21 @@ async fn known_issue_a_url_that_an_operator_made_at_the_client_port_outlasts_the
 }
 
 #[tokio::test]
+#[should_panic = "it still works"]
+async fn known_issue_a_reference_that_an_operator_shared_outlasts_their_withdrawal() {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    let _running = shop.run(&bank).await;
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    ada.ok("vat deploy ledger example:ledger").await;
+    let shared = ada.ok("ref share ledger").await;
+    assert!(bank.run("operator withdraw ada --yes").await.err.contains("They shared"));
+    let imported = bank.run(format_args!("ref import {shared}")).await.out;
+    assert_ne!(bank.run(format_args!("call {imported} recovery")).await.code, Some(0), "it still works");
+}
+
+#[tokio::test]
 async fn a_root_that_an_admin_was_shown_after_the_backup_is_revoked_after_its_restore() {
     let mut shop = Workshop::new();
     let bank = shop.init("bank").await;

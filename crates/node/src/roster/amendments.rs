@@ -343,6 +343,11 @@ impl Amendments {
         keys.into_iter().for_each(|key| self.set_standing(key, Standing::Of(id)));
     }
 
+    /// Whether a log with these has saved `all`. A leader of 0.6 drops the former keys, which decide no admission.
+    pub fn saves(&self, all: &Self) -> bool {
+        self == all || *all == Self { former_keys: all.former_keys.clone(), ..self.clone() }
+    }
+
     /// Every key that a retired member has had here.
     pub fn retired_keys(&self) -> BTreeMap<PublicKey, KernelId> {
         let former = self.former_keys.iter().copied().filter(|(_, id)| self.retired.contains(id));
@@ -414,6 +419,13 @@ mod tests {
         all.record(&old, &gone, Withdrawn::Stay);
         all.record(&gone, &card, Withdrawn::Stay);
         assert_eq!(all.apply(&card), card);
+    }
+
+    #[test]
+    fn a_leader_of_release_0_6_can_save_a_withdrawal() {
+        let withdrawal = amendments(&[&roster(&[(1, &[1, 2])]), &roster(&[(1, &[1])])], Withdrawn::Stay);
+        assert!(Amendments { former_keys: BTreeSet::new(), ..withdrawal.clone() }.saves(&withdrawal));
+        assert!(!Amendments::default().saves(&withdrawal));
     }
 
     #[test]

@@ -77,7 +77,7 @@ impl State {
     }
 
     fn is_logged(&self) -> bool {
-        self.logged == self.history.amendments
+        self.logged.saves(&self.history.amendments)
     }
 }
 
