@@ -30,7 +30,7 @@ const MOST_DOUBLINGS: u32 = 5;
 /// Within an answer.
 const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 /// The most that an object of 0.6 lacks.
-const ADDED_FIELDS: usize = 3;
+const ADDED_FIELDS: usize = 4;
 const DELETED_AT_ONCE: usize = 200;
 /// Enough requests at once to fill a link to a distant store.
 pub(crate) const READ_AT_ONCE: usize = 24;
@@ -70,14 +70,17 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
-        let archive = Self::unlabelled(place, key, kernel)?;
-        let label: Label = match archive.fetch(Name::Label)? {
+        Self::unlabelled(place, key, kernel)?.labelled()
+    }
+
+    pub(crate) fn labelled(self) -> Result<Self> {
+        let label: Label = match self.fetch(Name::Label)? {
             Ok(label) => label,
             Err(Fault::Missing(_)) => bail!("there is no archive there, or it has lost its `label`"),
             Err(Fault::Damaged(_)) => bail!("it was made with another key, or its `label` is damaged"),
         };
-        ensure!(label.kernel == kernel, "it belongs to another kernel, {}", label.kernel);
-        Ok(Self { label, ..archive })
+        ensure!(label.kernel == self.label.kernel, "it belongs to another kernel, {}", label.kernel);
+        Ok(Self { label, ..self })
     }
 
     /// Whether any part of an archive is there.
@@ -92,7 +95,8 @@ impl Archive {
         Ok(archive)
     }
 
-    fn unlabelled(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
+    /// It makes no request. Only for a [`crate::Shipper`], which reads the label before it writes.
+    pub fn unlabelled(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
         let label = Label { kernel, random: crate::random() };
         Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label, end_path: None })
     }

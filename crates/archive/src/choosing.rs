@@ -5,7 +5,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use crate::{
     Archive, Point, StreamId, Time,
     bucket::Fault,
-    layout::{Head, Horizon, Moment, Name, Start},
+    layout::{Head, Horizon, Moment, Start},
     points::Search,
 };
 
@@ -27,6 +27,8 @@ struct Later {
     stream: StreamId,
     start: Start,
     moment: Moment,
+    /// If it was dated after a lull, when that began. The next leader may have confirmed it at any time since.
+    lull: Option<Time>,
 }
 
 fn unusable(fault: Fault) -> anyhow::Error {
@@ -120,29 +122,34 @@ impl Archive {
     }
 
     fn around(&self, stream: StreamId, time: Time) -> Result<(Option<Candidate>, Option<Later>)> {
-        let start = match self.fetch::<Start>(Name::Start(stream))? {
+        let start = match self.start(stream)? {
             Ok(start) if start.began > time => {
                 // An earlier stream may have had the first entries of its tenure.
                 let index = start.lineage.last_start().max(start.after + 1);
-                return Ok((None, Some(Later { stream, moment: Moment { at: start.began, index }, start })));
+                let (moment, lull) =
+                    (Moment { at: start.began, index }, start.lulls.get(&start.began).copied());
+                return Ok((None, Some(Later { stream, moment, start, lull })));
             }
             start => start,
         };
         let Search { found, next, last_index, .. } = self.search(stream, time)?;
-        let fault = next.and_then(Result::err);
+        let fault = next.as_ref().and_then(|next| next.as_ref().err().copied());
         let Some((number, head)) = found else {
             return fault.map_or(Ok((None, None)), |fault| Err(unusable(fault)));
         };
         let (start, passed) = (start.map_err(unusable)?, head.moments.partition_point(|it| it.at <= time));
         let (moment, fault) = (head.moments[passed - 1], fault.filter(|_| head.last().at < time));
-        let next = head.moments.get(passed).copied().or(next.and_then(Result::ok));
-        let goes_on_at =
-            next.map(|next| next.at).filter(|_| last_index.is_none_or(|last| last > moment.index));
-        let later = goes_on_at.map(|at| Later {
-            stream,
-            start: start.clone(),
-            moment: Moment { at, index: moment.index + 1 },
-        });
+        let next = next.and_then(Result::ok);
+        let next =
+            head.moments.get(passed).map(|it| (it.at, &head)).or(next.as_ref().map(|it| (it.first().at, it)));
+        let later =
+            next.filter(|_| last_index.is_none_or(|last| last > moment.index)).map(|(at, head)| Later {
+                stream,
+                start: start.clone(),
+                moment: Moment { at, index: moment.index + 1 },
+                lull: head.lulls.get(&at).copied(),
+            });
+        let goes_on_at = later.as_ref().map(|it| it.moment.at);
         Ok((Some(Candidate { stream, start, number, head, moment, goes_on_at, fault }), later))
     }
 }
@@ -166,13 +173,15 @@ impl Candidate {
             && all.iter().filter(|it| it.start.incarnation == self.start.incarnation).all(came_after)
     }
 
-    /// Whether an earlier stream dates one of its entries after the time, by a clock that is not known to have leapt.
+    /// Whether an earlier stream dates one of its entries after the time, and no lull or leap of its clock explains that.
     fn is_contradicted(&self, time: Time, later: &[Later], all: &[Self]) -> bool {
         later.iter().filter(|it| it.stream < self.stream && self.has(&it.start, it.moment.index)).any(|it| {
             let since = all.iter().filter(|other| other.stream > it.stream);
-            !since
-                .flat_map(|other| &other.start.leaps)
-                .any(|leap| time < *leap.start() && leap.contains(&it.moment.at))
+            let mut sharing = since.clone().filter(|other| other.has(&it.start, it.moment.index));
+            !it.lull.is_some_and(|lull| sharing.all(|other| other.start.began >= lull))
+                && !since
+                    .flat_map(|other| &other.start.leaps)
+                    .any(|leap| time < *leap.start() && leap.contains(&it.moment.at))
         })
     }
 }

@@ -1,16 +1,17 @@
-//! A note, in the kernel's directory, of the last piece that was sent from there. An archive that has lost its newest
+//! A note, in the kernel's directory, of the last piece that it sent. An archive that has lost its newest
 //! objects looks just like one that never had them, so only something outside it can tell.
 
-use std::{fs, io::ErrorKind, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs,
+    io::ErrorKind,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Archive, StreamId, Time,
-    bucket::Fault,
-    layout::{Name, Start},
-};
+use crate::{Archive, StreamId, Time, bucket::Fault, layout::Name};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct End {
@@ -21,6 +22,14 @@ pub(crate) struct End {
     pub age: u64,
 }
 
+/// Saves a [`crate::Report::end`]. It is not synced, which would slow the store. One that is old or lost only claims less.
+pub fn save_end(path: &Path, note: &[u8]) {
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path);
+    if let Err(error) = file.and_then(|file| file.write_all_at(note, 0)) {
+        tracing::debug!("cannot write {}: {error}", path.display());
+    }
+}
+
 impl Archive {
     /// Has that file say which piece was sent last, and requires the piece.
     pub fn noting_its_end_in(mut self, path: PathBuf) -> Self {
@@ -28,30 +37,32 @@ impl Archive {
         self
     }
 
-    /// It is not synced, which would slow the store. One that is old or lost only claims less.
-    pub(crate) fn note_end(&self, end: &End) {
-        let Some(path) = &self.end_path else { return };
-        let bytes = postcard::to_stdvec(&(self.label.random, end)).expect("numbers have an encoding");
-        let file = fs::File::options().write(true).create(true).truncate(false).open(path);
-        if let Err(error) = file.and_then(|file| file.write_all_at(&bytes, 0)) {
-            tracing::debug!("cannot write {}: {error}", path.display());
-        }
+    /// Returns the note.
+    pub(crate) fn note_end(&self, end: &End) -> Vec<u8> {
+        let note = postcard::to_stdvec(&(self.label.random, end)).expect("numbers have an encoding");
+        self.end_path.iter().for_each(|path| save_end(path, &note));
+        note
     }
 
-    /// The noted piece, if it is missing and no stream has made up for it.
-    pub(crate) fn lost_end(&self) -> Result<Option<Fault>> {
+    /// With its archive's [`crate::layout::Label::random`].
+    pub(crate) fn noted_end(&self) -> Result<Option<(u64, End)>> {
         let Some(path) = &self.end_path else { return Ok(None) };
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let Ok((label, end)) = postcard::from_bytes::<(u64, End)>(&bytes) else { return Ok(None) };
+        Ok(postcard::from_bytes(&bytes).ok())
+    }
+
+    /// The noted piece, if it is missing and no stream has made up for it.
+    pub(crate) fn lost_end(&self) -> Result<Option<Fault>> {
+        let Some((label, end)) = self.noted_end()? else { return Ok(None) };
         let name = Name::Log(end.stream, end.number);
         if label != self.label.random || self.written_at(name)?.is_some() || end.age < self.horizon()?.age {
             return Ok(None);
         }
         let reaches = self.of_each(self.streams()?, |archive, stream| {
-            let start = archive.fetch::<Start>(Name::Start(stream))?.ok();
+            let start = archive.start(stream)?.ok();
             let last = archive.search(stream, Time::LATEST)?.found;
             Ok(start.zip(last).map(|(start, (_, head))| (start.incarnation, head.last().index)))
         })?;

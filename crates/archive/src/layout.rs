@@ -135,6 +135,8 @@ pub struct Start {
     pub ended: Option<BTreeMap<StreamId, u64>>,
     /// Dates that this tenure gave while its clock was ahead of where it stood both before and after.
     pub leaps: Vec<RangeInclusive<Time>>,
+    /// Those of its first piece.
+    pub lulls: Lulls,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +146,13 @@ pub struct Piece {
     pub records: Vec<Bytes>,
     /// For how many milliseconds kernels had sent to this archive, by their steady clocks. It is zero only from 0.6.
     pub age: u64,
+    pub lulls: Lulls,
+    /// In the first piece, which may arrive though the start that is sent beside it never does.
+    pub start: Option<Start>,
 }
+
+/// The dates of moments that may be far too late, as after a pause. Each has a time at which none of its entries existed.
+pub type Lulls = BTreeMap<Time, Time>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Head {
@@ -159,6 +167,8 @@ pub struct Head {
     /// Its piece's.
     #[serde(skip)]
     pub age: u64,
+    #[serde(skip)]
+    pub lulls: Lulls,
 }
 
 /// The entries up to `index` had been confirmed by then.
@@ -198,7 +208,7 @@ pub struct Rows {
 
 impl Piece {
     pub fn into_head(self) -> Head {
-        Head { age: self.age, ..self.head }
+        Head { age: self.age, lulls: self.lulls, ..self.head }
     }
 
     pub fn bytes(&self) -> u64 {

@@ -20,6 +20,7 @@ mod tests;
 use std::{fmt, time::SystemTime};
 
 pub use bucket::Archive;
+pub use end::save_end;
 pub use layout::StreamId;
 pub use place::{Credentials, Key, Place, S3};
 pub use points::{Point, Stretch};

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use crate::{
     Archive, StreamId, Time,
     bucket::{Fault, Fetched, READ_AT_ONCE, in_order},
-    layout::{Base, Head, Moment, Name, Piece, STREAMS, Start},
+    layout::{Base, Head, Name, Piece, STREAMS, Start},
 };
 
 /// A state of the kernel that the archive can give back.
@@ -38,8 +38,8 @@ pub struct Stretch {
 pub(crate) struct Search {
     /// The last readable piece that begins by then.
     pub found: Option<(u64, Head)>,
-    /// The first point of the piece after that one.
-    pub next: Option<Result<Moment, Fault>>,
+    /// The piece after that one.
+    pub next: Option<Result<Head, Fault>>,
     /// The stream's last entry, if its last piece can be read.
     pub last_index: Option<u64>,
     /// One more than the number of the stream's last piece.
@@ -66,7 +66,7 @@ impl Archive {
     pub fn stretches(&self) -> Result<Vec<Stretch>> {
         let horizon = self.horizon()?;
         self.of_each(self.streams()?, move |archive, stream| {
-            let start = archive.fetch::<Start>(Name::Start(stream))?;
+            let start = archive.start(stream)?;
             let Search { found, next, .. } = archive.search(stream, Time::LATEST)?;
             let (incarnation, began) =
                 start.as_ref().map_or((0, horizon.at), |start| (start.incarnation, start.began));
@@ -86,6 +86,16 @@ impl Archive {
     ) -> Result<Vec<T>> {
         let archive = self.clone();
         in_order(streams, || READ_AT_ONCE, move |stream| read(&archive, stream)).collect()
+    }
+
+    pub(crate) fn start(&self, stream: StreamId) -> Fetched<Start> {
+        match self.fetch(Name::Start(stream))? {
+            // No second piece is sent until it has arrived.
+            Err(fault @ Fault::Missing(_)) if self.last_number(stream)? == Some(0) => {
+                Ok(self.fetch::<Piece>(Name::Log(stream, 0))?.ok().and_then(|it| it.start).ok_or(fault))
+            }
+            start => Ok(start),
+        }
     }
 
     pub(crate) fn head(&self, stream: StreamId, number: u64) -> Fetched<Head> {
@@ -141,6 +151,6 @@ impl Archive {
         }
         let next = self.head(stream, found.as_ref().map_or(0, |(number, _)| number + 1))?;
         ensure!(!next.as_ref().is_ok_and(is_early), "its store gave answers that disagree; try again");
-        Ok(Search { found, next: Some(next.map(|head| head.first())), last_index, pieces })
+        Ok(Search { found, next: Some(next), last_index, pieces })
     }
 }

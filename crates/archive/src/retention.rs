@@ -65,7 +65,11 @@ impl Archive {
             || self.horizon().and_then(|horizon| Ok(needed(&self.remainders(horizon)?, horizon)));
         let (needed, mut faults) = (needed_now()?, Vec::new());
         for ((fetched, &name), done) in self.fetch_all::<()>(needed.iter().copied()).zip(&needed).zip(1..) {
-            faults.extend(fetched?.err().map(|fault| (name, fault)));
+            let fault = match (name, fetched?) {
+                (Name::Start(stream), Err(_)) => self.start(stream)?.err(),
+                (_, fetched) => fetched.err(),
+            };
+            faults.extend(fault.map(|fault| (name, fault)));
             progress(done, needed.len() as u64);
         }
         if !faults.is_empty() {

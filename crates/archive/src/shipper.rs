@@ -77,31 +77,39 @@ pub struct Report {
     /// Since the process started.
     pub log_bytes: u64,
     pub rows_bytes: u64,
+    /// The note of the last piece of the latest tenure, for the other copies.
+    pub end: Vec<u8>,
 }
 
 pub struct Shipper(Arc<Shared>);
 
 struct Shared {
-    open: Box<dyn Fn() -> Result<Archive> + Send + Sync>,
+    connect: Box<dyn Fn() -> Result<Archive> + Send + Sync>,
     tuning: Tuning,
     tenure: Mutex<Weak<Tenure>>,
     /// Its alarm is for while there is no tenure.
     report: Mutex<Report>,
 }
 
+impl Shared {
+    fn open(&self) -> Result<Archive> {
+        (self.connect)()?.labelled()
+    }
+}
+
 /// Drop it before any later tenure appends a record. What has been confirmed by then is given one more try.
 pub struct Shipping(Arc<Tenure>);
 
 impl Shipper {
-    /// `open` is called again after each failure, so it may read new credentials.
-    pub fn start(tuning: Tuning, open: impl Fn() -> Result<Archive> + Send + Sync + 'static) -> Self {
+    /// `connect` is called again after each failure, so it may read new credentials.
+    pub fn start(tuning: Tuning, connect: impl Fn() -> Result<Archive> + Send + Sync + 'static) -> Self {
         let (tenure, report) = Default::default();
-        let shared = Arc::new(Shared { open: Box::new(open), tuning, tenure, report });
+        let shared = Arc::new(Shared { connect: Box::new(connect), tuning, tenure, report });
         let watched = Arc::downgrade(&shared);
         // A follower's mistakes must show before it leads.
         spawn("archive-look", move || {
             while let Some(shared) = watched.upgrade() {
-                let alarm = (shared.open)().err().map(|error| format!("cannot be used: {error:#}"));
+                let alarm = shared.open().err().map(|error| format!("cannot be used: {error:#}"));
                 let pause = if alarm.is_some() { 5 * tuning.gap } else { tuning.look };
                 shared.report.lock().alarm = alarm;
                 drop(shared);
@@ -115,6 +123,7 @@ impl Shipper {
     /// `is_first` says that the store began empty and unasked, so that no operator has ended what came before it.
     pub fn ship(&self, store: Store, term: u64, incarnation: u64, is_first: bool) -> Shipping {
         let tenure = Tenure::begin(self.0.clone(), store, term, incarnation, is_first);
+        self.0.report.lock().end.clear();
         *self.0.tenure.lock() = Arc::downgrade(&tenure);
         let (timed, sent) = (tenure.clone(), tenure.clone());
         spawn("archive-clock", move || timed.keep_time());

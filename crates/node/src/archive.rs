@@ -14,7 +14,7 @@ use crate::{
 
 const KEY_FILE: &str = "archive.key";
 const CREDENTIALS_FILE: &str = "archive.credentials";
-const END_FILE: &str = "archive.end";
+pub(crate) const END_FILE: &str = "archive.end";
 const UNSET_FILE: &str = "archive.unset";
 const DEFAULT_KEEP_DAYS: u32 = 7;
 
@@ -65,6 +65,11 @@ impl ArchiveSettings {
 
     pub fn open(&self, dir: &Dir, kernel: vatkeep_wire::KernelId) -> Result<Archive> {
         let archive = Archive::open(self.locate(dir, None)?, read_key(dir)?, kernel)?;
+        Ok(archive.noting_its_end_in(dir.path().join(END_FILE)))
+    }
+
+    pub(crate) fn connect(&self, dir: &Dir, kernel: vatkeep_wire::KernelId) -> Result<Archive> {
+        let archive = Archive::unlabelled(self.locate(dir, None)?, read_key(dir)?, kernel)?;
         Ok(archive.noting_its_end_in(dir.path().join(END_FILE)))
     }
 

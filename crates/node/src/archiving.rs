@@ -19,6 +19,9 @@ use crate::{
 const KEPT_LOG_BYTES: u64 = 128 << 20;
 /// How long a process that is stopping waits to send its last entries.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// Begins an errand that holds the note of the archive's end.
+pub(crate) const END_ERRAND: &[u8] = b"archive.end";
+const TELL_END_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) fn kept_log_bytes(config: &Config) -> u64 {
     if config.archive.is_some() { KEPT_LOG_BYTES } else { 0 }
@@ -29,7 +32,7 @@ pub(crate) fn start(dir: &Dir, config: &Config) -> Option<Shipper> {
     if let Err(error) = dir.want_archive(true) {
         tracing::warn!("{error:#}");
     }
-    Some(Shipper::start(Tuning::keeping(settings.keep()), move || settings.open(&dir, kernel)))
+    Some(Shipper::start(Tuning::keeping(settings.keep()), move || settings.connect(&dir, kernel)))
 }
 
 /// Of one tenure.
@@ -94,6 +97,32 @@ impl Drop for LastEntries {
 }
 
 impl Shared {
+    /// So that the next leader need not search for it. It is repeated for a follower that was away.
+    pub async fn keep_telling_the_archives_end(self: Arc<Self>) -> Option<()> {
+        let shipper = self.config.copies.as_ref().and(self.archive.as_ref())?;
+        loop {
+            tokio::time::sleep(TELL_END_EVERY).await;
+            let (Report { lag, end, .. }, copies) = (shipper.report(), lock(&self.figures).copies.upgrade());
+            if let Some(copies) = copies.filter(|_| lag.is_some() && !end.is_empty()) {
+                copies.send_errand([END_ERRAND, &end].concat().into());
+            }
+        }
+    }
+
+    pub fn hear_the_archives_end(&self, note: Vec<u8>) {
+        /// A disk that stalls strands only one thread.
+        static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let (Ok(turn), path) = (TURN.try_lock(), self.dir.path().join(crate::archive::END_FILE)) else {
+            return;
+        };
+        self.side.spawn_blocking(move || {
+            if !std::fs::read(&path).is_ok_and(|saved| saved.starts_with(&note)) {
+                vatkeep_archive::save_end(&path, &note);
+            }
+            drop(turn);
+        });
+    }
+
     pub fn archive_report(&self) -> Report {
         let report = self.archive.as_ref().map(Shipper::report).unwrap_or_default();
         let alarm = report.alarm.zip(self.config.archive.as_ref());
@@ -122,7 +151,7 @@ impl Shared {
     }
 
     pub fn write_archive_metrics(&self, to: &mut Metrics) {
-        let Report { lag, alarm, log_bytes, rows_bytes } = self.archive_report();
+        let Report { lag, alarm, log_bytes, rows_bytes, .. } = self.archive_report();
         let help = "The age of the oldest confirmed work that a restore would lack; 0 unless this copy sends to an archive.";
         to.gauge("archive_lag_seconds", help, lag.unwrap_or_default().as_secs_f64());
         to.gauge(

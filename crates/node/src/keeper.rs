@@ -72,6 +72,8 @@ impl vatkeep_copies::Post for Post {
     fn errand(&self, bytes: Bytes) {
         if let Ok(peer) = bytes[..].try_into() {
             self.shared.side.spawn(self.shared.clone().fetch(KernelId(peer)));
+        } else if let Some(note) = bytes.strip_prefix(crate::archiving::END_ERRAND) {
+            self.shared.hear_the_archives_end(note.into());
         } else {
             self.shared.save_revocations(&bytes);
         }

@@ -81,7 +81,10 @@ fn length(dir: &Dir) -> usize {
 }
 
 fn for_each(dir: &Dir, mut take: impl FnMut(Line)) -> Result<()> {
-    read(dir, 0)?.try_for_each(|line| Ok(serde_json::from_slice(&line?.0).map_or((), &mut take)))
+    for line in read(dir, 0)? {
+        serde_json::from_slice(&line?.0).into_iter().for_each(&mut take);
+    }
+    Ok(())
 }
 
 /// The next part of the file, up to the end of a whole line. What is torn is blanked.

@@ -12,14 +12,14 @@ use vatkeep_store::{Entry, Kind, spawn};
 
 use super::{
     rows::{self, Sent},
-    survey::Survey,
+    survey::{Glance, Survey},
     tenure::{Job, Tenure},
     uplink::Uplink,
 };
 use crate::{
     Archive, StreamId, Time,
     end::End,
-    layout::{Base, Head, Moment, Name, Piece, STREAMS, Start},
+    layout::{Base, Head, Lulls, Moment, Name, Piece, Start},
 };
 
 /// The rows are sent again once the log since they were last sent is this many times their size. So they are about a
@@ -56,7 +56,9 @@ pub(super) fn send_all(tenure: &Arc<Tenure>) {
                 let fault = *stream.uplink.ended.get_or_init(|| None);
                 fault.inspect(|fault| tenure.note_loss(format!("has lost some of its past, since {fault}")));
                 may_go_on = fault.is_none() && (may_go_on || stream.number > 0);
-                [Job::Rows, Job::Upkeep].into_iter().for_each(|job| tenure.note_trouble(job, None));
+                [Job::Start, Job::Rows, Job::Upkeep]
+                    .into_iter()
+                    .for_each(|job| tenure.note_trouble(job, None));
             }
             Err(error) => tenure.note_trouble(Job::Log, Some(&error)),
         }
@@ -72,9 +74,9 @@ pub(super) fn record_of(entry: Entry) -> Bytes {
 
 impl Stream {
     fn begin(tenure: &Arc<Tenure>, may_go_on: bool) -> Result<Self> {
-        let (archive, store) = ((tenure.shared.open)()?, &tenure.store);
-        let (streams, lineage) = (archive.children::<StreamId>(STREAMS)?, store.lineage()?);
-        let Survey { earlier, age, ended } = Survey::of(&archive, &streams, tenure, &lineage)?;
+        let (mut glance, store) = (Glance::at(&(tenure.shared.connect)()?)?, &tenure.store);
+        let lineage = store.lineage()?;
+        let Survey { earlier, age, ended } = Survey::of(&mut glance, tenure, &lineage)?;
         let (index, base, next_base) = match earlier.filter(|_| may_go_on) {
             Some(head) => (head.last().index, head.base, head.next_base),
             None => {
@@ -85,10 +87,18 @@ impl Stream {
                 (index, None, Some(Base::after(index)))
             }
         };
-        let head = Head { moments: Vec::new(), base, next_base, rows_counted: 0, age };
+        let head = Head { moments: Vec::new(), base, next_base, rows_counted: 0, age, lulls: Lulls::new() };
         let (incarnation, lineage) = (tenure.incarnation, lineage.latest(LISTED_TENURES));
-        let start = Start { incarnation, began: Time(0), lineage, after: index, ended, leaps: Vec::new() };
-        Ok(Self::after(streams.last().copied(), tenure, archive, start, head))
+        let start = Start {
+            incarnation,
+            began: Time(0),
+            lineage,
+            after: index,
+            ended,
+            leaps: Vec::new(),
+            lulls: Lulls::new(),
+        };
+        Ok(Self::after(glance.streams.last().copied(), tenure, glance.archive, start, head))
     }
 
     fn after(
@@ -171,11 +181,11 @@ impl Stream {
         let last = moments.partition_point(|moment| moment.index < self.index);
         moments.truncate(last + 1);
         moments[last].index = self.index;
-        self.head.moments = moments;
+        (self.head.lulls, self.head.moments) = (uplink.tenure.lulls(&moments), moments);
         self.head.age = uplink.tenure.age(self.head.age);
         if self.number == 0 {
             (self.start.began, self.start.leaps) = (self.head.first().at, uplink.tenure.leaps());
-            uplink.put(Job::Log, Name::Start(uplink.stream), &self.start)?;
+            self.start.lulls = self.head.lulls.clone();
         }
         self.count_rows();
         if self.head.next_base.is_none() && self.head.base.as_ref().is_some_and(|base| self.is_outgrown(base))
@@ -186,16 +196,18 @@ impl Stream {
         for base in self.head.base.iter_mut().chain(&mut self.head.next_base) {
             base.log.push(uplink.stream, self.number, bytes);
         }
-        let piece = Piece { head: self.head.clone(), records, age: self.head.age };
+        let (lulls, start) = (self.head.lulls.clone(), (self.number == 0).then(|| self.start.clone()));
+        let piece = Piece { head: self.head.clone(), records, age: self.head.age, lulls, start };
         let (stream, number, incarnation) = (uplink.stream, self.number, self.start.incarnation);
-        uplink.put(Job::Log, Name::Log(stream, number), &piece)?;
-        uplink.archive.lock().note_end(&End {
-            stream,
-            number,
-            incarnation,
-            index: self.index,
-            age: piece.age,
-        });
+        std::thread::scope(|scope| {
+            let put_start = || uplink.put(Job::Start, Name::Start(stream), piece.start.as_ref()?);
+            let start = (number == 0).then(|| scope.spawn(put_start));
+            uplink.put(Job::Log, Name::Log(stream, number), &piece)?;
+            start.map_or(Some(()), |start| start.join().expect("a request does not panic"))
+        })?;
+        let end = End { stream, number, incarnation, index: self.index, age: piece.age };
+        let note = uplink.archive.lock().note_end(&end);
+        uplink.tenure.shared.report.lock().end = note;
         uplink.tenure.note_sent(&piece.head, after);
         *uplink.last.lock() = Some((self.number, piece.head));
         self.number += 1;

@@ -13,15 +13,18 @@ use vatkeep_store::Store;
 use super::{Shared, dating::Dating};
 use crate::{
     Time,
-    layout::{Head, Moment},
+    layout::{Head, Lulls, Moment},
 };
 
 /// How long it stays an alarm that some points cannot be restored.
 const LOSS_ALARM_LIFE: Duration = Duration::from_secs(3600);
+/// In milliseconds. No other copy takes the lead and confirms an entry sooner than this after it was written.
+const LEAST_LULL: u64 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Job {
     Log,
+    Start,
     Rows,
     Upkeep,
 }
@@ -45,6 +48,10 @@ struct State {
     looked_at: Instant,
     /// Each with the look before it, at which none of its entries had been confirmed.
     unsent: VecDeque<(Moment, Instant)>,
+    /// Of the unsent moments.
+    lulls: Lulls,
+    /// The log's last entry at each look that found unconfirmed ones new, with the date of the look before.
+    unconfirmed: VecDeque<(u64, Time)>,
     /// While the archive has no whole base for this log: since when it has lacked work, and the rows that it has got.
     baseless: Option<(Instant, u64)>,
     troubles: BTreeMap<Job, String>,
@@ -68,6 +75,8 @@ impl Tenure {
             latest: Moment { at: (shared.tuning.clock)(), index: 0 },
             looked_at: Instant::now(),
             unsent: VecDeque::new(),
+            lulls: Lulls::new(),
+            unconfirmed: VecDeque::new(),
             baseless: None,
             troubles: BTreeMap::new(),
             loss: None,
@@ -100,12 +109,20 @@ impl Tenure {
         }
         let latest =
             Moment { at: state.dating.date((self.shared.tuning.clock)(), self.began.elapsed()), index };
+        let last = self.store.last().index;
+        if last > state.unconfirmed.back().map_or(state.latest.index, |it| it.0) {
+            state.unconfirmed.push_back((last, state.latest.at));
+        }
         if index > state.latest.index {
+            let since = state.unconfirmed.front().map(|it| it.1).filter(|at| at.0 + LEAST_LULL < latest.at.0);
+            state.lulls.extend(since.map(|since| (latest.at, since)));
+            while state.unconfirmed.pop_front_if(|it| it.0 <= index).is_some() {}
             state.unsent.push_back((latest, state.looked_at));
         }
         (state.latest, state.looked_at) = (latest, now);
         let base = self.store.log_base().index;
         while state.unsent.get(1).is_some_and(|(moment, _)| moment.index < base) {
+            state.lulls.remove(&state.unsent[1].0.at);
             state.unsent.remove(1);
         }
     }
@@ -122,6 +139,11 @@ impl Tenure {
         self.state.lock().dating.leaps.clone()
     }
 
+    pub fn lulls(&self, moments: &[Moment]) -> Lulls {
+        let lulls = &self.state.lock().lulls;
+        moments.iter().filter_map(|it| Some((it.at, *lulls.get(&it.at)?))).collect()
+    }
+
     /// The first moments after `index`, or else the present one.
     pub fn moments_after(&self, index: u64, most: usize) -> Vec<Moment> {
         let state = &mut *self.state.lock();
@@ -136,7 +158,9 @@ impl Tenure {
         let since = state.lacking_since().unwrap_or_else(Instant::now);
         state.baseless =
             head.next_base.as_ref().filter(|_| head.base.is_none()).map(|next| (since, next.rows.bytes));
-        while state.unsent.pop_front_if(|(moment, _)| moment.index <= head.last().index).is_some() {}
+        while let Some((sent, _)) = state.unsent.pop_front_if(|(it, _)| it.index <= head.last().index) {
+            state.lulls.remove(&sent.at);
+        }
         if !state.has_ended {
             self.store.keep_for_archive(Some(after));
         }
@@ -165,7 +189,9 @@ impl Tenure {
         let behind = format!("is {} s behind", lag.as_secs());
         let loss = state.loss.as_ref().filter(|(at, _)| at.elapsed() < LOSS_ALARM_LIFE);
         let alarm = match (state.troubles.first_key_value(), state.baseless) {
-            (Some((Job::Log | Job::Rows, why)), _) => Some(format!("{behind}, and cannot be written: {why}")),
+            (Some((Job::Log | Job::Start | Job::Rows, why)), _) => {
+                Some(format!("{behind}, and cannot be written: {why}"))
+            }
             (_, Some((_, bytes))) if lag >= self.shared.tuning.late => {
                 Some(format!("{behind} until it has all the store's rows; it has {} MiB so far", bytes >> 20))
             }

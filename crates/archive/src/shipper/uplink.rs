@@ -47,7 +47,7 @@ impl Uplink {
     }
 
     fn reconnect(&self) {
-        let Ok(opened) = (self.tenure.shared.open)() else { return };
+        let Ok(opened) = self.tenure.shared.open() else { return };
         let archive = &mut *self.archive.lock();
         if opened.label == archive.label {
             *archive = opened;
@@ -98,7 +98,7 @@ impl Uplink {
         });
         // A volume that is not mounted has lost nothing.
         if looked.is_err() {
-            (self.tenure.shared.open)()?;
+            self.tenure.shared.open()?;
         }
         looked
     }

@@ -97,3 +97,23 @@ fn a_running_kernel_removes_points_only_once_they_are_old_by_its_steady_clock_to
     });
     kernel.stop();
 }
+
+#[test]
+fn a_leader_that_dates_its_last_entries_after_a_pause_contradicts_only_a_clock_that_is_wrong() {
+    for is_wrong in [false, true] {
+        let (mut site, disk) = (Site::new(), SimDisk::new(1));
+        site.boot(&disk, 1).work(20).catch_up().stop();
+        let awake = site.tuning;
+        (site.tuning.tick, site.tuning.gap) = (NEVER, NEVER);
+        let mut paused = site.boot(&disk, 1);
+        paused.catch_up().work(5);
+        site.tuning = if is_wrong { Tuning { clock: || wrong_by(-1), ..awake } } else { awake };
+        let (rows, time) = (site.boot(&disk.image(), 1).work(5).catch_up().stop(), instant());
+        std::thread::sleep(200 * MOMENT);
+        paused.stop();
+        match is_wrong {
+            true => assert!(site.restore(time, None).err().unwrap().contains("clock was wrong")),
+            false => site.assert_has(time, None, &rows),
+        }
+    }
+}

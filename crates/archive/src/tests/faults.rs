@@ -187,3 +187,39 @@ fn rows_do_not_share_a_link_that_is_slow() {
     );
     assert_eq!(MOST.load(Relaxed), 1);
 }
+
+#[test]
+fn a_first_piece_follows_one_round_of_requests_and_needs_no_start_beside_it() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    site.boot(&disk, 1).work(20).catch_up().stop();
+    let (reads, is_watched) =
+        (parking_lot::Mutex::new(std::collections::BTreeSet::new()), Arc::new(std::sync::OnceLock::new()));
+    let watched = is_watched.clone();
+    // The label, the streams, a start and four pieces.
+    const READS: usize = 7;
+    let bucket = s3::serve(&site, move |request| {
+        watched.get()?;
+        if !request.starts_with("PUT") {
+            reads.lock().insert(request.to_owned());
+            eventually("every read was made before any was answered", || reads.lock().len() >= READS);
+        }
+        s3::error(403).filter(|_| request.starts_with("PUT") && request.ends_with("start"))
+    });
+    is_watched.set(()).unwrap();
+    let bucket = bucket.noting_its_end_in(site.home.path().join("end"));
+    let mut kernel = site.boot_with(&disk, 1, move || Ok(bucket.clone()));
+    let has_piece = || site.streams().get(1).is_some_and(|&it| site.path(Name::Log(it, 0)).exists());
+    eventually("the piece came", has_piece);
+    site.assert_has(Time::LATEST, None, &kernel.stop());
+    assert_eq!(site.archive.find(Time::LATEST, None).unwrap().stream, site.streams()[1]);
+    site.archive.verify(&|_, _| {}).unwrap();
+}
+
+#[test]
+fn a_noted_piece_that_has_gone_is_not_built_on() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    site.boot(&disk, 1).work(20).catch_up().work(5).catch_up().stop();
+    let (_, end) = site.archive.noted_end().unwrap().unwrap();
+    fs::remove_file(site.path(Name::Log(end.stream, end.number))).unwrap();
+    site.assert_has(Time::LATEST, None, &site.boot(&disk, 1).work(5).catch_up().stop());
+}

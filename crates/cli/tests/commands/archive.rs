@@ -104,6 +104,8 @@ async fn three_copies_send_their_rows_once_through_failovers_and_all_three_can_b
 
     let paused = network.ready(2).await.unwrap();
     world.at(paused).until("status", "3 of 3 are sound").await;
+    let is_known = |slot| network.dir(slot).join("archive.end").exists();
+    eventually("each copy knew the archive's end", async || slots.into_iter().all(is_known)).await;
     network.pause(paused);
     load.flows().await;
     network.resume(paused);
