@@ -20,7 +20,10 @@ pub struct Directory {
 
 impl Directory {
     pub async fn deploy(site: &Site, kernel: usize) -> Result<Self> {
-        let root = site.deploy(kernel, "directory", vatkeep_vats::DIRECTORY).await?;
+        Self::of(site, site.deploy(kernel, "directory", vatkeep_vats::DIRECTORY).await?).await
+    }
+
+    pub async fn of(site: &Site, root: Url) -> Result<Self> {
         Ok(Self { address: site.get(&root, "address", json!([])).await?, root, keys: Mutex::default() })
     }
 

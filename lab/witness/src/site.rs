@@ -239,11 +239,12 @@ impl Site {
 
     /// Each edition is the same code with another custom section.
     pub async fn upgrade_actor(&self, kernel: usize, edition: u8) -> Result<()> {
-        let module = [ACTOR, &[0, 3, 1, b'e', edition]].concat();
-        self.operate(|| async {
-            Ok(self.network.operator(kernel).await?.upgrade("actor", &module, &()).await?)
-        })
-        .await
+        self.upgrade(kernel, "actor", &[ACTOR, &[0, 3, 1, b'e', edition]].concat()).await
+    }
+
+    pub async fn upgrade(&self, kernel: usize, vat: &str, module: &[u8]) -> Result<()> {
+        self.operate(|| async { Ok(self.network.operator(kernel).await?.upgrade(vat, module, &()).await?) })
+            .await
     }
 
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Url> {

@@ -45,8 +45,7 @@ pub struct Upgrade {
 pub async fn upgrade_examples(site: &Site, kernel: usize, chosen: [bool; 2]) -> Result<()> {
     let vats = [("escrow", vatkeep_vats::ESCROW), ("ledger", vatkeep_vats::LEDGER)];
     for ((name, module), _) in vats.into_iter().zip(chosen).filter(|(_, chosen)| *chosen) {
-        site.operate(|| async { Ok(site.network.operator(kernel).await?.upgrade(name, module, &()).await?) })
-            .await?;
+        site.upgrade(kernel, name, module).await?;
     }
     Ok(())
 }
@@ -54,14 +53,17 @@ pub async fn upgrade_examples(site: &Site, kernel: usize, chosen: [bool; 2]) -> 
 impl Upgrade {
     /// The modules of the actor, the escrow and the ledger with which a run begins.
     pub(crate) fn first_vats(upgrade: Option<&Self>) -> Result<[Vec<u8>; 3]> {
-        let Some(upgrade) = upgrade else {
-            return Ok([ACTOR, vatkeep_vats::ESCROW, vatkeep_vats::LEDGER].map(Vec::from));
-        };
-        let read = |name| {
-            let path = upgrade.vats.join(name);
-            std::fs::read(&path).with_context(|| path.display().to_string())
-        };
-        Ok([read("witness.wasm")?, read("escrow.wasm")?, read("ledger.wasm")?])
+        Ok([
+            Self::first_vat(upgrade, "witness", ACTOR)?,
+            Self::first_vat(upgrade, "escrow", vatkeep_vats::ESCROW)?,
+            Self::first_vat(upgrade, "ledger", vatkeep_vats::LEDGER)?,
+        ])
+    }
+
+    pub(crate) fn first_vat(upgrade: Option<&Self>, name: &str, present: &[u8]) -> Result<Vec<u8>> {
+        let Some(upgrade) = upgrade else { return Ok(present.into()) };
+        let path = upgrade.vats.join(name).with_extension("wasm");
+        std::fs::read(&path).with_context(|| path.display().to_string())
     }
 
     pub(super) async fn roll(&self, storm: &Storm) -> Result<Vec<Fault>> {

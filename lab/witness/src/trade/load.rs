@@ -60,9 +60,9 @@ impl Trade<'_> {
             let leg = |amount| Leg { account: dice.u64(..LEDGERS as u64 * ACCOUNTS), amount };
             let (legs, escrow) = (amounts.into_iter().map(leg).collect(), dice.usize(..ESCROWS));
             let (id, counter) = (self.begin(&mut dice, escrow, legs), &self.counters[escrow]);
-            match (kind, &counter.arbiter) {
-                (4, Some(arbiter)) => self.deal(&mut dice, arbiter, &id).await?,
-                (5, _) => {
+            match kind {
+                4 => self.deal(&mut dice, &counter.arbiter, &id).await?,
+                5 => {
                     self.note(&id, |it| it.asked_at = Some(counter.questions.kernel));
                     let asker = counter.asker.borrow().clone();
                     if let Answer::Result(mut asked) =
@@ -160,9 +160,8 @@ impl Trade<'_> {
             let mut left = 0;
             for counter in &self.counters {
                 for Status { id, .. } in site.listing(&counter.escrow, "unfinished").await.ok()? {
-                    if let Some(arbiter) = &counter.arbiter {
-                        nudge(arbiter, "rule", json!([name(&id), "refund", "its parties have gone"])).await;
-                    }
+                    nudge(&counter.arbiter, "rule", json!([name(&id), "refund", "its parties have gone"]))
+                        .await;
                     let (asker, mut terms) = (counter.asker.borrow().clone(), self.terms(&id).1);
                     terms["when"] = nudge(&asker, "ask", json!([id, 0])).await.result()?["answer"].clone();
                     nudge(&counter.desk, "settle", json!([terms])).await;

@@ -85,8 +85,7 @@ struct Counter {
     escrow: Url,
     desk: Url,
     tellers: Vec<Url>,
-    /// An earlier release has none here.
-    arbiter: Option<Url>,
+    arbiter: Url,
     questions: Url,
     worker: Url,
     /// The questions as the escrow's kernel knows them.
@@ -103,6 +102,10 @@ struct Trade<'a> {
     /// By kernel, each with the time at which it began.
     backups: RefCell<[Vec<(u64, PathBuf)>; LEDGERS + 1]>,
     books: RefCell<Books>,
+    /// Nothing is pruned meanwhile, since that would outdate the earlier release's backups.
+    is_upgrading: Cell<bool>,
+    /// Followers wait meanwhile, since an earlier module cannot read a later one's cursor.
+    is_on_earlier_backup: Cell<bool>,
     is_over: Cell<bool>,
 }
 
@@ -125,6 +128,8 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
         directory: OnceCell::new(),
         backups: RefCell::default(),
         books: Books { is_tight: options.is_tight(), ..Books::default() }.into(),
+        is_upgrading: upgrade.is_some().into(),
+        is_on_earlier_backup: false.into(),
         is_over: false.into(),
     };
     trade.furnish(upgrade).await?;
@@ -145,22 +150,20 @@ impl Trade<'_> {
             .await?;
             self.ledgers.push(ledger);
         }
-        let earlier = upgrade.map(|it| std::fs::read(it.vats.join("questions.wasm"))).transpose()?;
+        let arbiter = Upgrade::first_vat(upgrade, "arbiter", vatkeep_vats::ARBITER)?;
+        let questions = Upgrade::first_vat(upgrade, "questions", vatkeep_vats::QUESTIONS)?;
         for (kernel, asked_at) in ASKED_AT.into_iter().enumerate() {
             let escrow = site.deploy(kernel, "escrow", &escrow).await?;
             let (tellers, desk) =
                 (self.connect(&escrow).await?, site.get_url(&escrow, "desk", json!([])).await?);
-            let arbiter =
-                site.deploy_with(kernel, "arbiter", vatkeep_vats::ARBITER, json!([desk.argument()]));
-            let arbiter = if upgrade.is_none() { Some(arbiter.await?) } else { None };
-            let questions = earlier.as_deref().unwrap_or(vatkeep_vats::QUESTIONS);
-            let questions = site.deploy(asked_at, "questions", questions).await?;
+            let arbiter = site.deploy_with(kernel, "arbiter", &arbiter, json!([desk.argument()])).await?;
+            let questions = site.deploy(asked_at, "questions", &questions).await?;
             let (worker, asker) =
                 (site.get_url(&questions, "worker", json!([])).await?, questions.clone().into());
             self.counters.push(Counter { escrow, desk, tellers, arbiter, questions, worker, asker });
         }
         self.introduce_questions().await?;
-        if upgrade.is_none() { self.enrol().await } else { Ok(()) }
+        self.enrol(&Upgrade::first_vat(upgrade, "directory", vatkeep_vats::DIRECTORY)?).await
     }
 
     /// Returns a teller for each ledger.
@@ -180,8 +183,9 @@ impl Trade<'_> {
         Ok(())
     }
 
-    async fn enrol(&self) -> Result<()> {
-        let directory = Directory::deploy(&self.site, DIRECTORY).await?;
+    async fn enrol(&self, module: &[u8]) -> Result<()> {
+        let directory =
+            Directory::of(&self.site, self.site.deploy(DIRECTORY, "directory", module).await?).await?;
         for (party, vat) in self.parties() {
             directory.enrol(&self.site, party, vat).await?;
         }
@@ -203,6 +207,7 @@ impl Trade<'_> {
             let mut dice = Rng::with_seed(!self.options.seed);
             if let Some(upgrade) = upgrade {
                 self.upgrade(upgrade, &mut dice).await?;
+                self.is_upgrading.set(false);
             }
             match self.options.plot {
                 Plot::Restores => self.restore_in_rounds(&mut dice).await?,
@@ -232,8 +237,11 @@ impl Trade<'_> {
         let mut follower = Follower::new(party.clone());
         while !self.is_over.get() {
             sleep(Duration::from_millis(200)).await;
+            if self.is_on_earlier_backup.get() {
+                continue;
+            }
             follower.read_or_resume(&self.site, listing).await?;
-            if !self.options.has_old_backups() && self.directory.get().is_some() && fastrand::u8(..20) == 0 {
+            if !self.options.has_old_backups() && !self.is_upgrading.get() && fastrand::u8(..20) == 0 {
                 self.site.call(party, "prune", json!([follower.cursor])).await?;
             }
         }

@@ -1,8 +1,7 @@
-//! The changelog's steps from the last release, and then a ledger goes back to a backup that the last release took.
+//! The changelog's steps from the last release, and then two kernels go back to backups that the last release took.
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use serde_json::{Value, json};
 
 use super::{DIRECTORY, ESCROWS, LEDGERS, Trade, restores::Disaster};
 use crate::{
@@ -10,14 +9,16 @@ use crate::{
     storm::{Upgrade, until_whole, upgrade_examples},
 };
 
-/// It has no escrow, which would get back only what it settled after its upgrade.
-const RESTORED: usize = LEDGERS - 1;
+/// One with a ledger alone, and then one that also has an escrow.
+const RESTORED: [usize; 2] = [LEDGERS - 1, ESCROWS - 1];
 
 impl Trade<'_> {
     pub(super) async fn upgrade(&self, upgrade: &Upgrade, dice: &mut Rng) -> Result<()> {
         let (site, network) = (&self.site, &self.site.network);
         self.until_more_payments(200).await?;
-        self.back_up(RESTORED).await?;
+        for kernel in RESTORED {
+            self.back_up(kernel).await?;
+        }
         for kernel in 0..=DIRECTORY {
             self.strike(dice).await?;
             let (leader, is_leader_first) = (network.ready(kernel).await?, dice.bool());
@@ -30,33 +31,32 @@ impl Trade<'_> {
                 until_whole(site, kernel).await.with_context(|| format!("with {slot} upgraded"))?;
             }
         }
+        site.upgrade(DIRECTORY, "directory", vatkeep_vats::DIRECTORY).await?;
         for (kernels, vats) in [(LEDGERS, [false, true]), (ESCROWS, [true, false])] {
             for kernel in 0..kernels {
                 self.strike(dice).await?;
                 upgrade_examples(site, kernel, vats).await?;
             }
         }
-        self.enrol().await?;
+        for kernel in 0..ESCROWS {
+            site.upgrade(kernel, "arbiter", vatkeep_vats::ARBITER).await?;
+        }
 
-        let from_ms = now_ms();
-        self.lose(dice, &[(RESTORED, Disaster::AllLost)]).await?;
-        self.come_back(&[RESTORED]).await?;
-        upgrade_examples(site, RESTORED, [false, true]).await?;
-        self.directory().enrol(site, &self.ledgers[RESTORED], "ledger").await?;
-        self.until_recovered(from_ms).await.context("on the earlier release's backup")?;
-        self.backups.borrow_mut()[RESTORED].clear();
-        self.end_earlier_holds().await
-    }
-
-    /// The backup has holds of settlements that the earlier release began, and those are an operator's to end.
-    async fn end_earlier_holds(&self) -> Result<()> {
-        let (site, ledger) = (&self.site, &self.ledgers[RESTORED]);
-        for hold in site.listing::<Value>(ledger, "in_doubt").await? {
-            let escrow = self.books.borrow().payments[hold["id"].as_str().context("an ID")?].escrow;
-            let status: Value =
-                site.get(&self.counters[escrow].escrow, "status", json!([hold["id"]])).await?;
-            let ruling = if status["outcome"] == "committed" { "commit" } else { "release" };
-            site.change(ledger, "resolve", json!([hold["hold"], ruling, "by the manual"])).await?;
+        for kernel in RESTORED {
+            self.until_more_payments(100).await?;
+            self.is_on_earlier_backup.set(true);
+            self.until_more_payments(50).await?;
+            let from_ms = now_ms();
+            self.lose(dice, &[(kernel, Disaster::AllLost)]).await?;
+            self.come_back(&[kernel]).await?;
+            upgrade_examples(site, kernel, [kernel < ESCROWS, true]).await?;
+            if kernel < ESCROWS {
+                site.upgrade(kernel, "arbiter", vatkeep_vats::ARBITER).await?;
+            }
+            self.is_on_earlier_backup.set(false);
+            let recovered = self.until_recovered(from_ms).await;
+            recovered.with_context(|| format!("with kernel {kernel} on the earlier release's backup"))?;
+            self.backups.borrow_mut()[kernel].clear();
         }
         Ok(())
     }
