@@ -90,11 +90,10 @@ fn a_long_answer_holds_up_no_other_settlement_of_its_flight() {
     let liar = world.deploy::<Liar>(rogue, "liar", run, ("",));
     let teller = market.escrow.connect("south", liar.reference().cast()).wait().unwrap();
     let south = Market { tellers: [market.tellers[0], teller], ..market };
-    let pay = |nth: u32| {
-        south.settle(&format!("south {nth}"), 1);
-        market.settle(&nth.to_string(), 1)
-    };
-    for payment in Vec::from_iter((0..10).map(pay)) {
+    let pay = |nth: u32| (south.settle(&format!("south {nth}"), 1), market.settle(&nth.to_string(), 1));
+    for (lied_to, payment) in Vec::from_iter((0..10).map(pay)) {
         assert_eq!(payment.wait().unwrap().outcome, Outcome::Committed);
+        let told = format!("{:?}", lied_to.wait());
+        assert!(told.contains("answer is too long"), "{told}");
     }
 }
