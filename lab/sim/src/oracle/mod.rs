@@ -314,7 +314,7 @@ impl Oracle {
             expiry: None,
             failed_at_once: false,
             for_client: sender.and(self.made.for_client),
-            met_a_long_outbox: false,
+            met_a_long_outbox: sender.and(self.made.for_client).is_some(),
             declined: None,
             last_crank_us: None,
             outlived_key: false,

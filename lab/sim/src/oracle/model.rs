@@ -122,7 +122,7 @@ pub struct Call {
     pub failed_at_once: bool,
     /// The client's call whose first crank made it.
     pub for_client: Option<Id>,
-    /// It was made for a client, beside an outbox that was long enough to shed it.
+    /// It was made for a client, beside an outbox that was long enough to shed it or has yet to be measured.
     pub met_a_long_outbox: bool,
     /// When a kernel with a full disk threw it away after running it.
     pub declined: Option<Declined>,

@@ -192,7 +192,15 @@ impl Oracle {
     pub fn measure_outboxes(&mut self, kernel: usize, mut outboxes: impl Iterator<Item = (u64, u64)>) {
         let is_long = outboxes.any(|(entries, bytes)| entries > LONG_ENTRIES || bytes > LONG_BYTES);
         for id in std::mem::take(&mut self.kernels[kernel].sent_for_clients) {
+            // Its sender sees a refusal at once, which is before this.
+            let was_shed =
+                self.promise(id).sightings().any(|it| matches!(it, Seen::Rejected(Code::OutboxFull, _)))
+                    && self.met_a_swamped_outbox(self.call(id));
             self.call_mut(id).met_a_long_outbox = is_long;
+            assert!(
+                !was_shed || self.may_turn_away(id, Some(kernel), Code::OutboxFull),
+                "backpressure: {id:?} was shed, though no outbox of k{kernel} is long"
+            );
         }
     }
 
@@ -333,6 +341,23 @@ mod tests {
             oracle.may_turn_away(last, Some(0), Code::OutboxFull)
         });
         assert_eq!(may_be_shed, [true, false, false, false, false]);
+    }
+
+    fn shed_beside_an_outbox_of(entries: u64) {
+        let (mut oracle, object, _) = two_calls();
+        let target = Label::new(object, Kind::Object);
+        let client = oracle.send(None, target, "client", false);
+        (0..64).for_each(|_| _ = oracle.send(Some(NEAR), target, "go", false));
+        (oracle.now_us, oracle.made.for_client) = (500_000, Some(client));
+        let last = oracle.send(Some(NEAR), target, "go", false);
+        oracle.observe(Some(0), last, Seen::Rejected(Code::OutboxFull, Effect::DidNotRun));
+        oracle.measure_outboxes(0, [(entries, 0)].into_iter());
+    }
+
+    #[test]
+    fn a_call_that_is_seen_to_be_shed_is_judged_once_the_outbox_is_measured() {
+        shed_beside_an_outbox_of(257);
+        assert!(std::panic::catch_unwind(|| shed_beside_an_outbox_of(256)).is_err());
     }
 
     #[test]
