@@ -14,6 +14,7 @@ Each keeps its `known_issue_` test and its row.
   It would have to stop every link unless the governors renewed a lease, and they are people with offline keys.
 - **A rotated key opens new backups.** Whoever has only the old key is a thief, or an owner who did not save the new one. A kernel cannot see that a key
   has been saved elsewhere, since any file that it is shown may be on the disk that will be lost. So only the operator's word can drop old keys without
-  risking every backup, and there are two ways to give it: a new admission, or moving `backup.keys`. An alarm until then would shorten the time, and was not built.
+  risking every backup. `key saved` now gives that word, and an alarm asks for it after each rotation, so `check` exits with 1 until then.
+  The test is `a_rotated_key_opens_no_new_backup_once_the_new_one_is_saved`; the same steps without the command are the expected failure.
 - **The store has every URL.** `vat url`, `apply` and a repeated call must give a token again, and a kernel starts unattended. So whatever opens the tokens is
   on the machine, and in its image. Only a secret that is kept elsewhere would help.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use vatkeep_node::{PublicKey, Withdrawn};
+use vatkeep_node::{History, PublicKey, Withdrawn};
 
 use crate::members::{await_saved, list_key, own};
 use crate::operator::Operator;
@@ -20,6 +20,11 @@ pub enum KeyVerb {
     Prepare,
     /// Start using the next key, once every member has added it
     Switch(Consent),
+    /// Stop earlier keys from opening new backups, once a copy of key.pem is kept off this machine
+    Saved {
+        /// What `vatkeep governor show FILE` prints for that copy
+        key: PublicKey,
+    },
 }
 
 impl KeyVerb {
@@ -33,6 +38,11 @@ impl KeyVerb {
             Self::Show => {
                 next.inspect(|next| eprintln!("The next key is {next}."));
                 return operator.output.either(&json!({ "key": key, "next": next }), key);
+            }
+            Self::Saved { key: saved } => {
+                ensure!(saved == key, "that is not the present key; save key.pem again");
+                operator.edit(async || History::drop_earlier_keys(dir, &operator.config)).await?;
+                return operator.output.either(&json!({ "key": key }), key);
             }
             Self::Prepare => {
                 let next = prepare(operator).await?;
@@ -93,12 +103,9 @@ impl KeyVerb {
                 next
             }
         };
-        let cure = if is_governed()? {
-            "have the governors admit `vatkeep member card`"
-        } else {
-            "move backup.keys elsewhere"
-        };
-        eprintln!("Keep the new key.pem. The old one opens new backups too; if it was stolen, {cure}.");
+        eprintln!(
+            "Copy the new key.pem off this machine, and run `vatkeep key saved`. Until then the old one opens new backups too."
+        );
         operator.output.either(&json!({ "key": next, "old": key }), next)
     }
 }

@@ -78,11 +78,12 @@ impl Remote {
 
     /// Fails if it matters which copy this command reaches, and that is left to chance.
     pub fn check_copy_is_chosen(&self, command: &str) -> Result<()> {
-        const FOR_ONE_COPY: [&str; 8] = [
+        const FOR_ONE_COPY: [&str; 9] = [
             "stop",
             "key prepare",
             "key switch",
             "key rotate",
+            "key saved",
             "copies set",
             "copies force-join",
             "archive set",

@@ -37,7 +37,7 @@ const FENCED: &str =
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A key that is about to replace the present one opens it too. So do earlier ones, since one of them may be all that was kept
-/// off the machine; but not once governors have replaced them, as they do after a theft.
+/// off the machine; but not once a later one has been saved, or governors have replaced them.
 fn own_recipients(
     dir: &Dir,
     key: &Key,

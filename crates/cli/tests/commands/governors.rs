@@ -246,7 +246,7 @@ async fn known_issue_a_disk_that_is_rolled_back_whole_lets_in_a_suspended_member
 }
 
 /// Tries a backup from after a rotation with the key from before it.
-async fn try_a_stolen_key(is_admitted_again: bool) {
+async fn try_a_stolen_key(cure: impl AsyncFnOnce(&At)) {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _running = shop.run(&at).await;
@@ -254,10 +254,9 @@ async fn try_a_stolen_key(is_admitted_again: bool) {
     let stolen = std::fs::read(at.0.join("key.pem")).unwrap();
     at.ok("backup earlier").await;
     at.ok("key rotate").await;
-    if is_admitted_again {
-        at.put("card", at.ok("member card").await);
-        enact(&at, "admit card").await;
-    }
+    at.until("check", "still opens new backups").await;
+    cure(&at).await;
+    let checked = at.run("check").await;
     for line in ["backup running", "stop", "backup stopped", "restore earlier --yes", "restore running --yes"]
     {
         at.ok(line).await;
@@ -269,17 +268,33 @@ async fn try_a_stolen_key(is_admitted_again: bool) {
         assert!(ran.code != Some(0), "the old key opened it");
         assert!(ran.err.contains("an earlier key"), "{ran:?}");
     }
+    assert!(!checked.out.contains("still opens new backups"), "{checked:?}");
 }
 
 #[tokio::test]
 async fn a_key_from_before_the_latest_admission_opens_no_new_backup() {
-    try_a_stolen_key(true).await;
+    try_a_stolen_key(async |at| {
+        at.put("card", at.ok("member card").await);
+        enact(at, "admit card").await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_rotated_key_opens_no_new_backup_once_the_new_one_is_saved() {
+    try_a_stolen_key(async |at| {
+        let other = at.ok("governor new other.pem").await;
+        at.refuses(format_args!("key saved {other}"), "not the present key").await;
+        let saved = at.ok("governor show bank/key.pem").await;
+        at.ok(format_args!("key saved {saved}")).await;
+    })
+    .await;
 }
 
 #[tokio::test]
 #[should_panic = "the old key opened it"]
-async fn known_issue_a_key_that_was_only_rotated_opens_new_backups() {
-    try_a_stolen_key(false).await;
+async fn known_issue_a_rotated_key_opens_new_backups_until_the_new_one_is_saved() {
+    try_a_stolen_key(async |_| {}).await;
 }
 
 #[tokio::test]

@@ -38,7 +38,7 @@ pub struct History {
     /// The key that this copy last ran with.
     #[serde(default)]
     key: Option<PublicKey>,
-    /// Its earlier keys that the governors of a network which it has left had replaced.
+    /// Its earlier keys that a saved one has replaced, or the governors of a network which it has left.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     replaced: BTreeSet<PublicKey>,
     /// The directory was prepared by another copy, whose texts those are, and has had none of its own.
@@ -53,12 +53,20 @@ pub struct History {
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
+    /// From the backups' file of keys.
+    #[serde(skip)]
+    earlier_keys: Vec<PublicKey>,
     /// It has a file of its own.
     #[serde(skip)]
     pub charter: Option<Arc<Charter>>,
     /// This kernel's.
     #[serde(skip)]
     pub(super) id: KernelId,
+}
+
+fn earlier_keys(dir: &Dir) -> Result<Vec<PublicKey>> {
+    let present = dir.key()?.public();
+    Ok(dir.earlier_identities()?.into_iter().map(|(key, _)| key).filter(|key| *key != present).collect())
 }
 
 impl History {
@@ -69,6 +77,7 @@ impl History {
 
     fn with_charter(mut self, dir: &Dir, config: &Config) -> Result<Self> {
         (self.charter, self.id) = (governed::file::load(dir)?.map(Arc::new), config.id);
+        self.earlier_keys = earlier_keys(dir).unwrap_or_default();
         // These files may be older than the key.
         if let Some((charter, key)) = self.charter.as_ref().zip(dir.key().ok().map(|key| key.public()))
             && !self.file.members.iter().any(|member| member.keys.contains(&key))
@@ -104,6 +113,7 @@ impl History {
             file,
             key: None,
             replaced: BTreeSet::new(),
+            earlier_keys: Vec::new(),
             is_prepared: false,
             next: None,
             saved_digests: Vec::new(),
@@ -284,6 +294,14 @@ impl History {
         governed::file::save(dir, charter)
     }
 
+    /// The present key is safe elsewhere, so no earlier one need open new backups. A running kernel heeds it at its next reload.
+    pub fn drop_earlier_keys(dir: &Dir, config: &Config) -> Result<()> {
+        let _lock = lock(dir)?;
+        let mut history = Self::read(dir, config)?;
+        history.replaced.extend(earlier_keys(dir)?);
+        history.save(dir)
+    }
+
     /// At a stopped kernel: what is in force becomes the operator's own roster, and the charter is forgotten.
     pub fn leave_network(dir: &Dir, config: &Config) -> Result<()> {
         let _locks = (dir.lock()?, lock(dir)?);
@@ -323,9 +341,14 @@ impl History {
         keys.contains(&key) && !is_withdrawn(&key) && keys.iter().any(is_withdrawn)
     }
 
-    /// Whether governors have given this kernel a new card since it had that key, as they do after a theft.
+    /// Whether, since this kernel had that key, a later one has been saved or governors have given it a new card.
     pub(crate) fn is_replaced(&self, key: PublicKey) -> bool {
         self.replaced.contains(&key) || self.charter.as_ref().is_some_and(|it| it.has_replaced(self.id, key))
+    }
+
+    /// An earlier key that still opens new backups.
+    pub(crate) fn lingering_key(&self) -> Option<PublicKey> {
+        self.earlier_keys.iter().copied().find(|key| !self.is_replaced(*key))
     }
 
     /// Without the charter.
