@@ -34,6 +34,7 @@ async fn a_key_that_a_thief_has_added_is_reported_and_goes_with_the_stolen_one()
     all[1].ok("key switch --yes").await;
     all[1].ok(format_args!("member set k1 --withdraw-key {stolen}")).await;
     comes_to_list(&all[0], "k1", "keys", json!([next])).await;
+    all[1].ok(format_args!("key saved {next}")).await;
     all[1].ok("check").await;
 }
 
@@ -117,6 +118,9 @@ async fn a_key_is_not_withdrawn_from_under_the_copies_that_use_it() {
     copies[2].ok("key rotate").await;
     copies[0].ok(&withdraw).await;
     copies[0].ok("copies status --wait").await;
+    for at in &copies {
+        at.ok(format_args!("key saved {}", at.ok("key show").await)).await;
+    }
     copies[0].until("check", "OK").await;
 }
 
