@@ -19,6 +19,7 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 | admitted/31 | Not adapted. The restore now refuses the archive that has lost its end. |
 | assumptions/05 | Not adapted. It says "BUG" because `check` names its old test vat as one to rebuild. |
 | assumptions/04 | It was right once, and on a busier machine its first upload was not done in time. The cause is not known. |
+| ledgers/09 | Not adapted. It waits for `file` to show the refusals, which now gives an error while the directory lacks them. |
 | stress/04 | Not adapted. The trace stops with an alarm, and the cycle stays. |
 
 ## Seen or read, with no test yet
@@ -32,3 +33,4 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - Plain `settle` shares IDs between an escrow's clients, and a hold may last for any time.
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.
+- A newer backup is still refused after one that was too old, if the counterparty that had pruned was away, or not among the 16 that are asked first.

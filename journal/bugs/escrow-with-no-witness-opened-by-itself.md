@@ -5,3 +5,4 @@
 - **Fix:** Such settlements wait for the directory's receipt, as they would for a witness, until one has come.
 - **Cost:** One round trip, once. With the directory away they wait, and after 10 s new ones are refused.
 - **Test:** `with_no_witness_the_first_settlement_waits_until_the_directory_knows_that`, which failed before the fix.
+- **Left:** A restore still loses such settlements, and says so. The only other kernel is the directory's, which no payment may need.

@@ -2,7 +2,7 @@
 //!
 //! A *try* is one escrow's attempt at a settlement, and is named by that escrow's address and its number there. The escrow
 //! sends a ledger a *batch*, which is any number of packed [`Item`]s end to end. The ledger does them in order, and answers
-//! with only its [`Objections`].
+//! with only its [`Objections`], and the [`Times`] of any commits.
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{Eventual, prelude::*};
@@ -163,27 +163,50 @@ impl Objection {
 /// Each with its item's place in the batch, in order.
 pub type Objections = Vec<(u32, Objection)>;
 
+/// When a batch's commits were applied, so that a book can give their lines the same times. It follows the objections, where
+/// version 0.6 reads nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Times {
+    pub now: Time,
+    /// The items that were repeats, in order.
+    pub earlier: Vec<(u32, Time)>,
+}
+
+impl Times {
+    pub(crate) fn of(&self, place: u32) -> Time {
+        self.earlier.binary_search_by_key(&place, |it| it.0).map_or(self.now, |nth| self.earlier[nth].1)
+    }
+}
+
 /// Objections come as a rejection where they fit in one, since that wakes an escrow which is waiting for several ledgers.
 pub(crate) fn answer(objections: Option<Bytes>) -> Eventual<Option<Bytes>> {
     const MOST_IN_AN_ERROR: usize = 4000;
     match objections {
-        Some(packed) if packed.len() <= MOST_IN_AN_ERROR => {
+        Some(packed) if has_objections(&packed) && packed.len() <= MOST_IN_AN_ERROR => {
             Eventual::Later(Promise::rejected(Error::new("the ledger has objections").with_data(&packed)))
         }
         packed => Eventual::Now(packed),
     }
 }
 
+pub(crate) fn has_objections(answer: &[u8]) -> bool {
+    answer.first() != Some(&0)
+}
+
 /// An error is the failure of the whole batch.
-pub(crate) fn read_answer(answer: Result<Option<Bytes>>, items: usize) -> Result<Objections> {
+pub(crate) fn read_answer(
+    answer: Result<Option<Bytes>>,
+    items: usize,
+) -> Result<(Objections, Option<Times>)> {
     const MOST_BYTES_EACH: usize = 1024;
     let packed = match answer {
-        Ok(None) => return Ok(Objections::new()),
+        Ok(None) => return Ok((Objections::new(), None)),
         Ok(Some(packed)) => packed,
         Err(error) => error.data::<Bytes>().ok_or(error)?,
     };
     let count = postcard::take_from_bytes(&packed).map_or(0, |(count, _): (usize, _)| count);
     ensure!(count <= items && packed.len() <= items * MOST_BYTES_EACH, "the ledger's answer is too long");
-    postcard::from_bytes(&packed)
-        .map_err(|error| format!("the ledger's answer cannot be read: {error}").into())
+    let (objections, rest) = postcard::take_from_bytes(&packed)
+        .map_err(|error| format!("the ledger's answer cannot be read: {error}"))?;
+    Ok((objections, postcard::from_bytes(rest).ok()))
 }

@@ -124,6 +124,8 @@ pub(super) struct Try {
     pub sealed: Bytes,
     /// The answers that were slow to come.
     pub timeline: Vec<Delay>,
+    /// When each part's ledger applied its commit, by that one's clock, or else zero.
+    pub applied: Vec<Time>,
     /// What it was read from.
     pub row: Bytes,
     /// The fingerprint of its condition.
@@ -180,6 +182,7 @@ impl Try {
             begun,
             sealed: Bytes::new(),
             timeline: Vec::new(),
+            applied: Vec::new(),
             row: Bytes::new(),
             terms: Fixed::new(terms),
             progress,

@@ -83,6 +83,27 @@ impl Try {
         ms.or((!self.has_when).then_some(0)).map(|ms| Time(self.terms.submitted.0.saturating_add(ms)))
     }
 
+    pub fn applied_at(&self, part: usize) -> Option<Time> {
+        self.applied.get(part).copied().filter(|at| at.0 > 0)
+    }
+
+    pub fn note_applied(&mut self, part: usize, at: Time) {
+        self.applied.resize(self.progress.len(), Time(0));
+        self.applied[part] = at;
+    }
+
+    /// The lines that were lost with the escrow were written just after another kernel had the end.
+    pub fn date_beside(&mut self, at: Time) {
+        self.date_deal(at);
+        for part in 0..self.progress.len() {
+            if (self.witnessed.is_some() || self.progress[part].duties.ends_last)
+                && self.applied_at(part).is_none()
+            {
+                self.note_applied(part, at);
+            }
+        }
+    }
+
     /// Comes before the answer is heard.
     pub fn time_answer(&mut self, part: usize, now: Moment) {
         let ms = now.0.saturating_sub(self.begun.0);

@@ -252,9 +252,13 @@ impl Escrow {
         this: Ref<Self>,
         round: &mut Round,
         message: &Message,
-        answer: Result<Objections>,
+        answer: Result<(Objections, Option<wire::Times>)>,
         awaited: &mut Vec<Sent>,
     ) {
+        let (answer, times) = match answer {
+            Ok((objections, times)) => (Ok(objections), times),
+            Err(error) => (Err(error), None),
+        };
         if answer.iter().flatten().any(|(_, it)| it.is_for_room()) {
             self.begin_sweep(this, &message.ledger);
         }
@@ -266,6 +270,7 @@ impl Escrow {
                 continue;
             };
             it.attempt.time_answer(part, now);
+            times.iter().for_each(|times| it.attempt.note_applied(part, times.of(place)));
             let before = it.attempt.progress[part].stage;
             match said {
                 Ok(Some((_, Objection::Screening)))

@@ -47,7 +47,13 @@ impl Escrow {
             return self.land_alone(this, number, &self.flight_of(lone, answers));
         };
         let now = Moment::now();
-        for part in 0..answers.len() {
+        for (part, answer) in answers.iter().enumerate() {
+            if attempt.end == Some(End::Committed)
+                && let Some(Ok((_, Some(times)))) =
+                    answer.cast().settled().map(|it| crate::wire::read_answer(it, 1))
+            {
+                attempt.note_applied(part, times.of(0));
+            }
             attempt.time_answer(part, now);
             attempt.hear(part, None);
         }

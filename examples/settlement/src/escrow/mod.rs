@@ -336,7 +336,8 @@ impl Escrow {
         answers: Vec<Promise<()>>,
         id: String,
     ) -> Result<Eventual<Status>> {
-        let is_agreed = matches!(timeout_at(lone.until, try_join_all(&answers)).await, Ok(Ok(_)));
+        let packed = Vec::from_iter(answers.iter().map(|it| it.cast::<Option<Bytes>>()));
+        let is_agreed = matches!(timeout_at(lone.until, try_join_all(&packed)).await, Ok(Ok(all)) if !all.iter().flatten().any(|it| crate::wire::has_objections(it)));
         this.update(|escrow| escrow.land_lone(this, lone, &answers, is_agreed)).take(this, id, None).await
     }
 

@@ -2,7 +2,7 @@
 //! and can be had without unpacking the terms.
 //!
 //! ```text
-//! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [witnessed], [rare]
+//! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [witnessed], [rare], [applied]
 //! unfinished  begun, due, (stage and duties, ledger, memo) for each part, note, sealed terms
 //! rare        when, reason, bar and timeline, packed, if it has any
 //! ```
@@ -155,8 +155,13 @@ impl Try {
         if let Some(witnessed) = &self.witnessed {
             put_bytes(&mut row, &pack(witnessed));
         }
-        if self.when.is_some() || self.reason.is_some() || self.bar.is_some() || !self.timeline.is_empty() {
-            append(&mut row, &(self.when, &self.reason, &self.bar, &self.timeline));
+        if self.when.is_some()
+            || self.reason.is_some()
+            || self.bar.is_some()
+            || !self.timeline.is_empty()
+            || !self.applied.is_empty()
+        {
+            append(&mut row, &(self.when, &self.reason, &self.bar, &self.timeline, &self.applied));
         }
         row.into()
     }
@@ -192,10 +197,11 @@ impl Try {
             (note, sealed) = (from.bytes(), from.bytes());
         }
         let witnessed = is_witnessed.then(|| unpack(&row[from.range()]));
-        let (when, reason, bar, timeline) = match from.rest() {
+        let ((when, reason, bar, timeline), rest) = match from.rest() {
             [] => Default::default(),
-            rare => unpack(rare),
+            rare => postcard::take_from_bytes(rare).expect("this vat packed it"),
         };
+        let applied = if rest.is_empty() { Vec::new() } else { unpack(rest) };
         let (end, outcome) = (ENDS[usize::from(state & 3)], OUTCOMES[usize::from(state >> 2 & 3)]);
         Self {
             id,
@@ -213,6 +219,7 @@ impl Try {
             reason,
             bar,
             timeline,
+            applied,
             outcome,
             has_reply,
             is_refused,

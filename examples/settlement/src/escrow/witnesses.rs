@@ -201,7 +201,7 @@ impl Escrow {
         let witness = answered.iter().find(|it| {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
             let standing = self.link(&it.ledger).standing;
-            objections.is_some_and(|it| it.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
+            objections.is_some_and(|it| it.0.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
         });
         if witness.is_some() || self.may_do_without(&mut search) {
             self.end_search(this, facts, witness.map(|it| it.ledger.as_str()));

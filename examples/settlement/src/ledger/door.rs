@@ -268,8 +268,10 @@ impl Ledger {
         if !self.serves(&connection) {
             return Err(Cause::LedgerUnavailable.refusal(IS_CLOSED));
         }
-        let objections = self.do_batch(connection, batch)?;
-        Ok((!objections.is_empty()).then(|| wire::pack(&objections)))
+        Ok(match self.do_batch(connection, batch)? {
+            (objections, Some(times)) => Some(wire::pack(&(objections, times))),
+            (objections, None) => (!objections.is_empty()).then(|| wire::pack(&objections)),
+        })
     }
 
     /// Its escrow's address, and that one's name for this ledger.

@@ -44,6 +44,12 @@ pub(super) struct Ended {
     pub at: Time,
 }
 
+/// If a book has put a try back, the time of its first end follows its row.
+pub(super) fn first_ended(row: &[u8]) -> Time {
+    let (Ended { at, .. }, rest) = postcard::take_from_bytes(row).expect("this vat packed it");
+    if rest.is_empty() { at } else { unpack(rest) }
+}
+
 /// What all the items of a batch share, so that each is read and written once.
 pub(super) struct Session {
     pub connection: Connection,
@@ -96,7 +102,12 @@ impl Ledger {
         }
     }
 
-    pub(super) fn do_batch(&mut self, connection: Connection, batch: &[u8]) -> Result<Objections> {
+    pub(super) fn do_batch(
+        &mut self,
+        connection: Connection,
+        batch: &[u8],
+    ) -> Result<(Objections, Option<wire::Times>)> {
+        let mut times = None;
         let (mut session, mut objections) = (self.begin_session(connection), Objections::new());
         for (place, item) in (0..).zip(wire::items(batch)) {
             let done = match item? {
@@ -106,7 +117,16 @@ impl Ledger {
                 }
                 Item::End { number, end, tag, share, .. } => {
                     share.as_ref().map_or(Ok(()), check_size)?;
-                    self.end_try(&mut session, number, end, tag, share)
+                    let ended = self.counts.ended;
+                    let done = self.end_try(&mut session, number, end, tag, share);
+                    if end == End::Committed {
+                        let times =
+                            times.get_or_insert_with(|| wire::Times { now: now(), earlier: Vec::new() });
+                        let earlier = (self.counts.ended == ended)
+                            .then(|| self.ended.get(&(session.connection.number, number)));
+                        times.earlier.extend(earlier.flatten().map(|row| (place, first_ended(&row))));
+                    }
+                    done
                 }
                 Item::Recall { owner, id, leg_count, terms } => {
                     self.recall_try(&mut session, &owner, &id, leg_count, terms).map_err(Objection::Refused)
@@ -117,7 +137,7 @@ impl Ledger {
             }
         }
         self.end_session(&session);
-        Ok(objections)
+        Ok((objections, times))
     }
 
     fn read_terms(&self, session: &mut Session) {
@@ -346,6 +366,7 @@ impl Ledger {
             self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
             row.truncate(share_bytes);
             append(&mut row, &(end, Some(tag), now()));
+            session.dated.inspect(|at| append(&mut row, at));
             self.ended.insert(&name, &row);
             return Ok(());
         }

@@ -119,3 +119,50 @@ fn a_restore_leaves_what_an_account_has_paid_today() {
         assert_eq!(market.ledgers[0].controls(1).wait().unwrap().paid_today, 10, "{skew}");
     }
 }
+
+#[test]
+fn a_line_keeps_its_time_through_losses_in_turn() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let [of_escrow, of_payer, of_payee] =
+        [market.hub, market.banks[0], market.banks[1]].map(|it| back_up(&world, &[it]));
+    market.commit_one_leg("late", 10);
+    let unconfirmed = back_up(&world, &[market.hub]);
+    world.advance(A_WHILE);
+    world.heal();
+    world.skew_clock(market.banks[1], 700);
+    market.pay("alone", 1);
+    (0..20).for_each(|id| _ = market.settle(&id.to_string(), 60));
+    world.advance(A_WHILE);
+    world.skew_clock(market.banks[1], 0);
+    let times =
+        || market.ledgers.map(|it| Vec::from_iter(statement(it).into_iter().map(|it| (it.id, it.at))));
+    let before = times();
+    for backups in [&of_payee, &unconfirmed, &of_payee, &of_escrow, &of_payee, &of_payer] {
+        restore(&world, backups);
+        assert_eq!(times(), before);
+    }
+}
+
+#[test]
+#[should_panic = "its line has moved"]
+fn known_issue_a_line_moves_if_only_the_lost_disk_had_its_time() {
+    for steps in 0..8 {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let backups = back_up(&world, &[market.banks[1]]);
+        market.commit_one_leg("late", 10);
+        world.advance(A_WHILE);
+        world.heal();
+        market.cut_after(steps);
+        let shown = statement(market.ledgers[1]).pop().unwrap();
+        restore(&world, &backups);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(
+            statement(market.ledgers[1])[shown.number as usize - 1].at,
+            shown.at,
+            "its line has moved"
+        );
+    }
+}

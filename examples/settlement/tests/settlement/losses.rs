@@ -41,6 +41,8 @@ struct Run<'w> {
     terms: Vec<Vec<(usize, i64)>>,
     calls: Vec<(usize, Pending<'w, Status>)>,
     answers: Vec<Status>,
+    /// For each ID that has been sent, the places of the kernels that were lost since.
+    lost_since: BTreeMap<usize, Vec<usize>>,
 }
 
 impl<'w> Run<'w> {
@@ -96,11 +98,13 @@ impl<'w> Run<'w> {
             terms,
             calls: Vec::new(),
             answers: Vec::new(),
+            lost_since: BTreeMap::new(),
         }
     }
 
     fn submit(&mut self, id: usize) {
         let which = self.rng.usize(..2);
+        self.lost_since.entry(id).or_default();
         let (escrow, place, tellers) = &self.escrows[which];
         let legs = self.terms[id].iter().map(|&(ledger, amount)| Leg::new(tellers[ledger], 1, amount));
         let mut settlement = Settlement::new(id.to_string(), legs.collect());
@@ -121,9 +125,21 @@ impl<'w> Run<'w> {
     fn lose(&mut self, place: usize) {
         self.collect();
         self.calls.retain(|(its, _)| *its != place);
+        self.lost_since.values_mut().for_each(|it| it.push(place));
         let backups = &mut self.backups[place];
         backups.truncate(self.rng.usize(1..=backups.len()));
         self.world.restore(self.kernels[place], backups.last().unwrap());
+    }
+
+    /// Whether an escrow has been lost since the ID was sent, and at another kernel one of its ledgers, or else all of them.
+    fn may_be_forgotten(&self, id: usize, by_all: bool) -> bool {
+        let Some(lost) = self.lost_since.get(&id) else { return false };
+        let ledgers = || self.terms[id].iter().map(|(ledger, _)| ledger + 1);
+        let is_lost_with_one =
+            |escrow: usize| lost.contains(&escrow) && ledgers().any(|it| it != escrow && lost.contains(&it));
+        self.losses != Losses::InTurn
+            && self.escrows.iter().any(|it| is_lost_with_one(it.1))
+            && (!by_all || ledgers().all(|it| lost.contains(&it)))
     }
 
     fn parties(&self) -> Vec<Remote<'w, Ledger>> {
@@ -203,11 +219,16 @@ impl<'w> Run<'w> {
             for entry in entries {
                 entry.id.into_iter().for_each(|id| paid.entry(id).or_default().push((place, entry.amount)));
             }
+            let may_lack = |id: usize| {
+                self.terms[id].iter().any(|leg| leg.0 == place && (leg.1 > 0 || id >= DEALS))
+                    && self.may_be_forgotten(id, false)
+            };
+            let may_be_overdrawn = (0..IDS).any(may_lack);
             for conflict in ledger.conflicts(None, None).wait().unwrap().rows {
-                assert!(self.losses != Losses::InTurn && conflict.contains("overdrawn"), "{conflict}");
+                assert!(may_be_overdrawn && conflict.contains("overdrawn"), "{conflict}");
                 ledger.dismiss(conflict).wait().unwrap();
             }
-            assert!(sum >= 0 || self.losses != Losses::InTurn);
+            assert!(sum >= 0 || may_be_overdrawn);
         }
         for (id, legs) in &paid {
             let mut terms = self.terms[id.parse::<usize>().unwrap()].clone();
@@ -236,8 +257,11 @@ impl<'w> Run<'w> {
         // An escrow that has only answered a repeat is no party to a payment, and does not hear that all those forgot it.
         let outcomes =
             self.escrows.iter().flat_map(|it| it.0.outcomes(None, None, None).wait().unwrap().rows);
-        let is_undone =
-            |it: &Decided| self.losses == Losses::Any && it.settled_by.is_some() && !paid.contains(&it.id);
+        let is_undone = |it: &Decided| {
+            self.may_be_forgotten(it.id.parse().unwrap(), true)
+                && it.settled_by.is_some()
+                && !paid.contains(&it.id)
+        };
         let undone = Vec::from_iter(outcomes.filter(is_undone).map(|it| it.id));
         for answer in self.answers.iter().filter(|it| it.outcome != Outcome::Pending && stands(it)) {
             let is_true = (answer.outcome == Outcome::Committed) == paid.contains(&answer.id);
@@ -260,8 +284,13 @@ fn run(seed: u64) {
         assert_eq!(lost.map_or(0, |it| it.count), world.suspended_calls(kernel).len() as u64);
         cancel_calls(&world, kernel);
     }
-    let losses = run.losses;
-    run.check_answers(|answer| losses == Losses::InTurn || losses == Losses::SparingOne && answer.applied);
+    let excused =
+        Vec::from_iter((0..IDS).map(|id| [false, true].map(|by_all| run.may_be_forgotten(id, by_all))));
+    let is_spared = run.losses == Losses::SparingOne;
+    run.check_answers(|answer| {
+        let needs_all = answer.applied && (answer.outcome == Outcome::Committed || is_spared);
+        !excused[answer.id.parse::<usize>().unwrap()][usize::from(needs_all)]
+    });
 
     let before = run.answers.len();
     for id in (0..DEALS).chain(0..DEALS) {

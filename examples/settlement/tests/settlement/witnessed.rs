@@ -391,3 +391,15 @@ fn a_restore_lists_no_conflict_over_the_limit_that_a_refunded_deal_had_freed() {
     assert_eq!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows, [""; 0]);
     assert_eq!((recovery(market.ledgers[0]).open, market.outcome("deal")), (true, Some(Outcome::Refunded)));
 }
+
+#[test]
+#[should_panic = "the settlement is lost"]
+fn known_issue_an_escrow_with_no_ledger_elsewhere_loses_its_settlements_with_its_disk() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    let backups = back_up(&world, &[market.hub]);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    restore(&world, &backups);
+    assert!(market.outcome("x").is_some(), "the settlement is lost");
+}

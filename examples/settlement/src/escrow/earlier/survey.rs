@@ -168,8 +168,9 @@ pub(in crate::escrow) async fn send_refunds(this: Ref<Escrow>, ledger: &str, fro
         Objection::Refused(reason) => reason.code.is_passing(),
         other => *other == Objection::Lost,
     };
-    let is_told =
-        |place| answer.as_ref().is_ok_and(|all| !all.iter().any(|(its, it)| *its == place && may_pass(it)));
+    let is_told = |place| {
+        answer.as_ref().is_ok_and(|(all, _)| !all.iter().any(|(its, it)| *its == place && may_pass(it)))
+    };
     let told =
         Vec::from_iter((0..).zip(&numbers).filter(|(place, _)| is_told(*place)).map(|(_, number)| *number));
     let next = numbers.last().map_or(0, |last| last + 1);

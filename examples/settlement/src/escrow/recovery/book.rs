@@ -61,7 +61,9 @@ impl Escrow {
         let date = |entry: &Booked| match *entry {
             Booked::End { number, end: End::Committed, .. }
             | Booked::Try { number, end: Some((End::Committed, _)), .. } => {
-                Some((number, Time(self.attempt(number)?.decided_at()?.0.saturating_add_signed(lead))))
+                let attempt = self.attempt(number)?;
+                let decided = || Some(Time(attempt.decided_at()?.0.saturating_add_signed(lead)));
+                Some((number, attempt.applied_at(attempt.part_at(ledger)?).or_else(decided)?))
             }
             _ => None,
         };

@@ -176,7 +176,8 @@ impl Escrow {
             };
             it.hear_report(part, said, is_whole, &secret);
             if let (Stage::Done, Some(at)) = (it.attempt.progress[part].stage, date(number)) {
-                it.attempt.date_deal(at);
+                it.attempt.note_applied(part, dates[&number]);
+                it.attempt.date_beside(at);
             }
             it.is_confirmed = link.is_remote && it.attempt.progress[part].stage == Stage::Done;
             if it.attempt.outcome == Outcome::Pending {
@@ -219,7 +220,7 @@ impl Escrow {
             self.in_hand(number).filter(|_| self.unjudged.contains(&number))?
         };
         fact.into_iter().for_each(|end| it.attempt.end_as(end));
-        at.into_iter().for_each(|at| it.attempt.date_deal(at));
+        at.into_iter().for_each(|at| it.attempt.date_beside(at));
         it.attempt.note_witness(fact, ledger);
         self.index_try(ledger, number);
         if is_new {

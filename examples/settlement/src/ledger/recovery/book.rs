@@ -227,7 +227,9 @@ impl Ledger {
             self.end_held(session, number, &held, end);
             self.review_funds(&moves);
         }
-        self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since }));
+        let mut row = pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since });
+        session.dated.inspect(|at| crate::packing::append(&mut row, at));
+        self.ended.insert(&name, &row);
         Ok(true)
     }
 

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use crate::{
     ledger::{
         ConnectionNo, Ledger, TryName,
-        tries::{Ended, Held},
+        tries::{Ended, Held, first_ended},
     },
     packing::{pack, unpack},
     resync::{PAGE_BYTES, PAGE_LEGS, Reported, Said, weight},
@@ -111,8 +111,7 @@ impl Ledger {
         page.iter_mut()
             .filter(|it| is_unscreened(it.number) || has_lapsed(it))
             .for_each(|it| it.said = Said::Unscreened);
-        let date =
-            |it: &Reported| Some((it.number, unpack::<Ended>(&self.ended.get(&(connection, it.number))?).at));
+        let date = |it: &Reported| Some((it.number, first_ended(&self.ended.get(&(connection, it.number))?)));
         pack(&(&page, crate::resync::Dates::from_iter(page.iter().filter_map(date))))
     }
 }
