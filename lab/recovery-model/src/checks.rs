@@ -64,7 +64,7 @@ impl Model<'_> {
                 }
                 match (is_ledger(party), record) {
                     // Amendment 6.
-                    (true, Committed) if !is_apart(party) && self.keeps(Rule::CommitIsSaidElsewhere) => {}
+                    (true, Committed) if !is_apart(party) => {}
                     (true, Refunded)
                         if !is_apart(party) && !is_refund_safe && self.keeps(Rule::RefundIsKeptElsewhere) => {
                     }

@@ -12,7 +12,6 @@ pub enum Rule {
     CommitNeedsEveryHold,
     RefundUsesUpTheKey,
     CommitIsSaidByALedger,
-    CommitIsSaidElsewhere,
     RefundIsSaidByThePayer,
     RefundNeedsTheAccount,
     RefundIsKeptElsewhere,

@@ -314,7 +314,6 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::BookHasHolds, "amendment 4", "when-1"),
     (Rule::AbsenteesAreRefused, "amendment 5", "mesh-down-repeat"),
     (Rule::UnsureConfirmsNoRefund, "amendment 5", "mesh-down-repeat"),
-    (Rule::CommitIsSaidElsewhere, "amendment 6", "one-kernel"),
     (Rule::RefundIsKeptElsewhere, "amendment 6", "one-kernel"),
     (Rule::DecidedIsSaidElsewhere, "amendment 6", "mesh-early"),
     (Rule::CreditBesideCommitsLast, "amendment 6", "mesh-credit"),
