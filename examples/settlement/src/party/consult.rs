@@ -20,6 +20,10 @@ const LINGER: Duration = Duration::from_millis(25);
 
 /// So much of an act counts as a row of a slice.
 const ROW_BYTES: usize = 1024;
+/// So many counterparties are asked whether the store is too old, and have so long to answer.
+const MOST_ASKED: usize = 16;
+const AGE_PATIENCE: Duration = Duration::from_secs(2);
+const TOO_OLD: &str = "it has pruned settlements that this store lacks; restore a newer backup";
 
 const REPEAT: &str = "`connect` any newer counterparty again, repeat all other changes since the backup in their first order, \
                       such as a revocation, a freeze or a `split`, and call `open_without` with \"directory\"";
@@ -290,6 +294,7 @@ impl Turn {
         match (stage, registry) {
             (Stage::Asking, None) => party.update(|party| party.begin(None)),
             (Stage::Asking, Some(registry)) => {
+                self.check_age(this, party).await?;
                 let (identity, claim, latest) =
                     party.read(|party| (party.identity, party.claim.clone(), party.epoch()));
                 let begun = registry.begin(identity, claim, latest).await?;
@@ -329,6 +334,23 @@ impl Turn {
             (Stage::Sure | Stage::Unsure, _) => unreachable!("it has no work then"),
         }
         Ok(())
+    }
+
+    /// An epoch gives up every newer backup, so a store that is known to be too old asks for none.
+    async fn check_age<R: Role>(self, this: Ref<R>, party: Ref<Party>) -> Result<()> {
+        let (ties, answers): (Vec<Tie>, Vec<Promise<bool>>) = this.read(|role| {
+            let excused = party.read(Party::excused);
+            let ties = role.ties(None).into_iter().filter(|(tie, _)| !excused.contains(&tie.0));
+            ties.filter_map(|(tie, _)| role.ask_if_pruned(&tie).map(|it| (tie, it))).take(MOST_ASKED).unzip()
+        });
+        _ = timeout(AGE_PATIENCE, join_all(&answers)).await;
+        self.check(party)?;
+        let Some(nth) = answers.iter().position(|it| it.settled() == Some(Ok(true))) else { return Ok(()) };
+        party.update(|party| party.wait(&ties[nth], TOO_OLD, false));
+        bail!(
+            "it is not asked for an epoch while this store is too old for {}; `open_without` that gives up every newer backup",
+            ties[nth].0
+        )
     }
 
     async fn resume<R: Role>(

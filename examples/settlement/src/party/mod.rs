@@ -58,6 +58,9 @@ pub(crate) trait Role: Object {
     fn doubt_slice(&mut self, from: u64) -> Option<u64>;
     /// Begins to fetch what it lacks from a counterparty, which must be in this epoch or a later one.
     fn ask_for_tries(&mut self, tie: &Tie, epoch: u64);
+    /// Asks a counterparty whether it has pruned tries that this store lacks.
+    fn ask_if_pruned(&self, tie: &Tie) -> Option<Promise<bool>>;
+
     /// The party's stage has changed.
     fn review(&mut self);
     /// How many acts it has logged by merely being deployed.

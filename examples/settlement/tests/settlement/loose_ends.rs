@@ -195,16 +195,30 @@ fn unsent_memos_stop_no_listing_and_no_book() {
 }
 
 #[test]
-#[should_panic = "earlier restore gave up"]
-fn known_issue_a_newer_backup_is_refused_after_one_that_was_too_old() {
-    let world = World::new();
-    let market = Enrolled::new(&world);
-    let old = back_up(&world, &[market.hub]);
-    market.pay("x", 1);
-    let new = back_up(&world, &[market.hub]);
-    market.prune_all();
-    restore(&world, &old);
-    assert_waits(market.escrow, &market.banks[0].address_of("ledger"), "restore a newer backup");
-    restore(&world, &new);
-    assert_eq!(recovery(market.escrow).waits_for, []);
+fn a_backup_that_is_too_old_gives_up_no_newer_one_without_the_operators_word() {
+    for (is_escrow, insists) in [(true, false), (true, true), (false, false), (false, true)] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let (kernel, party, others) = match is_escrow {
+            true => (
+                market.hub,
+                world.remote(market.escrow.reference().cast()),
+                market.banks.map(|it| it.address_of("ledger")).to_vec(),
+            ),
+            false => (market.banks[0], market.ledgers[0], vec![market.hub.address_of("escrow")]),
+        };
+        let old = back_up(&world, &[kernel]);
+        market.pay("x", 1);
+        let new = back_up(&world, &[kernel]);
+        market.prune_all();
+        restore(&world, &old);
+        assert_waits(party, &others[0], "restore a newer backup");
+        for other in others.iter().filter(|_| insists) {
+            party.open_without(other).wait().unwrap();
+            world.advance(A_WHILE);
+        }
+        assert_eq!(recovery(party).open, insists);
+        restore(&world, &new);
+        assert_eq!(recovery(party).waits_for.is_empty(), !insists);
+    }
 }

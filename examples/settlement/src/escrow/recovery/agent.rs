@@ -38,6 +38,12 @@ impl EscrowAgent {
         })
     }
 
+    /// Whether it has pruned one of the calling ledger's tries after this one.
+    pub fn has_pruned(&self, name: String, identity: u64, after: u64) -> Result<bool> {
+        self.address_of(name.clone(), name.clone(), identity)?;
+        Ok(self.escrow.read(|escrow| escrow.forgotten.get(&name) > Some(after)))
+    }
+
     /// An object that can do nothing, for a ledger to watch.
     pub fn witness(&self, identity: u64) -> Result<Ref> {
         self.escrow.read(|escrow| escrow.check_identity(identity).map(|()| escrow.witness.cast()))

@@ -21,6 +21,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Escrow, attempt::Stage, links::Link};
 use crate::{
     SLICE_ROWS,
+    ledger::{LedgerAgent, LedgerAgentCalls},
     packing::unpack,
     party::{self, DIRECTORY, Gift, Note, Party, Role, SILENT, Tie},
 };
@@ -219,6 +220,12 @@ impl Role for Escrow {
         rest
     }
 
+    fn ask_if_pruned(&self, (address, name): &Tie) -> Option<Promise<bool>> {
+        let standing = Some(self.link(name).standing).filter(|it| !it.is_gone && !it.is_stranger)?;
+        let gap = standing.gap.or(self.gaps.get(name)).unwrap_or(self.counts.admitted);
+        Some(vatkeep_sdk::granted::<LedgerAgent>(address, party::GRANT).has_pruned(name, gap))
+    }
+
     fn ask_for_tries(&mut self, (_, name): &Tie, floor: u64) {
         let mut link = self.link(name);
         link.standing.floor = floor;
@@ -295,6 +302,11 @@ impl Escrow {
     }
 
     pub(super) fn excuse(&mut self, party: &str) -> Result<()> {
+        if party != DIRECTORY
+            && self.party().read(|it| !it.is_listening() && it.awaited().any(|tie| tie.0 == party))
+        {
+            return self.party().update(|it| it.excuse(party));
+        }
         ensure!(
             party == DIRECTORY,
             "an escrow serves the other ledgers while one is absent, so it can open only without \"{DIRECTORY}\""

@@ -28,6 +28,13 @@ impl LedgerAgent {
         party::roll(self.ledger, after.as_ref())
     }
 
+    /// Whether it has pruned a try after this one.
+    pub fn has_pruned(&self, name: String, after: u64) -> Result<bool> {
+        self.serve(name, None, |ledger, _, connection| {
+            Ok(ledger.forgotten.get(&connection.number) > Some(after))
+        })
+    }
+
     /// Begins a resync with the calling escrow, which is in this epoch.
     pub fn greet(&self, name: String, epoch: u64) -> Result<Greeting> {
         self.serve(name, None, |ledger, tie, connection| ledger.greeted(tie, connection, epoch))

@@ -17,6 +17,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Connection, Ledger};
 use crate::{
     SLICE_ROWS,
+    escrow::{EscrowAgent, EscrowAgentCalls},
     party::{self, Awaited, DIRECTORY, Party, Recovery, Role, SILENT, Tie},
 };
 
@@ -98,6 +99,12 @@ impl Role for Ledger {
             self.party().update(|party| party.wait_for(&tie, EARLIER));
         }
         None
+    }
+
+    fn ask_if_pruned(&self, tie: &Tie) -> Option<Promise<bool>> {
+        let it = self.connections.get(tie).filter(|it| it.lack != Lack::Mandate)?;
+        let gap = it.gap.unwrap_or_else(|| self.last_try(it.number));
+        Some(vatkeep_sdk::granted::<EscrowAgent>(&tie.0, party::GRANT).has_pruned(&tie.1, it.identity, gap))
     }
 
     fn ask_for_tries(&mut self, tie: &Tie, floor: u64) {

@@ -1,0 +1,8 @@
+# A party asked for a newer backup, and then refused it
+- **Found by:** the independent test of recovery (recovery/09).
+- **Cause:** It took an epoch, which gives up every newer store, before it knew that its own was too old.
+- **Fix:** It first asks up to 16 counterparties whether they have pruned what it lacks. If one has, it takes no epoch without its operator's word.
+  No rule of the model changes, since a party may wait for any time before it asks for its epoch.
+- **Cost:** A round trip in each recovery, or 2 s if one of those is away. An escrow that is too old for one ledger, or that one lies to, serves no other until `open_without`.
+- **Test:** `a_backup_that_is_too_old_gives_up_no_newer_one_without_the_operators_word`, whose first case failed before the fix.
+- **Left:** If only a counterparty that was not heard has pruned, the party goes on and may decide tries. The newer backup must then be refused.
