@@ -274,6 +274,8 @@ fn a_backup_that_is_too_old_or_was_given_up_stays_closed_and_says_so() {
     restore(&world, &older);
     assert_waits(market.ledgers[0], &market.hub.address_of("escrow"), "restore a newer backup");
     market.refuses("y", Cause::LedgerUnavailable);
+    market.ledgers[0].open_without(market.hub.address_of("escrow")).wait().unwrap();
+    world.advance(A_WHILE);
     restore(&world, &newer);
     assert_waits(market.ledgers[0], "directory", "an earlier restore gave up");
     market.ledgers[0].open_without("directory").wait().unwrap();
