@@ -18,7 +18,7 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 | admitted/44 | Not adapted. It still says "BUG", since a peer of 0.5 is refused. |
 | admitted/31 | Not adapted. The restore now refuses the archive that has lost its end. |
 | assumptions/05 | Not adapted. It says "BUG" because `check` names its old test vat as one to rebuild. |
-| assumptions/04 | It was right once, and on a busier machine its first upload was not done in time. The cause is not known. |
+| clients/05 | The other copies' client ports are closed to it. Otherwise its payers find the new leader, and go on with all 80,000 payments. |
 | ledgers/09 | Not adapted. It waits for `file` to show the refusals, which now gives an error while the directory lacks them. |
 | stress/04 | Not adapted. The trace stops with an alarm, and the cycle stays. |
 

@@ -4,4 +4,4 @@
 - **Cause:** Eight uploads shared a link with the patience of one, and a piece had at most 8 MiB.
 - **Fix:** Rows go one at a time until uploads prove quick, and patience doubles after a timeout. While uploads are quick, a piece may have 64 MiB. Beyond that rate the lag raises its alarm.
 - **Cost:** With a backlog, the leader may hold 128 MiB for a piece.
-- **Test:** The last two in crates/archive/src/tests/faults.rs. Both were seen to fail without the fix.
+- **Test:** `rows_do_not_share_a_link_that_is_slow` and the one before it, in crates/archive/src/tests/faults.rs. Both were seen to fail without the fix.

@@ -83,7 +83,7 @@ impl Stream {
                 tracing::info!(
                     "the archive has nothing that this store's log leads on from, so its rows are sent"
                 );
-                let index = store.snapshot().position().index;
+                let index = store.coming_checkpoint();
                 (index, None, Some(Base::after(index)))
             }
         };

@@ -223,3 +223,18 @@ fn a_noted_piece_that_has_gone_is_not_built_on() {
     fs::remove_file(site.path(Name::Log(end.stream, end.number))).unwrap();
     site.assert_has(Time::LATEST, None, &site.boot(&disk, 1).work(5).catch_up().stop());
 }
+
+#[test]
+fn log_that_waits_for_its_checkpoint_is_not_sent_beside_the_rows_that_it_becomes() {
+    let site = Site::new();
+    let (mut kernel, ended) = site.while_away(|| {
+        let kernel = site.boot(&SimDisk::new(1), 1);
+        let ended = kernel.store.append_record(record::Writer::with_capacity(0).finish(true));
+        kernel.store.commit(kernel.store.sync().unwrap());
+        (kernel, ended)
+    });
+    eventually("a piece came", || kernel.shipper.report().log_bytes > 0);
+    while kernel.store.maintain().unwrap() {}
+    site.assert_has(Time::LATEST, None, &kernel.work(5).catch_up().stop());
+    assert_eq!(site.archive.find(Time::LATEST, None).unwrap().base.after, ended);
+}

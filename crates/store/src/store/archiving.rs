@@ -120,6 +120,12 @@ impl Store {
         Ok(())
     }
 
+    /// The last entry that checkpoints will cover, even if no more are appended.
+    pub fn coming_checkpoint(&self) -> u64 {
+        let coming = self.0.log.last_ready_epoch_end().filter(|_| !self.is_space_low());
+        coming.unwrap_or_else(|| self.snapshot().position().index)
+    }
+
     /// Like [`Store::keep_log_from`], but never with more than a third of the disk's spare room. For `None`, see
     /// [`crate::Options::archive_log_bytes`].
     pub fn keep_for_archive(&self, from: Option<u64>) {
