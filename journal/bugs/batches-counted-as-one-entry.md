@@ -5,3 +5,4 @@
 - **Fix:** It counts as 10 entries for each row that its crank wrote. An outbox is short only if its bytes are few too, and even then is held to its own cost.
 - **Cost:** 525,000 settlements fit behind a cut, in place of 3 million. They ended in 20 s.
 - **Test:** `a_message_for_many_calls_counts_as_all_of_them` in lab/sim/tests/scenarios/backlogs.rs.
+  Each test named here failed without the fix.

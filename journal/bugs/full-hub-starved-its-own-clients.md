@@ -5,3 +5,4 @@
 - **Fix:** A live stream that keeps answers waiting for a second has a lane of its own. So have clients while they queue, unless they are a crowd.
 - **Cost:** Members of a full hub get that much less of its thread.
 - **Test:** `a_hubs_own_calls_end_while_its_members_keep_it_full` and `a_hubs_own_clients_are_served_while_its_members_keep_it_full` in lab/sim/tests/scenarios/overload.rs.
+  Each test named here failed without the fix.

@@ -5,3 +5,4 @@
 - **Fix:** A backlog that would overflow a queue waits in its stream, if the queue's own speed would empty it within 20 s.
 - **Cost:** That peer's calls to other vats wait behind its backlog, as they do when no crank is long.
 - **Test:** `a_few_long_calls_get_none_of_a_backlog_refused` in lab/sim/tests/scenarios/backlogs.rs.
+  Each test named here failed without the fix.

@@ -5,3 +5,4 @@
 - **Fix:** The promise is then rejected as in doubt, as if its resolution had been lost with the decider.
 - **Cost:** Its holder does not get an object that the kernel had heard of.
 - **Test:** `no_call_overtakes_one_that_a_retired_decider_still_passes_on` in lab/sim/tests/scenarios/prior_art.rs.
+  Each test named here failed without the fix.

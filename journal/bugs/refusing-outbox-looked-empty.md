@@ -5,3 +5,4 @@
 - **Fix:** It shows 100 for 2 s after such a refusal on a link that is up.
 - **Cost:** `vatkeep check` then exits with 2, as for any full outbox.
 - **Test:** `a_peer_that_falls_behind_with_batches_has_their_senders_refused_though_they_are_few` in lab/sim/tests/scenarios/overload.rs.
+  Each test named here failed without the fix.

@@ -6,3 +6,4 @@
 - **Still open:** A line that was never full. A lone message is slow on a fast line too, while TCP's window widens, so only filling the line would tell.
 - **Cost:** None beyond the refusals.
 - **Test:** `a_line_too_slow_to_widen_its_window_is_seen_to_be_full` in lab/sim/tests/scenarios/backlogs.rs.
+  Each test named here failed without the fix.

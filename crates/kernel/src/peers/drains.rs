@@ -6,8 +6,9 @@
 use super::{Pair, PairStep};
 use crate::state::PairId;
 
-/// How much of the 60 s a full outbox may take.
-const DRAIN_US: u64 = 50_000_000;
+/// How much of the 60 s a full outbox may take, at the speed of a short drain and of a long one. A short one's rows are in
+/// memory, and it ends before its checkpoints do.
+const DRAIN_US: (u64, u64) = (30_000_000, 50_000_000);
 /// A backlog is timed from this share of the default limit. So much is always admitted, so that a pair can be timed again.
 const TIMED_SHARE: u64 = 256;
 const ROUNDS: u8 = 2;
@@ -17,6 +18,8 @@ const TRIPS: u64 = 8;
 const TELLING_US: u64 = 1_000_000;
 /// One stall says nothing of speed, so a longer gap than this counts for no more than the longest before it.
 const USUAL_GAP_US: u64 = 250_000;
+/// Only a gap this long may have been a wait for a round trip.
+const IDLE_GAP_US: u64 = 20_000;
 
 #[derive(Default)]
 pub(super) struct Drain {
@@ -36,6 +39,7 @@ pub(super) struct Drain {
     first_trip_us: Option<u64>,
     longest_gap_us: u64,
     took_us: u64,
+    idle_us: u64,
 }
 
 fn moved(pair: &Pair) -> u64 {
@@ -67,8 +71,9 @@ impl PairStep<'_> {
             self.peers[id].drain = Some(drain);
             return;
         }
-        let in_time = |cost: u64, us: u64| cost.saturating_mul(DRAIN_US) / us.max(1);
-        let trips_us = TRIPS * drain.first_trip_us.unwrap_or(0);
+        let allowed_us = DRAIN_US.1.min(DRAIN_US.0 + drain.took_us);
+        let in_time = |cost: u64, us: u64| cost.saturating_mul(allowed_us) / us.max(1);
+        let trips_us = drain.idle_us.min(TRIPS * drain.first_trip_us.unwrap_or(0));
         let most = match drain.took_us.saturating_sub(trips_us) {
             us if us >= TELLING_US.max(trips_us) => in_time(self.peers.drained_cost - drain.all_before, us),
             _ => u64::MAX,
@@ -87,6 +92,7 @@ impl Drain {
         }
         let gap_us = now_us - std::mem::replace(&mut self.moved_at_us, now_us);
         self.took_us += gap_us.min(self.longest_gap_us.max(USUAL_GAP_US));
+        self.idle_us += if gap_us >= IDLE_GAP_US { gap_us } else { 0 };
         self.longest_gap_us = self.longest_gap_us.max(gap_us);
         let left = self.through.saturating_sub(pair.row.acknowledged);
         if self.rounds == 0 && left < self.entries {
