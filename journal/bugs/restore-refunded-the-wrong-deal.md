@@ -9,3 +9,4 @@
   A deal within one kernel waits for its witness. An escrow with no directory frees it at once, as before.
 - **Test:** `a_restore_brings_back_no_deal_whose_money_was_freed_and_refunds_no_other` and the one after it, which failed before the fix.
   The model fails without `DealIsFreedLast` or `LoggedEndStands`.
+- **Again:** The same cause kept a ledger closed over its mandate's limit (ledgers/11). `a_restore_lists_no_conflict_over_the_limit_that_a_refunded_deal_had_freed` was written after the fix, so only that case was seen to fail.

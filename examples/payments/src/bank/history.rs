@@ -217,6 +217,17 @@ impl History {
         lines.filter(is_wanted).take(MOST_LEGS).collect()
     }
 
+    /// The credit that version 0.6 filed for one of this bank's requests, under any name that the bank has had.
+    pub(super) fn earlier_line_of_request(&self, id: &str, account: u64) -> Option<Line> {
+        use super::requests::{PREFIX, parts};
+        let name_from =
+            |start: String| Some(parts(&self.by_id.iter_from(&(start, 0, 0)).next()?.0.0)?.0.to_owned());
+        std::iter::successors(name_from(PREFIX.to_owned()), |name| name_from(format!("{PREFIX}{name}\x7f")))
+            .find_map(|name| {
+                self.lines_of(&format!("{PREFIX}{name}~{id}"), account, Kind::Credits(None)).pop()
+            })
+    }
+
     /// Returns whether there was nothing to delete.
     pub(super) fn prune(&mut self, before: Time) -> bool {
         let old = Vec::from_iter(

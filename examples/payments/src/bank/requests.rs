@@ -54,7 +54,7 @@ pub struct RequestStatus {
 }
 
 /// The payee's bank and the request's own ID, if this is a request's settlement.
-fn parts(id: &str) -> Option<(&str, &str)> {
+pub(super) fn parts(id: &str) -> Option<(&str, &str)> {
     id.strip_prefix(PREFIX)?.split_once('~')
 }
 
@@ -187,7 +187,7 @@ impl Bank {
             .iter_from(&(id.clone(), 0, i64::MIN))
             .next()
             .is_some_and(|(key, ())| key.0 == *id)
-            && !(self.is_paid(request) && self.paying_banks.get(id).is_some_and(|it| it == bank))
+            && !(self.is_paid(request) && self.paying_bank(request).is_some_and(|it| it == bank))
         {
             return Err(other_terms(id));
         }
@@ -233,6 +233,12 @@ impl Bank {
     /// Frees its ID, unless a payer's bank has had it.
     pub(super) fn withdraw_request(&mut self, id: &str) -> bool {
         self.end_presenting(id).and_then(|()| self.sent.remove(id)).is_some()
+    }
+
+    /// Version 0.6 kept that only in the line.
+    fn paying_bank(&self, Request { id, account, .. }: &Request) -> Option<String> {
+        let line = || self.history.read(|history| history.earlier_line_of_request(id, *account));
+        self.paying_banks.get(id).or_else(|| Some(line()?.payer?.ledger))
     }
 
     fn is_paid(&self, request: &Request) -> bool {

@@ -253,3 +253,30 @@ fn a_prompt_that_0_6_began_ends_its_request() {
     let notice = following.poll().unwrap().unwrap().rows.remove(0);
     assert_eq!(notice.request.unwrap().state, RequestState::Declined);
 }
+
+#[test]
+fn a_paid_request_that_0_6_had_lost_in_a_restore_can_be_repeated() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let ([payer, payee, _], backups) = (old.scheme.banks, old.scheme.back_up(SOUTH));
+    let request = requests::request("x", 1, old.scheme.in_an_hour());
+    payee.request(&request).wait().unwrap();
+    assert_eq!(fate(payer.accept(1, "request~south~x").wait()), "committed");
+    old.scheme.restore(&backups);
+    world.upgrade(old.scheme.kernels[1], "bank", bank::run, ()).unwrap();
+    let other = Request { payer: "cy@west".into(), ..request.clone() };
+    assert_eq!(code(payee.request(other).wait().unwrap_err()), "error: id_used");
+    assert_eq!(payee.request(request).wait().map(|it| it.state).map_err(code), Ok(RequestState::Paid));
+}
+
+#[test]
+#[should_panic = "id_used"]
+fn known_issue_a_request_whose_alias_moved_under_0_6_cannot_be_repeated() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let ([payer, payee, _], request) = (old.scheme.banks, requests::request("x", 1, old.scheme.in_an_hour()));
+    payee.request(&request).wait().unwrap();
+    payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
+    old.upgrade();
+    payee.request(request).wait().map_err(code).unwrap();
+}

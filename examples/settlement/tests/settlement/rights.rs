@@ -151,3 +151,29 @@ fn ledgers_that_are_given_currencies_hold_nothing_that_was_drafted_without_them(
         assert_eq!(market.balances(), [OPENING - 5, OPENING]);
     }
 }
+
+#[test]
+#[should_panic = "was used for other ledgers"]
+fn known_issue_one_client_can_use_up_anothers_plain_id() {
+    let world = World::new();
+    let market = Market::native(&world);
+    for account in [1, 3] {
+        let desk = world.remote(market.escrow.desk().wait().unwrap());
+        let own = market.escrow.teller(NAMES[0], Accounts::range(account, account)).wait().unwrap();
+        let legs = vec![Leg::new(own, account, -1), Leg::new(market.tellers[1], 2, 1)];
+        desk.settle(Settlement::new("invoice-1", legs)).wait().unwrap();
+    }
+}
+
+#[test]
+#[should_panic = "the deal still has the whole limit"]
+fn known_issue_one_clients_deal_keeps_a_mandates_limit_from_the_others() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.ledgers[0].mandate("hub", Terms { limit: 500, ..any_terms() }).wait().unwrap();
+    market.offer(market.swap("deal", 500), "keeper");
+    world.advance(Duration::from_secs(3000));
+    let legs = vec![Leg::new(market.tellers[0], 3, -1), Leg::new(market.tellers[1], 2, 1)];
+    let outcome = market.escrow.settle(Settlement::new("x", legs)).wait().map(|it| it.outcome);
+    assert_eq!(outcome, Ok(Outcome::Committed), "the deal still has the whole limit");
+}
