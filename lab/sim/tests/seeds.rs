@@ -126,7 +126,7 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
 /// Each has several cores, cold rows and tiny checkpoints.
 #[test]
 fn seeds_with_the_slowest_disk_settle_in_time() {
-    let seeds = [1273, 1459, 1657, 2575, 5425, 8413, 7_200_711, 11_000_491].map(|seed| (seed, 3));
+    let seeds = [1273, 1459, 1657, 2575, 5425, 8413, 7_200_711, 11_000_491, 31_000_872].map(|seed| (seed, 3));
     for (seed, copies) in seeds.into_iter().chain([(15_000_763, 4)]) {
         let seed = FIRST_SEED_WITH_CORES + seed;
         assert_eq!(run_seeds(seed..seed + 1, copies, 1, 1).failures, []);

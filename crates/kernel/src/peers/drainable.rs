@@ -10,6 +10,8 @@ use crate::state::PairId;
 
 /// How much of the 60 s a backlog may spend on the wire.
 const DRAIN_S: u64 = 45;
+/// A peer that takes less than this in that time is stalling, which says nothing of its line.
+const LEAST_LINE_BYTES: u64 = 512 << 10;
 /// A link that has never been timed is taken for one of 150 ms, which has room for six million short calls.
 pub(super) const UNTIMED_BYTES: u64 = 1200 << 20;
 
@@ -44,7 +46,8 @@ impl PairStep<'_> {
 
     pub fn hear_line_rate(&mut self, peer: KernelId, bytes_per_s: u64, was_full: bool) {
         let Some(id) = self.peers.live(peer) else { return };
-        let (bytes, drainable) = (bytes_per_s.saturating_mul(DRAIN_S), &mut self.peers[id].drainable);
+        let (bytes, drainable) =
+            (bytes_per_s.saturating_mul(DRAIN_S).max(LEAST_LINE_BYTES), &mut self.peers[id].drainable);
         if was_full || drainable.by_line.is_some_and(|known| known < bytes) {
             drainable.by_line = Some(bytes);
             self.db.drainable.put(id, *drainable);
