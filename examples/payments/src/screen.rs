@@ -123,10 +123,13 @@ impl Screen {
 
     /// Accepts the settlement `id` until a time, if its legs at screened accounts are just these. It cannot be taken back.
     pub async fn agree(this: Ref<Self>, id: String, legs: Vec<Agreed>, until: Time) -> Result<()> {
-        let text = serde_json::to_string(&legs).map_err(|error| error.to_string())?;
         let check = || this.read(|screen| screen.check_agreement(&id, &legs, until));
+        let ledgers = check()?;
+        // A screen that takes this one's place knows no ledger.
+        let text = serde_json::to_string(&this.read(|screen| screen.place(&legs)))
+            .map_err(|error| error.to_string())?;
         // Any one ledger's memo puts it in force, so none is kept until all would be.
-        send_memo(check()?, "check_memo", (&id, &text, until)).await?;
+        send_memo(ledgers, "check_memo", (&id, &text, until)).await?;
         let ledgers = check()?;
         this.update(|screen| screen.keep_agreement(&id, &legs, until));
         send_memo(ledgers, "keep_memo", (&id, &text, until)).await.map_err(|error| {
@@ -148,7 +151,11 @@ impl Screen {
         );
         legs.iter().filter_map(|leg| leg.ledger.as_deref()).try_for_each(check_address)?;
         let earlier = self.agreements.get(id).filter(|it| it.until > now());
-        ensure!(earlier.is_none_or(|it| it.legs == legs && it.until == until), "{}", other_terms(id));
+        ensure!(
+            earlier.is_none_or(|it| self.place(&it.legs) == self.place(legs) && it.until == until),
+            "{}",
+            other_terms(id)
+        );
         let unnamed = legs.iter().filter(|leg| leg.ledger.is_none()).flat_map(|leg| self.ledgers_of(leg));
         Ok(unnamed.chain(legs.iter().filter_map(|leg| leg.ledger.clone())).collect())
     }
@@ -179,17 +186,22 @@ impl Screen {
         })
     }
 
+    /// Gives its `ledger` to each leg that can mean only one.
+    fn place(&self, legs: &[Agreed]) -> Vec<Agreed> {
+        let only = |leg| Vec::from_iter(self.ledgers_of(leg)).try_into().ok().map(|[it]: [String; 1]| it);
+        legs.iter()
+            .map(|leg| Agreed { ledger: leg.ledger.clone().or_else(|| only(leg)), ..leg.clone() })
+            .collect()
+    }
+
     /// `None` if nothing has been agreed for these accounts.
     fn compare(&mut self, ledger: &str, proposal: &Proposal) -> Option<Promise<()>> {
-        let mut legs = self.agreements.get(&proposal.id)?.legs;
+        let legs = self.place(&self.agreements.get(&proposal.id)?.legs);
         let is_proposed = |it: &Agreed| {
             it.currency == proposal.currency && proposal.legs.iter().any(|leg| leg.account == it.account)
         };
         if !legs.iter().any(is_proposed) {
             return None;
-        }
-        for leg in legs.iter_mut().filter(|leg| leg.ledger.is_none()) {
-            leg.ledger = Vec::from_iter(self.ledgers_of(leg)).try_into().ok().map(|[only]: [String; 1]| only);
         }
         self.agreements.update(&proposal.id, |Agreement { until, latest, others, .. }| {
             others.extend(latest.take());

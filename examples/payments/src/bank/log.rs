@@ -51,6 +51,8 @@ pub(crate) enum State {
         texts: [Option<String>; 2],
     },
     NoRequest(String),
+    /// Each sending of a payroll's row has done nothing.
+    NoRow(OrderKey),
 }
 
 impl Bank {
@@ -95,7 +97,15 @@ impl Bank {
                     code,
                     reason,
                 };
-                self.recover_order(this, Kept { alias, ..payment.into() });
+                let kept = Kept { alias, ..payment.into() };
+                // Any later state ends an open order.
+                let was_open = self.orders.get(&kept.payment.key()).is_some_and(|it| it.payment.is_open());
+                if outcome != Outcome::Pending || was_open {
+                    self.recover_order(this, kept.clone());
+                }
+                if outcome == Outcome::Pending {
+                    self.recover_row(&kept);
+                }
             }
             State::Request {
                 id,
@@ -111,6 +121,7 @@ impl Bank {
                 self.recover_request(this, &terms, state, is_presented);
             }
             State::NoRequest(id) => _ = self.withdraw_request(&id),
+            State::NoRow(key) => self.end_presumption(&key),
         }
     }
 

@@ -143,7 +143,6 @@ pub(crate) enum Note {
     /// With its author.
     State(u64, log::State),
     FirstName((String, String), String),
-    PayrollPayer((String, u64)),
 }
 
 impl Companion for Bank {
@@ -172,7 +171,6 @@ impl Companion for Bank {
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
             Note::State(author, _) if author == self.author() => {}
             Note::State(_, state) => self.take_state(this, state),
-            Note::PayrollPayer(payer) => self.payroll_payers.insert(&payer, &()),
             Note::FirstName(origin, name) => self.first_names.insert(&origin, &name),
         }
     }

@@ -149,6 +149,10 @@ pub(super) fn other_terms(id: &str) -> Error {
     refusal("id_used", format!("the ID `{id}` was used with other terms"))
 }
 
+fn refunded_before(id: &str) -> Error {
+    refusal(REFUNDED_BEFORE, format!("`{id}` was refunded, and its terms are not kept"))
+}
+
 pub(super) fn paid_and_pruned(id: &str) -> Error {
     refusal(PAID_BEFORE, format!("`{id}` has been paid, on terms that have since been pruned"))
 }
@@ -345,6 +349,7 @@ async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: 
     }
     let kept = bank.read(|bank| bank.order(key)).ok_or_else(|| match state {
         IdState::Paid => paid_and_pruned(id),
+        IdState::Refunded => refunded_before(id),
         _ => refusal("no_payment", format!("account {account} has no payment or request `{id}`")),
     })?;
     match send(bank, &kept, mode).await {
@@ -368,14 +373,17 @@ async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, Id
     if find().is_none_or(|it| !it.outcome.is_final()) {
         catch_up(bank).await?;
     }
-    if find().is_none_or(|it| it.outcome == Outcome::Pending) {
+    if find().is_none_or(|it| matches!(it.outcome, Outcome::Pending | Outcome::Refused)) {
         state = id_state(bank, key).await?;
     }
     let payment = find();
     let is_unseen = state == IdState::Held || bank.read(|bank| bank.is_arriving(key));
-    match is_unseen && payment.as_ref().is_none_or(|it| it.outcome == Outcome::Refused) {
-        true => Err(under_way(&key.1)),
-        false => Ok((payment, state)),
+    match (payment.as_ref().map(|it| it.outcome), state) {
+        (None | Some(Outcome::Refused), _) if is_unseen => Err(under_way(&key.1)),
+        // It was given again, perhaps on other terms.
+        (Some(Outcome::Refused), IdState::Refunded) => Err(refunded_before(&key.1)),
+        (Some(Outcome::Refused | Outcome::Pending), IdState::Paid) => Err(paid_and_pruned(&key.1)),
+        _ => Ok((payment, state)),
     }
 }
 
@@ -404,7 +412,7 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
             send(bank, &kept, Mode::Offer).await.map(Some)
         }
         ((None, IdState::Refunded), _) if vatkeep_sdk::kernel_may_have_lost_state() => {
-            Err(refusal(REFUNDED_BEFORE, format!("`{}` was refunded, and its terms are not kept", key.1)))
+            Err(refunded_before(&key.1))
         }
         ((payment, _), _) => Ok(payment),
     }

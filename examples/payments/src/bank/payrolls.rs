@@ -1,13 +1,15 @@
 //! A payroll pays each account once, however its rows spell that, and whichever account pays.
 //!
 //! A row's ID is its payroll's name, a slash and 16 hexadecimal digits. So the lines say whom each payroll has paid, also after
-//! a restore. That is kept for ever, as the ledger keeps those IDs.
+//! a restore. That is kept for ever, as the ledger keeps those IDs. A row that has no line yet is a note, and leaves only
+//! once the directory has that.
 
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Bank, Kept, Line, Note, Order, OrderKey, Payment,
+    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment,
     intake::{Arrival, draft},
+    log::{self, State},
     orders::send,
     sendings::{IdState, prospect},
 };
@@ -38,8 +40,7 @@ impl Bank {
                 Payment::new(key.clone(), payee.clone(), line.amount.saturating_neg(), line.reference.clone())
             && let Some(claim) = claim_of(&payment)
         {
-            self.claims.insert(&claim, &key);
-            self.payroll_payers.insert(&(claim.0, key.0), &());
+            self.keep_claim(claim, &key);
             self.paid_rows.insert(&key, &Payment { outcome: Outcome::Committed, ..payment });
         }
     }
@@ -78,15 +79,37 @@ impl Bank {
         let holder = self.claims.get(&claim).filter(|key| *key != row.payment.key());
         let other =
             holder.as_ref().and_then(|key| self.paid_row(key).map(Kept::from).or_else(|| pending(key)));
-        Ok(other.filter(|it| it.payment.payee == row.payment.payee).unwrap_or_else(|| {
-            self.claims.insert(&claim, &row.payment.key());
-            let payer = (claim.0.clone(), row.payment.account);
-            if !self.payroll_payers.contains(&payer) {
-                self.payroll_payers.insert(&payer, &());
-                _ = write(self.place.party, random(), &Note::PayrollPayer(payer));
-            }
-            row.clone()
-        }))
+        if let Some(other) = other.filter(|it| it.payment.payee == row.payment.payee) {
+            return Ok(other);
+        }
+        ensure!(self.hub.is_some(), "{NO_HUB}");
+        let key = row.payment.key();
+        let is_new = self.order(&key).is_none_or(|it| it.payment.outcome == Outcome::Refused);
+        if is_new {
+            self.presume_sent(row);
+        }
+        if is_new || self.claims.get(&claim).as_ref() != Some(&key) {
+            self.keep_claim(claim, &key);
+            self.record(&log::of_order(&key));
+        }
+        Ok(row.clone())
+    }
+
+    fn keep_claim(&mut self, claim: Claim, key: &OrderKey) {
+        self.claims.insert(&claim, key);
+        self.payroll_payers.insert(&(claim.0, key.0), &());
+    }
+
+    /// Takes in a row that a lost history may have sent.
+    pub(super) fn recover_row(&mut self, row: &Kept) {
+        let key = &row.payment.key();
+        let is_known = self.paid_rows.contains(key)
+            || self.orders.get(key).is_some_and(|it| it.payment.is_open() || it.payment.outcome.is_final());
+        if let Some(claim) = claim_of(&row.payment).filter(|_| !is_known) {
+            self.keep_claim(claim, key);
+            self.unrecorded.remove(&log::of_order(key));
+            self.presume_sent(row);
+        }
     }
 }
 
@@ -145,17 +168,31 @@ pub(super) async fn pay(
             _ => {}
         }
     }
-    if history != incarnation() {
-        know_all_rows(bank).await?;
-    }
-    arrival.check()?;
-    let holder = bank.update(|bank| bank.claim(&row))?;
-    let Payment { account, amount, reference, outcome, .. } = &holder.payment;
-    match outcome {
-        Outcome::Committed => Ok(holder.payment),
-        _ if (*account, *amount, reference) == (order.account, order.amount, &order.reference) => {
-            send(bank, &holder, order.mode()).await
+    // The claim may pass to another row during any wait.
+    let holder = loop {
+        if history != incarnation() {
+            return Err(for_now("unavailable", "the kernel was restored"));
         }
-        _ => Err(may_be_paying(&holder.payment.key())),
-    }
+        arrival.check()?;
+        let holder = bank.update(|bank| bank.claim(&row))?;
+        let Payment { account, amount, reference, outcome, .. } = &holder.payment;
+        if *outcome == Outcome::Committed {
+            return Ok(holder.payment);
+        }
+        if (*account, *amount, reference) != (order.account, order.amount, &order.reference) {
+            return Err(may_be_paying(&holder.payment.key()));
+        }
+        let subject = log::of_order(&holder.payment.key());
+        if bank.read(|bank| bank.is_recorded(&subject)) {
+            break holder;
+        }
+        log::recorded(bank, &[subject]).await?;
+    };
+    let (answer, key) = (send(bank, &holder, order.mode()).await, holder.payment.key());
+    bank.read(|bank| {
+        if answer.is_err() && history == incarnation() && bank.order(&key).is_none() {
+            _ = write(bank.place.party, random(), &Note::State(bank.author(), State::NoRow(key.clone())));
+        }
+    });
+    answer
 }

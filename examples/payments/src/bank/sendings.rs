@@ -4,8 +4,13 @@
 
 use vatkeep_sdk::{abi::Effect, prelude::*};
 
-use super::{Bank, OrderKey, THE_LEDGER};
-use crate::{PATIENCE, answer, companion::catch_up, has_code, is_lasting, messages::Status};
+use super::{Bank, Kept, OrderKey, THE_LEDGER};
+use crate::{
+    PATIENCE, answer,
+    companion::catch_up,
+    has_code, is_lasting,
+    messages::{Outcome, Status},
+};
 
 /// As the ledger says it.
 #[record]
@@ -22,7 +27,8 @@ pub(super) enum IdState {
 #[record(compact)]
 pub(super) struct Sending {
     hub: String,
-    answer: Promise<Status>,
+    /// None if it is only presumed.
+    answer: Option<Promise<Status>>,
 }
 
 impl Bank {
@@ -31,7 +37,7 @@ impl Bank {
         let (mut sendings, mut heard) = (self.sendings.get(key).unwrap_or_default(), Vec::new());
         sendings.retain(|Sending { hub, answer }| {
             // A hub takes a bank's calls in order, so some answers speak for the earlier ones too.
-            let (is_in_doubt, covers_earlier) = match answer.settled() {
+            let (is_in_doubt, covers_earlier) = match answer.and_then(Promise::settled) {
                 _ if heard.contains(hub) => return false,
                 None => (true, false),
                 Some(Ok(_)) => (true, true),
@@ -55,12 +61,33 @@ impl Bank {
 
     /// Whether the present hub has yet to answer a sending.
     pub(super) fn awaits_answer(&self, key: &OrderKey) -> bool {
-        self.doubts(key).iter().any(|it| Some(&it.hub) == self.hub.as_ref() && it.answer.settled().is_none())
+        self.doubts(key).iter().any(|it| {
+            Some(&it.hub) == self.hub.as_ref() && it.answer.is_some_and(|it| it.settled().is_none())
+        })
+    }
+
+    /// Stores a pending order, which is in doubt until the hub has answered a later sending.
+    pub(super) fn presume_sent(&mut self, kept: &Kept) {
+        let key = &kept.payment.key();
+        self.orders.insert(key, kept);
+        if !self.is_in_doubt(key) {
+            self.sendings
+                .insert(key, &vec![Sending { hub: self.hub.clone().unwrap_or_default(), answer: None }]);
+        }
+    }
+
+    pub(super) fn end_presumption(&mut self, key: &OrderKey) {
+        if self.orders.get(key).is_some_and(|it| it.payment.outcome == Outcome::Pending)
+            && self.doubts(key).iter().all(|it| it.answer.is_none())
+        {
+            self.sendings.remove(key);
+            self.forget_order(key);
+        }
     }
 
     pub(super) fn note_sending(&mut self, key: &OrderKey, hub: String, answer: Promise<Status>) {
         let mut sendings = self.doubts(key);
-        sendings.insert(0, Sending { hub, answer });
+        sendings.insert(0, Sending { hub, answer: Some(answer) });
         self.sendings.insert(key, &sendings);
     }
 }

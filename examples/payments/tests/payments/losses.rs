@@ -254,3 +254,19 @@ fn an_agreement_that_one_ledger_refuses_is_kept_by_no_other() {
     assert!(refusal.message().contains("another hook"), "{refusal}");
     agree(vec![leg("EUR")]).unwrap();
 }
+
+#[test]
+fn a_restored_bank_calls_no_refunded_payment_refused_and_cancels_none_as_unknown() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    bank.pay(Order { queue, ..order_to("rent", "suoth", 1, 5) }).wait().unwrap();
+    assert!(scheme.fates(["rent"])[0].starts_with("refused"));
+    for id in ["rent", "fee"] {
+        assert_eq!(fate(bank.pay(order(id, "bo@south", 5000)).wait()), "refunded insufficient_funds");
+    }
+    scheme.restore(&backups);
+    assert_eq!(scheme.fates(["rent", "fee"]), ["error: refunded_before"; 2]);
+    assert_eq!(["rent", "fee"].map(|id| fate(bank.cancel(1, id).wait())), ["error: refunded_before"; 2]);
+}

@@ -4,6 +4,7 @@ mod answers;
 mod history;
 mod left_by_0_6;
 mod losses;
+mod payrolls;
 mod queues;
 mod races;
 mod requests;

@@ -5,7 +5,7 @@ use crate::*;
 
 impl<'w> Scheme<'w> {
     /// The second bank puts each payment to its first account to the worker that this returns.
-    fn screen_credits(&self) -> Remote<'w, Worker> {
+    pub fn screen_credits(&self) -> Remote<'w, Worker> {
         let questions =
             self.world.deploy::<Questions>(self.kernels[1], "questions", vatkeep_questions::run, ());
         self.world.deploy::<Screen>(
@@ -232,4 +232,20 @@ fn open_questions_hide_no_later_one() {
     let first = worker.next().wait().unwrap();
     let rest = worker.call::<Vec<vatkeep_questions::Question>>("after", (first[999].number,)).wait().unwrap();
     assert!(rest[99].text.contains(r#""id":"1099""#));
+}
+
+#[test]
+fn a_screen_that_is_deployed_again_after_a_restore_accepts_what_was_agreed() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
+    let (south, usd) = (scheme.centre.tellers[1], connect(scheme.centre.escrow, "usd", dollars));
+    let backups = scheme.back_up(SOUTH);
+    exchange(&scheme, &[dollars, scheme.ledgers[1]], None).unwrap();
+    scheme.restore(&backups);
+    world.advance(4 * A_WHILE);
+    world.deploy::<Screen>(scheme.kernels[1], "screen", screen::run, ());
+    let legs = [(south, 2, -500), (south, 1, 500), (usd, 1, -550), (usd, 2, 550)];
+    let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
+    assert_eq!(scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap().code, None);
 }

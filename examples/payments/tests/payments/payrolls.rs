@@ -1,0 +1,61 @@
+//! A payroll pays each account once, whenever its bank is restored.
+
+use vatkeep_questions::WorkerCalls;
+
+use crate::*;
+
+const BY_ALIAS: &str = "march/000000000000000a";
+const BY_NUMBER: &str = "march/000000000000000b";
+
+#[test]
+fn a_row_that_is_pending_in_a_restore_is_not_paid_again_under_another_spelling() {
+    for (account, amount) in [(1, 300), (1, 301), (2, 300)] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (worker, backups) = (scheme.screen_credits(), scheme.back_up(NORTH));
+        scheme.banks[0].pay_row(order(BY_ALIAS, "bo@south", 300), None);
+        worker.next().wait().unwrap();
+        world.restore(scheme.kernels[0], &backups[0].1);
+        world.advance(Duration::from_secs(2));
+        let respelt = Order { account, ..order_to(BY_NUMBER, "south", 1, amount) };
+        scheme.banks[0].pay_row(&respelt, None);
+        world.advance(Duration::from_secs(1));
+        for question in worker.next().wait().unwrap() {
+            worker.answer(question, "accept").wait().unwrap();
+        }
+        assert_eq!(scheme.balances(), [700, 1300, 1000]);
+        assert_eq!(scheme.banks[0].pay_row(respelt, None).wait().unwrap().id, BY_ALIAS);
+    }
+}
+
+#[test]
+fn a_backup_or_a_restore_at_any_step_of_a_row_pays_its_payee_once() {
+    for (steps, is_backup) in (0..60).flat_map(|it| [(it, false), (it, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let mut backups = scheme.back_up(NORTH);
+        scheme.banks[0].pay_row(order(BY_ALIAS, "bo@south", 300), None);
+        (0..steps).for_each(|_| _ = world.step());
+        if is_backup {
+            backups = scheme.back_up(NORTH);
+            world.run();
+        }
+        scheme.restore(&backups);
+        let respelt = order_to(BY_NUMBER, "south", 1, 300);
+        assert_eq!(fate(scheme.banks[0].pay_row(respelt, None).wait()), "committed", "{steps}");
+        assert_eq!(scheme.balances(), [700, 1300, 1000], "{steps}");
+    }
+}
+
+#[test]
+fn a_row_that_was_short_of_funds_leaves_its_payee_to_another_account_after_a_restore() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    let short = Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 5000) };
+    assert_eq!(fate(bank.pay_row(short, None).wait()), "later: insufficient_funds");
+    world.run();
+    scheme.restore(&backups);
+    let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+    assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
+}
