@@ -5,3 +5,4 @@
 - **Fix:** `operator add` does too, from when the record shows a lower role until those URLs are revoked or kept.
 - **Cost:** It exits with 3 until you agree.
 - **Test:** `a_lower_role_takes_back_the_urls_that_the_operator_was_shown` in crates/cli/tests/commands/remote.rs, seen to fail without the fix.
+- **Its own fault:** The test of this fix found that, after any restore, a promotion asked to revoke every root. Only a lower role does now. The same test failed on that first.

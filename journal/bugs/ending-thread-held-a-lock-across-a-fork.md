@@ -5,3 +5,4 @@
 - **Fix:** One thread, which never ends, takes every step of TLS. The case then hung in none of 13,476 forks.
 - **Cost:** About 0.1 ms for each step on a busy machine, of which a request has about three. A process that has used TLS keeps one idle thread.
 - **Test:** `test_no_thread_that_has_been_in_openssl_ends` in clients/python/tests/test_forks.py, seen to fail without the fix.
+- **Its own fault:** The test of this fix found that a call from a finalizer hung, at the exit or on that thread. Such a step is now taken in place. `test_a_finalizer_can_use_tls_on_its_thread_and_at_the_exit` hung without that.

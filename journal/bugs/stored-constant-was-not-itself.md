@@ -5,3 +5,4 @@
 - **Fix:** A comparison of a constant with an equal value from storage traps, by a hook in QuickJS. So does a lookup in a constant `Map` or `Set`. To trap on storing would have stopped every program that stores its defaults.
 - **Cost:** One more hunk in the engine's patch. A lookup in a `Map` or `Set` that the call itself has filled with constants is not seen, nor is a constant `Uint8Array`.
 - **Test:** `a_stored_copy_of_a_constant_is_never_told_from_it_in_silence` in crates/typescript/tests/typescript/objects.rs, seen to fail without the fix.
+- **Its own fault:** The test of this fix found that a sound deep comparison traps too, if it begins with `===`. The engine cannot tell the two apart. The fix stays, since a wrong answer is worse than a trap, and that is a known issue.

@@ -3,6 +3,8 @@
 import os
 import socket
 import ssl
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -58,3 +60,15 @@ def test_no_thread_that_has_been_in_openssl_ends(monkeypatch: pytest.MonkeyPatch
         link.timeout = PATIENCE_S
         assert isinstance(threads.submit(link.connect).exception(PATIENCE_S), ssl.SSLEOFError)
     assert [thread.is_alive() for thread in entered] == [True]
+
+
+def test_a_finalizer_can_use_tls_on_its_thread_and_at_the_exit() -> None:
+    program = """if True:
+        from vatkeep._openssl import run
+        class Last:
+            def __del__(self, run=run): run(print, "last")
+        run(run, print, "within")
+        last = Last()
+    """
+    ran = subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=PATIENCE_S, check=True)
+    assert ran.stdout.split() == [b"within", b"last"]

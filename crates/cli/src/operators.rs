@@ -67,14 +67,15 @@ impl OperatorVerb {
                     .rows(&["NAME", "ROLE", "KEY"], &all, |it| cells![it.name, role(it), it.key])
                     .map(Exit::from);
             }
-            Self::Add { name, key, role, shown } => {
+            Self::Add { name, key, role, mut shown } => {
                 let mut may_be_lowered = false;
                 let mut pass = Pass { name, key: key.to_string(), role, changes: 0, withdrawn: false };
                 if let Some(was) = known().await?.into_iter().find(|it| it.key == pass.key) {
                     ensure!(!was.withdrawn, "that key has been withdrawn for good; make a new one");
                     ensure!(was.name == pass.name, "that key is {}'s", was.name);
                     pass.changes = was.changes.saturating_add(1);
-                    may_be_lowered = role < was.role || role < Role::Admin && was.changes > 0;
+                    shown.is_lowered = role < was.role;
+                    may_be_lowered = shown.is_lowered || role < Role::Admin && was.changes > 0;
                 }
                 (
                     vec![pass.clone()],

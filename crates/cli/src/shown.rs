@@ -21,11 +21,14 @@ pub struct Shown {
     keep: Vec<UrlId>,
     #[command(flatten)]
     consent: Consent,
+    /// By this command. The record says whether an earlier one left its URLs.
+    #[arg(skip)]
+    pub is_lowered: bool,
 }
 
 impl Shown {
     pub async fn revoke(self, console: &Console, passes: &[Pass]) -> Result<()> {
-        let mut urls = live_urls(console, passes).await?;
+        let mut urls = live_urls(console, passes, self.is_lowered || passes[0].withdrawn).await?;
         urls.retain(|url| !self.keep.contains(&url.id));
         if urls.is_empty() {
             return Ok(());
@@ -50,7 +53,7 @@ impl Shown {
     }
 }
 
-async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
+async fn live_urls(console: &Console, passes: &[Pass], is_due: bool) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
@@ -80,7 +83,7 @@ async fn live_urls(console: &Console, passes: &[Pass]) -> Result<Vec<UrlInfo>> {
     };
     Pages::ALL.walk(async |paging| ask!(console, Command::Actions { paging } => Actions), take).await?;
     let mut live = Vec::new();
-    if !passes[0].withdrawn && !is_lowered && in_doubt.is_empty() {
+    if !is_due && !is_lowered {
         return Ok(live);
     }
     for object in shared {

@@ -17,6 +17,9 @@ T = TypeVar("T")
 
 
 def run(step: Callable[..., T], *args: object) -> T:
+    # A finalizer may run on that thread itself, or after Python has stopped it.
+    if sys.is_finalizing() or hasattr(_HERE, "is_worker"):
+        return step(*args)
     outcome: Future[T] = Future()
 
     def job() -> None:
@@ -41,10 +44,12 @@ def _jobs() -> "SimpleQueue[Callable[[], None]]":
 
 
 def _work(jobs: "SimpleQueue[Callable[[], None]]") -> None:
+    _HERE.is_worker = True
     while True:
         jobs.get()()
 
 
+_HERE = threading.local()
 _NO_FORK = threading.RLock()
 if sys.platform != "win32":
     os.register_at_fork(

@@ -273,6 +273,8 @@ impl Worker {
     async fn answer_all(&self) -> Result<()> {
         let (mut tasks, mut begun) = (JoinSet::new(), HashMap::<String, AbortHandle>::new());
         loop {
+            // One that is listed after its answer has been opened again, by a restore.
+            begun.retain(|_, task| !task.is_finished());
             let mut open = HashMap::new();
             for question in self.open_questions().await? {
                 let (key, worker) = (question.key.clone(), self.clone());

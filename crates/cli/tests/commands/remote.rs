@@ -279,6 +279,16 @@ async fn a_lower_role_takes_back_the_urls_that_the_operator_was_shown() {
     bank.refuses(format_args!("call {root} summary"), "UrlRevoked").await;
     ada.ok("call ledger reader").await;
     bank.ok(&demote).await;
+
+    bank.ok("backup now.backup").await;
+    bank.ok("stop").await;
+    bank.ok("restore now.backup --yes").await;
+    let _running = shop.run(&bank).await;
+    let key = bank.ok("operator keygen otto.pem").await;
+    for role in ["viewer", "auditor", "operator"] {
+        bank.ok("vat url ledger").await;
+        bank.ok(format_args!("operator add otto {key} --role {role}")).await;
+    }
 }
 
 #[tokio::test]

@@ -189,3 +189,28 @@ async fn a_secret_may_be_on_several_lines_and_a_bad_one_is_told_what_it_lacks() 
     let _worker = start(&shop, &mut worker);
     assert_eq!(Post::next(&receiver).await.body["data"][0]["amount"], 1000);
 }
+
+#[tokio::test]
+async fn a_question_that_a_restore_opens_again_is_posted_again() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    at.ok("vat deploy questions example:questions").await;
+    let source = at.call("questions worker").await;
+    let source = source["$ref"].as_str().unwrap();
+    let asked = at.call(r#"questions ask '"why"' 3600000"#).await;
+    at.ok("backup asked.backup").await;
+    let receiver = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    write_secret(&shop, &BASE64_STANDARD.encode(SECRET));
+    let (mut worker, to) = (Command::new(VATKEEP), format!("http://{}/", receiver.local_addr().unwrap()));
+    worker.args(["worker", "questions", source, &to, "--secret", "secret"]).current_dir(shop.dir.path());
+    let _worker = start(&shop, &mut worker);
+    let first = Post::next(&receiver).await.answer(200, "because").await;
+    at.until(&format!("outcome {}", asked["answer"]["$ref"].as_str().unwrap()), "because").await;
+
+    at.ok("stop").await;
+    at.ok("restore asked.backup --yes").await;
+    let _kernel = shop.run(&at).await;
+
+    assert_eq!(Post::next(&receiver).await.body, first);
+}

@@ -22,6 +22,18 @@ async fn both_keys_are_rotated_under_load_and_no_payment_fails() {
     .await;
     let log = std::fs::read_to_string(bank.network.log(0)).unwrap();
     assert!(log.contains("withdrawn"), "{log}");
+    let mut saved = std::process::Command::new(env!("CARGO_BIN_EXE_vatkeep"));
+    let key = bank.dir(0).key().unwrap().public().to_string();
+    assert!(
+        saved
+            .arg("-d")
+            .arg(bank.dir(0).path())
+            .args(["key", "saved", &key])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
     assert_eq!(bank.network.admin(0).info().await.unwrap().alarms, [""; 0]);
 }
 

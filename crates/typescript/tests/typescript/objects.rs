@@ -133,3 +133,14 @@ fn a_stored_copy_of_a_constant_is_never_told_from_it_in_silence() {
         desk.fails(method, (), Code::Trapped, "stored as a copy");
     }
 }
+
+#[test]
+#[should_panic = "stored as a copy"]
+fn known_issue_a_deep_comparison_of_stored_data_with_an_equal_constant_traps() {
+    let source = class(
+        "fees = { card: 1 }; isUsual() { return this.fees === USUAL || this.fees.card === USUAL.card }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("const USUAL = {{ card: 1 }}; {source}")));
+    assert_eq!(desk.ask("isUsual", ()), true);
+}
