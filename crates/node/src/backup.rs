@@ -48,7 +48,7 @@ fn own_recipients(
     earlier.retain(|(key, _)| history.is_some_and(|history| !history.is_replaced(*key)));
     let earlier = earlier.into_iter().map(|(_, identity)| identity.to_public());
     let mut copies = dir.recipients_of_copies()?;
-    copies.retain(|(key, _)| own_keys.contains(key));
+    copies.retain(|(key, _)| own_keys.contains(key) && !history.is_some_and(|it| it.is_replaced(*key)));
     let earlier = earlier.chain(copies.into_iter().map(|(_, recipient)| recipient));
     Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(earlier).collect())
 }

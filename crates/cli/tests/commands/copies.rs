@@ -401,11 +401,19 @@ async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_
     };
     let (old, before) = (copies[0].ok("key show").await, links());
     assert!(!before.is_empty());
+    let stolen = tempfile::tempdir().unwrap();
+    std::fs::copy(copies[0].0.join("key.pem"), stolen.path().join("key.pem")).unwrap();
+    let thiefs = vatkeep_node::Dir::new(stolen.path());
     for copy in &copies {
         copy.ok("key prepare").await;
         eventually("it switched", async || copy.run("key switch --yes").await.code == Some(0)).await;
     }
     eventually("no link had the old key", async || links().is_disjoint(&before)).await;
+    copies[0].ok(format_args!("key saved {}", copies[0].ok("key show").await)).await;
+    let early = network.root().join("early");
+    copies[0].ok(format_args!("backup {early:?}")).await;
+    let early = std::io::BufReader::new(std::fs::File::open(early).unwrap());
+    assert!(thiefs.open_backup(early, None).is_err(), "the old key opens it");
     copies[0].ok(format_args!("member set k0 --withdraw-key {old}")).await;
     let (third, known) = (copies[2].ok("key show").await, copies[0].0.join("backup.recipients"));
     eventually("it was saved", async || std::fs::read_to_string(&known).is_ok_and(|it| it.contains(&third)))

@@ -43,10 +43,12 @@ impl Replays {
         self.sum += list.len() as u64;
     }
 
-    pub async fn tell_many(this: Ref<Self>) -> u64 {
+    pub async fn tell_many(this: Ref<Self>, rounds: u32) -> u64 {
         let list = Vec::from_iter(0..20_000);
-        (0..200).for_each(|_| _ = this.hear(&list));
-        sleep(Duration::from_secs(60)).await;
+        for _ in 0..rounds {
+            (0..200).for_each(|_| _ = this.hear(&list));
+            sleep(Duration::from_secs(60)).await;
+        }
         this.read(|it| it.sum)
     }
 
