@@ -1,4 +1,4 @@
-//! `demo`: three kernel processes settle escrows through a crash and a cut link.
+//! `demo`: three kernel processes settle escrows through a crash and a cut link. A fourth has their directory.
 //!
 //! Every line that it prints is measured, and the checks use only what clients and operators can ask for.
 
@@ -15,7 +15,7 @@ use vatkeep_client::Client;
 use vatkeep_local::{Network, Options, Program};
 use vatkeep_proxy::{End, Proxy};
 
-use crate::example::{ACCOUNTS, BANKS, ESCROW_KERNEL, Example, OPENING_BALANCE};
+use crate::example::{ACCOUNTS, BANKS, DIRECTORY_KERNEL, ESCROW_KERNEL, Example, KERNELS, OPENING_BALANCE};
 use crate::output::say;
 use crate::{Exit, shutdown};
 
@@ -41,7 +41,7 @@ struct Status {
 
 pub async fn run() -> Result<Exit> {
     let stop = shutdown()?;
-    let network = Network::create(Options::new(Program::this("run")?, 3))?;
+    let network = Network::create(Options::new(Program::this("run")?, KERNELS))?;
     let outcome = tokio::select! {
         outcome = timeout(PATIENCE, show(&network)) => outcome.context("the demo is stuck").flatten(),
         () = stop => return Ok(Exit::Failure),
@@ -63,7 +63,7 @@ async fn show(network: &Network) -> Result<Exit> {
     network.start_all().await?;
     let example = Example::install(network).await?;
     say!(
-        "Started three kernel processes: an escrow on k{ESCROW_KERNEL}, and ledgers on k{crashed} and k{cut_off}."
+        "Started four kernel processes: an escrow on k{ESCROW_KERNEL}, ledgers on k{crashed} and k{cut_off}, and their directory on k{DIRECTORY_KERNEL}."
     )?;
     say!("{CLIENTS} clients are moving money between the two ledgers.\n")?;
 

@@ -1,4 +1,4 @@
-//! The settlement example on a local network: an escrow on one kernel, a ledger on each of two others, and their directory.
+//! The settlement example on a local network: an escrow on one kernel, a ledger on each of two others, and their directory on a fourth.
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -7,8 +7,9 @@ use vatkeep_local::Network;
 
 pub const ESCROW_KERNEL: usize = 0;
 pub const BANKS: [usize; 2] = [1, 2];
-/// Without one, the directory is beside the escrow.
 pub const DIRECTORY_KERNEL: usize = 3;
+pub const KERNELS: usize = 4;
+pub const TOO_FEW: &str = "the example needs four kernels, so that its directory has one of its own";
 /// Each ledger has accounts from 1 to this.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 1_000_000;
@@ -25,11 +26,10 @@ pub struct Example {
 impl Example {
     /// Installing it again moves no money.
     pub async fn install(network: &Network) -> Result<Self> {
-        ensure!(network.kernels() >= 3, "the example needs three kernels");
-        let home = if network.kernels() > DIRECTORY_KERNEL { DIRECTORY_KERNEL } else { ESCROW_KERNEL };
+        ensure!(network.kernels() >= KERNELS, "{TOO_FEW}");
         let escrow = Ref(network.deploy(ESCROW_KERNEL, "escrow", vatkeep_vats::ESCROW, json!([])).await?);
-        network.deploy(home, "directory", vatkeep_vats::DIRECTORY, json!([])).await?;
-        let directory = &(format!("{}/directory", network.id(home)),);
+        network.deploy(DIRECTORY_KERNEL, "directory", vatkeep_vats::DIRECTORY, json!([])).await?;
+        let directory = &(format!("{}/directory", network.id(DIRECTORY_KERNEL)),);
         network.client(ESCROW_KERNEL).call::<()>(escrow, "enrol", directory).await?;
         let bank = async |kernel: usize, name: &str| -> Result<(Ref, Ref)> {
             let ledger = Ref(network.deploy(kernel, "ledger", vatkeep_vats::LEDGER, json!([])).await?);

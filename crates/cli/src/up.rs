@@ -8,7 +8,7 @@ use serde_json::json;
 use vatkeep_client::Ref;
 use vatkeep_local::{Network, Options, Program, Slot};
 
-use crate::example::{BANKS, DIRECTORY_KERNEL, ESCROW_KERNEL, Example};
+use crate::example::{BANKS, DIRECTORY_KERNEL, ESCROW_KERNEL, Example, KERNELS, TOO_FEW};
 use crate::operator::Global;
 use crate::output::{cells, print_json, say, with_progress};
 use crate::{bank, files, shutdown};
@@ -38,8 +38,10 @@ impl Up {
     pub async fn run(self, global: &Global) -> Result<()> {
         let usual =
             if self.banks { bank::example::KERNELS } else { DIRECTORY_KERNEL + usize::from(self.example) };
-        let kernels = self.kernels.map(usize::from).or(Network::kernels_in(&self.root)?).unwrap_or(usual);
-        ensure!(!self.example || kernels >= 3, "--example needs three kernels");
+        let stored = Network::kernels_in(&self.root)?;
+        let kernels = self.kernels.map(usize::from).or(stored).unwrap_or(usual);
+        // Earlier releases made it on three, and those still start.
+        ensure!(!self.example || kernels >= KERNELS || stored.is_some(), "{TOO_FEW}");
         ensure!(!self.banks || kernels == usual, "--banks needs a directory of its own");
         let stop = shutdown()?;
         let options = Options::new(Program::this("run")?, kernels);

@@ -169,7 +169,7 @@ impl Workshop {
     }
 }
 
-/// The settlement example on three kernels.
+/// The settlement example on four kernels.
 pub struct World {
     pub network: Network,
     pub example: Example,
@@ -178,7 +178,7 @@ pub struct World {
 
 impl World {
     pub fn options() -> Options {
-        Options::new(Program::new(VATKEEP, &["run"]), 3)
+        Options::new(Program::new(VATKEEP, &["run"]), crate::example::KERNELS)
     }
 
     pub async fn new() -> Self {

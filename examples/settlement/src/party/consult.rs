@@ -3,7 +3,7 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    DIRECTORY, Party, Role, Roll, SILENT, Tie, check_address,
+    DIRECTORY, Party, Role, Roll, SILENT, Tie, check_address, is_here,
     log::{Counts, decode},
     next_epoch, pause, recorded, waits,
 };
@@ -27,6 +27,12 @@ const TOO_OLD: &str = "it has pruned settlements that this store lacks; restore 
 
 const REPEAT: &str = "`connect` any newer counterparty again, repeat all other changes since the backup in their first order, \
                       such as a revocation, a freeze or a `split`, and call `open_without` with \"directory\"";
+
+const BESIDE: Alarm = Alarm::new(
+    "directory_beside",
+    "Its directory is on this kernel, so one lost disk takes both. Deploy one on a kernel that has no escrow or ledger, call \
+     `gone` with \"directory\", `enrol` there, and take a new backup.",
+);
 
 #[record]
 #[derive(Clone, Default, PartialEq)]
@@ -88,6 +94,7 @@ pub(crate) fn trust_operator<R: Role>(role: &mut R, is_gone: bool) {
         if is_gone {
             party.directory = None;
             party.clear_unrecorded();
+            party.judge_layout();
         } else if !party.waits_for(&waits::directory()) {
             return;
         }
@@ -119,6 +126,7 @@ pub(crate) fn record_again<R: Role>(this: Ref<R>) {
 /// Has a new call take the turn, since the one that had it may have been cancelled, or have trapped.
 pub(crate) fn consult_anew<R: Role>(role: &R) {
     role.party().update(|party| {
+        party.judge_layout();
         if party.turn.take().is_some() && party.is_sure() {
             party.note_unrecorded();
         }
@@ -178,6 +186,11 @@ impl Party {
     /// Returns whether it has taken another's key.
     fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<bool> {
         let is_same = self.directory.as_deref() == Some(directory);
+        // One that comes with a key must go where its log is.
+        ensure!(
+            is_same || key.is_some() || !is_here(directory),
+            "that directory is on this vat's own kernel, so one lost disk would take both; give it a kernel that has no escrow or ledger"
+        );
         if let Some(own) = self.directory.as_ref().filter(|_| !is_same && self.counts.recorded > 0) {
             bail!(
                 "it is enrolled at {own}; if that one is gone for good, call `gone` with \"{DIRECTORY}\" first"
@@ -200,7 +213,15 @@ impl Party {
                 self.ask_again();
             }
         }
+        self.judge_layout();
         Ok(is_heir)
+    }
+
+    fn judge_layout(&self) {
+        match self.directory.as_deref().is_some_and(is_here) {
+            true => BESIDE.raise(DIRECTORY),
+            false => BESIDE.clear(DIRECTORY),
+        }
     }
 
     fn become_sure(&mut self) {

@@ -204,6 +204,11 @@ impl Roll {
     }
 }
 
+/// Whether an address is on this vat's kernel.
+fn is_here(address: &str) -> bool {
+    address.split('/').next() == vatkeep_sdk::address().split('/').next()
+}
+
 pub(crate) fn check_address(address: &str) -> Result<()> {
     let is_kernel = |id: &str| id.len() == 16 && id.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
     let has_form = address.split_once('/').is_some_and(|(id, vat)| is_kernel(id) && !vat.is_empty());

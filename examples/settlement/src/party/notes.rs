@@ -71,7 +71,7 @@ impl Party {
         read: u64,
     ) -> Result<(Vec<Bytes>, bool)> {
         let own = vatkeep_sdk::address();
-        ensure!(address.split('/').next() == own.split('/').next(), "deploy the vat on the kernel of {own}");
+        ensure!(super::is_here(address), "deploy the vat on the kernel of {own}");
         let known = self.companion.as_ref();
         if let Some(other) = known.filter(|it| it.address != address) {
             bail!("{own} is followed by {}; call its `unfollow` if that is gone", other.address);
