@@ -33,11 +33,14 @@ pub struct Page<Row, Cursor> {
 impl<Row, Cursor> Page<Row, Cursor> {
     fn of(entries: impl Iterator<Item = (Cursor, Row)>, limit: Option<usize>) -> Self {
         let mut entries = entries.peekable();
-        let (mut cursors, rows): (Vec<_>, _) =
-            entries.by_ref().take(limit.unwrap_or(SLICE_ROWS).clamp(1, 1000)).unzip();
+        let (mut cursors, rows): (Vec<_>, _) = entries.by_ref().take(page_rows(limit)).unzip();
         let more = entries.peek().is_some();
         Self { rows, next: cursors.pop().filter(|_| more), more }
     }
+}
+
+fn page_rows(limit: Option<usize>) -> usize {
+    limit.unwrap_or(SLICE_ROWS).clamp(1, 1000)
 }
 
 /// The data of an error that a program can act on, as an escrow gives it.

@@ -7,7 +7,7 @@ use crate::{Page, SLICE_ROWS, companion::catch_up, digest, messages::Side, refus
 
 /// Of one settlement.
 const MOST_LEGS: usize = 1000;
-const SUMMED_AT_ONCE: usize = 10 * SLICE_ROWS;
+const READ_AT_ONCE: usize = 10 * SLICE_ROWS;
 
 #[record(compact)]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -97,6 +97,31 @@ impl<'a> Kind<'a> {
     }
 }
 
+/// An account's lines from the number `first` to just before `end`, whose times never fall.
+#[record(compact)]
+#[derive(Clone, Copy)]
+struct Run {
+    first: u64,
+    end: u64,
+    earliest: Time,
+    latest: Time,
+}
+
+/// The `end` of an account's last run.
+const OPEN: u64 = u64::MAX;
+
+impl Run {
+    const ONLY: Self = Self { first: 0, end: OPEN, earliest: Time(0), latest: Time::NEVER };
+}
+
+#[record]
+#[derive(Clone, Copy)]
+struct Place {
+    run: Run,
+    /// The next time and number.
+    key: (Time, u64),
+}
+
 #[object]
 #[derive(Default)]
 pub struct History {
@@ -117,6 +142,9 @@ pub struct History {
     /// The number and the balance of each account's last line that has an earlier time than one before it.
     #[map(name = "last_fall")]
     last_fall: Map<u64, (u64, i64)>,
+    /// By account and end, for each account whose times have fallen.
+    #[map(name = "runs")]
+    runs: Map<(u64, u64), Run>,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
@@ -134,8 +162,17 @@ impl History {
         escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
         let at = line.at.unwrap_or(self.latest);
         self.latest = self.latest.max(at);
+        let mut open = self.runs.get(&(line.account, OPEN));
         if at < self.latest && self.lines_from(line.account, Time(at.0 + 1), 0).next().is_some() {
             self.last_fall.insert(&line.account, &(line.number, line.balance));
+            open.get_or_insert(Run { latest: self.latest, ..Run::ONLY });
+        }
+        if let Some(mut run) = open {
+            if at < run.latest {
+                self.runs.insert(&(line.account, line.number), &Run { end: line.number, ..run });
+                (run.first, run.earliest) = (line.number, at);
+            }
+            self.runs.insert(&(line.account, OPEN), &Run { latest: at, ..run });
         }
         if std::mem::take(&mut self.is_after_gap) {
             self.whole_since = Some(Time(at.0 + 1));
@@ -165,13 +202,7 @@ impl History {
         lines.map_while(move |((its, time, _), line)| (its == account).then_some((time, line)))
     }
 
-    pub(super) fn statement(
-        &self,
-        account: u64,
-        period: Period,
-        after: Option<&str>,
-        limit: Option<usize>,
-    ) -> Result<Statement> {
+    fn place_of(&self, account: u64, period: Period, after: Option<&str>) -> Result<Place> {
         period.since.map(|since| self.check_kept(since)).transpose()?;
         let (time, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
         let first_kept = self.by_number.iter().next().map_or(u64::MAX, |(first, _)| first);
@@ -187,14 +218,42 @@ impl History {
         if after.is_some() && number.saturating_add(1) < first_kept {
             self.check_kept(Time(time))?;
         }
-        let (time, number) =
-            (Time(time), number.saturating_add(1)).max((period.since.unwrap_or_default(), 0));
-        let lines = self
-            .lines_from(account, time, number)
-            .take_while(|(time, _)| period.before.is_none_or(|end| *time < end));
-        let Page { rows, next, more } =
-            Page::of(lines.map(|(time, line)| (format!("{}-{}", time.0, line.number), line)), limit);
-        Ok(Statement { rows, next, more, whole_since: self.whole_since })
+        Ok(Place { run: self.run_of(account, number), key: (Time(time), number.saturating_add(1)) })
+    }
+
+    /// The run that would have a line with this number.
+    fn run_of(&self, account: u64, number: u64) -> Run {
+        let next = self.runs.iter_after(Some(&(account, number.min(OPEN - 1)))).next();
+        next.filter(|(key, _)| key.0 == account).map_or(Run::ONLY, |(_, run)| run)
+    }
+
+    /// Up to so many lines of a period, in the ledger's order, and where to go on if any may be left.
+    fn search(
+        &self,
+        account: u64,
+        period: Period,
+        mut place: Place,
+        most: usize,
+    ) -> (Vec<(Time, Line)>, Option<Place>) {
+        let (mut found, mut work) = (Vec::new(), 0);
+        while work < READ_AT_ONCE {
+            let Run { first, end, earliest, latest } = place.run;
+            let (time, number) = place.key.max((earliest.max(period.since.unwrap_or_default()), first));
+            let is_within = |time| time <= latest && period.before.is_none_or(|before| time < before);
+            for (time, line) in self.lines_from(account, time, number).take_while(|it| is_within(it.0)) {
+                if found.len() == most || work >= READ_AT_ONCE {
+                    return (found, Some(Place { key: (time, line.number), ..place }));
+                }
+                work += 1;
+                found.extend((first..end).contains(&line.number).then_some((time, line)));
+            }
+            if end == OPEN {
+                return (found, None);
+            }
+            place = Place { run: self.run_of(account, end), key: Default::default() };
+            work += 2;
+        }
+        (found, Some(place))
     }
 
     pub(super) fn slice_after(&self, number: u64) -> Vec<Line> {
@@ -236,6 +295,7 @@ impl History {
         for &(number, (account, time)) in &old {
             self.by_number.remove(&number);
             self.escrows.remove(&number);
+            self.runs.remove(&(account, number));
             if let Some(line) = self.lines.remove(&(account, time, number))
                 && let Some(id) = line.id.clone()
             {
@@ -246,6 +306,31 @@ impl History {
         }
         old.is_empty()
     }
+}
+
+pub(super) async fn statement(
+    history: Ref<History>,
+    account: u64,
+    period: Period,
+    after: Option<&str>,
+    limit: Option<usize>,
+) -> Result<Statement> {
+    let mut next = Some(history.read(|it| it.place_of(account, period, after))?);
+    let state = || (incarnation(), history.read(|it| it.whole_since));
+    let (mut lines, wanted, began) = (Vec::new(), crate::page_rows(limit) + 1, state());
+    while let Some(place) = next {
+        let (found, rest) = history.read(|it| it.search(account, period, place, wanted - lines.len()));
+        lines.extend(found.into_iter().map(|(time, line)| (format!("{}-{}", time.0, line.number), line)));
+        next = rest.filter(|_| lines.len() < wanted);
+        if next.is_some() {
+            sleep(Duration::ZERO).await;
+        }
+    }
+    if state() != began {
+        return Err(crate::for_now("unavailable", "the bank was pruned or restored meanwhile"));
+    }
+    let Page { rows, next, more } = Page::of(lines.into_iter(), limit);
+    Ok(Statement { rows, next, more, whole_since: began.1 })
 }
 
 /// A map is read only forwards, so this goes back from the next line. With none, the balance has not changed since.
@@ -272,7 +357,7 @@ pub(super) async fn balance_at(bank: Ref<Bank>, account: u64, time: Time) -> Res
             let add = |(sum, _): (i64, _), (time, line): (Time, Line)| {
                 (sum.wrapping_add(line.amount), Some((time, line.number + 1)))
             };
-            history.check_kept(after).map(|()| lines.take(SUMMED_AT_ONCE).fold((0, None), add))
+            history.check_kept(after).map(|()| lines.take(READ_AT_ONCE).fold((0, None), add))
         })?;
         let Some(end) = end else { return Ok(balance) };
         (balance, place) = (balance.wrapping_sub(sum), end);

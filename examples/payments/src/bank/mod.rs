@@ -412,7 +412,7 @@ impl Bank {
         Self::cancel(this, account, id).await
     }
 
-    /// One account's lines, oldest first.
+    /// One account's lines, in the ledger's order.
     pub async fn statement(
         this: Ref<Self>,
         account: u64,
@@ -422,8 +422,8 @@ impl Bank {
     ) -> Result<Statement> {
         catch_up(this).await?;
         funds(this, account).await?;
-        this.read(|bank| bank.history)
-            .read(|history| history.statement(account, period.unwrap_or_default(), after.as_deref(), limit))
+        let (history, period) = (this.read(|bank| bank.history), period.unwrap_or_default());
+        history::statement(history, account, period, after.as_deref(), limit).await
     }
 
     /// An account's balance after every line up to that time.

@@ -24,6 +24,33 @@ fn each_line_counts_at_its_own_time_whatever_the_clock_said_before() {
 }
 
 #[test]
+fn every_period_of_a_statement_is_in_the_ledgers_order_and_its_cursor_skips_nothing() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let read_on = |period, after: &mut Option<String>, lines: &mut Vec<Line>| {
+        let page = scheme.banks[0].statement(1, period, &*after, Some(1)).wait().unwrap();
+        *after = page.next;
+        lines.extend(page.rows);
+        page.more
+    };
+    let (mut cursor, mut lines) = (None, vec![]);
+    for (nth, skew) in [0, 8, 0, 0, 700, 2, 2, -700, 0, -1, -2, 800, 0].into_iter().enumerate() {
+        world.advance(HOUR);
+        world.skew_clock(scheme.kernels[0], skew * HOUR.as_millis() as i64);
+        scheme.pay(0, &nth.to_string(), "bo@south", 1);
+        read_on(None, &mut cursor, &mut lines);
+    }
+    assert!(!read_on(None, &mut cursor, &mut lines));
+    assert!(lines.iter().map(|it| OPENING - it.balance).eq(0..14), "{lines:?}");
+    let times = || lines.iter().map(|it| it.at);
+    for (since, before) in times().flat_map(|since| times().map(move |before| (since, before))) {
+        let mut some = vec![];
+        while read_on(Some(Period { since, before }), &mut None, &mut some) {}
+        assert!(some.iter().eq(lines.iter().filter(|it| (since..before).contains(&it.at))));
+    }
+}
+
+#[test]
 fn a_restore_changes_neither_yesterdays_balance_nor_todays_limit() {
     for lost in [NORTH, NORTH | HUB] {
         let world = World::new();
