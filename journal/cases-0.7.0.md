@@ -24,9 +24,8 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 
 ## Seen or read, with no test yet
 
-- `enrol` accepts a directory on its party's own kernel. `demo` and `up --example --kernels 3` make that layout.
 - A bank's upgrade writes no notes for orders that 0.6 had queued. A restore can forget a payroll's account whose rows were all refunded, or the mark that spares a queued ID from pruning.
-- A statement's cursor may skip lines if the clock falls between pages. Lines and windows that 0.6 filed by a wrong clock stay so.
+- Lines and windows that 0.6 filed by a wrong clock stay so.
 - A trapped errand of a bank starts again only at `vat retry`, `vat cancel` or an upgrade.
 - Pacing can make a deadline 15 s late. A cursor from a lost history may be refused without saying where the histories part. The documents promise no check that escrows `split` alike.
 - A withdrawn operator's `ref share` strings still work.

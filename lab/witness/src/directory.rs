@@ -30,8 +30,12 @@ impl Directory {
     /// A vat that has the name of an earlier one takes its place. Returns once it has that one's log.
     pub async fn enrol(&self, site: &Site, party: &Url, vat: &str) -> Result<()> {
         let name = (party.kernel, vat.to_owned());
-        let args = json!([self.address, self.keys.lock().get(&name)]);
-        site.change(party, "enrol", args).await?;
+        let mut key = self.keys.lock().get(&name).cloned();
+        // Only a key enrols a party beside its directory.
+        if key.is_none() && party.kernel == self.root.kernel {
+            key = site.get(party, "recovery_key", json!([])).await?;
+        }
+        site.change(party, "enrol", json!([self.address, key])).await?;
         let key = site.get(party, "recovery_key", json!([])).await?;
         self.keys.lock().insert(name, key);
         site.until_recovery(party, |waits| waits.iter().all(|it| it["party"] != "directory")).await

@@ -203,7 +203,7 @@ async fn a_store_sends_nothing_while_it_waits_for_its_members_or_once_they_have_
     world.settle("later", 1).await;
     bank.until("check", CAUGHT_UP).await;
     world.network.roll_back_disk(2, &image).unwrap();
-    (0..2).for_each(|peer| world.network.kill(peer));
+    [0, 1, 3].into_iter().for_each(|peer| world.network.kill(peer));
     let (began, admin) = (std::time::Instant::now(), world.network.admin(2));
     let sends = async || admin.info().await.is_ok_and(|info| info.archive_lag_ms.is_some());
     world.network.start(2).unwrap();

@@ -24,6 +24,9 @@ async fn in_force(at: &At) -> Vec<String> {
 /// Beta has the directory. Returns the file.
 async fn enrolled(pair: &Pair) -> String {
     let file = without_references(pair).to_owned() + DIRECTORY;
+    pair.beta.put("network.toml", &file);
+    pair.beta.run(APPLY).await;
+    pair.beta.enrol_beside("ledger").await;
     for at in [&pair.beta, &pair.alpha] {
         at.put("network.toml", &file);
         at.ok(APPLY).await;

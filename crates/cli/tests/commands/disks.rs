@@ -267,17 +267,15 @@ async fn a_hold_whose_escrow_lost_its_disk_is_listed_and_can_be_released() {
     world.at(0).ok("incarnation new --yes").await;
     world.restart(0).await;
 
-    // The directory was lost with the escrow, so nothing can record this.
+    world.network.kill(crate::example::DIRECTORY_KERNEL);
     let gone = format!(r#"call ledger gone '"{}/escrow"'"#, world.network.id(0));
     bank.refuses(gone, "this is in force, but a restore would undo it").await;
     bank.until("check", "orphaned_holds").await;
     let hold = bank.call("ledger holds").await["rows"][0].take();
     assert!(hold["amount"] == -40 && hold["escrow_lost"] == true, "{hold}");
-    bank.ok(format_args!(
-        "call ledger resolve {} '\"release\"' '\"the escrow never decided\"'",
-        hold["hold"]
-    ))
-    .await;
+    let resolve = format!(r#"call ledger resolve {} '"release"' '"the escrow never decided"'"#, hold["hold"]);
+    world.restart(crate::example::DIRECTORY_KERNEL).await;
+    bank.ok(resolve).await;
     assert_eq!(world.account(0).await, (0, 0));
 }
 

@@ -58,7 +58,7 @@ fn put_in_place(network: &Network, kernel: usize) {
 /// The archived network, not yet started.
 fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     let (world, scratch) = unpack_as_a_copy(archive, copies);
-    (0..3).for_each(|kernel| put_in_place(&world.network, kernel));
+    (0..world.network.kernels()).for_each(|kernel| put_in_place(&world.network, kernel));
     (world, scratch)
 }
 
@@ -66,7 +66,8 @@ fn unpack_network(archive: &Path, options: Options) -> (Network, TempDir) {
     let scratch = tempfile::tempdir().unwrap();
     assert!(Command::new("tar").arg("-xf").arg(archive).current_dir(&scratch).status().unwrap().success());
     let root = scratch.path().join("net");
-    let network = Network::create(Options { dir: Some(root.clone()), ..options }).unwrap();
+    let kernels = Network::kernels_in(&root).unwrap().unwrap();
+    let network = Network::create(Options { dir: Some(root.clone()), kernels, ..options }).unwrap();
     share_code(&network.dir(0));
 
     // From 0.6 on, these are the keys that it ran with, and they open its backups.

@@ -85,6 +85,7 @@ async fn a_cursor_is_refused_after_a_restore_that_lost_only_local_changes() {
     let bank = world.at(2);
     world.quiet().await;
     world.network.kill(0);
+    world.network.kill(3);
     bank.ok("backup old").await;
     world.open_unanswered((100, 3, 7)).await;
     let cursor = bank.call("ledger statement").await["next"].take();
@@ -92,6 +93,7 @@ async fn a_cursor_is_refused_after_a_restore_that_lost_only_local_changes() {
     bank.ok("restore old --yes").await;
     world.restart(2).await;
     world.restart(0).await;
+    world.restart(3).await;
     bank.until("call ledger recovery", r#""open":true"#).await;
 
     // Before the numbers have been used again, and after.

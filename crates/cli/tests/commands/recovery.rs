@@ -82,7 +82,12 @@ async fn a_network_file_enrols_every_party_and_no_reference_is_passed_after_a_re
     let (alpha, beta) = (pair.alpha.clone(), pair.beta.clone());
     let directory = "[[vat]]\nkernel = 'alpha'\nname = 'directory'\nmodule = 'example:directory'";
     [&alpha, &beta].iter().for_each(|at| at.put("network.toml", pair.file.clone() + directory));
-    assert!(alpha.run(APPLY).await.out.contains("Enrolled escrow"));
+    assert!(alpha.run(APPLY).await.out.contains("one lost disk would take both"));
+    assert!(beta.run(APPLY).await.out.contains("Enrolled ledger"));
+    for vat in ["escrow", "ledger"] {
+        alpha.enrol_beside(vat).await;
+    }
+    alpha.until("check", "directory_beside").await;
     pair.join().await;
     beta.ok("backup saved").await;
     beta.ok("call ledger open_accounts 1 2 500").await;

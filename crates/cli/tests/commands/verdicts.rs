@@ -83,7 +83,7 @@ async fn an_audit_does_not_pass_for_a_peer_that_lost_its_state_meanwhile() {
     };
     let (audit, ()) = tokio::join!(escrow.run("audit"), lose_state);
     assert_eq!(audit.code, Some(3), "{audit:?}");
-    assert!(audit.out.contains("was not compared") && audit.out.contains("with 1 peer,"), "{audit:?}");
+    assert!(audit.out.contains("was not compared") && audit.out.contains("with 2 peers,"), "{audit:?}");
     assert_eq!(escrow.json("audit").await["unfinished"], json!([]));
 }
 

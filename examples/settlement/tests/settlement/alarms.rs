@@ -72,3 +72,22 @@ fn holds_that_share_an_alarm_keep_it_until_the_last_of_them_ends() {
     world.advance(Duration::from_secs(700));
     market.assert_nothing_frozen();
 }
+
+#[test]
+fn a_directory_on_a_partys_kernel_is_refused_and_a_stored_one_is_an_alarm_until_it_is_left() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW_0_6, LEDGER_0_6);
+    let (bank, ledger) = (market.banks[0], market.ledgers[0]);
+    for kernel in [bank, market.hub] {
+        world.deploy::<Directory>(kernel, "directory", directory::run, ());
+    }
+    let enrol = |kernel: Kernel| ledger.enrol(kernel.address_of("directory"), None).wait();
+    enrol(bank).unwrap();
+    _ = [0, 1].map(|part| market.upgrade(part));
+    assert_eq!(market.alarms(bank), [("directory_beside".to_owned(), 1)]);
+    enrol(bank).unwrap();
+    ledger.gone("directory").wait().unwrap();
+    assert!(enrol(bank).unwrap_err().message().contains("one lost disk would take both"));
+    enrol(market.hub).unwrap();
+    assert_eq!(market.alarms(bank), []);
+}

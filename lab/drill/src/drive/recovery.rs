@@ -45,7 +45,12 @@ pub async fn enrol(site: &Site, kernel: usize, vat: &str, party: Ref) -> Result<
     let Some(home) = site.directory_kernel else { return Ok(()) };
     let (client, safe) = (&site.kernels[kernel].client, format!("recovery key {kernel} {vat}"));
     let address: String = site.board.read(site.machines_of(home), DIRECTORY).await?;
-    client.call::<()>(party, "enrol", &(address, site.board.get::<String>(&safe))).await?;
+    let key = match site.board.get::<String>(&safe) {
+        // A workload has no kernel to spare for the directory, and only a key enrols a party beside it.
+        None if kernel == home => client.call(party, "recovery_key", &()).await?,
+        key => key,
+    };
+    client.call::<()>(party, "enrol", &(address, key)).await?;
     if site.workload.loses(kernel) {
         site.board.post(&safe, &client.call::<String>(party, "recovery_key", &()).await?);
         until(site, kernel, party, Recovery::has_its_log).await?;
