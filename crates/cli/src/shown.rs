@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 use vatkeep_api::operators::{Pass, Role};
-use vatkeep_kernel::admin::{Action, Command, Paging, RESTORED, SHOWN, UrlId, UrlInfo};
+use vatkeep_kernel::admin::{Action, Command, ENDED, Paging, RESTORED, SHOWN, UrlId, UrlInfo};
 
 use crate::console::Console;
 use crate::operator::ask;
@@ -13,6 +13,7 @@ use crate::paging::Pages;
 
 /// Comes before an operator's key, once all that a restore may have hidden has been revoked or kept.
 const SETTLED: &str = "settle the URLs of ";
+const IDS_IN_A_NOTE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Shown {
@@ -28,7 +29,7 @@ pub struct Shown {
 
 impl Shown {
     pub async fn revoke(self, console: &Console, passes: &[Pass]) -> Result<()> {
-        let mut urls = live_urls(console, passes, self.is_lowered || passes[0].withdrawn).await?;
+        let mut urls = live_urls(console, passes, self.is_lowered || passes[0].withdrawn, &self.keep).await?;
         urls.retain(|url| !self.keep.contains(&url.id));
         if urls.is_empty() {
             return Ok(());
@@ -53,7 +54,8 @@ impl Shown {
     }
 }
 
-async fn live_urls(console: &Console, passes: &[Pass], is_due: bool) -> Result<Vec<UrlInfo>> {
+/// Notes those that have ended, unless they are `kept`, since a restore would give them back.
+async fn live_urls(console: &Console, passes: &[Pass], is_due: bool, kept: &[UrlId]) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
@@ -89,9 +91,15 @@ async fn live_urls(console: &Console, passes: &[Pass], is_due: bool) -> Result<V
     for object in shared {
         eprintln!("They shared {}. Any member can import that until its vat revokes it.", printable(&object));
     }
+    let mut ended = BTreeSet::<UrlId>::new();
     for (from, ids) in places {
         let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;
+        ended
+            .extend(ids.iter().filter(|id| !kept.contains(id) && page.rows.iter().all(|url| url.id != **id)));
         live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));
+    }
+    for ids in Vec::from_iter(ended.iter().map(UrlId::to_string)).chunks(IDS_IN_A_NOTE) {
+        console.admin.kernel(Command::Note { what: format!("{ENDED}{}", ids.join(" ")) }).await?;
     }
     if !in_doubt.is_empty() {
         eprintln!(

@@ -36,13 +36,15 @@ const PART_BYTES: usize = 8 << 20;
 #[serde(rename_all = "snake_case")]
 enum Line {
     Revoked(Vec<UrlId>),
+    /// See [`vatkeep_kernel::admin::ENDED`].
+    Ended(Vec<UrlId>),
     Shown(String, Vec<UrlId>),
     /// The history that a boot went on from: see [`Kernel::branches`].
     Follows {
         boot: u64,
         ends: Vec<(u64, u64)>,
     },
-    /// All the URLs at these places that still worked, at some time after that boot.
+    /// All the URLs at these places that still worked, or whose keys did, at some time after that boot.
     Live {
         boot: u64,
         places: Range<u64>,
@@ -136,6 +138,7 @@ pub(crate) fn recall(dir: &Dir, kernel: &mut Kernel) -> Result<()> {
     let mut shown = BTreeSet::new();
     for_each(dir, |line| match line {
         Line::Revoked(urls) => urls.into_iter().for_each(|id| kernel.recall_revocation(id)),
+        Line::Ended(urls) => urls.into_iter().for_each(|id| kernel.recall_end(id)),
         Line::Shown(to, urls) if shown.insert((to.clone(), urls.clone())) => kernel.recall_showing(to, urls),
         Line::Live { boot, places, urls } if later.contains(&boot) => kernel.recall_live_urls(places, &urls),
         _ => {}
@@ -155,9 +158,10 @@ impl Dir {
 
 impl Shared {
     /// At this copy, and at each follower that is in reach, beside the sync of their record.
-    pub fn spread_revocations(self: &Arc<Self>, UrlNews { revoked, shown }: UrlNews) {
+    pub fn spread_revocations(self: &Arc<Self>, UrlNews { revoked, ended, shown }: UrlNews) {
         let revoked = Some(revoked).filter(|urls| !urls.is_empty()).map(Line::Revoked);
-        self.spread(shown.into_iter().map(|(to, urls)| Line::Shown(to, urls)).chain(revoked));
+        let ended = Some(ended).filter(|urls| !urls.is_empty()).map(Line::Ended);
+        self.spread(shown.into_iter().map(|(to, urls)| Line::Shown(to, urls)).chain(revoked).chain(ended));
     }
 
     fn spread(self: &Arc<Self>, lines: impl IntoIterator<Item = Line>) {
@@ -239,13 +243,27 @@ impl Shared {
             save(Line::Follows { boot, ends }).await?;
             let mut next = Some(0);
             while let Some(from) = next {
-                let page = Command::Urls { paging: Paging { from, limit: 1000 } };
-                let Answer::Urls(page) = self.console().command("the kernel", page).await? else {
+                let (console, paging) = (self.console(), Paging { from, limit: 1000 });
+                let Answer::Urls(page) = console.command("the kernel", Command::Urls { paging }).await?
+                else {
                     unreachable!("asked for URLs")
                 };
-                next = page.next;
-                let urls = page.rows.iter().filter(|url| url.local.is_some()).map(|url| url.id).collect();
-                let line = encode([Line::Live { boot, places: from..next.unwrap_or(u64::MAX), urls }]);
+                let Answer::KeyedUrls(keyed) =
+                    console.command("the kernel", Command::KeyedUrls { paging }).await?
+                else {
+                    unreachable!("asked for keyed URLs")
+                };
+                next = page.next.into_iter().chain(keyed.next).min();
+                let (places, mut urls) = (from..next.unwrap_or(u64::MAX), BTreeSet::from_iter(keyed.rows));
+                for url in page.rows {
+                    if url.local.is_some() {
+                        urls.insert(url.id);
+                    } else {
+                        urls.remove(&url.id);
+                    }
+                }
+                urls.retain(|id| places.contains(&id.place()));
+                let line = encode([Line::Live { boot, places, urls }]);
                 self.with_dir(move |dir| append(dir, line.as_bytes())).await?;
             }
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
-pub use crate::record::{Action, Head, RESTORED, SHOWN, UrlId, UrlInfo};
+pub use crate::record::{Action, ENDED, Head, RESTORED, SHOWN, UrlId, UrlInfo};
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
 
@@ -121,6 +121,8 @@ pub enum Command {
     Audit { peer: Option<KernelId>, recount: bool },
     /// [`Answer::Path`]: what keeps an object alive, from a root down to the object.
     Why { object: u64 },
+    /// [`Answer::KeyedUrls`]: those whose keys may still give something, though they have lapsed, unless they are revoked.
+    KeyedUrls { paging: Paging },
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -148,6 +150,7 @@ pub enum Answer {
     Audit(AuditReport),
     Path(Vec<String>),
     Waits(Vec<WaitHistogram>),
+    KeyedUrls(Page<UrlId>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -10,6 +10,8 @@ use vatkeep_wire::{KernelId, Token};
 pub const RESTORED: &str = "start on a backup or a copy of the store";
 /// Comes before the IDs of URLs that a remote operator has been given.
 pub const SHOWN: &str = "was shown ";
+/// Comes before the IDs of URLs that had already ended when they were to be taken back.
+pub const ENDED: &str = "let no restore revive ";
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Action {

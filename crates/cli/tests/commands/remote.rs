@@ -348,6 +348,57 @@ async fn known_issue_a_reference_that_an_operator_shared_outlasts_their_withdraw
 }
 
 #[tokio::test]
+async fn a_url_that_lapsed_before_revocations_were_listed_keeps_its_outcomes_after_a_restore() {
+    restore_from_before_a_lapse(false).await;
+}
+
+#[tokio::test]
+async fn a_url_that_lapsed_before_its_operator_was_withdrawn_gives_only_its_outcomes_after_a_restore() {
+    restore_from_before_a_lapse(true).await;
+}
+
+async fn restore_from_before_a_lapse(is_withdrawn: bool) {
+    let mut shop = Workshop::new();
+    let bank = shop.init("bank").await;
+    let port = [open_port(&mut shop, &bank)];
+    configure(&bank, |config| config.limits.lease_ms = 8000);
+    let mut _running = shop.run(&bank).await;
+    let otto = Person::admit(&shop, &bank, "otto", "operator", &port).await;
+    bank.ok("vat deploy ledger example:ledger").await;
+    let (reader, outcome) = loop {
+        let reader = otto.ok("call ledger reader").await;
+        let reader = serde_json::from_str::<serde_json::Value>(&reader).unwrap()["$ref"].take();
+        let ran = bank.run(format_args!("call {reader} summary --key first")).await;
+        if !ran.err.contains("UnknownUrl") {
+            break (reader, ran.out);
+        }
+    };
+    bank.ok("backup saved").await;
+    let has_lapsed =
+        async || bank.run(format_args!("call {reader} summary")).await.err.contains("UnknownUrl");
+    eventually("its lease ended", has_lapsed).await;
+    let list = bank.0.join("urls.revoked");
+    if is_withdrawn {
+        bank.ok("operator withdraw otto --yes").await;
+    } else {
+        // As 0.6 leaves it.
+        bank.ok("stop").await;
+        fs::write(&list, "").unwrap();
+        _running = shop.run(&bank).await;
+    }
+    let line = if is_withdrawn { "ended" } else { "listed" };
+    crate::harness::eventually_within(20, async || fs::read_to_string(&list).unwrap().contains(line)).await;
+    bank.ok("stop").await;
+    bank.ok("restore saved --yes").await;
+    let _running = shop.run(&bank).await;
+
+    if is_withdrawn {
+        bank.refuses(format_args!("url pin {reader}"), "UnknownUrl").await;
+    }
+    assert_eq!(bank.ok(format_args!("call {reader} summary --key first")).await, outcome.trim());
+}
+
+#[tokio::test]
 async fn a_root_that_an_admin_was_shown_after_the_backup_is_revoked_after_its_restore() {
     let mut shop = Workshop::new();
     let bank = shop.init("bank").await;

@@ -200,6 +200,7 @@ impl Kernel {
             Command::Actions { paging } => Answer::Actions(self.survey().list_actions(paging)),
             Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
             Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
+            Command::KeyedUrls { paging } => Answer::KeyedUrls(self.survey().list_keyed_urls(paging)),
             _ => return Ok(None),
         }))
     }
@@ -220,7 +221,7 @@ impl Kernel {
             Command::Note { .. } if self.is_space_low() => return refuse("the disk is full"),
             Command::Note { ref what } => {
                 self.record_action(crate::clipped(what).into());
-                self.note_any_showing(what);
+                self.note_any_urls(what);
                 Answer::Done
             }
             Command::Audit { peer, recount } => {

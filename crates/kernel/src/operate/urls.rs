@@ -6,7 +6,7 @@ use vatkeep_wire::Token;
 
 use super::{Deed, listings::MAX_PAGE_ROWS, survey::Survey};
 use crate::{
-    admin::{Page, Paging, SHOWN, UrlId, UrlInfo},
+    admin::{ENDED, Page, Paging, SHOWN, UrlId, UrlInfo},
     state::{Kind, Slot, Url},
 };
 
@@ -14,6 +14,8 @@ use crate::{
 #[derive(Default)]
 pub struct UrlNews {
     pub revoked: Vec<UrlId>,
+    /// See [`ENDED`].
+    pub ended: Vec<UrlId>,
     /// With the operator who saw them.
     pub shown: Vec<(String, Vec<UrlId>)>,
 }
@@ -24,11 +26,13 @@ impl crate::Kernel {
         self.clients.url_news.take()
     }
 
-    pub(super) fn note_any_showing(&mut self, what: &str) {
-        if let Some((urls, to)) = what.strip_prefix(SHOWN).zip(self.operator.acting.clone()) {
-            let urls = urls.split_whitespace().flat_map(str::parse).collect();
-            self.clients.url_news.borrow_mut().shown.push((to, urls));
-        }
+    pub(super) fn note_any_urls(&mut self, what: &str) {
+        let ids = |prefix| {
+            Some(Vec::from_iter(what.strip_prefix(prefix)?.split_whitespace().flat_map(str::parse::<UrlId>)))
+        };
+        let mut news = self.clients.url_news.borrow_mut();
+        news.shown.extend(self.operator.acting.clone().zip(ids(SHOWN)));
+        news.ended.extend(ids(ENDED).unwrap_or_default());
     }
 
     /// For a store that may be from before they were shown. It may wait for the disk.
@@ -43,17 +47,28 @@ impl crate::Kernel {
     /// Revokes every other URL at these places. It may wait for the disk.
     pub fn recall_live_urls(&mut self, places: Range<u64>, live: &BTreeSet<UrlId>) {
         let (Some(first), mut gone) = (UrlId::first_at(places.start), Vec::new()) else { return };
-        self.survey().clients.rows().urls.scan(&first, |&token, _| {
-            let id = Some(UrlId::of(token)).filter(|id| places.contains(&id.place()));
-            gone.extend(id.filter(|id| !live.contains(id)));
-            id.is_some()
-        });
+        for keyed in [false, true] {
+            self.survey().scan_urls(keyed, first, |token, _| {
+                let id = Some(UrlId::of(token)).filter(|id| places.contains(&id.place()));
+                gone.extend(id.filter(|id| !live.contains(id)));
+                id.is_some()
+            });
+        }
         gone.into_iter().for_each(|id| self.recall_revocation(id));
+    }
+
+    /// For a store that may be from before that URL ended. Its keys keep their outcomes. It may wait for the disk.
+    pub fn recall_end(&mut self, id: UrlId) {
+        if let Some(token) = self.survey().find_url(id)
+            && self.with_clients(|clients| clients.pin(token).map(|_| clients.end_lease(token))).is_ok()
+        {
+            self.record_action(format!("end {id} again, after a restore"));
+        }
     }
 
     /// For a store that may be from before that URL was revoked. It may wait for the disk.
     pub fn recall_revocation(&mut self, id: UrlId) {
-        if let Some(token) = self.survey().find_url(id)
+        if let Some(token) = self.survey().find_url(id).or_else(|| self.survey().find_url_among(true, id))
             && self.with_clients(|clients| clients.revoke_url(token)).is_ok()
         {
             self.record_action(format!("revoke {id} again, after a restore"));
@@ -62,31 +77,55 @@ impl crate::Kernel {
 }
 
 impl Survey<'_> {
+    /// Those that have a row, or else those that have keys, whether or not they have lapsed.
+    fn scan_urls(&mut self, keyed: bool, first: Token, mut take: impl FnMut(Token, Url) -> bool) {
+        if keyed {
+            let url = Url { target: None, lease: None };
+            self.clients.rows().url_keys.scan(&first, |&token, _| take(token, url));
+        } else {
+            self.clients.rows().urls.scan(&first, |&token, url| take(token, *url));
+        }
+    }
+
     pub(super) fn find_url(&mut self, id: UrlId) -> Option<Token> {
+        self.find_url_among(false, id)
+    }
+
+    fn find_url_among(&mut self, keyed: bool, id: UrlId) -> Option<Token> {
         let mut found = None;
-        self.clients.rows().urls.scan(&UrlId::first_at(id.place())?, |&token, _| {
+        self.scan_urls(keyed, UrlId::first_at(id.place())?, |token, _| {
             found = Some(token).filter(|&token| UrlId::of(token) == id);
             found.is_none() && UrlId::of(token).place() == id.place()
         });
         found
     }
 
-    /// A page goes past its limit to finish a place.
     pub(super) fn list_urls(&mut self, paging: Paging) -> Page<UrlInfo> {
+        let Page { rows, next } = self.page_of_urls(false, paging);
+        Page { rows: rows.into_iter().map(|(id, url)| self.describe_url(id, url)).collect(), next }
+    }
+
+    pub(super) fn list_keyed_urls(&mut self, paging: Paging) -> Page<UrlId> {
+        let Page { rows, next } = self.page_of_urls(true, paging);
+        Page { rows: rows.into_iter().map(|(id, _)| id).collect(), next }
+    }
+
+    /// A page goes past its limit to finish a place.
+    fn page_of_urls(&mut self, keyed: bool, paging: Paging) -> Page<(UrlId, Url)> {
         let limit = (paging.limit as usize).clamp(1, MAX_PAGE_ROWS);
         let (mut urls, mut next) = (Vec::<(UrlId, Url)>::new(), None);
         if let Some(first) = UrlId::first_at(paging.from) {
-            self.clients.rows().urls.scan(&first, |&token, url| {
+            self.scan_urls(keyed, first, |token, url| {
                 let id = UrlId::of(token);
                 if urls.len() >= limit && urls[urls.len() - 1].0.place() != id.place() {
                     next = Some(id.place());
                 } else {
-                    urls.push((id, *url));
+                    urls.push((id, url));
                 }
                 next.is_none()
             });
         }
-        Page { rows: urls.into_iter().map(|(id, url)| self.describe_url(id, url)).collect(), next }
+        Page { rows: urls, next }
     }
 
     fn describe_url(&mut self, id: UrlId, Url { target, lease }: Url) -> UrlInfo {
