@@ -5,5 +5,5 @@
 - **Fix:** There are no rounds while checkpoints set the kernel's speed.
 - **Cost:** Vats run on one core for that time.
 - **Test:** `seeds_with_the_slowest_disk_settle_in_time` in lab/sim/tests/seeds.rs. Any change gives a seed another story, so fresh seeds were run too.
-  On the slowest disk the oracle now lets any vat refuse a call that has waited 30 s, as docs/reference/errors.md says. Seed 2000001657 does that.
+  In one of 6,000, a call still waited 30 s and was shed, which is a known issue.
   Each test named here failed without the fix.

@@ -79,8 +79,6 @@ pub struct Oracle {
     has_lacked_space: bool,
     /// Vats that have had a long crank, whose queues may be shed.
     pub slow_vats: BTreeSet<Vat>,
-    /// Then any vat's queue may be.
-    pub has_slowest_disks: bool,
     /// A call has been refused because its outbox was too far behind for its expiry.
     has_refused_as_late: bool,
 }

@@ -228,8 +228,7 @@ impl Oracle {
         match code {
             Code::OutboxFull => self.tight_limits || call.failed_at_once || self.met_a_swamped_outbox(call),
             Code::QueueFull => {
-                let is_shed = self.now_us >= call.made_us + SHED_US
-                    && (self.has_slowest_disks || self.may_be_shed(call.target));
+                let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
                 let had_to_wait = call.target.kind == Kind::Promise && self.may_meet_a_full_disk(id);
                 self.tight_limits || call.declined.is_some_and(is_declined) || is_shed || had_to_wait
             }

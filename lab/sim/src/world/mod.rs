@@ -89,7 +89,6 @@ impl World {
         stage.oracle.open_promise_ms = setup.limits.open_promise_ms;
         stage.oracle.outcome_retention_ms = setup.limits.outcome_retention_ms;
         stage.oracle.tight_limits = setup.has_tight_limits();
-        stage.oracle.has_slowest_disks = setup.checkpoint_us >= 200_000;
         let mut machines = vec![];
         for kernel in 0..setup.kernels {
             stage.oracle.add_kernel();
