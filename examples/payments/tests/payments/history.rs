@@ -44,8 +44,8 @@ fn every_period_of_a_statement_is_in_the_ledgers_order_and_its_cursor_skips_noth
     assert!(lines.iter().map(|it| OPENING - it.balance).eq(0..14), "{lines:?}");
     let times = || lines.iter().map(|it| it.at);
     for (since, before) in times().flat_map(|since| times().map(move |before| (since, before))) {
-        let mut some = vec![];
-        while read_on(Some(Period { since, before }), &mut None, &mut some) {}
+        let (mut after, mut some) = (None, vec![]);
+        while read_on(Some(Period { since, before }), &mut after, &mut some) {}
         assert!(some.iter().eq(lines.iter().filter(|it| (since..before).contains(&it.at))));
     }
 }
