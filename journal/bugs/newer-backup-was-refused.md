@@ -6,3 +6,5 @@
 - **Cost:** A round trip in each recovery, or 2 s if one of those is away. An escrow that is too old for one ledger, or that one lies to, serves no other until `open_without`.
 - **Test:** `a_backup_that_is_too_old_gives_up_no_newer_one_without_the_operators_word`, whose first case failed before the fix.
 - **Left:** If only a counterparty that was not heard has pruned, the party goes on and may decide tries. The newer backup must then be refused.
+  The independent test of the fixes showed that on real processes. Having a ledger wait for every escrow cured its case, but broke two tests of recovery:
+  a `gone` in its log is fetched only after the epoch, so it waited for ever for that escrow. That was undone. Still to try: read the log before the epoch.

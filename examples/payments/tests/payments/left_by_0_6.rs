@@ -87,9 +87,13 @@ impl<'w> Old<'w> {
     }
 
     fn upgrade(&self) {
+        self.upgrade_from(0);
+    }
+
+    fn upgrade_from(&self, first: usize) {
         let vats =
             ["ledger bank", "ledger bank screen questions", "ledger bank arbiter", "escrow hub", "directory"];
-        for (kernel, vats) in self.kernels().into_iter().zip(vats) {
+        for (kernel, vats) in self.kernels().into_iter().zip(vats).skip(first) {
             vats.split(' ').for_each(|it| self.scheme.world.upgrade(kernel, it, modules(it)[1], ()).unwrap());
         }
     }
@@ -279,4 +283,42 @@ fn known_issue_a_request_whose_alias_moved_under_0_6_cannot_be_repeated() {
     payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
     old.upgrade();
     payee.request(request).wait().map_err(code).unwrap();
+}
+
+/// A payroll's row waits for its screening through the upgrade, and is then sent under another spelling.
+fn respell_a_row_of_0_6(is_restored: bool) {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let [payer, payee, _] = old.scheme.banks;
+    payee.set_aliases(vec![alias("di", 3, "Di")]).wait().unwrap();
+    let backup = world.backup(old.scheme.kernels[0]);
+    payer.pay(order("march/000000000000000a", "di@south", 300));
+    old.worker.next().wait().unwrap();
+    if is_restored {
+        world.restore(old.scheme.kernels[0], &backup);
+    }
+    world.upgrade(old.scheme.kernels[0], "ledger", built::LEDGER, ()).unwrap();
+    world.upgrade(old.scheme.kernels[0], "bank", bank::run, ()).unwrap();
+    old.upgrade_from(1);
+    world.advance(Duration::from_secs(2));
+    payer.pay_row(order_to("march/000000000000000b", "south", 3, 300), None);
+    world.advance(Duration::from_secs(1));
+    for question in old.worker.next().wait().unwrap() {
+        old.worker.answer(question, "accept").wait().unwrap();
+    }
+    world.run();
+    let paid = old.scheme.ledgers[1].balance(3).wait().unwrap().balance - OPENING;
+    assert_eq!(paid, 300, "the payee got {paid}");
+}
+
+#[test]
+#[should_panic = "the payee got 600"]
+fn known_issue_a_pending_row_of_0_6_is_paid_again_under_another_spelling() {
+    respell_a_row_of_0_6(false);
+}
+
+#[test]
+#[should_panic = "the payee got 600"]
+fn known_issue_a_pending_row_of_0_6_is_paid_again_after_a_restore() {
+    respell_a_row_of_0_6(true);
 }

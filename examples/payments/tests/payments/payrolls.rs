@@ -59,3 +59,23 @@ fn a_row_that_was_short_of_funds_leaves_its_payee_to_another_account_after_a_res
     let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
     assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
 }
+
+#[test]
+#[should_panic = "under_way"]
+fn known_issue_a_failed_row_keeps_its_payee_if_a_restore_loses_its_last_note() {
+    for steps in 0..60 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        let paying = bank.pay_row(Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 5000) }, None);
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(scheme.kernels[0], scheme.directory);
+        if fate(paying.wait()) == "later: insufficient_funds" {
+            scheme.restore(&backups);
+            world.heal();
+            world.advance(A_WHILE);
+            let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+            assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
+        }
+    }
+}

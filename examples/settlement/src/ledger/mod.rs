@@ -148,9 +148,8 @@ pub struct Ledger {
     /// One row, once those are noted: the floor until then.
     #[map(name = "items_floor")]
     items_floor: Map<u8, Time>,
-    /// When each account got its first control.
-    #[map(name = "counts_from")]
-    counts_from: Map<u64, Time>,
+    #[map(name = "first_controls")]
+    first_controls: Map<u64, controls::FirstControl>,
     /// What each [offer](offers) holds, by account and try.
     #[map(name = "offers")]
     offers: Map<(u64, TryName), i64>,

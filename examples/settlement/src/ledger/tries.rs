@@ -415,13 +415,17 @@ impl Ledger {
         for &Move { leg, account, amount } in &share.moves {
             // What was paid before the account's first control counts for no day.
             let dated =
-                session.dated.map(|at| if Some(at) < self.counts_from.get(&account) { Time(0) } else { at });
-            let Some(balance) = self.accounts.update(&account, |funds| {
-                funds.end_and_count(account, amount, decision, dated, &mut self.counted_at)
+                session.dated.map(|at| if self.predates_controls(account, at) { Time(0) } else { at });
+            let Some((balance, has_controls)) = self.accounts.update(&account, |funds| {
+                let balance = funds.end_and_count(account, amount, decision, dated, &mut self.counted_at);
+                (balance, funds.controls.is_some())
             }) else {
                 session.lacks_an_account = true;
                 continue;
             };
+            if has_controls && amount < 0 && dated.is_none() {
+                self.correct_first_control(account);
+            }
             match mandate.as_deref() {
                 None => {}
                 own if own == session.mandate() => session.sums.end(amount, decision),

@@ -166,3 +166,42 @@ fn known_issue_a_line_moves_if_only_the_lost_disk_had_its_time() {
         );
     }
 }
+
+/// What an account that paid 90 has paid after a restore, if it got its first control under a fast clock.
+fn paid_after_a_fast_clock(backup_has_control: bool, is_directory_away: bool, wait: Duration) -> u64 {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (bank, ledger) = (market.banks[0], market.ledgers[0]);
+    let without = back_up(&world, &[bank]);
+    let day_starts_ms = (u128::from(world.now().0 - 60_000) % DAY.as_millis()) as u32;
+    world.skew_clock(bank, 3_600_000);
+    ledger.limit_account(1, ledger::Limits { payment: None, day: Some(100), day_starts_ms }).wait().unwrap();
+    world.skew_clock(bank, 0);
+    let with = back_up(&world, &[bank]);
+    if is_directory_away {
+        world.cut(bank, market.home);
+    }
+    market.pay("x", 90);
+    world.advance(wait);
+    restore(&world, if backup_has_control { &with } else { &without });
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(recovery(ledger).open);
+    ledger.controls(1).wait().unwrap().paid_today
+}
+
+#[test]
+fn a_restore_counts_what_was_paid_since_a_control_that_a_fast_clock_dated() {
+    let (short, long) = (Duration::from_secs(1), DAY / 12);
+    for case @ (has_control, is_away, wait) in
+        [(true, false, short), (true, true, long), (false, false, long), (false, true, short)]
+    {
+        assert_eq!(paid_after_a_fast_clock(has_control, is_away, wait), 90, "{case:?}");
+    }
+}
+
+#[test]
+#[should_panic = "the count is short"]
+fn known_issue_a_restore_forgets_payments_if_the_directory_never_heard_that_a_clock_was_fast() {
+    assert_eq!(paid_after_a_fast_clock(false, true, DAY / 12), 90, "the count is short");
+}

@@ -222,3 +222,38 @@ fn a_backup_that_is_too_old_gives_up_no_newer_one_without_the_operators_word() {
         assert_eq!(recovery(party).waits_for.is_empty(), !insists);
     }
 }
+
+/// Restores a backup that is too old while the hub and the banks are apart, and then the newer one that it asks for.
+fn restore_a_newer_backup_after_a_cut(is_escrow: bool) {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (kernel, party, other) = match is_escrow {
+        true => {
+            (market.hub, world.remote(market.escrow.reference().cast()), market.banks[0].address_of("ledger"))
+        }
+        false => (market.banks[0], market.ledgers[0], market.hub.address_of("escrow")),
+    };
+    let old = back_up(&world, &[kernel]);
+    market.pay("x", 1);
+    let new = back_up(&world, &[kernel]);
+    market.prune_all();
+    market.banks.iter().for_each(|it| world.cut(market.hub, *it));
+    restore(&world, &old);
+    world.heal();
+    world.advance(A_WHILE);
+    assert_waits(party, &other, "restore a newer backup");
+    restore(&world, &new);
+    assert_eq!(recovery(party).waits_for, []);
+}
+
+#[test]
+#[should_panic = "earlier restore gave up"]
+fn known_issue_a_ledger_refuses_a_newer_backup_if_the_escrow_that_pruned_was_away() {
+    restore_a_newer_backup_after_a_cut(false);
+}
+
+#[test]
+#[should_panic = "earlier restore gave up"]
+fn known_issue_an_escrow_refuses_a_newer_backup_if_the_ledger_that_pruned_was_away() {
+    restore_a_newer_backup_after_a_cut(true);
+}

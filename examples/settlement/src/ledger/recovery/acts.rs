@@ -128,9 +128,7 @@ impl Ledger {
                 self.part_with(&party);
             }
             Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
-            Act::CountsFrom(account, at) => {
-                self.counts_from.insert(&account, &self.counts_from.get(&account).unwrap_or(at))
-            }
+            Act::CountsFrom(account, at) => self.date_first_control(account, at),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }
         Ok(1)
