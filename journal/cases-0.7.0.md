@@ -20,6 +20,7 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 | assumptions/05 | Not adapted. It says "BUG" because `check` names its old test vat as one to rebuild. |
 | clients/05 | The other copies' client ports are closed to it. Otherwise its payers find the new leader, and go on with all 80,000 payments. |
 | ledgers/09 | Not adapted. It waits for `file` to show the refusals, which now gives an error while the directory lacks them. |
+| record/13 | Not adapted. |
 | stress/04 | Not adapted. The trace stops with an alarm, and the cycle stays. |
 
 ## Seen or read, with no test yet
@@ -30,4 +31,10 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - Pacing can make a deadline 15 s late. A cursor from a lost history may be refused without saying where the histories part. The documents promise no check that escrows `split` alike.
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.
-- A newer backup is still refused after one that was too old, if the counterparty that had pruned was away, or not among the 16 that are asked first.
+- A restore revives a URL that 0.6 revoked, if 0.7 has yet to lead, or one that had lapsed when 0.6 withdrew its operator. It revives any if `urls.revoked` is lost too.
+- A paid request that 0.6 lost in a restore gets `id_used` once its line is pruned.
+- The program of 0.6 opens a store that 0.7 has written, since the format's number is the same though rows have grown. What it then drops has not been tested.
+- A TypeScript constant's stored copy is missed in a `Map` or `Set` that the call has filled.
+- After an arbiter's restore, `outcome` says `pending` at once, and does not wait.
+- Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
+- Simulator seed 2040000253 fails, since the oracle takes an `OutboxFull` that ran for shedding.
