@@ -1,5 +1,7 @@
 //! A message arrives as its type means it to, and its size is paid for once.
 
+use std::cell::Cell;
+
 use vatkeep_sdk::{
     prelude::*,
     serde::{Deserialize, Deserializer, Serialize, Serializer},
@@ -10,7 +12,12 @@ use crate::variants::Sum;
 
 vat!(Till);
 
+thread_local! {
+    static MASKED: Cell<usize> = const { Cell::new(0) };
+}
+
 fn mask<S: Serializer>(card: &str, to: S) -> Result<S::Ok, S::Error> {
+    MASKED.set(MASKED.get() + 1);
     to.serialize_str(&"*".repeat(card.len()))
 }
 
@@ -97,6 +104,12 @@ impl Till {
 
     pub fn hear(&self, _event: Event) {}
 
+    pub async fn tell_many(this: Ref<Self>) {
+        let event = Event::Charged { card: "4".repeat(10_000), sum: Sum::Euros(5) };
+        (0..200).for_each(|_| _ = this.hear(&event));
+        sleep(Duration::from_secs(60)).await;
+    }
+
     pub fn page(&self) -> String {
         "x".repeat(1 << 20)
     }
@@ -156,6 +169,16 @@ fn known_issue_a_tagged_f32_may_become_infinite() {
     }
     let heard = till(&World::new()).call::<()>("hear", (Rated { rate: 1e300 },)).wait();
     assert!(heard.is_err(), "1e300 was taken for an f32");
+}
+
+#[test]
+fn a_replay_does_not_check_again_what_its_call_has_sent() {
+    let world = World::new();
+    let told = till(&world).tell_many();
+    world.run();
+    assert!(MASKED.take() >= 200);
+    told.wait().unwrap();
+    assert!(MASKED.get() <= 200, "{}", MASKED.get());
 }
 
 #[test]

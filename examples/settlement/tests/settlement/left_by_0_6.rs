@@ -61,3 +61,21 @@ fn a_refund_of_what_0_6_began_beside_a_ledger_outlasts_a_restore() {
         assert_eq!(market.outcome("x"), Some(Outcome::Refunded));
     }
 }
+
+#[test]
+fn a_deal_that_0_6_began_and_that_was_funded_after_the_backup_outlasts_a_restore() {
+    let world = sandboxed();
+    let market = beside_in_0_6(&world);
+    market.pay("first", 1);
+    world.cut(market.hub, market.banks[1]);
+    let _keeper = market.offer(market.swap("x", 10), "keeper");
+    (0..3).for_each(|part| market.upgrade(part));
+    assert!(!market.is_funded("x"));
+    let backups = back_up(&world, &[market.hub]);
+    world.heal();
+    world.advance(Duration::from_secs(2));
+    assert!(market.is_funded("x"));
+    restore(&world, &backups);
+    world.advance(A_WHILE);
+    assert!(market.is_funded("x"), "the deal was dropped: {:?}", market.outcome("x"));
+}

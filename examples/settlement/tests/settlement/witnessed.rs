@@ -403,3 +403,20 @@ fn known_issue_an_escrow_with_no_ledger_elsewhere_loses_its_settlements_with_its
     restore(&world, &backups);
     assert!(market.outcome("x").is_some(), "the settlement is lost");
 }
+
+#[test]
+fn if_all_forget_that_its_only_deal_was_freed_an_account_that_spent_the_money_refunds_it() {
+    let world = World::new();
+    let market = beside(&world);
+    let spare = market.spare();
+    let keeper = market.offer(market.swap("off", 1000), "keeper");
+    assert!(market.is_funded("off"));
+    let backups = back_up(&world, &market.banks);
+    keeper.refuse().wait().unwrap();
+    world.run();
+    spare.pay("rent", 500);
+    restore(&world, &backups);
+    world.advance(A_WHILE);
+    assert_eq!(market.outcome("off"), Some(Outcome::Refunded));
+    assert!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows.is_empty());
+}
