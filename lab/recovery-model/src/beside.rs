@@ -128,9 +128,6 @@ impl Model<'_> {
                     Held => Held,
                     _ => Dropped,
                 };
-                if !is_only_hold && self.spendable(me) < 0 {
-                    w.ghost.in_company.add(t);
-                }
                 w.slots[slot].revived[t].remove(ledger);
                 self.count_vote(w, slot, t, ledger, vote);
             }

@@ -179,8 +179,10 @@ impl Model<'_> {
             let is_back = |&t: &usize| {
                 let was_freed = w.ghost.ends[t].meets(Set::of([Refunded as usize, Dropped as usize]));
                 self.scenario.requests[t].mode == Mode::When
-                    && matches!(me.store.records[t], Held | Committed)
-                    && (me.store.records[t] == Held || w.ghost.in_company.has(t))
+                    && me.store.records[t] == Held
+                    && !w.slots[..PARTIES]
+                        .iter()
+                        .any(|it| it.yes[t].has(ledger) || it.store.records[t] == Committed)
                     && was_freed
                     && self.is_excused(w, t)
             };

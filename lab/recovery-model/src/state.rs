@@ -187,8 +187,6 @@ pub struct Ghost {
     pub said_committed: Set,
     pub said_refunded: Set,
     pub said_funded: Set,
-    /// The deals whose holds were confirmed while their accounts had others.
-    pub in_company: Set,
     /// The tries that an open ledger has been told to debit with no hold.
     pub unheld: Set,
     /// The ledgers that have opened without an absentee's records of debits.

@@ -14,6 +14,7 @@ fn the_small_scenarios_have_no_violation() {
         "forgotten-successor",
         "false-book",
         "mesh-when",
+        "mesh-forgotten",
         "mesh-credit",
         "mesh-deal-3",
         "inside-1",
