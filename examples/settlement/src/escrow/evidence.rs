@@ -69,11 +69,13 @@ impl Try {
         result
     }
 
-    /// A restore loses count of how long a deal has waited, so that goes by the wall clock. The first date stands.
+    /// A restore loses count of how long a deal has waited, so that goes by the wall clock. The earliest date stands.
     pub fn date_deal(&mut self, at: Time) {
         let ms = at.0.saturating_sub(self.terms.submitted.0);
-        if self.decided_at().is_none() {
-            self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms });
+        match self.timeline.iter_mut().find(|it| it.part == DECISION) {
+            _ if !self.has_when => {}
+            Some(decision) => decision.ms = decision.ms.min(ms),
+            None => self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms }),
         }
     }
 
@@ -92,14 +94,14 @@ impl Try {
         self.applied[part] = at;
     }
 
-    /// The lines that were lost with the escrow were written just after another kernel had the end.
+    /// The lines that were lost with the escrow were written just after the first other kernel had the end.
     pub fn date_beside(&mut self, at: Time) {
         self.date_deal(at);
         for part in 0..self.progress.len() {
             if (self.witnessed.is_some() || self.progress[part].duties.ends_last)
-                && self.applied_at(part).is_none()
+                && self.progress[part].stage != Stage::Done
             {
-                self.note_applied(part, at);
+                self.note_applied(part, self.applied_at(part).map_or(at, |other| other.min(at)));
             }
         }
     }

@@ -270,7 +270,9 @@ impl Escrow {
                 continue;
             };
             it.attempt.time_answer(part, now);
-            times.iter().for_each(|times| it.attempt.note_applied(part, times.of(place)));
+            if let (Some(times), Some(End::Committed)) = (&times, it.attempt.end) {
+                it.attempt.note_applied(part, times.of(place));
+            }
             let before = it.attempt.progress[part].stage;
             match said {
                 Ok(Some((_, Objection::Screening)))

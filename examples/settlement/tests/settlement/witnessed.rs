@@ -404,6 +404,123 @@ fn known_issue_an_escrow_with_no_ledger_elsewhere_loses_its_settlements_with_its
     assert!(market.outcome("x").is_some(), "the settlement is lost");
 }
 
+impl Enrolled<'_> {
+    /// Restores the escrow's kernel, which hears last from `last`. The line may have waited a second for a silent ledger.
+    #[track_caller]
+    fn assert_line_keeps_its_time(&self, backups: &[(Kernel, vatkeep_testkit::Backup)], last: Kernel) {
+        let before = statement(self.ledgers[0]).pop().unwrap();
+        self.world.cut(self.hub, last);
+        restore(self.world, backups);
+        self.world.heal();
+        self.world.advance(3 * A_WHILE);
+        let after = statement(self.ledgers[0]).pop().unwrap();
+        assert_eq!([before.id.as_deref(), after.id.as_deref()], [Some("x"); 2]);
+        assert!(
+            after.at <= before.at && before.at.unwrap().0 - after.at.unwrap().0 <= 1000,
+            "its line has moved from {:?} to {:?}",
+            before.at,
+            after.at
+        );
+    }
+}
+
+#[test]
+fn a_line_beside_the_escrow_keeps_its_time_though_a_late_ledger_reports_first() {
+    let world = World::new();
+    let market = beside(&world);
+    let [far] = world.kernels();
+    let third = world.deploy::<Ledger>(far, "ledger", ledger::run, ());
+    third.open_accounts(1, 1, OPENING, None).wait().unwrap();
+    market.enrol(third, None);
+    let teller = market.escrow.connect("yonder", third.reference().cast()).wait().unwrap();
+    let backups = back_up(&world, &[market.hub]);
+    let legs = [(market.tellers[0], -20), (market.tellers[1], 10), (teller, 10)];
+    world.cut(market.hub, market.banks[1]);
+    market.escrow.settle(Settlement::new("x", legs.map(|(it, amount)| Leg::new(it, 1, amount)).to_vec()));
+    world.run();
+    world.heal();
+    world.cut(market.hub, far);
+    world.advance(A_WHILE);
+    world.heal();
+    world.advance(A_WHILE);
+    for last in [market.banks[1], far] {
+        market.assert_line_keeps_its_time(&backups, last);
+    }
+}
+
+#[test]
+fn a_line_keeps_its_time_though_a_late_witness_reports_first() {
+    let world = World::new();
+    let market = beside(&world);
+    let far = market.with_third();
+    let backups = back_up(&world, &[market.hub]);
+    world.cut(market.hub, market.banks[1]);
+    market.escrow.settle(market.inside("x", 10));
+    world.advance(Duration::from_secs(5));
+    world.heal();
+    world.advance(A_WHILE);
+    for last in [far, market.banks[1]] {
+        market.assert_line_keeps_its_time(&backups, last);
+    }
+}
+
+#[test]
+fn a_line_keeps_its_time_through_the_loss_of_the_witness_and_then_of_the_bank() {
+    for skew in [0, 5000, -5000] {
+        let world = World::new();
+        let market = beside(&world);
+        world.skew_clock(market.banks[1], skew);
+        world.advance(A_WHILE);
+        let (own, of_witness) = (back_up(&world, &[market.hub]), back_up(&world, &[market.banks[1]]));
+        assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+        world.advance(A_WHILE);
+        for _ in 0..2 {
+            restore(&world, &of_witness);
+            market.assert_line_keeps_its_time(&own, market.home);
+        }
+    }
+}
+
+#[test]
+fn a_line_never_gets_the_time_of_its_hold() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backups = back_up(&world, &[market.banks[1]]);
+    let keepers = ["a", "b"].map(|id| market.offer(market.swap(id, 1), id));
+    world.run();
+    // So that its reserve shares a batch with a commit.
+    world.cut(market.hub, market.banks[1]);
+    for keeper in keepers {
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.advance(Duration::from_secs(3));
+    }
+    let keeper = market.offer(market.swap("x", 10), "x");
+    world.run();
+    world.heal();
+    world.advance(A_WHILE);
+    world.cut(market.hub, market.banks[1]);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    world.run();
+    restore(&world, &backups);
+    world.heal();
+    world.advance(A_WHILE);
+    let [paid, received] = market.ledgers.map(|it| statement(it).pop().unwrap());
+    assert_eq!(received.id.as_deref(), Some("x"));
+    assert!(received.at >= paid.at, "{:?} is before {:?}", received.at, paid.at);
+}
+
+#[test]
+#[should_panic = "its line has moved"]
+fn known_issue_a_line_moves_by_the_error_of_a_clock_that_was_out_of_reach() {
+    let world = World::new();
+    let market = beside(&world);
+    world.skew_clock(market.banks[1], -5000);
+    world.advance(A_WHILE);
+    let backups = back_up(&world, &[market.hub]);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    market.assert_line_keeps_its_time(&backups, market.banks[1]);
+}
+
 #[test]
 fn if_all_forget_that_its_only_deal_was_freed_an_account_that_spent_the_money_refunds_it() {
     let world = World::new();

@@ -59,11 +59,18 @@ impl Escrow {
     fn dated_page(&self, ledger: &str, entries: &[Booked]) -> Option<Bytes> {
         let lead = self.leads.get(ledger).unwrap_or(0);
         let date = |entry: &Booked| match *entry {
-            Booked::End { number, end: End::Committed, .. }
-            | Booked::Try { number, end: Some((End::Committed, _)), .. } => {
-                let attempt = self.attempt(number)?;
-                let decided = || Some(Time(attempt.decided_at()?.0.saturating_add_signed(lead)));
-                Some((number, attempt.applied_at(attempt.part_at(ledger)?).or_else(decided)?))
+            Booked::End { number, .. } | Booked::Try { number, end: Some(_), .. } => {
+                let attempt = self.attempt(number).filter(|it| it.end == Some(End::Committed))?;
+                let by_its_clock = |at: Time| Time(at.0.saturating_add_signed(lead));
+                let applied = match attempt.part_at(ledger) {
+                    Some(part) => attempt.applied_at(part),
+                    // A witness had the fact just before the first line.
+                    None => (0..attempt.applied.len())
+                        .filter_map(|it| attempt.applied_at(it))
+                        .min()
+                        .map(by_its_clock),
+                };
+                Some((number, applied.or_else(|| attempt.decided_at().map(by_its_clock))?))
             }
             _ => None,
         };

@@ -217,10 +217,15 @@ impl Escrow {
             let is_pruned = terms.parts.iter().any(|it| self.forgotten.get(&it.ledger) >= Some(number));
             (!is_pruned).then(|| self.lost_try(number, id, terms))?
         } else {
-            self.in_hand(number).filter(|_| self.unjudged.contains(&number))?
+            self.in_hand(number)?
         };
-        fact.into_iter().for_each(|end| it.attempt.end_as(end));
         at.into_iter().for_each(|at| it.attempt.date_beside(at));
+        if !is_new && !self.unjudged.contains(&number) {
+            // The witness on whose word it was judged may have had the fact later.
+            self.tries.insert(&number, &it.attempt.to_row());
+            return None;
+        }
+        fact.into_iter().for_each(|end| it.attempt.end_as(end));
         it.attempt.note_witness(fact, ledger);
         self.index_try(ledger, number);
         if is_new {
