@@ -38,3 +38,10 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - After an arbiter's restore, `outcome` says `pending` at once, and does not wait.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
 - Simulator seed 2040000253 fails, since the oracle takes an `OutboxFull` that ran for shedding.
+
+## Read in the latest fixes to the kernel, and not tried
+
+- `policy/holding_back.rs` holds a backlog only if its calls average under 0.4 ms, and a pause inflates that average. While it holds, the peer's whole stream waits.
+- One slow drain lowers an outbox's limit to as little as 1/256, and only another timed backlog raises it (`peers/drains.rs`).
+- Where rosters differ for good, a lost giver's holds stay until an operator acts. A home of 0.6 has not been given the longer answer to a canvass.
+- `lose_answer` may reject in doubt a promise that other holders saw fulfilled.

@@ -1,7 +1,6 @@
 # What the fixes of 0.7.0 cost
 
 0.6.0 (`b010f1bb`) and the commit "Call no refunded payment unknown after a restore", with its modules rebuilt, ran in turn on one idle machine of 32 cores. Each cell has all three runs.
-The later fixes, to queues, files and legs beside an escrow, have not been measured.
 
 | Figure | 0.6.0 | With the fixes |
 |---|---|---|
@@ -17,5 +16,19 @@ The later fixes, to queues, files and legs beside an escrow, have not been measu
 
 No invariant broke and nothing was refused. Every drill missed the file's p99 of 15 ms, and one now passes its 256 MiB.
 
-One copy is slower by more than its old range. That is put down to the [second sync](bugs/last-write-vanished-with-its-echo.md), which only a single copy makes; it was not measured apart.
-Which fix takes the extra memory was not found. Costs in availability, formats and protocols are with each bug.
+One copy is slower by more than its old range. That is the [second sync](bugs/last-write-vanished-with-its-echo.md), which only a single copy makes. In turn, the p99 was 17.1, 15.7 and 16.3 ms for 0.6.0;
+23.7, 23.9 and 25.8 with the fixes; and 16.2, 16.9 and 18.0 with only that sync taken out.
+Which fix takes the extra memory was not found; the modules of 0.6 take as much on the new kernel, and 0.6.0's own peak ranged from 161 to 225 MiB. Costs in availability, formats and protocols are with each bug.
+
+## At `5f3de76b`
+
+The host was short of processors in the runs marked †.
+
+| Figure | 0.6.0 | With the fixes |
+|---|---|---|
+| One copy: p99, ms | 31.9†, 39.4†, 17.4 | 58.5†, 26.0, 25.0 |
+| Its `kernel_cpu_s` | 318†, 331†, 192 | 283†, 215, 194 |
+| Three copies: p99, ms | 41.7†, 145†, 25.2 | 71.7†, 26.8, 27.1 |
+| Their `kernel_cpu_s` | 332†, 340†, 267 | 351†, 271, 275 |
+| Their peak memory, MiB | 219†, 198†, 207 | 236†, 252, 252 |
+| Swaps a second | 28,500†, 32,900†, 45,900 | 12,500†, 44,300, 46,300 |
