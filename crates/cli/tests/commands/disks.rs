@@ -172,6 +172,7 @@ async fn a_disk_that_rolled_back_and_ran_ahead_is_fenced_at_first_contact() {
     world.network.save_disk(2, &image).unwrap();
     world.settle("forgotten", 7).await;
     world.network.kill(0);
+    world.network.kill(crate::example::DIRECTORY_KERNEL);
 
     world.network.roll_back_disk(2, &image).unwrap();
     world.restart(2).await;
