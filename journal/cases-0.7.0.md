@@ -37,7 +37,6 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - A TypeScript constant's stored copy is missed in a `Map` or `Set` that the call has filled.
 - After an arbiter's restore, `outcome` says `pending` at once, and does not wait.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
-- Simulator seed 2040000253 fails, since the oracle takes an `OutboxFull` that ran for shedding.
 
 ## Read in the latest fixes to the kernel, and not tried
 

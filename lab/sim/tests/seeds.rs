@@ -123,6 +123,11 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
     assert!(report.counters.get("cranks run ahead") > 0);
 }
 
+#[test]
+fn a_seed_in_which_a_clients_call_passes_on_a_refusal_keeps_every_promise() {
+    assert_eq!(run_seeds(2_040_000_253..2_040_000_254, 1, 1, 1).failures, []);
+}
+
 /// Each has several cores, cold rows and tiny checkpoints.
 #[test]
 fn seeds_with_the_slowest_disk_settle_in_time() {

@@ -53,7 +53,7 @@ impl Oracle {
             Seen::Object => self.may_end(id, observer, |end| matches!(end, Decision::Object(_))),
             Seen::Rejected(code, effect) => {
                 self.check_mark(id, code, effect);
-                self.chain(id, observer).into_iter().any(|link| self.may_reject(link, observer, code))
+                self.may_be_rejected(id, observer, code)
             }
         };
         let promise = self.promise(id);
@@ -150,6 +150,10 @@ impl Oracle {
         let was_declined = code == Code::QueueFull && matches!(call.declined, Some(Declined::InLostHistory));
         self.predates_rollback(id)
             && (vat_came_back || was_declined || !self.promise(id).lost_decisions.is_empty())
+    }
+
+    pub(super) fn may_be_rejected(&self, id: Id, observer: Option<usize>, code: Code) -> bool {
+        self.chain(id, observer).into_iter().any(|link| self.may_reject(link, observer, code))
     }
 
     /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Code, ValueBuf};
+use vatkeep_abi::{Code, Effect, ValueBuf};
 
 use super::{
     Oracle,
@@ -191,16 +191,25 @@ impl Oracle {
     /// The entries and bytes in each of the kernel's outboxes, which have not shrunk since it last sent for a client.
     pub fn measure_outboxes(&mut self, kernel: usize, mut outboxes: impl Iterator<Item = (u64, u64)>) {
         let is_long = outboxes.any(|(entries, bytes)| entries > LONG_ENTRIES || bytes > LONG_BYTES);
+        // A sender sees a refusal at once, while every outbox is still presumed long. So each is judged again.
+        let mut refusals = Vec::new();
         for id in std::mem::take(&mut self.kernels[kernel].sent_for_clients) {
-            // Its sender sees a refusal at once, which is before this.
-            let was_shed =
-                self.promise(id).sightings().any(|it| matches!(it, Seen::Rejected(Code::OutboxFull, _)))
-                    && self.met_a_swamped_outbox(self.call(id));
+            for seen in self.promise(id).sightings() {
+                if let Seen::Rejected(Code::OutboxFull, effect) = seen
+                    && (effect == Effect::Ran || self.met_a_swamped_outbox(self.call(id)))
+                {
+                    refusals.push((id, effect));
+                }
+            }
             self.call_mut(id).met_a_long_outbox = is_long;
-            assert!(
-                !was_shed || self.may_turn_away(id, Some(kernel), Code::OutboxFull),
-                "backpressure: {id:?} was shed, though no outbox of k{kernel} is long"
-            );
+        }
+        for (id, effect) in refusals {
+            let is_explained = match effect {
+                // It passes on the refusal of another call.
+                Effect::Ran => self.may_be_rejected(id, Some(kernel), Code::OutboxFull),
+                _ => self.may_turn_away(id, Some(kernel), Code::OutboxFull),
+            };
+            assert!(is_explained, "backpressure: {id:?} was shed, though no outbox of k{kernel} is long");
         }
     }
 
@@ -273,8 +282,6 @@ impl Oracle {
 
 #[cfg(test)]
 mod tests {
-    use vatkeep_abi::Effect;
-
     use super::*;
 
     const NEAR: Vat = Vat { kernel: 0, number: 0 };
@@ -357,6 +364,27 @@ mod tests {
     fn a_call_that_is_seen_to_be_shed_is_judged_once_the_outbox_is_measured() {
         shed_beside_an_outbox_of(257);
         assert!(std::panic::catch_unwind(|| shed_beside_an_outbox_of(256)).is_err());
+    }
+
+    fn follow_a_refused_call_beside_a_short_outbox(was_late: bool) {
+        let (mut oracle, object, _) = two_calls();
+        let target = Label::new(object, Kind::Object);
+        let client = oracle.send(None, target, "client", false);
+        (0..64).for_each(|_| _ = oracle.send(Some(NEAR), target, "go", false));
+        (oracle.now_us, oracle.made.for_client) = (500_000, Some(client));
+        let [outer, inner] = [(); 2].map(|()| oracle.send(Some(NEAR), target, "go", false));
+        oracle.call_mut(inner).failed_at_once = was_late;
+        let stamp = oracle.note(0, Fact::Decided(outer));
+        let promise = oracle.promise_mut(outer);
+        promise.decision = Some((stamp, Decision::Follows(inner)));
+        promise.seen.push((Seen::Rejected(Code::OutboxFull, Effect::Ran), 1));
+        oracle.measure_outboxes(0, [(256, 0)].into_iter());
+    }
+
+    #[test]
+    fn a_call_that_passes_on_a_refusal_is_judged_by_the_call_that_was_refused() {
+        follow_a_refused_call_beside_a_short_outbox(true);
+        assert!(std::panic::catch_unwind(|| follow_a_refused_call_beside_a_short_outbox(false)).is_err());
     }
 
     #[test]
