@@ -57,6 +57,17 @@ pub enum Mode {
     Void,
 }
 
+/// A payment that has yet to end, as an escrow or a ledger lists it.
+#[record]
+#[derive(Clone)]
+pub struct Unended {
+    pub id: String,
+    pub account: u64,
+    pub payee: Side,
+    pub amount: i64,
+    pub reference: Option<String>,
+}
+
 /// The code of a refund by [`Mode::Void`].
 pub const VOIDED: &str = "voided";
 pub const DECLINED: &str = "request_declined";

@@ -39,6 +39,17 @@ pub struct Side {
     pub account: u64,
 }
 
+/// A payment from one account to one other, which has yet to end.
+#[record]
+#[derive(Clone)]
+pub struct Unended {
+    pub id: String,
+    pub account: u64,
+    pub payee: Side,
+    pub amount: i64,
+    pub reference: Option<String>,
+}
+
 /// A leg at a ledger that is understood.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Move {

@@ -26,7 +26,7 @@ impl Bank {
     }
 
     /// An order that was refused may be given anew, and one that is pending is sent again.
-    fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
+    pub(super) fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
         let kept = self
             .orders
             .get(&order.key())

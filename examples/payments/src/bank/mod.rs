@@ -14,6 +14,7 @@ mod requests;
 mod returns;
 mod review;
 mod sendings;
+mod survey;
 
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
@@ -28,6 +29,7 @@ use queue::Turn;
 pub use reader::{BankReader, BankReaderCalls};
 pub use requests::{Request, RequestStatus};
 pub use returns::Return;
+use survey::Surveyor;
 use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 
 use crate::{
@@ -38,7 +40,7 @@ use crate::{
     refusal,
 };
 
-vat!(Bank, BankReader, Counter, Errand, History, Notices);
+vat!(Bank, BankReader, Counter, Errand, History, Notices, Surveyor);
 
 pub(crate) const GRANT: &str = "bank";
 const THE_HUB: &str = "the hub";
@@ -116,6 +118,9 @@ pub struct Bank {
     /// Each alias whose plainest spelling is not its key, after that spelling.
     #[map(name = "spellings")]
     spellings: Map<(String, String), ()>,
+    /// The latest of each hub.
+    #[map(name = "surveys")]
+    surveys: Map<String, survey::Survey>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -216,6 +221,10 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
             let args: (Option<String>, Option<usize>) = (args.take("after")?, args.take("limit")?);
             Restart::new("follow", args)
         }
+        "pay" => match args.take::<Order>("order")? {
+            order if payrolls::may_be_row(&order) => Restart::new("resume_row", (order,)),
+            _ => return Ok(None),
+        },
         "request" => Restart::new("request", (args.take::<Request>("request")?,)),
         "prompt" => Restart::new("chase", (args.take::<String>("id")?,)),
         _ => return companion::take_over(call),
@@ -272,6 +281,7 @@ impl Vat for Bank {
             spelt: None,
             spellings: Map::new(),
             payroll_payers: Map::new(),
+            surveys: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();
@@ -337,6 +347,11 @@ impl Bank {
             .await
     }
 
+    /// Takes over a `pay`, by which version 0.6 sends a row.
+    async fn resume_row(this: Ref<Self>, order: Order) -> Result<Payment> {
+        intake::receive(this, &order, async |arrival| payrolls::resume(this, &order, arrival).await).await
+    }
+
     /// The accounts that have sent rows of a payroll.
     pub async fn payroll_payers(this: Ref<Self>, name: String) -> Result<Vec<u64>> {
         check_text("a payroll's name", &name, MAX_ID_BYTES)?;
@@ -357,6 +372,8 @@ impl Bank {
         wait: Option<bool>,
     ) -> Result<Option<Payment>> {
         let key = &(account, id);
+        check_text("an ID", &key.1, MAX_ID_BYTES)?;
+        payrolls::probe(this, key).await;
         let payment = orders::show(this, key, wait == Some(true)).await?;
         log::recorded(this, &[log::of_order(key)]).await.map(|()| payment)
     }

@@ -249,6 +249,9 @@ impl Bank {
         if outcome == Outcome::Pending && stored.is_none() {
             self.orders.insert(&key, kept);
             self.unrecorded.remove(&log::of_order(&key));
+            if mode == Mode::Offer {
+                self.claim_if_free(&kept.payment);
+            }
         } else if kept.payment.is_open() && stored.is_none_or(|it| it.serial != kept.serial) {
             // It has been refused since it was read.
             return Err(under_way(&id));

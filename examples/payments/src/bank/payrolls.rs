@@ -4,32 +4,44 @@
 //! a restore. That is kept for ever, as the ledger keeps those IDs. A row that has no line yet is a note, and leaves only
 //! once the directory has that.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment,
+    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED,
     intake::{Arrival, draft},
     log::{self, State},
     orders::send,
-    sendings::{IdState, prospect},
+    sendings::{IdState, id_state, prospect},
+    survey::surveyed_hub,
 };
 use crate::{
-    MAX_ID_BYTES, check_text,
-    companion::{catch_up, write},
+    MAX_ID_BYTES, PATIENCE, check_text,
+    companion::{be_informed, catch_up, write},
     for_now,
-    messages::{Outcome, REFUNDED_BEFORE},
+    hub::{self, Switch, SwitchCalls},
+    messages::{Outcome, REFUNDED_BEFORE, Unended},
 };
 
 const MOST_AT_ONCE: usize = 1000;
 const MOST_PAYERS: usize = 100;
+/// If the hub takes longer, the row is still pending for now.
+const PROBING: Duration = Duration::from_secs(2);
 
 /// A payroll's name, and its payee's ledger and account.
 pub(super) type Claim = (String, String, u64);
 
-fn claim_of(Payment { id, payee, .. }: &Payment) -> Option<Claim> {
+fn payroll_of(id: &str) -> Option<&str> {
     let (name, row) = id.rsplit_once('/')?;
     let is_row = row.len() == 16 && row.bytes().all(|it| it.is_ascii_hexdigit());
-    is_row.then(|| (name.to_owned(), payee.ledger.clone(), payee.account))
+    is_row.then_some(name)
+}
+
+fn claim_of(Payment { id, payee, .. }: &Payment) -> Option<Claim> {
+    Some((payroll_of(id)?.to_owned(), payee.ledger.clone(), payee.account))
+}
+
+pub(super) fn may_be_row(order: &Order) -> bool {
+    order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some()
 }
 
 impl Bank {
@@ -72,14 +84,37 @@ impl Bank {
             .or_else(|| self.known_outcome(key).filter(|it| it.outcome == Outcome::Committed))
     }
 
+    /// Another row to this one's payee, which is paid or pending.
+    fn other_holder(&self, row: &Payment) -> Option<Kept> {
+        let key = &self.claims.get(&claim_of(row)?).filter(|key| *key != row.key())?;
+        let pending = || self.order(key).filter(|it| it.payment.outcome == Outcome::Pending);
+        self.paid_row(key).map(Kept::from).or_else(pending).filter(|it| it.payment.payee == row.payee)
+    }
+
+    /// For a row that did not come by `pay_row`.
+    pub(super) fn claim_if_free(&mut self, row: &Payment) {
+        if let Some(claim) = claim_of(row).filter(|_| self.other_holder(row).is_none()) {
+            self.keep_claim(claim, &row.key());
+        }
+    }
+
+    /// Takes in a payment that is under way, if it is a row of which the bank has no record.
+    pub(super) fn adopt_row(&mut self, found: &Unended) {
+        let Unended { id, account, payee, amount, reference } = found.clone();
+        if payroll_of(&id).is_some()
+            && let Ok(row) = Payment::new((account, id), payee, amount, reference)
+            && self.order(&row.key()).is_none()
+            && self.paid_row(&row.key()).is_none()
+        {
+            self.claim_if_free(&row);
+            self.presume_sent(&row.into());
+        }
+    }
+
     /// Returns the payment that has this row's payee, which is the row's own unless another is paid or pending.
     fn claim(&mut self, row: &Kept) -> Result<Kept> {
         let claim = claim_of(&row.payment).ok_or("a row's ID ends in a slash and 16 hexadecimal digits")?;
-        let pending = |key| self.order(key).filter(|it| it.payment.outcome == Outcome::Pending);
-        let holder = self.claims.get(&claim).filter(|key| *key != row.payment.key());
-        let other =
-            holder.as_ref().and_then(|key| self.paid_row(key).map(Kept::from).or_else(|| pending(key)));
-        if let Some(other) = other.filter(|it| it.payment.payee == row.payment.payee) {
+        if let Some(other) = self.other_holder(&row.payment) {
             return Ok(other);
         }
         ensure!(self.hub.is_some(), "{NO_HUB}");
@@ -130,6 +165,36 @@ fn may_be_paying((account, id): &OrderKey) -> Error {
     for_now("under_way", format_args!("account {account} may be paying this payee, under the ID `{id}`"))
 }
 
+/// Frees the payee of a pending row that has done nothing. The hub's answer counts as that of a sending.
+pub(super) async fn probe(bank: Ref<Bank>, key @ (account, id): &OrderKey) {
+    let is_stranded = || bank.read(|bank| bank.is_stranded(key));
+    if payroll_of(id).is_some()
+        && be_informed(bank).await.is_ok()
+        && is_stranded()
+        && let Ok(hub) = surveyed_hub(bank, PROBING).await
+        && id_state(bank, key).await == Ok(IdState::Unused)
+        && is_stranded()
+    {
+        let answer = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).probe(*account, id);
+        bank.update(|bank| bank.note_sending(key, hub.clone(), answer));
+        _ = timeout(PROBING, answer).await;
+    }
+}
+
+/// As `pay`, unless another row has taken the payee meanwhile.
+pub(super) async fn resume(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+    be_informed(bank).await?;
+    if let Some(repeat) = bank.read(|bank| bank.repeat_of(order)) {
+        return repeat;
+    }
+    let row = draft(bank, order).await?;
+    arrival.check()?;
+    match bank.read(|bank| bank.other_holder(&row.payment)) {
+        Some(other) => Err(may_be_paying(&other.payment.key())),
+        None => send(bank, &row, order.mode()).await,
+    }
+}
+
 pub(super) async fn pay(
     bank: Ref<Bank>,
     order: &Order,
@@ -151,7 +216,9 @@ pub(super) async fn pay(
         return Ok(paid);
     }
     let row = draft(bank, order).await?;
+    surveyed_hub(bank, RELAYED).await?;
     for key in others.iter().chain(&bank.read(|bank| bank.rival_of(&row.payment))) {
+        probe(bank, key).await;
         match prospect(bank, key).await? {
             // Its payee may since have been paid under another name.
             IdState::Refunded => {

@@ -66,6 +66,13 @@ impl Bank {
         })
     }
 
+    /// Whether it is pending, and only a new question to the present hub can show that it did nothing.
+    pub(super) fn is_stranded(&self, key: &OrderKey) -> bool {
+        self.order(key).is_some_and(|it| it.payment.outcome == Outcome::Pending)
+            && self.doubts(key).iter().all(|it| Some(&it.hub) == self.hub.as_ref())
+            && !self.awaits_answer(key)
+    }
+
     /// Stores a pending order, which is in doubt until the hub has answered a later sending.
     pub(super) fn presume_sent(&mut self, kept: &Kept) {
         let key = &kept.payment.key();

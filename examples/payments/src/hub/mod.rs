@@ -14,7 +14,7 @@ use crate::{
     bank::{self, Counter, CounterCalls},
     check_address, check_text,
     companion::{self, Companion, Place, Reading, admit, be_informed, catch_up},
-    messages::{Checked, Demand, RequestState, Side, Status, Transfer},
+    messages::{Checked, Demand, RequestState, Side, Status, Transfer, Unended},
     refusal,
 };
 
@@ -289,6 +289,18 @@ impl Switch {
     pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
         let (hub, bank) = called(this).await?;
         transfers::make(hub, &bank, &transfer).await
+    }
+
+    /// The calling bank's payments that have yet to end.
+    pub async fn unended(this: Ref<Self>, after: Option<u64>) -> Result<Page<Unended, u64>> {
+        let (hub, bank) = called(this).await?;
+        transfers::unended(hub, &bank, after).await
+    }
+
+    /// Answers as a transfer would, but begins none.
+    pub async fn probe(this: Ref<Self>, account: u64, id: String) -> Result<Status> {
+        let (hub, bank) = called(this).await?;
+        transfers::probe(hub, &bank, account, &id).await
     }
 
     /// This hub's name for the ledger at an address.

@@ -7,9 +7,12 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Hub, check_member, not_admitted};
 use crate::{
-    PATIENCE, Refusal, answer, check_text, has_code,
+    PATIENCE, Page, Refusal, answer, check_text,
+    companion::catch_up,
+    has_code,
     messages::{
-        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, VOIDED,
+        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, Unended,
+        VOIDED,
     },
     refusal, under_way,
 };
@@ -59,25 +62,47 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
 }
 
 /// What the escrow has under the ID, on whatever terms.
-async fn status_of(
-    escrow: Ref,
-    own: &str,
-    Transfer { id, account, .. }: &Transfer,
-) -> Result<Option<Status>> {
-    let payer = Side { ledger: own.to_owned(), account: *account };
+async fn status_of(escrow: Ref, own: &str, account: u64, id: &str) -> Result<Option<Status>> {
+    let payer = Side { ledger: own.to_owned(), account };
     answer("the escrow", PATIENCE, escrow.call("status_of", (id, payer))).await
+}
+
+fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
+    hub.read(|hub| Some((hub.place.party, hub.names.get(bank).or_else(|| hub.former.get(bank))?)))
+        .ok_or_else(|| not_admitted(bank))
+}
+
+/// Returns once the escrow is whole, and has each transfer that came earlier. Those first ask it for two tellers at most.
+async fn let_earlier_arrive(hub: Ref<Hub>) -> Result<()> {
+    catch_up(hub).await?;
+    catch_up(hub).await
+}
+
+pub(super) async fn unended(hub: Ref<Hub>, bank: &str, after: Option<u64>) -> Result<Page<Unended, u64>> {
+    if after.is_none() {
+        let_earlier_arrive(hub).await?;
+    }
+    let (escrow, own) = escrow_and_name(hub, bank)?;
+    answer("the escrow", PATIENCE, escrow.call("unended", (own, after))).await
+}
+
+pub(super) async fn probe(hub: Ref<Hub>, bank: &str, account: u64, id: &str) -> Result<Status> {
+    let_earlier_arrive(hub).await?;
+    let (escrow, own) = escrow_and_name(hub, bank)?;
+    let status = status_of(escrow, &own, account, id).await?;
+    status.ok_or_else(|| refusal("no_payment", format!("the hub is not paying `{id}`")))
 }
 
 /// A bank takes a lasting error to mean that this hub is not paying the ID.
 pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
-    let (escrow, name) =
-        hub.read(|hub| (hub.place.party, hub.names.get(bank).or_else(|| hub.former.get(bank))));
-    let own = &name.ok_or_else(|| not_admitted(bank))?;
+    let (escrow, ref own) = escrow_and_name(hub, bank)?;
     let (tellers, left_ms) = match prepare(hub, escrow, bank, own, transfer).await {
         Ok(prepared) => prepared,
         Err(error) => {
-            let is_open = status_of(escrow, own, transfer).await?.is_some_and(|it| !it.outcome.is_final());
+            let is_open = status_of(escrow, own, transfer.account, &transfer.id)
+                .await?
+                .is_some_and(|it| !it.outcome.is_final());
             return Err(if is_open { under_way(&transfer.id) } else { error });
         }
     };
@@ -133,7 +158,7 @@ async fn settle(
     let mut settling = escrow.call::<Status>("settle", (&settlement,));
     // A refund's answer waits for a payee's ledger that is cut off. A repeat's does not, and unlike a status it compares the terms.
     if timeout(Duration::from_millis(timeout_ms + 2000), settling).await.is_err() {
-        status_of(escrow, own, transfer)
+        status_of(escrow, own, transfer.account, &transfer.id)
             .await?
             .filter(|it| it.outcome.is_final())
             .ok_or_else(|| under_way(id))?;

@@ -312,13 +312,35 @@ fn respell_a_row_of_0_6(is_restored: bool) {
 }
 
 #[test]
-#[should_panic = "the payee got 600"]
-fn known_issue_a_pending_row_of_0_6_is_paid_again_under_another_spelling() {
+fn a_pending_row_of_0_6_is_not_paid_again_under_another_spelling() {
     respell_a_row_of_0_6(false);
 }
 
 #[test]
-#[should_panic = "the payee got 600"]
-fn known_issue_a_pending_row_of_0_6_is_paid_again_after_a_restore() {
+fn a_pending_row_of_0_6_is_not_paid_again_after_a_restore() {
     respell_a_row_of_0_6(true);
+}
+
+#[test]
+fn an_upgrade_at_any_step_of_a_row_pays_its_payee_once() {
+    for steps in (1..40).step_by(3) {
+        let world = sandboxed();
+        let old = Old::new(&world);
+        let (kernel, payer) = (old.scheme.kernels[0], old.scheme.banks[0]);
+        old.upgrade_from(1);
+        world.upgrade(kernel, "ledger", built::LEDGER, ()).unwrap();
+        world.run();
+        payer.pay(Order { may_wait: true, ..order("march/000000000000000a", "bo@south", 300) });
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(old.scheme.kernels[1], old.scheme.centre.kernel);
+        world.run();
+        world.upgrade(kernel, "bank", built::BANK, ()).unwrap();
+        let respelt = order_to("march/000000000000000b", "south", 1, 300);
+        payer.pay_row(&respelt, None);
+        world.run();
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(fate(payer.pay_row(respelt, None).wait()), "committed", "{steps}");
+        assert_eq!(old.scheme.balances(), [700, 1300, 1000], "{steps}");
+    }
 }

@@ -61,9 +61,8 @@ fn a_row_that_was_short_of_funds_leaves_its_payee_to_another_account_after_a_res
 }
 
 #[test]
-#[should_panic = "under_way"]
-fn known_issue_a_failed_row_keeps_its_payee_if_a_restore_loses_its_last_note() {
-    for steps in 0..60 {
+fn a_failed_row_frees_its_payee_though_a_restore_loses_its_last_note() {
+    for (steps, is_looked_up) in (0..60).flat_map(|it| [(it, false), (it, true)]) {
         let world = World::new();
         let scheme = Scheme::new(&world);
         let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
@@ -74,8 +73,35 @@ fn known_issue_a_failed_row_keeps_its_payee_if_a_restore_loses_its_last_note() {
             scheme.restore(&backups);
             world.heal();
             world.advance(A_WHILE);
+            if is_looked_up {
+                assert_eq!(bank.payment(1, BY_ALIAS, None).wait().unwrap(), None);
+            }
             let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
             assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
         }
+    }
+}
+
+#[test]
+fn a_pending_row_that_came_by_pay_keeps_its_payee_at_any_hub() {
+    for is_moved in [false, true] {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let (bank, worker) = (scheme.banks[0], scheme.screen_credits());
+        bank.pay_row(order("march/000000000000000c", "cy@west", 1), None).wait().unwrap();
+        let backups = scheme.back_up(NORTH);
+        bank.pay(Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 300) });
+        worker.next().wait().unwrap();
+        if is_moved {
+            world.restore(scheme.kernels[0], &backups[0].1);
+            world.advance(Duration::from_secs(2));
+            scheme.move_to_a_spare_hub();
+        }
+        bank.pay_row(order_to(BY_NUMBER, "south", 1, 300), None);
+        world.advance(Duration::from_secs(1));
+        for question in worker.next().wait().unwrap() {
+            worker.answer(question, "accept").wait().unwrap();
+        }
+        assert_eq!(scheme.balances(), [699, 1300, 1001]);
     }
 }

@@ -560,6 +560,11 @@ impl Escrow {
         Ok(page)
     }
 
+    /// For that vat. The payments from a ledger's accounts, under IDs of their own, that have yet to end.
+    pub fn unended(&self, ledger: String, after: Option<u64>) -> Page<crate::wire::Unended, u64> {
+        self.list_unended(&ledger, after)
+    }
+
     /// For that vat. Every later try has a higher number, in any history.
     pub fn last_try(&self) -> u64 {
         self.counts.admitted

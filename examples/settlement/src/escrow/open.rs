@@ -3,6 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::Escrow;
+use crate::{Page, SLICE_ROWS, Side, wire::Unended};
 
 #[record(packed)]
 #[derive(Default)]
@@ -42,6 +43,20 @@ impl Escrow {
             0 => _ = self.open.remove(&word),
             bits => self.open.insert(&word, &bits),
         }
+    }
+
+    pub(super) fn list_unended(&self, ledger: &str, after: Option<u64>) -> Page<Unended, u64> {
+        let open = self.open_tries(after.map_or(0, |after| after.saturating_add(1)));
+        Page::of(open.map(|number| (number, ())), Some(SLICE_ROWS), |&number, ()| {
+            let attempt = self.attempt(number).filter(|it| it.leg_count == 2)?;
+            let account = attempt.payer().filter(|it| it.ledger == ledger)?.account;
+            let mut parts = attempt.terms.parts.iter();
+            let (part, credit) =
+                parts.find_map(|part| Some((part, part.moves.iter().find(|it| it.amount > 0)?)))?;
+            let payee = Side { ledger: part.name().clone(), account: credit.account };
+            let (id, reference) = (attempt.id.to_string(), attempt.terms.reference.clone());
+            Some(Unended { id, account, payee, amount: credit.amount, reference })
+        })
     }
 
     /// In order, from this number on.

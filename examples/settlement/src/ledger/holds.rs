@@ -3,7 +3,11 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Ledger, TryName, tries::Held};
-use crate::{Cursor, Page, packing::unpack, wire::Move};
+use crate::{
+    Cursor, Page, SLICE_ROWS,
+    packing::unpack,
+    wire::{Move, Unended},
+};
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -46,6 +50,15 @@ impl Ledger {
             holds.map(move |it| (Cursor::Text(format!("{}-{}-{}", name.0, name.1, it.hold)), it))
         });
         Ok(Page::of(earlier.chain(later), limit, |_, hold| Some(hold)))
+    }
+
+    pub(super) fn list_unended(&self, after: Option<TryName>) -> Page<Unended, TryName> {
+        Page::of(self.held.iter_after(after.as_ref()), Some(SLICE_ROWS), |_, row| {
+            let Held { share, .. } = unpack(&row);
+            let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
+            let (id, amount) = (share.id.into(), amount.checked_neg()?);
+            Some(Unended { id, account, payee: share.payee?, amount, reference: share.reference })
+        })
     }
 
     fn show_try(

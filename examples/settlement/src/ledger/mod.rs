@@ -601,6 +601,11 @@ impl Ledger {
         Ok(state)
     }
 
+    /// For that vat. The payments from its accounts that are on hold.
+    pub fn unended(&self, after: Option<(u32, u64)>) -> Page<crate::wire::Unended, (u32, u64)> {
+        self.list_unended(after)
+    }
+
     /// For that vat. Whether the account may be overdrawn.
     pub fn is_unlimited(&self, account: u64) -> bool {
         self.accounts.get(&account).is_some_and(|it| it.unlimited)

@@ -1,0 +1,66 @@
+//! A bank has no record of the payroll rows that version 0.6 sent. So before it sends its first row to a hub, in each
+//! history, it asks that hub and its ledger for every payment that has yet to end. Any other has a line by then, or paid nothing.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{Bank, NO_HUB, RELAYED, THE_HUB, THE_LEDGER};
+use crate::{
+    PATIENCE, Page, answer,
+    companion::catch_up,
+    hub::{self, Switch, SwitchCalls},
+    messages::Unended,
+};
+
+/// After this long another is begun.
+const LONGEST: Duration = Duration::from_secs(600);
+
+#[record]
+pub(super) struct Survey {
+    history: u64,
+    until: Moment,
+    end: Promise<()>,
+}
+
+/// Returns the hub, once the bank knows every row that it may be paying.
+pub(super) async fn surveyed_hub(this: Ref<Bank>, within: Duration) -> Result<String> {
+    let hub = this.read(|bank| bank.hub.clone()).ok_or(NO_HUB)?;
+    let holds = |it: &Survey| {
+        it.history == incarnation() && it.end.settled().map_or(Moment::now() < it.until, |end| end.is_ok())
+    };
+    let end = this.read(|bank| bank.surveys.get(&hub)).filter(holds).map(|it| it.end).unwrap_or_else(|| {
+        let end = Ref::new(Surveyor { bank: this }).ask_hub(&hub, None);
+        let survey = Survey { history: incarnation(), until: Moment::now() + LONGEST, end };
+        this.update(|bank| bank.surveys.insert(&hub, &survey));
+        end
+    });
+    answer(THE_HUB, within, end).await.map(|()| hub)
+}
+
+#[object(name = "Surveyor")]
+pub struct Surveyor {
+    bank: Ref<Bank>,
+}
+
+#[methods]
+impl Surveyor {
+    pub async fn ask_hub(this: Ref<Self>, hub: String, after: Option<u64>) -> Result<()> {
+        let page = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).unended(after);
+        let page = answer("the hub, which must be of version 0.7 or later,", RELAYED, page).await?;
+        this.read(|it| it.bank).update(|bank| page.rows.iter().for_each(|it| bank.adopt_row(it)));
+        match page.next {
+            Some(next) => tail!(Self::ask_hub(this, hub, Some(next))),
+            None => tail!(Self::ask_ledger(this, None)),
+        }
+    }
+
+    async fn ask_ledger(this: Ref<Self>, after: Option<(u32, u64)>) -> Result<()> {
+        let bank = this.read(|it| it.bank);
+        let page = bank.read(|bank| bank.place.party).call::<Page<Unended, (u32, u64)>>("unended", (after,));
+        let page = answer(THE_LEDGER, PATIENCE, page).await?;
+        bank.update(|bank| page.rows.iter().for_each(|it| bank.adopt_row(it)));
+        match page.next {
+            Some(next) => tail!(Self::ask_ledger(this, Some(next))),
+            None => catch_up(bank).await,
+        }
+    }
+}
