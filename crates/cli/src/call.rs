@@ -238,6 +238,9 @@ pub enum RefVerb {
     Share {
         /// A capability URL or token of this kernel, or a vat's name. - is stdin
         target: String,
+        /// Open it again, if a withdrawal closed it. The string that the operator had will work too
+        #[arg(long)]
+        reopen: bool,
     },
     /// Take a reference that its home's operator shared, and print a pinned URL for it
     Import {
@@ -249,12 +252,12 @@ pub enum RefVerb {
 impl RefVerb {
     pub async fn run(self, operator: &Console) -> Result<()> {
         match self {
-            Self::Share { target } => {
-                let name = operator
-                    .admin
-                    .share(operator.reference(&files::secret(&target)?).await?)
-                    .await?
-                    .to_string();
+            Self::Share { target, reopen } => {
+                let url = operator.reference(&files::secret(&target)?).await?;
+                if reopen && let Some(object) = ask!(operator, Command::Identify { url: url.0 } => Object)? {
+                    operator.admin.kernel(Command::SetClosed { object: object.id, is_closed: false }).await?;
+                }
+                let name = operator.admin.share(url).await?.to_string();
                 operator.output.either(&json!({ "reference": name }), &name)
             }
             Self::Import { reference } => {

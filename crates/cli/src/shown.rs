@@ -1,10 +1,12 @@
-//! The URLs that an operator was shown, which would outlast their withdrawal or a lower role. A service may be using one, so none is revoked unasked.
+//! The URLs that an operator was shown, what was made with them, and the references that they shared, which would outlast their withdrawal or a lower role. A service may be using one, so none is revoked unasked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use vatkeep_api::operators::{Pass, Role};
-use vatkeep_kernel::admin::{Action, Command, ENDED, Paging, RESTORED, SHOWN, UrlId, UrlInfo};
+use vatkeep_kernel::admin::{
+    Action, CLOSED, Command, ENDED, ENDED_SOURCES, Paging, REOPENED, RESTORED, SHARED, SHOWN, UrlId, UrlInfo,
+};
 
 use crate::console::Console;
 use crate::operator::ask;
@@ -14,12 +16,19 @@ use crate::paging::Pages;
 /// Comes before an operator's key, once all that a restore may have hidden has been revoked or kept.
 const SETTLED: &str = "settle the URLs of ";
 const IDS_IN_A_NOTE: usize = 32;
+const MOST_ROUNDS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Shown {
-    /// Do not revoke this URL, though they were shown it
+    /// Do not revoke this URL, or what was made with it
     #[arg(long, value_name = "URL_ID")]
     keep: Vec<UrlId>,
+    /// Revoke this URL, but not what was made with it
+    #[arg(long, value_name = "URL_ID")]
+    keep_made_with: Vec<UrlId>,
+    /// Do not close the reference to this object, though they shared it
+    #[arg(long, value_name = "OBJECT")]
+    keep_shared: Vec<u64>,
     #[command(flatten)]
     consent: Consent,
     /// By this command. The record says whether an earlier one left its URLs.
@@ -27,36 +36,143 @@ pub struct Shown {
     pub is_lowered: bool,
 }
 
+/// What the record says that they have had.
+struct Had {
+    urls: BTreeSet<UrlId>,
+    /// Those that are not closed.
+    shared: BTreeSet<u64>,
+}
+
+/// URLs, each with the one that it was made with, unless they were shown it.
+type Reach = BTreeMap<UrlId, Option<UrlId>>;
+
 impl Shown {
     pub async fn revoke(self, console: &Console, passes: &[Pass]) -> Result<()> {
-        let mut urls = live_urls(console, passes, self.is_lowered || passes[0].withdrawn, &self.keep).await?;
-        urls.retain(|url| !self.keep.contains(&url.id));
-        if urls.is_empty() {
+        let Some(mut had) = had(console, passes, self.is_lowered || passes[0].withdrawn).await? else {
             return Ok(());
-        }
-        let describe = |UrlInfo { id, kind, vat, .. }: &UrlInfo| {
-            format!("\n  {id} {kind} {}", printable(vat.as_deref().unwrap_or_default()))
         };
-        let list = String::from_iter(urls.iter().map(describe));
-        self.consent
-            .ask(format_args!(
-                "They were shown these URLs, or a restore may have hidden that. To revoke them also stops any service that uses them.{list}"
-            ))
-            .map_err(|_| anyhow!("add --yes to revoke them, with --keep ID for any that must stay"))?;
-        for UrlInfo { id, .. } in urls {
-            console.admin.kernel(Command::RevokeUrl { id }).await?;
+        had.urls.retain(|id| !self.keep.contains(id));
+        had.shared.retain(|object| !self.keep_shared.contains(object));
+        let mut reach = self.reach(console, &had.urls).await?;
+        let urls = live_urls(console, reach.keys()).await?;
+        let is_any_left = !urls.is_empty() || !had.shared.is_empty();
+        if is_any_left {
+            self.ask(&urls, &reach, &had.shared)?;
         }
-        for Pass { key, .. } in passes {
+        self.revoke_urls(console, &had.urls, &mut reach, urls).await?;
+        let sources =
+            reach.values().flatten().chain(&had.urls).filter(|id| !self.keep_made_with.contains(id));
+        note(console, ENDED_SOURCES, sources.copied().collect()).await?;
+        let mut closed = Ok(());
+        for object in had.shared {
+            let answer = console.admin.kernel(Command::SetClosed { object, is_closed: true }).await;
+            closed = closed
+                .and(answer.map(drop).with_context(|| format!("to leave it, add --keep-shared {object}")));
+        }
+        closed?;
+        for Pass { key, .. } in passes.iter().filter(|_| is_any_left) {
             console.admin.kernel(Command::Note { what: format!("{SETTLED}{key}") }).await?;
         }
-        eprintln!("What was made with them stays. `vatkeep action list` shows it, by those IDs.");
         Ok(())
+    }
+
+    fn ask(&self, urls: &[UrlInfo], reach: &Reach, shared: &BTreeSet<u64>) -> Result<()> {
+        let mut lines = Vec::new();
+        if !urls.is_empty() {
+            lines.push("They were shown these URLs or could have made them, or a restore may have hidden that. To revoke them also stops any service or customer that uses them.".into());
+        }
+        for UrlInfo { id, kind, vat, .. } in urls {
+            let source = reach[id].map(|source| format!(", made with {source}")).unwrap_or_default();
+            lines.push(format!("  {id} {kind} {}{source}", printable(vat.as_deref().unwrap_or_default())));
+        }
+        if !shared.is_empty() {
+            lines.push("They shared these. Once one is closed, the members that hold it keep it, but no other can import it or take it from them.".into());
+        }
+        lines.extend(shared.iter().map(|object| format!("  object {object}")));
+        self.consent.ask(format_args!("{}", lines.join("\n"))).map_err(|_| {
+            anyhow!("add --yes to revoke them, with --keep ID, --keep-made-with ID or --keep-shared OBJECT for any that must stay")
+        })
+    }
+
+    async fn reach(&self, console: &Console, shown: &BTreeSet<UrlId>) -> Result<Reach> {
+        let mut made = BTreeMap::<UrlId, Vec<UrlId>>::new();
+        let take = |rows: Vec<(UrlId, UrlId)>| {
+            for (id, source) in rows {
+                if !self.keep.contains(&id) && !self.keep_made_with.contains(&source) {
+                    made.entry(source).or_default().push(id);
+                }
+            }
+            Ok(())
+        };
+        if !shown.is_empty() {
+            Pages::ALL
+                .walk(async |paging| ask!(console, Command::Sources { paging } => Sources), take)
+                .await?;
+        }
+        let mut reach = Reach::from_iter(shown.iter().map(|&id| (id, None)));
+        let mut sources = Vec::from_iter(shown.iter().copied());
+        while let Some(source) = sources.pop() {
+            for id in made.remove(&source).unwrap_or_default() {
+                reach.entry(id).or_insert(Some(source));
+                sources.push(id);
+            }
+        }
+        Ok(reach)
+    }
+
+    /// It ends with a round that finds nothing new, since they may make more meanwhile.
+    async fn revoke_urls(
+        &self,
+        console: &Console,
+        shown: &BTreeSet<UrlId>,
+        reach: &mut Reach,
+        mut urls: Vec<UrlInfo>,
+    ) -> Result<()> {
+        for _ in 0..MOST_ROUNDS {
+            // Those that they were shown go first.
+            urls.sort_by_key(|url| reach[&url.id].is_some());
+            for UrlInfo { id, .. } in urls {
+                console.admin.kernel(Command::RevokeUrl { id }).await?;
+            }
+            let mut new = self.reach(console, shown).await?;
+            new.retain(|id, _| !reach.contains_key(id));
+            if new.is_empty() {
+                return Ok(());
+            }
+            urls = live_urls(console, new.keys()).await?;
+            reach.append(&mut new);
+        }
+        bail!("more are still being made with them")
     }
 }
 
-/// Notes those that have ended, unless they are `kept`, since a restore would give them back.
-async fn live_urls(console: &Console, passes: &[Pass], is_due: bool, kept: &[UrlId]) -> Result<Vec<UrlInfo>> {
+async fn note(console: &Console, prefix: &str, ids: BTreeSet<UrlId>) -> Result<()> {
+    for ids in Vec::from_iter(ids.iter().map(UrlId::to_string)).chunks(IDS_IN_A_NOTE) {
+        console.admin.kernel(Command::Note { what: format!("{prefix}{}", ids.join(" ")) }).await?;
+    }
+    Ok(())
+}
+
+/// Notes those that have ended, since a restore would give them back.
+async fn live_urls(console: &Console, ids: impl Iterator<Item = &UrlId>) -> Result<Vec<UrlInfo>> {
     let mut places = BTreeMap::<u64, Vec<UrlId>>::new();
+    ids.for_each(|id| places.entry(id.place()).or_default().push(*id));
+    let (mut live, mut ended) = (Vec::new(), BTreeSet::new());
+    for (from, ids) in places {
+        let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;
+        ended.extend(ids.iter().filter(|id| page.rows.iter().all(|url| url.id != **id)));
+        live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));
+    }
+    note(console, ENDED, ended).await.map(|()| live)
+}
+
+fn number_after(prefix: &str, what: &str) -> Option<u64> {
+    what.strip_prefix(prefix)?.split(' ').next()?.parse().ok()
+}
+
+/// Gives nothing unless it `is_due`, or the record shows a lower role that has not been settled.
+async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<Had>> {
+    let (mut urls, mut closed) = (BTreeSet::new(), BTreeSet::new());
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
     let mut shared = BTreeSet::new();
@@ -68,6 +184,8 @@ async fn live_urls(console: &Console, passes: &[Pass], is_due: bool, kept: &[Url
                 is_lowered = given.is_some() && given < role || is_lowered && !what.starts_with(SETTLED);
                 role = given.or(role);
             }
+            closed.extend(number_after(CLOSED, what));
+            number_after(REOPENED, what).inspect(|object| _ = closed.remove(object));
             if what == RESTORED {
                 in_doubt = Vec::from_iter(passes);
             }
@@ -77,29 +195,15 @@ async fn live_urls(console: &Console, passes: &[Pass], is_due: bool, kept: &[Url
             });
         }
         let theirs = actions.iter().filter(|action| passes.iter().any(|pass| pass.name == action.by));
-        shared.extend(theirs.clone().filter_map(|it| Some(it.what.strip_prefix("share ")?.to_owned())));
+        shared.extend(theirs.clone().filter_map(|it| number_after(SHARED, &it.what)));
         let words =
             theirs.filter_map(|action| action.what.strip_prefix(SHOWN)).flat_map(str::split_whitespace);
-        words.flat_map(str::parse).for_each(|id: UrlId| places.entry(id.place()).or_default().push(id));
+        urls.extend(words.flat_map(str::parse::<UrlId>));
         Ok(())
     };
     Pages::ALL.walk(async |paging| ask!(console, Command::Actions { paging } => Actions), take).await?;
-    let mut live = Vec::new();
     if !is_due && !is_lowered {
-        return Ok(live);
-    }
-    for object in shared {
-        eprintln!("They shared {}. Any member can import that until its vat revokes it.", printable(&object));
-    }
-    let mut ended = BTreeSet::<UrlId>::new();
-    for (from, ids) in places {
-        let page = ask!(console, Command::Urls { paging: Paging { from, limit: 1 } } => Urls)?;
-        ended
-            .extend(ids.iter().filter(|id| !kept.contains(id) && page.rows.iter().all(|url| url.id != **id)));
-        live.extend(page.rows.into_iter().filter(|url| ids.contains(&url.id) && url.kind != "revoked"));
-    }
-    for ids in Vec::from_iter(ended.iter().map(UrlId::to_string)).chunks(IDS_IN_A_NOTE) {
-        console.admin.kernel(Command::Note { what: format!("{ENDED}{}", ids.join(" ")) }).await?;
+        return Ok(None);
     }
     if !in_doubt.is_empty() {
         eprintln!(
@@ -107,13 +211,11 @@ async fn live_urls(console: &Console, passes: &[Pass], is_due: bool, kept: &[Url
         );
     }
     if in_doubt.iter().any(|pass| pass.role == Role::Admin || pass.changes > 0) {
-        let take = |urls: Vec<UrlInfo>| {
-            live.extend(urls.into_iter().filter(|url| url.kind == "root"));
+        let take = |rows: Vec<UrlInfo>| {
+            urls.extend(rows.into_iter().filter(|url| url.kind == "root").map(|url| url.id));
             Ok(())
         };
         Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
     }
-    live.sort_by_key(|url| url.id);
-    live.dedup_by_key(|url| url.id);
-    Ok(live)
+    Ok(Some(Had { urls, shared: &shared - &closed }))
 }

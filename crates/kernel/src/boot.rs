@@ -231,6 +231,8 @@ impl Recovery {
         };
         kernel.db.anchor.keep_resident(&0);
         kernel.operator.load();
+        kernel.peers.set_closings(kernel.operator.closings());
+        kernel.clients.load_sources();
         kernel.clients.watch(kernel.operator.open_calls());
         kernel.with_vats(|vats| vats.load(&meta));
         kernel

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{task::AbortHandle, time::sleep};
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
 use vatkeep_kernel::{
-    Kernel, UrlNews,
+    Closing, Kernel, ReferenceId, UrlNews,
     admin::{Answer, Command, Paging, UrlId},
 };
 
@@ -39,6 +39,10 @@ enum Line {
     /// See [`vatkeep_kernel::admin::ENDED`].
     Ended(Vec<UrlId>),
     Shown(String, Vec<UrlId>),
+    /// See [`vatkeep_kernel::admin::ENDED_SOURCES`].
+    EndedSources(Vec<UrlId>),
+    Shared(String, ReferenceId),
+    Closing(Closing),
     /// The history that a boot went on from: see [`Kernel::branches`].
     Follows {
         boot: u64,
@@ -135,14 +139,21 @@ pub(crate) fn recall(dir: &Dir, kernel: &mut Kernel) -> Result<()> {
             later.insert(boot);
         }
     })?;
-    let mut shown = BTreeSet::new();
+    let (mut shown, mut shared, mut sources) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for_each(dir, |line| match line {
         Line::Revoked(urls) => urls.into_iter().for_each(|id| kernel.recall_revocation(id)),
         Line::Ended(urls) => urls.into_iter().for_each(|id| kernel.recall_end(id)),
         Line::Shown(to, urls) if shown.insert((to.clone(), urls.clone())) => kernel.recall_showing(to, urls),
         Line::Live { boot, places, urls } if later.contains(&boot) => kernel.recall_live_urls(places, &urls),
+        Line::EndedSources(urls) => sources.extend(urls),
+        Line::Shared(by, reference) if shared.insert((by.clone(), reference)) => {
+            kernel.recall_sharing(by, reference)
+        }
+        Line::Closing(closing) => kernel.recall_closing(closing),
         _ => {}
-    })
+    })?;
+    kernel.recall_ended_sources(&sources);
+    Ok(())
 }
 
 impl Dir {
@@ -158,10 +169,22 @@ impl Dir {
 
 impl Shared {
     /// At this copy, and at each follower that is in reach, beside the sync of their record.
-    pub fn spread_revocations(self: &Arc<Self>, UrlNews { revoked, ended, shown }: UrlNews) {
+    pub fn spread_revocations(self: &Arc<Self>, news: UrlNews) {
+        let UrlNews { revoked, ended, shown, ended_sources, shared, closings } = news;
+        let sources = Some(ended_sources).filter(|urls| !urls.is_empty()).map(Line::EndedSources);
+        let shared = shared.into_iter().map(|(by, reference)| Line::Shared(by, reference));
+        let references = shared.chain(closings.into_iter().map(Line::Closing));
         let revoked = Some(revoked).filter(|urls| !urls.is_empty()).map(Line::Revoked);
         let ended = Some(ended).filter(|urls| !urls.is_empty()).map(Line::Ended);
-        self.spread(shown.into_iter().map(|(to, urls)| Line::Shown(to, urls)).chain(revoked).chain(ended));
+        self.spread(
+            shown
+                .into_iter()
+                .map(|(to, urls)| Line::Shown(to, urls))
+                .chain(revoked)
+                .chain(ended)
+                .chain(sources)
+                .chain(references),
+        );
     }
 
     fn spread(self: &Arc<Self>, lines: impl IntoIterator<Item = Line>) {

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
-pub use crate::record::{Action, ENDED, Head, RESTORED, SHOWN, UrlId, UrlInfo};
+pub use crate::record::{
+    Action, CLOSED, ENDED, ENDED_SOURCES, Head, REOPENED, RESTORED, SHARED, SHOWN, UrlId, UrlInfo,
+};
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
 
@@ -123,6 +125,10 @@ pub enum Command {
     Why { object: u64 },
     /// [`Answer::KeyedUrls`]: those whose keys may still give something, though they have lapsed, unless they are revoked.
     KeyedUrls { paging: Paging },
+    /// [`Answer::Sources`]: each URL that clients' requests led to from one that an operator was shown, and that one.
+    Sources { paging: Paging },
+    /// [`Answer::Done`]. The name of a closed object works only for the members that hold it, or are sent it from here.
+    SetClosed { object: u64, is_closed: bool },
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -151,6 +157,7 @@ pub enum Answer {
     Path(Vec<String>),
     Waits(Vec<WaitHistogram>),
     KeyedUrls(Page<UrlId>),
+    Sources(Page<(UrlId, UrlId)>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]

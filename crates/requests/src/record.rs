@@ -12,6 +12,12 @@ pub const RESTORED: &str = "start on a backup or a copy of the store";
 pub const SHOWN: &str = "was shown ";
 /// Comes before the IDs of URLs that had already ended when they were to be taken back.
 pub const ENDED: &str = "let no restore revive ";
+/// Comes before the IDs of URLs that were taken back with all that was made with them.
+pub const ENDED_SOURCES: &str = "take back what was made with ";
+/// These come before an object's number.
+pub const SHARED: &str = "share object ";
+pub const CLOSED: &str = "close the reference to object ";
+pub const REOPENED: &str = "reopen the reference to object ";
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Action {
@@ -50,7 +56,7 @@ impl Head {
 /// Names a URL without giving its use: the token's first three bytes, by which its row is found, and five of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-pub struct UrlId(u64);
+pub struct UrlId(pub u64);
 
 impl UrlId {
     const HASH_BITS: u32 = 40;

@@ -17,7 +17,7 @@ use super::given::{self, Call, Given};
 use super::origin::{Source, Standing};
 use super::{Apply, Report};
 use crate::files;
-use crate::operator::Operator;
+use crate::operator::{Operator, ask};
 
 const MAKE_ANOTHER: &str = "remove it from the file, or rename it to make another";
 const MOST_ROUNDS: usize = 8;
@@ -280,6 +280,7 @@ impl<'a> Part<'a> {
             Standing::Stale | Standing::Unknown if !self.may_call(reference, &source).await? => return Ok(()),
             standing => standing,
         };
+        let was_made = matches!(standing, Standing::Made(_));
         let name = match (standing, &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
@@ -353,7 +354,17 @@ impl<'a> Part<'a> {
             }
         };
         self.given.calls.insert(label.clone(), Call::new(reference, source.args));
+        // Unlike an import, this works once the reference is closed.
+        let url = match name.home == status.id {
+            true => Ref(ask!(self.operator, Command::UrlOf { object: name.number } => UrlOf)?
+                .context("it has gone")?),
+            false => admin.import(name).await?,
+        };
         if written != Some(name) {
+            if was_made {
+                // The record must say who has had it.
+                admin.share(url).await?;
+            }
             DirBuilder::new().recursive(true).mode(0o700).create(&self.exchange)?;
             files::write_secret(&path, &format!("{name}\n"))?;
             let mut line = format!("Wrote {}.", path.display());
@@ -362,7 +373,7 @@ impl<'a> Part<'a> {
             }
             self.report.changed.push(line);
         }
-        self.held.insert(label, admin.import(name).await?);
+        self.held.insert(label, url);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use vatkeep_local::{Network, Options, Slot};
 use vatkeep_node::{Config, Dir};
 
 use crate::harness::{At, Ran, VATKEEP, Workshop, World, eventually};
+use crate::operators::exchange_cards;
 
 pub fn configure(at: &At, change: impl FnOnce(&mut Config)) {
     let dir = Dir::new(&at.0);
@@ -319,32 +320,73 @@ async fn a_command_is_refused_if_its_variables_name_two_kernels() {
 }
 
 #[tokio::test]
-#[should_panic = "it still works"]
-async fn known_issue_a_url_that_an_operator_made_at_the_client_port_outlasts_their_withdrawal() {
+async fn a_withdrawal_takes_back_what_was_made_at_the_client_port_with_a_url_that_they_were_shown() {
     let mut shop = Workshop::new();
     let bank = shop.init("bank").await;
     let port = [open_port(&mut shop, &bank)];
-    let _running = shop.run(&bank).await;
+    let running = shop.run(&bank).await;
     let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
     let root = ada.ok("vat deploy ledger example:ledger").await;
-    let reader = ada.0.call(format_args!("{root} reader")).await["$ref"].take();
-    bank.ok("operator withdraw ada --yes").await;
-    assert_ne!(bank.run(format_args!("call {reader} summary")).await.code, Some(0), "it still works");
+    let services = ada.ok("vat deploy other example:ledger").await;
+    let make = async |call: String| ada.0.call(call).await["$ref"].take();
+    let early = make(format!("{root} reader")).await;
+    bank.ok("call ledger reader --key guessed").await;
+    let guessed = make(format!("{root} reader --key guessed")).await;
+    drop(running);
+    let _running = shop.run(&bank).await;
+    let (late, customers) = (make(format!("{root} reader")).await, make(format!("{services} reader")).await);
+    ada.0.ok(format_args!("url revoke {root} --yes")).await;
+
+    let spared = vatkeep_kernel::admin::UrlId::of(services.parse::<vatkeep_client::Ref>().unwrap().0);
+    bank.ok(format_args!("operator withdraw ada --yes --keep-made-with {spared}")).await;
+    for url in [early, guessed, late, services.into()] {
+        bank.refuses(format_args!("call {url} summary"), "UrlRevoked").await;
+    }
+    bank.ok(format_args!("call {customers} summary")).await;
 }
 
 #[tokio::test]
-#[should_panic = "it still works"]
-async fn known_issue_a_reference_that_an_operator_shared_outlasts_their_withdrawal() {
+async fn a_withdrawal_closes_the_references_that_they_shared_and_no_restore_opens_them() {
     let mut shop = Workshop::new();
-    let bank = shop.init("bank").await;
+    let (bank, early, late) = (shop.init("bank").await, shop.init("early").await, shop.init("late").await);
     let port = [open_port(&mut shop, &bank)];
     let _running = shop.run(&bank).await;
     let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
-    ada.ok("vat deploy ledger example:ledger").await;
+    bank.ok("vat deploy ledger example:ledger").await;
+    bank.ok("backup saved").await;
     let shared = ada.ok("ref share ledger").await;
-    assert!(bank.run("operator withdraw ada --yes").await.err.contains("They shared"));
-    let imported = bank.run(format_args!("ref import {shared}")).await.out;
-    assert_ne!(bank.run(format_args!("call {imported} recovery")).await.code, Some(0), "it still works");
+    let restore = async || {
+        bank.ok("stop").await;
+        bank.ok("restore saved --yes").await;
+        shop.run(&bank).await
+    };
+    let _running = restore().await;
+    assert_eq!(bank.run("operator withdraw ada").await.code, Some(3));
+    bank.ok("operator withdraw ada --yes").await;
+    let running = restore().await;
+    bank.refuses(format_args!("ref import {shared}"), "was closed").await;
+    bank.refuses("ref share ledger", "was closed").await;
+
+    assert_eq!(bank.ok("ref share ledger --reopen").await, shared);
+    exchange_cards(&bank, &early).await;
+    exchange_cards(&bank, &late).await;
+    let _peers = (shop.run(&early).await, shop.run(&late).await);
+    let held = early.ok(format_args!("ref import {shared}")).await;
+    early.ok(format_args!("call {held} summary")).await;
+    bank.ok("operator withdraw ada --yes").await;
+    drop(running);
+    let _running = shop.run(&bank).await;
+    let imported = late.ok(format_args!("ref import {shared}")).await;
+    late.refuses(format_args!("call {imported} summary"), "NoSuchObject").await;
+    early.ok(format_args!("call {held} summary")).await;
+    bank.ok("audit").await;
+
+    early.ok("vat deploy ledger example:ledger").await;
+    let foreign = bank.ok(format_args!("ref import {}", early.ok("ref share ledger").await)).await;
+    let bob = Person::admit(&shop, &bank, "bob", "admin", &port).await;
+    bob.ok(format_args!("ref share {foreign}")).await;
+    let open = bank.run("operator withdraw bob --yes").await;
+    assert!(open.code == Some(3) && open.out.contains("only its vat can revoke it"), "{open:?}");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@
 //! A call that was open in a backup, or turned back there, may have run in the history that was lost. Its key does not say otherwise.
 
 use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_wire::Token;
 
 use super::{ClientStep, waiters::Waiting, waits::Timing};
 use crate::{
@@ -104,6 +105,7 @@ impl ClientStep<'_> {
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn take_mail(&mut self, ToClients { promise, key, since_s, owner, outcome }: ToClients) {
         let outcome = &*outcome;
+        let is_clients = !self.clients.deeds.take_operators_call(promise);
         self.note_end(promise, outcome.as_ref().err());
         let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
@@ -121,7 +123,9 @@ impl ClientStep<'_> {
         }
         let Some(key) = key else {
             for id in ids {
-                let reply = self.with_new_urls(outcome);
+                let has_refs = outcome.as_ref().is_ok_and(|value| !value.slots.is_empty());
+                let url = (is_clients && has_refs).then(|| self.clients.waiters.url_of(id)).flatten();
+                let reply = self.with_new_urls(url, outcome);
                 self.reply(id, reply);
             }
             return;
@@ -130,6 +134,9 @@ impl ClientStep<'_> {
             return self.free_key(&key);
         }
         let (loan, mut outcome) = (self.policy().loan_of(owner, outcome, 0), self.for_clients(outcome));
+        if is_clients {
+            self.pass_on_source(key.0, &outcome);
+        }
         if let Err(Rejection { effect: effect @ Effect::DidNotRun, .. }) = &mut outcome
             && self.past.predates_restore(promise.0)
         {
@@ -143,11 +150,13 @@ impl ClientStep<'_> {
         self.reply_to_all(&ids, under_key(outcome));
     }
 
-    /// The reply for one request, whose URLs are its own.
-    pub(super) fn with_new_urls(&mut self, outcome: &Outcome) -> Reply {
+    /// The reply for one request, whose URLs are its own. They take their source from `url`.
+    pub(super) fn with_new_urls(&mut self, url: Option<Token>, outcome: &Outcome) -> Reply {
         let bytes = size_bytes(outcome.as_ref().map(|value| (&value.body[..], value.slots.len())));
         if self.clients.leaving.has_room_for(bytes) {
-            Reply::Outcome(self.for_clients(outcome))
+            let outcome = self.for_clients(outcome);
+            url.into_iter().for_each(|url| self.pass_on_source(url, &outcome));
+            Reply::Outcome(outcome)
         } else {
             no_room()
         }

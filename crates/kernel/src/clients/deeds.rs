@@ -20,12 +20,20 @@ pub(super) struct Deeds {
     operators: Lookup<RequestId, String>,
     /// Who made each recorded call that is open.
     pub watched: Lookup<PromiseId, String>,
+    /// The open calls of operators, whose results take no [source](super::sources).
+    operators_calls: Lookup<PromiseId, ()>,
 }
 
 impl Deeds {
     #[inline]
     pub fn watches(&self, promise: PromiseId) -> bool {
         !self.watched.is_empty() && self.watched.contains_key(&promise)
+            || !self.operators_calls.is_empty() && self.operators_calls.contains_key(&promise)
+    }
+
+    #[inline]
+    pub fn take_operators_call(&mut self, promise: PromiseId) -> bool {
+        !self.operators_calls.is_empty() && self.operators_calls.remove(&promise).is_some()
     }
 
     #[inline]
@@ -67,6 +75,9 @@ impl ClientStep<'_> {
         call: &Call,
         result: PromiseId,
     ) {
+        if operator.is_some() && self.clients.is_any_shown {
+            self.clients.deeds.operators_calls.insert(result, ());
+        }
         let is_recorded = match (way, &operator) {
             (Way::Vat(_, object), None) => self.routines.is_notable(object, &call.method),
             (Way::Vat(_, object), Some(_)) => !self.routines.only_reads(object, &call.method),

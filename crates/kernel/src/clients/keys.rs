@@ -101,6 +101,7 @@ impl ClientPart {
     pub fn need_to_answer(&self, key: &OutcomeKey, is_young: bool) {
         self.db.urls.need(&key.0);
         self.db.url_keys.need(&key.0);
+        self.source_keys(key.0).iter().flatten().for_each(|key| self.db.open_calls.need(key));
         if !is_young {
             self.db.keys.need(&hash(key));
             self.db.outcomes.need(key);

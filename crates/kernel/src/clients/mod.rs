@@ -10,6 +10,7 @@ mod deeds;
 mod door;
 mod keys;
 mod lanes;
+mod sources;
 pub(crate) mod spelling;
 mod traffic;
 mod url_keys;
@@ -109,6 +110,8 @@ pub(crate) struct Clients {
     timings: waits::Timings,
     leaving: answers::Leaving,
     deeds: deeds::Deeds,
+    /// Whether [`sources`] has any rows.
+    is_any_shown: bool,
 
     filling: keys::Filling,
     pins: keys::Pins,
@@ -227,6 +230,7 @@ impl ClientStep<'_> {
                     self.url(target)?;
                     return Err(Refusal::UnknownKey);
                 };
+                recorded.outcome.iter().for_each(|outcome| self.pass_on_source(target, outcome));
                 Ok(recorded.outcome.map_or_else(
                     |promise| {
                         self.clients.waiters.set_unannounced(promise, false);
@@ -235,8 +239,8 @@ impl ClientStep<'_> {
                     |outcome| Verdict::Reply(answers::under_key(outcome)),
                 ))
             }
-            Request::Promise { promise, wait } => {
-                let Slot::Promise(promise) = self.url(promise)? else {
+            Request::Promise { promise: url, wait } => {
+                let Slot::Promise(promise) = self.url(url)? else {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
                 if self.graph.is_dormant(promise) {
@@ -246,8 +250,9 @@ impl ClientStep<'_> {
                 if matches!(outcome.as_deref(), Some(Ok(value)) if !value.slots.is_empty()) {
                     self.policy().admit_new_rows().map_err(Refusal::Busy)?;
                 }
-                Ok(outcome
-                    .map_or(pending(promise, wait), |outcome| Verdict::Reply(self.with_new_urls(&outcome))))
+                Ok(outcome.map_or(pending(promise, wait), |outcome| {
+                    Verdict::Reply(self.with_new_urls(Some(url), &outcome))
+                }))
             }
             Request::Pin(token) => self.pin(token).map(|_| Verdict::Reply(Reply::Done)),
             Request::Revoke(token) => match self.revoke_url(token) {
@@ -294,7 +299,10 @@ impl ClientStep<'_> {
             match recorded.outcome {
                 _ if !is_same_call(recorded.call) => return Err(Refusal::KeyReused),
                 _ if recorded.was_turned_back() => is_announced = true,
-                Ok(outcome) => return Ok(Verdict::Reply(Reply::Outcome(outcome))),
+                Ok(outcome) => {
+                    self.pass_on_source(target, &outcome);
+                    return Ok(Verdict::Reply(Reply::Outcome(outcome)));
+                }
                 Err(promise) => {
                     let way = self.url(target).ok().map(|target| self.way(target));
                     return Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))));

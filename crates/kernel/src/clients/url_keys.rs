@@ -54,7 +54,8 @@ impl ClientStep<'_> {
     }
 
     pub(super) fn may_have_open_calls(&mut self, token: Token) -> bool {
-        self.db.open_calls.get(&token).is_some() || !self.db.uncounted.is_empty()
+        self.db.open_calls.get(&token).is_some() && !super::sources::is_key(token)
+            || !self.db.uncounted.is_empty()
     }
 
     /// If its keys may still give something, how long until that is worth asking again.
@@ -68,15 +69,19 @@ impl ClientStep<'_> {
     /// The URL has no row and no timer any more.
     pub(super) fn lapse(&mut self, token: Token) {
         let kept_until_ms = self.kept_until_ms(token);
-        if kept_until_ms.is_none() && self.db.open_calls.get(&token).is_none() {
-            return;
+        let is_awaited = self.may_pass_on_source(token);
+        if kept_until_ms.is_none() && self.db.open_calls.get(&token).is_none() && !is_awaited {
+            return self.forget_source(token);
         }
-        match self.keys_last_ms(token) {
+        match self.keys_last_ms(token).or(is_awaited.then_some(SLACK_MS)) {
             Some(ms) => {
                 let lapse = Some(self.expire_after(ms, Timer::Lease(token)));
                 self.db.url_keys.put(token, UrlKeys { kept_until_ms: kept_until_ms.unwrap_or(0), lapse });
             }
-            None => _ = self.db.url_keys.remove(&token),
+            None => {
+                self.db.url_keys.remove(&token);
+                self.forget_source(token);
+            }
         }
     }
 

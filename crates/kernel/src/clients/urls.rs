@@ -89,6 +89,7 @@ impl ClientStep<'_> {
     }
 
     pub(crate) fn need_url(&mut self, token: Token) -> Option<Slot> {
+        self.clients.source_keys(token).iter().flatten().for_each(|key| self.db.open_calls.need(key));
         let target = self.db.urls.get(&token)?.target?;
         self.graph.need(target);
         Some(target)

@@ -68,6 +68,11 @@ impl Waiters {
         self.open.contains_key(&id)
     }
 
+    pub fn url_of(&self, id: RequestId) -> Option<Token> {
+        let (low, high) = self.open.get(&id)?.url;
+        Some(Token((u128::from(high) << 64 | u128::from(low)).to_ne_bytes()))
+    }
+
     pub fn awaits(&self, promise: PromiseId) -> bool {
         self.by_promise.contains_key(&promise)
     }

@@ -3,6 +3,7 @@
 //! One that meets a cold row or a module that is not loaded has changed nothing, and is tried again from the start.
 
 mod audit;
+mod closing;
 mod deploy;
 mod listings;
 
@@ -18,6 +19,7 @@ mod urls;
 mod walk;
 
 pub(crate) use audit::{AuditStep, Audits};
+pub use closing::{Closing, ReferenceId};
 pub(crate) use old_code::STOPPED_ADVICE;
 pub(crate) use record::{Deed, describe_arguments, describe_call};
 pub(crate) use routine::Routines;
@@ -201,6 +203,10 @@ impl Kernel {
             Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
             Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
             Command::KeyedUrls { paging } => Answer::KeyedUrls(self.survey().list_keyed_urls(paging)),
+            Command::Sources { paging } => {
+                let limit = (paging.limit as usize).clamp(1, listings::MAX_PAGE_ROWS);
+                Answer::Sources(self.clients.sources(paging.from, limit))
+            }
             _ => return Ok(None),
         }))
     }
@@ -265,6 +271,9 @@ impl Kernel {
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),
+            Command::SetClosed { object, is_closed } => {
+                self.set_closed(ObjectId(object), is_closed).map(|()| Answer::Done)?
+            }
             Command::Import { name } => Answer::Url(self.introduce(name)?),
             Command::AdoptArguments { ref vat, ref args } => self.adopt_arguments(vat, args)?,
             Command::Origin { ref reference, ref vat, ref call } => {
@@ -359,7 +368,7 @@ impl Kernel {
                     self.clients.rows().introductions.get(&id);
                 }
             }
-            Command::Why { object } => self.graph.need(ObjectId(object)),
+            Command::Why { object } | Command::SetClosed { object, .. } => self.graph.need(ObjectId(object)),
             Command::UrlOf { object } => {
                 self.graph.need(ObjectId(object));
                 self.clients.rows().introductions.get(&ObjectId(object));

@@ -1,11 +1,11 @@
-//! First references: sharing and importing them, and recording where those of a network file came from.
+//! First references: sharing, closing and importing them, and recording where those of a network file came from.
 
-use vatkeep_wire::{Name, Token};
+use vatkeep_wire::{Export, Name, Token};
 
-use super::refuse;
+use super::{Closing, Deed, ReferenceId, refuse};
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, ObjectInfo, Origin, OriginInfo},
+    admin::{AdminError, CLOSED, ObjectInfo, Origin, OriginInfo, REOPENED, SHARED},
     clients::ClientStep,
     graph::broken,
     state::{Kind, ObjectId, Slot},
@@ -26,9 +26,23 @@ impl Kernel {
         if let Some(code) = self.breakage(id) {
             return refuse(broken(code).message);
         }
+        let name = self.shared_name(id);
+        self.check_open(name)?;
         ClientStep::of(self).pin(url)?;
-        self.record_action(format!("share object {}", id.0));
-        Ok(self.shared_name(id))
+        self.record_action(format!("{SHARED}{}", id.0));
+        let sharing = self.operator.acting.clone().zip(self.reference_id(id));
+        self.clients.url_news.borrow_mut().shared.extend(sharing);
+        Ok(name)
+    }
+
+    fn check_open(&self, Name { number, tag, .. }: Name) -> Result<(), AdminError> {
+        if self.peers.is_closed(Export { number, tag }) {
+            return refuse(
+                "that reference was closed, since an operator who lost their rights has it; \
+                 `vatkeep ref share --reopen` makes it work again, for them too",
+            );
+        }
+        Ok(())
     }
 
     fn shared_name(&mut self, id: ObjectId) -> Name {
@@ -105,6 +119,7 @@ impl Kernel {
     }
 
     pub(super) fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
+        self.check_open(name)?;
         let id = self.with_pairs(|pairs| pairs.take_handoff(name, None, false));
         match self.breakage(id) {
             Some(vatkeep_abi::Code::NoSuchObject) => {
@@ -126,5 +141,56 @@ impl Kernel {
         ClientStep::of(self).note_introduction(id, token);
         self.record_action(action);
         token
+    }
+
+    /// Unless the object has gone or broken.
+    fn reference_id(&mut self, id: ObjectId) -> Option<ReferenceId> {
+        self.graph.objects().get(&id)?;
+        let tag = self.breakage(id).is_none().then(|| self.shared_name(id).tag)?;
+        Some(ReferenceId::of(Export { number: id.0, tag }))
+    }
+
+    fn changes_of(&self, reference: ReferenceId) -> u64 {
+        self.peers.closings.get(&reference.0).filter(|it| it.0 == reference).map_or(0, |it| it.1)
+    }
+
+    pub(super) fn set_closed(&mut self, id: ObjectId, is_closed: bool) -> Result<(), AdminError> {
+        if let Some(reference) = self.reference_id(id) {
+            let changes = self.changes_of(reference);
+            if let (Kind::Import(_), true) = (&self.graph.object(id).kind, is_closed) {
+                let home = self.shared_name(id).home;
+                return refuse(format!("object {} is kernel {home}'s, so only its vat can revoke it", id.0));
+            } else if (changes % 2 == 1) != is_closed {
+                self.store_closing(Closing(reference, changes + 1));
+                self.clients.url_news.borrow_mut().closings.push(Closing(reference, changes + 1));
+            }
+        }
+        self.record_closing(id.0, is_closed);
+        Ok(())
+    }
+
+    fn record_closing(&mut self, number: u64, is_closed: bool) {
+        self.record_action(format!("{}{number}", if is_closed { CLOSED } else { REOPENED }));
+    }
+
+    fn store_closing(&mut self, closing: Closing) {
+        self.peers.set_closings([closing]);
+        self.operator.save_closings(&Vec::from_iter(self.peers.closings.values()));
+    }
+
+    /// For a store that may be from before that was shared. It may wait for the disk.
+    pub fn recall_sharing(&mut self, by: String, reference: ReferenceId) {
+        if self.reference_id(ObjectId(reference.0)) == Some(reference) {
+            self.record(Deed { by, what: format!("{SHARED}{} before a restore", reference.0), call: None });
+        }
+    }
+
+    /// For a store that may be from before that change. It may wait for the disk.
+    pub fn recall_closing(&mut self, closing @ Closing(reference, changes): Closing) {
+        if self.reference_id(ObjectId(reference.0)) == Some(reference) && self.changes_of(reference) < changes
+        {
+            self.store_closing(closing);
+            self.record_closing(reference.0, changes % 2 == 1);
+        }
     }
 }

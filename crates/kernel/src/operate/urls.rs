@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, ops::Range};
 
 use vatkeep_wire::Token;
 
-use super::{Deed, listings::MAX_PAGE_ROWS, survey::Survey};
+use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, survey::Survey};
 use crate::{
-    admin::{ENDED, Page, Paging, SHOWN, UrlId, UrlInfo},
+    admin::{ENDED, ENDED_SOURCES, Page, Paging, SHOWN, UrlId, UrlInfo},
     state::{Kind, Slot, Url},
 };
 
@@ -18,6 +18,10 @@ pub struct UrlNews {
     pub ended: Vec<UrlId>,
     /// With the operator who saw them.
     pub shown: Vec<(String, Vec<UrlId>)>,
+    /// See [`ENDED_SOURCES`].
+    pub ended_sources: Vec<UrlId>,
+    pub shared: Vec<(String, ReferenceId)>,
+    pub closings: Vec<Closing>,
 }
 
 impl crate::Kernel {
@@ -30,14 +34,17 @@ impl crate::Kernel {
         let ids = |prefix| {
             Some(Vec::from_iter(what.strip_prefix(prefix)?.split_whitespace().flat_map(str::parse::<UrlId>)))
         };
+        ids(SHOWN).into_iter().flatten().for_each(|id| self.clients.mark_shown(id));
         let mut news = self.clients.url_news.borrow_mut();
         news.shown.extend(self.operator.acting.clone().zip(ids(SHOWN)));
+        news.ended_sources.extend(ids(ENDED_SOURCES).unwrap_or_default());
         news.ended.extend(ids(ENDED).unwrap_or_default());
     }
 
     /// For a store that may be from before they were shown. It may wait for the disk.
     pub fn recall_showing(&mut self, by: String, mut urls: Vec<UrlId>) {
         urls.retain(|&id| self.survey().find_url(id).is_some());
+        urls.iter().for_each(|&id| self.clients.mark_shown(id));
         if !urls.is_empty() {
             let urls = String::from_iter(urls.iter().map(|id| format!("{id} ")));
             self.record(Deed { by, what: format!("{SHOWN}{urls}before a restore"), call: None });
@@ -63,6 +70,21 @@ impl crate::Kernel {
             && self.with_clients(|clients| clients.pin(token).map(|_| clients.end_lease(token))).is_ok()
         {
             self.record_action(format!("end {id} again, after a restore"));
+        }
+    }
+
+    /// Ends what has these sources, and may have lapsed before it could be revoked. It may wait for the disk.
+    pub fn recall_ended_sources(&mut self, sources: &BTreeSet<UrlId>) {
+        let mut next = (!sources.is_empty()).then_some(0);
+        while let Some(from) = next {
+            let page = self.clients.sources(from, MAX_PAGE_ROWS);
+            for (id, _) in page.rows.into_iter().filter(|(_, source)| sources.contains(source)) {
+                let token = self.survey().find_url(id);
+                if token.and_then(|token| self.clients.rows().urls.get(&token)?.lease).is_some() {
+                    self.recall_end(id);
+                }
+            }
+            next = page.next;
         }
     }
 

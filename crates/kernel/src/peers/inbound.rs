@@ -324,7 +324,9 @@ impl PairStep<'_> {
 
     pub(super) fn target_of(&mut self, pair: PairId, target: Target) -> Result<Slot, Code> {
         match target {
-            Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
+            Target::Object(name) => {
+                self.own_object_for(Some(pair), name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject)
+            }
             Target::Promise(question) => {
                 self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
             }
@@ -394,7 +396,7 @@ impl PairStep<'_> {
                 Reference::Mine(export) => {
                     self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
                 }
-                Reference::Yours(name) => self.own_or_broken(name).into(),
+                Reference::Yours(name) => self.own_or_broken(Some(pair), name).into(),
                 Reference::Third { name, pin, has_met } => {
                     self.take_handoff(name, Some((pair, pin)), has_met).into()
                 }

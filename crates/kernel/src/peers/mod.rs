@@ -249,6 +249,8 @@ pub(crate) struct Peers {
     last_exporter: PairId,
     /// Signing a name is a tenth of taking a call. None changes during a boot.
     recent_names: [Option<vatkeep_wire::Export>; tables::RECENT_NAMES],
+    /// By the number of each object.
+    pub closings: std::collections::BTreeMap<u64, crate::Closing>,
     /// The keys of that table, in the order in which they are forgotten.
     turned_away: VecDeque<(PairId, vatkeep_wire::Question)>,
 }

@@ -22,7 +22,7 @@ impl PairStep<'_> {
         let (home, peer) = (self.history.id(), self.peers[pair].row.peer);
         let mut unknown = Vec::new();
         for name in theirs.difference(ours).take(65_536) {
-            let done = match self.own_object(*name) {
+            let done = match self.own_object_for(Some(pair), *name) {
                 Some((id, born)) => {
                     self.restore_export(pair, id, *name, born);
                     "the export was restored"

@@ -24,6 +24,19 @@ use crate::{
 
 pub(super) const RECENT_NAMES: usize = 32;
 
+impl super::Peers {
+    #[inline]
+    pub fn is_closed(&self, name: Export) -> bool {
+        self.closings.get(&name.number).is_some_and(|closing| closing.closes(name))
+    }
+}
+
+impl super::PairPart {
+    pub fn set_closings(&mut self, closings: impl IntoIterator<Item = crate::Closing>) {
+        self.peers.closings.extend(closings.into_iter().map(|closing| (closing.0.0, closing)));
+    }
+}
+
 impl PairStep<'_> {
     /// The name of our object that branch `born` made.
     #[inline]
@@ -41,11 +54,20 @@ impl PairStep<'_> {
         (self.name_of(id, born) == name).then_some((id, born))
     }
 
-    /// Our own object with that name, or else a broken one.
-    pub(super) fn own_or_broken(&mut self, name: Export) -> ObjectId {
+    /// The same, unless the name is closed to the pair that uses it.
+    #[inline]
+    pub(super) fn own_object_for(&mut self, pair: Option<PairId>, name: Export) -> Option<(ObjectId, u32)> {
+        if self.peers.is_closed(name) {
+            self.db.exports.get(&(pair?, ObjectId(name.number)))?;
+        }
+        self.own_object(name)
+    }
+
+    /// The same, or else a broken one.
+    pub(super) fn own_or_broken(&mut self, pair: Option<PairId>, name: Export) -> ObjectId {
         let (home, incarnation, Export { number, tag }) =
             (self.history.id(), self.history.incarnation(), name);
-        let own = self.own_object(name).map(|(id, _)| id);
+        let own = self.own_object_for(pair, name).map(|(id, _)| id);
         own.unwrap_or_else(|| self.stray(Name { home, incarnation, number, tag }, Code::NoSuchObject))
     }
 
@@ -122,7 +144,7 @@ impl PairStep<'_> {
     }
 
     pub(super) fn take_claim(&mut self, pair: PairId, name: Export, claim: u64) {
-        let found = self.own_object(name);
+        let found = self.own_object_for(Some(pair), name);
         self.peers[pair].checks.on_claim(name, found.map(|(_, born)| born));
         self.send(pair, &Entry::Claimed { claim, found: found.is_some() });
         let Some((id, born)) = found else { return self.counters.claims_refused += 1 };
@@ -226,7 +248,7 @@ impl PairStep<'_> {
                     }
                 },
             },
-            Ok(None) => self.own_or_broken(export),
+            Ok(None) => self.own_or_broken(giver.map(|(pair, _)| pair), export),
             Err(code) => self.stray(name, code),
         };
         self.release_pin(giver);
