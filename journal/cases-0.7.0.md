@@ -34,7 +34,6 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - A restore revives a URL that 0.6 revoked, if 0.7 has yet to lead, or one that had lapsed when 0.6 withdrew its operator. It revives any if `urls.revoked` is lost too.
 - A paid request that 0.6 lost in a restore gets `id_used` once its line is pruned.
 - The program of 0.6 opens a store that 0.7 has written, since the format's number is the same though rows have grown. What it then drops has not been tested.
-- A TypeScript constant's stored copy is missed in a `Map` or `Set` that the call has filled.
 - After an arbiter's restore, `outcome` says `pending` at once, and does not wait.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
 

@@ -16,6 +16,7 @@ mod identity;
 mod js;
 mod keys;
 mod maps;
+mod marks;
 mod misfit;
 mod native;
 mod natives;

@@ -4,14 +4,16 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Handle, Host, Value, ValueBuf};
+use vatkeep_abi::{Handle, Host, Value};
 
 use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
 use crate::js::Js;
+use crate::marks::Marks;
 use crate::misfit::{Misfit, Step, Why};
 use crate::program::{ClassId, Field, Literal, Type, TypeId, UNKNOWN};
 use crate::promises::{PROMISES, RESOLVERS};
 use crate::vat::{self, Class, type_of, vat};
+use crate::write::{Form, Writer};
 use crate::{compare, history, identity, objects, promises};
 
 pub const MAX_DEPTH: usize = 64;
@@ -37,6 +39,7 @@ type Choice = (TypeId, usize, &'static [u8]);
 pub struct Reader {
     pub from: Value<'static>,
     rules: Rules,
+    marks: Marks,
     /// This vat has just written the value, as a replay may not, so the check adds nothing to the history.
     is_written: bool,
     pub dropped: usize,
@@ -47,7 +50,12 @@ pub struct Reader {
 }
 
 pub fn read(from: Value<'static>, of: TypeId, rules: Rules) -> Result<Js, Misfit> {
-    if is_void(of) { Ok(Js::UNDEFINED) } else { Reader::new(from, rules).value(of) }
+    let mut reader = Reader::new(from, rules);
+    if !reader.is_message() {
+        reader.marks = Marks::of(from);
+        reader.version()?;
+    }
+    if is_void(of) { Ok(Js::UNDEFINED) } else { reader.value(of) }
 }
 
 /// Whether it is all of a result that no one looks at. As a part of a type, `void` is `undefined`.
@@ -90,7 +98,19 @@ fn left_off(list: &'static Type, count: usize) -> &'static [TypeId] {
 
 impl Reader {
     pub fn new(from: Value<'static>, rules: Rules) -> Self {
-        Self { from, rules, is_written: false, dropped: 0, path: Vec::new(), choices: BTreeMap::new() }
+        Self {
+            from,
+            rules,
+            marks: Marks::default(),
+            is_written: false,
+            dropped: 0,
+            path: Vec::new(),
+            choices: BTreeMap::new(),
+        }
+    }
+
+    pub fn of_row(row: Value<'static>) -> Self {
+        Self { marks: Marks::of(row), ..Self::new(row, Rules::Stored) }
     }
 
     pub fn of_written(written: Value<'static>, rules: Rules) -> Self {
@@ -131,7 +151,7 @@ impl Reader {
         for step in version..field.versions.len() - 1 {
             let steps = vat().classes[field.declared_by].constructor.get("migrations").get(&field.name);
             let migrated = history::without_host(|| steps.item(step as u32).call(&[value]));
-            let written = crate::write::write(migrated, crate::write::Form::Stored)?;
+            let written = crate::write::row(migrated)?;
             value = read(written, field.versions[step + 1], Rules::Exact)?;
         }
         Ok(value)
@@ -318,37 +338,47 @@ impl Reader {
 
     /// What its type declares of a value that fits.
     pub fn trim(mut self, of: TypeId) -> Value<'static> {
-        let mut out = ValueBuf::default();
+        let mut out = Writer::new(Form::Message);
         self.copy(of, &mut out).ok().expect("it fits");
-        crate::write::leak(out)
+        crate::write::leak(out.out)
     }
 
     /// Takes one value, which fits, and writes what its type declares of it.
-    pub fn copy(&mut self, of: TypeId, out: &mut ValueBuf) -> Result<(), Misfit> {
+    pub fn copy(&mut self, of: TypeId, out: &mut Writer) -> Result<(), Misfit> {
         let wanted = type_of(of);
         if let Type::Union(variants) = wanted {
             return self.choose(of, variants, 0).and_then(|choice| self.copy(choice.0, out));
         }
-        let (item, start, mut count) = (self.item()?, out.body.len(), 0);
+        let (at, item, start, mut count) = (self.from.body, self.item()?, out.out.body.len(), 0);
+        if let Item::List(_) | Item::Map(_) | Item::Bytes(_) = item {
+            out.mark(|| self.marks.name_at(at));
+        }
         let (Item::List(mut left) | Item::Map(mut left)) = item else {
-            cbor::put(out, item);
+            out.put(item);
             return if let Item::Version(_) = item { self.copy(of, out) } else { Ok(()) };
         };
+        let stated = left;
+        out.put(item);
+        let first_part = out.out.body.len();
         while cbor::has_more(&mut self.from, &mut left) {
             let of = if let Item::List(_) = item {
                 item_type(wanted, count)
             } else {
                 let key = Self::new(self.from, self.rules).item()?;
-                property_type(wanted, self.key()?).map(|it| it.0).inspect(|_| cbor::put(out, key))
+                property_type(wanted, self.key()?).map(|it| it.0).inspect(|_| out.put(key))
             };
             match of {
                 Some(of) => self.copy(of, out).map(|()| count += 1)?,
                 None => self.fit(UNKNOWN, 0)?,
             }
         }
-        let (parts, count) = (out.body.split_off(start), left.map(|_| count as u64));
-        cbor::put(out, if let Item::List(_) = item { Item::List(count) } else { Item::Map(count) });
-        out.body.extend(parts);
+        let (out, count) = (&mut out.out, stated.map(|_| count as u64));
+        if count != stated {
+            let parts = out.body.split_off(first_part);
+            out.body.truncate(start);
+            cbor::put(out, Item::Map(count));
+            out.body.extend(parts);
+        }
         cbor::end_map(out, count);
         Ok(())
     }
@@ -363,7 +393,8 @@ impl Reader {
             Type::Undefined | Type::Void => return self.fit(UNKNOWN, 0).map(Js::from),
             _ => {}
         }
-        let made = match self.item()? {
+        let (at, item) = (self.from.body, self.item()?);
+        let made = match item {
             Item::Integer(integer) if matches!(wanted, Type::BigInt | Type::Literal(Literal::BigInt(_))) => {
                 big(integer)
             }
@@ -401,8 +432,8 @@ impl Reader {
             }
             item => plain(item, of),
         };
-        if made.is_object() && !self.is_message() {
-            identity::note_copy(made);
+        if matches!(item, Item::List(_) | Item::Map(_) | Item::Bytes(_)) && !self.is_message() {
+            identity::name_copy(made, self.marks.name_at(at));
         }
         Ok(made)
     }
