@@ -301,7 +301,11 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
 
         now() => act(|_, host| Ok(host.now().0));
         moment() => act(|_, host| Ok(host.moment().0));
-        replayed(value: u32) => act(|args, host| host.replayed(args.value(value)?));
+        replayed(value: u32) => serve(|args, crank| {
+            crank.host.replayed(args.value(value)?)?;
+            crank.replayed_bytes += args.bytes_read;
+            Ok(())
+        });
         uncounted_ms(since: u64) => act(|_, host| Ok(host.uncounted_ms(Moment(since))));
         random() => act(|_, host| Ok(host.random()));
         incarnation() => act(|_, host| Ok(host.incarnation()));

@@ -7,7 +7,7 @@ use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::{error, fmt};
 
-use vatkeep_abi::{Delivery, End, Handle, Host, ValueBuf};
+use vatkeep_abi::{Delivery, End, Handle, Host, MAX_STATE_BYTES, ValueBuf};
 use vatkeep_guest::layout::Given;
 use wasmtime::{
     AsContextMut, Global, InstancePre, Memory, ResourceLimiter, Store, StoreContextMut, Trap, TypedFunc,
@@ -62,6 +62,9 @@ pub struct Crank<'a> {
     pub crossed_bytes: u64,
     paid_bytes: u64,
     earned_fuel: u64,
+    /// What a replay has written again. It earns as if its call had saved it, as far as a suspended call has room.
+    pub replayed_bytes: u64,
+    room_bytes: u64,
     pub end: Option<End>,
     pub spare: &'a mut Spare,
 }
@@ -130,7 +133,8 @@ pub fn earn(store: &mut impl AsContextMut<Data = State>, bytes: u64) -> wasmtime
     }
     crank.paid_bytes = crank.crossed_bytes.next_multiple_of(LOT_BYTES);
     let fuel_for = |bytes| crank.host.fuel_per_lent_byte().saturating_mul(bytes);
-    let earned = fuel_for(crank.paid_bytes).min(MAX_FUEL_FOR_MANY).max(fuel_for(bytes).min(MAX_FUEL));
+    let most = MAX_FUEL_FOR_MANY.saturating_add(fuel_for(crank.replayed_bytes.min(crank.room_bytes)));
+    let earned = fuel_for(crank.paid_bytes).min(most).max(fuel_for(bytes)).min(MAX_FUEL);
     let more = earned.saturating_sub(crank.earned_fuel);
     crank.host_fuel += (crank.earned_fuel + more) / HOST_SHARE - crank.earned_fuel / HOST_SHARE;
     crank.earned_fuel += more;
@@ -274,6 +278,8 @@ impl Instance {
             crossed_bytes: 0,
             paid_bytes: LOT_BYTES,
             earned_fuel: 0,
+            replayed_bytes: 0,
+            room_bytes: MAX_STATE_BYTES.saturating_sub(bytes) as u64,
             end: None,
             spare,
         };

@@ -77,11 +77,11 @@ fn making_an_object_leaves_nothing_in_a_static() {
 
 #[test]
 fn a_replay_has_the_fuel_to_write_again_all_that_its_call_has_sent() {
-    assert_eq!(replays(&world()).call("tell_many", (1,)).wait(), Ok(4_000_000));
+    assert_eq!(replays(&world()).call("tell_many", (4,)).wait(), Ok(16_000_000));
 }
 
 #[test]
 #[should_panic = "OutOfFuel"]
-fn known_issue_a_call_that_has_sent_tens_of_megabytes_cannot_replay() {
-    assert_eq!(replays(&world()).call("tell_many", (4,)).wait(), Ok(16_000_000));
+fn known_issue_a_call_that_has_sent_a_hundred_megabytes_cannot_replay() {
+    assert_eq!(replays(&world()).call("tell_many", (12,)).wait(), Ok(48_000_000));
 }
