@@ -69,7 +69,8 @@ impl<'a> Args<'a> {
     #[cold]
     #[inline(never)]
     fn take_carefully(&mut self, slot: &mut dyn AnySlot, name: &str, present: bool) -> Result<()> {
-        crank::reading(self.from_message, || cbor::take_carefully(slot, &mut self.body, self.refs, 1))
+        let by = if self.from_message { cbor::Writer::Anyone } else { cbor::Writer::ThisVat };
+        crank::reading(self.from_message, || cbor::take_carefully(slot, &mut self.body, self.refs, 1, by))
             .map_err(|error| bad_argument(name, present, error))
     }
 

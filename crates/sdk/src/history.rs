@@ -511,7 +511,7 @@ pub(crate) fn own_step<R: Data>(act: impl FnOnce() -> R) -> R {
 
 #[inline(never)]
 pub(crate) fn read_saved(slot: &mut impl AnySlot, saved: Value<'_>) {
-    cbor::decode_to(slot, saved).unwrap_or_else(|error| unreadable(&error));
+    cbor::decode_to(slot, saved, cbor::Writer::ThisVat).unwrap_or_else(|error| unreadable(&error));
 }
 
 #[cold]

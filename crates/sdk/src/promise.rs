@@ -107,7 +107,9 @@ fn read_outcome(promise: Handle, slot: &mut impl AnySlot) -> Option<Result<()>> 
         }))
     })?;
     history::trace(|trail| trail.meet(&value.refs));
-    Some(outcome.and_then(|()| cbor::decode_to(slot, value.as_value()).map_err(Error::bad_result)))
+    Some(outcome.and_then(|()| {
+        cbor::decode_to(slot, value.as_value(), cbor::Writer::Anyone).map_err(Error::bad_result)
+    }))
 }
 
 impl<T> Promise<Ref<T>> {

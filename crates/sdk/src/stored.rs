@@ -108,7 +108,7 @@ const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 
 #[inline(always)]
 fn decode(slot: &mut impl AnySlot, record: Value<'_>, name: &str) {
-    cbor::decode_to(slot, record).unwrap_or_else(|error| unreadable(name, &error));
+    cbor::decode_to(slot, record, cbor::Writer::ThisVat).unwrap_or_else(|error| unreadable(name, &error));
 }
 
 #[cold]

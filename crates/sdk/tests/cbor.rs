@@ -151,3 +151,38 @@ fn a_reference_among_other_entries_is_marked_and_read() {
     let many = encode(&[&tagged; 30]);
     assert!(decode::<Vec<Tagged>>(many.as_value()).unwrap().iter().eq([&tagged; 30]));
 }
+
+#[test]
+fn a_buffered_number_is_refused_only_if_an_f32_would_overflow() {
+    #[derive(Serialize, Deserialize, PartialEq, Debug)]
+    #[serde(untagged)]
+    enum Untagged<T> {
+        Text(String),
+        Number(Option<Newtype<T>>),
+    }
+    #[derive(Serialize, Deserialize, PartialEq, Debug)]
+    struct Newtype<T>(T);
+    #[derive(Serialize, Deserialize, PartialEq, Debug)]
+    #[serde(tag = "type")]
+    enum Tagged<T> {
+        Rows {
+            rows: Vec<(f64, Untagged<T>)>,
+        },
+        Flat {
+            #[serde(flatten)]
+            rest: std::collections::BTreeMap<String, T>,
+            last: f64,
+        },
+    }
+    for last in [0.5, f64::INFINITY, 1e300, -1e39] {
+        let numbers = |count| (1..=count).map(move |nth| (nth, if nth == count { last } else { 1.0 }));
+        let rows = numbers(5000).map(|(_, it)| (f64::MAX, Untagged::Number(Some(Newtype(it))))).collect();
+        let rest = numbers(100).map(|(nth, it)| (format!("n{nth}"), it)).collect();
+        for value in [Tagged::Rows { rows }, Tagged::Flat { rest, last: f64::MAX }] {
+            let written = encode(&value);
+            let fits = last == 0.5 || last.is_infinite();
+            assert_eq!(decode::<Tagged<f32>>(written.as_value()).is_ok(), fits, "{last:e}");
+            assert_eq!(decode(written.as_value()), Ok(value));
+        }
+    }
+}

@@ -6,6 +6,8 @@ use serde::de::{DeserializeSeed, Visitor};
 
 use super::*;
 
+const STAND_IN_NEWTYPES: u8 = 8;
+
 pub(crate) struct Decoder<'de> {
     rest: &'de [u8],
     depth: u32,
@@ -15,6 +17,11 @@ pub(crate) struct Decoder<'de> {
     at_key: usize,
     /// Whether a reader has asked what comes next.
     pub has_asked: bool,
+    /// The addresses of the numbers past an `f32`'s range that such a reader was given.
+    pub(super) large: Vec<usize>,
+    /// The address of one that it gets a stand-in for: newtypes within each other, which no value has.
+    pub(super) stand_in: usize,
+    newtypes: u8,
 }
 
 #[cold]
@@ -33,7 +40,16 @@ impl<'de> Decoder<'de> {
     }
 
     pub(super) fn within(body: &'de [u8], depth: u32) -> Self {
-        Self { rest: body, depth, skipped: Vec::new(), at_key: 0, has_asked: false }
+        Self {
+            rest: body,
+            depth,
+            skipped: Vec::new(),
+            at_key: 0,
+            has_asked: false,
+            large: Vec::new(),
+            stand_in: 0,
+            newtypes: 0,
+        }
     }
 
     #[cold]
@@ -82,7 +98,7 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
-    fn eat(&mut self, byte: u8) -> bool {
+    pub(super) fn eat(&mut self, byte: u8) -> bool {
         match self.rest {
             [first, rest @ ..] if *first == byte => {
                 self.rest = rest;
@@ -213,6 +229,21 @@ impl<'de> Decoder<'de> {
         }
     }
 
+    #[inline(never)]
+    fn untyped_float(&mut self) -> Result<f64, Error> {
+        let at = self.rest.as_ptr().addr();
+        self.float().inspect(|&wide| self.large.extend(overflow::overflows(wide).then_some(at)))
+    }
+
+    /// The innermost newtype holds the number. A type that is one takes off only the outermost.
+    #[cold]
+    fn descend_into_stand_in(&mut self) {
+        self.newtypes += 1;
+        if self.newtypes == STAND_IN_NEWTYPES {
+            self.stand_in = 0;
+        }
+    }
+
     fn descend(&mut self) -> Result<(), Error> {
         self.depth += 1;
         if self.depth > MAX_DEPTH { Err(too_deep()) } else { Ok(()) }
@@ -329,7 +360,11 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
             (Some(&BIG_NEGATIVE), _) => self.deserialize_i128(visitor),
             (Some(&(FALSE | TRUE)), _) => self.deserialize_bool(visitor),
             (Some(&NULL), _) => self.deserialize_unit(visitor),
-            _ => self.deserialize_f64(visitor),
+            _ if self.rest.as_ptr().addr() != self.stand_in => visitor.visit_f64(self.untyped_float()?),
+            _ => {
+                self.descend_into_stand_in();
+                visitor.visit_newtype_struct(self)
+            }
         }
     }
 
@@ -369,9 +404,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         match self.float()? {
-            wide if wide.is_finite() && (wide as f32).is_infinite() => {
-                Err(de::Error::custom("too large for an `f32`"))
-            }
+            wide if overflow::overflows(wide) => Err(overflow::too_large()),
             wide => visitor.visit_f64(wide),
         }
     }

@@ -28,6 +28,7 @@ macro_rules! alike {
 mod decode;
 mod encode;
 pub(crate) mod merge;
+mod overflow;
 mod quick;
 mod read_back;
 mod slot;
@@ -122,15 +123,26 @@ fn too_deep() -> Error {
 #[inline]
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
     let mut slot = Slot::EMPTY;
-    decode_to(&mut slot, value).map(|()| slot.into_value())
+    decode_to(&mut slot, value, Writer::Anyone).map(|()| slot.into_value())
+}
+
+/// Who wrote a value. What a vat has kept is never refused for a number's size within serde's buffer.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Writer {
+    ThisVat,
+    Anyone,
 }
 
 #[inline(always)]
-pub(crate) fn decode_to(slot: &mut impl AnySlot, value: Value<'_>) -> Result<(), Error> {
+pub(crate) fn decode_to(slot: &mut impl AnySlot, value: Value<'_>, by: Writer) -> Result<(), Error> {
     #[cold]
     #[inline(never)]
-    fn carefully(slot: &mut dyn AnySlot, Value { mut body, refs }: Value<'_>) -> Result<(), Error> {
-        take_carefully(slot, &mut body, refs, 0)?;
+    fn carefully(
+        slot: &mut dyn AnySlot,
+        Value { mut body, refs }: Value<'_>,
+        by: Writer,
+    ) -> Result<(), Error> {
+        take_carefully(slot, &mut body, refs, 0, by)?;
         if body.is_empty() {
             return Ok(());
         }
@@ -138,7 +150,11 @@ pub(crate) fn decode_to(slot: &mut impl AnySlot, value: Value<'_>) -> Result<(),
         Err(decode::malformed())
     }
     let mut rest = value.body;
-    if slot.quickly(&mut rest, value.refs, 0) && rest.is_empty() { Ok(()) } else { carefully(slot, value) }
+    if slot.quickly(&mut rest, value.refs, 0) && rest.is_empty() {
+        Ok(())
+    } else {
+        carefully(slot, value, by)
+    }
 }
 
 /// Like [`AnySlot::quickly`], for any form.
@@ -149,12 +165,17 @@ pub(crate) fn take_carefully(
     body: &mut &[u8],
     refs: &[Handle],
     depth: u32,
+    by: Writer,
 ) -> Result<(), Error> {
     slot.clear();
     let mut decoder = Decoder::within(body, depth);
-    let read = decoder.read(slot, refs);
+    decoder.read(slot, refs)?;
+    if by == Writer::Anyone && !decoder.large.is_empty() {
+        overflow::check(slot, Value { body, refs }, &decoder.large)?;
+        Decoder::within(body, depth).read(slot, refs)?;
+    }
     *body = decoder.rest();
-    read
+    Ok(())
 }
 
 /// The length of the list that `body` is, if that is stated, and its items. Nothing and `null` are empty lists.
@@ -308,7 +329,10 @@ impl de::Error for Error {
         Self::new(format_args!("{message}"))
     }
 
-    fn invalid_type(_: de::Unexpected<'_>, expected: &dyn de::Expected) -> Self {
+    fn invalid_type(found: de::Unexpected<'_>, expected: &dyn de::Expected) -> Self {
+        if let de::Unexpected::NewtypeStruct = found {
+            overflow::note_refusal(expected);
+        }
         Self::new(format_args!("expected {expected}"))
     }
 

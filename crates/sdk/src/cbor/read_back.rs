@@ -52,7 +52,7 @@ fn compare(written: Value<'_>, copy: &mut dyn AnyCopy) {
         return;
     }
     let (slot, name) = copy.slot();
-    let mut read = || take_carefully(slot, &mut &*written.body, written.refs, 0);
+    let mut read = || take_carefully(slot, &mut &*written.body, written.refs, 0, Writer::ThisVat);
     quietly(&mut read)
         .or_else(|_| read())
         .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")));

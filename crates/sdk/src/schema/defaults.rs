@@ -43,7 +43,8 @@ impl<T: Codec> Fill<T> for &Filled<T> {
         // One such as `now` has no one value.
         let Some(default) = history::without_steps(default) else { return by_name(function) };
         let (own, mut read) = (cbor::encode_leniently(&&default).body, Slot::<T>::EMPTY);
-        let is_earlier = cbor::take_carefully(&mut read, &mut &*earlier, &[], 0).is_ok()
+        let is_earlier = cbor::take_carefully(&mut read, &mut &*earlier, &[], 0, cbor::Writer::ThisVat)
+            .is_ok()
             && cbor::encode_leniently(&read.value()).body == own;
         read.clear();
         if is_earlier { earlier.to_vec() } else { own }

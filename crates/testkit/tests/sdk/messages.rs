@@ -160,15 +160,14 @@ fn a_number_too_large_for_an_f32_is_refused() {
 }
 
 #[test]
-#[should_panic = "1e300 was taken for an f32"]
-fn known_issue_a_tagged_f32_may_become_infinite() {
+fn a_tagged_f32_never_becomes_infinite() {
     #[record]
     #[serde(tag = "type")]
     struct Rated {
         rate: f64,
     }
     let heard = till(&World::new()).call::<()>("hear", (Rated { rate: 1e300 },)).wait();
-    assert!(heard.is_err(), "1e300 was taken for an f32");
+    assert_eq!(heard.map_err(|error| error.code()), Err(Some(Code::BadArguments)));
 }
 
 #[test]
