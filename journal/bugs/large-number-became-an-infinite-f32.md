@@ -4,7 +4,7 @@
 - **How it showed:** An argument changed in silence.
 - **Cause:** Serde casts any float.
 - **Fix:** A finite number that does not fit is refused.
-- **Left:** Within an internally tagged, untagged or flattened type, serde reads from its own buffer, and still casts.
-- **Cost:** None.
-- **Test:** `a_number_too_large_for_an_f32_is_refused` in crates/testkit/tests/sdk/messages.rs. It failed without the
-  fix.
+  Within a tagged, untagged or flattened type, serde casts from its own buffer. So a message is read again for each such number, with a stand-in that an `f32` refuses by name.
+- **Left:** [The second of two flattened fields that take one number](rust-client-rounded-behind-a-flattened-value.md).
+- **Cost:** One more reading of the row of each buffered number past 3.4e38, so a message with many thousands may run out of fuel. In an untagged enum, one may be refused for a variant that was not chosen.
+- **Test:** `a_number_too_large_for_an_f32_is_refused` and the next in crates/testkit/tests/sdk/messages.rs, and `a_buffered_number_is_refused_only_if_an_f32_would_overflow` in crates/sdk/tests/cbor.rs. Each failed without its fix.

@@ -5,4 +5,4 @@
 - **Fix:** That bound is gone. A replay earns fuel for what it writes again, by the import `replayed`.
 - **Cost:** A module with an `async` method needs a kernel of 0.7.
 - **Test:** `a_replay_that_swaps_arguments_after_long_ones_traps` in crates/testkit/tests/sdk/replay.rs, seen to fail without the fix. It replaces a test that required the bound.
-- **Its own fault:** The test of this fix found that a call runs out of fuel again once it has sent about 20 MB, which is four times what 0.6 allowed. The fix stays, since a wrong answer is worse than a trap, and that is a known issue.
+- **Its own fault:** [A long call ran out of fuel](replay-of-tens-of-megabytes-had-no-fuel.md).

@@ -1,5 +1,6 @@
 use std::{collections::BTreeMap, fmt::Debug};
 
+use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{
     Data,
     abi::{Handle, Value, ValueBuf},
@@ -170,7 +171,7 @@ fn a_buffered_number_is_refused_only_if_an_f32_would_overflow() {
         },
         Flat {
             #[serde(flatten)]
-            rest: std::collections::BTreeMap<String, T>,
+            rest: BTreeMap<String, T>,
             last: f64,
         },
     }

@@ -182,3 +182,17 @@ fn a_stored_constant_is_known_by_its_name_after_an_upgrade() {
         desk.fails(method, (), Code::Trapped, "store it anew");
     }
 }
+
+#[test]
+#[should_panic = "store it anew"]
+fn known_issue_a_deep_comparison_traps_if_stored_data_may_have_been_the_constant() {
+    let with = |name| {
+        let members =
+            format!("fees = {name}; isUsual() {{ return this.fees === {name} || this.fees.card === 1 }}");
+        module(&format!("const {name} = {{ card: 1 }}; {}", class(&members)))
+    };
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &with("USUAL"));
+    world.upgrade(kernel, "vat", &with("RENAMED")[..], ()).unwrap();
+    assert_eq!(desk.ask("isUsual", ()), true);
+}
