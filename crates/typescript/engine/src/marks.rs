@@ -31,7 +31,8 @@ impl Runs {
         let Self { runs, is_any_recorded: true } = self else { return row };
         let shift = cbor::widen(&mut row.body);
         for &(offset, name) in &runs {
-            row.body.extend((u64::from(name) << 32 | (offset + shift) as u64).to_le_bytes());
+            let offset = if offset == 0 { 0 } else { offset + shift };
+            row.body.extend((u64::from(name) << 32 | offset as u64).to_le_bytes());
         }
         if !runs.is_empty() {
             row.body.extend((runs.len() as u32).to_le_bytes());
