@@ -25,9 +25,7 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 
 ## Seen or read, with no test yet
 
-- A bank's upgrade writes no notes for orders that 0.6 had queued. A restore can forget a payroll's account whose rows were all refunded, or the mark that spares a queued ID from pruning.
 - Lines and windows that 0.6 filed by a wrong clock stay so.
-- A trapped errand of a bank starts again only at `vat retry`, `vat cancel` or an upgrade.
 - Pacing can make a deadline 15 s late. A cursor from a lost history may be refused without saying where the histories part. The documents promise no check that escrows `split` alike.
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.

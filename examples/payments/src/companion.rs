@@ -15,6 +15,8 @@ use crate::{Bell, PATIENCE, Page, SLICE_ROWS, for_now};
 /// While rows keep coming, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(250);
+/// A trap that comes this long after the last counts as a first.
+const CALM: Duration = Duration::from_secs(3600);
 
 const STALE: Alarm = Alarm::new(
     "cannot_follow",
@@ -59,6 +61,9 @@ pub(crate) struct Place {
     /// That of the latest reading call. An earlier one changes nothing more, so another may be begun at any time.
     #[serde(default, rename = "round")]
     round: u64,
+    /// How many traps have come close together, and when work begins again after the last.
+    #[serde(default, rename = "traps")]
+    traps: Option<(u32, Moment)>,
 }
 
 #[record]
@@ -84,7 +89,20 @@ pub(crate) enum Reading {
 impl Place {
     pub fn new(party: Ref) -> Self {
         let (notes, cursor, last, informed_in, waiting, served, bell, news, is_stale) = Default::default();
-        Self { party, notes, cursor, last, informed_in, waiting, served, bell, news, is_stale, round: 0 }
+        Self {
+            party,
+            notes,
+            cursor,
+            last,
+            informed_in,
+            waiting,
+            served,
+            bell,
+            news,
+            is_stale,
+            round: 0,
+            traps: None,
+        }
     }
 
     pub fn is_informed(&self) -> bool {
@@ -99,6 +117,17 @@ impl Place {
     pub fn begin_round(&mut self) -> u64 {
         self.round += 1;
         self.round
+    }
+
+    /// Returns when to begin again, unless that is planned already. Each trapped call is kept, so the pauses grow.
+    pub fn note_trap(&mut self, failure: &SendFailure) -> Option<Moment> {
+        warn!("work that no caller waits for has failed, and will begin again: {}", failure.error);
+        let count = match self.traps {
+            Some((_, at)) if Moment::now() < at => return None,
+            Some((count, at)) if Moment::now() < at + CALM => (count + 1).min(9),
+            _ => 0,
+        };
+        Some(self.traps.insert((count, Moment::now() + Duration::from_secs(1 << count))).1)
     }
 
     fn note_failure(&mut self, error: Option<&Error>) {

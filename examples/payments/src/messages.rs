@@ -123,6 +123,9 @@ pub struct Demand {
     /// The address of the payee's bank, which the hub fills in.
     #[serde(default)]
     pub sender: Option<String>,
+    /// The payee's bank has had an answer to it, for this same alias.
+    #[serde(default, rename = "is_repeat")]
+    pub is_repeat: bool,
 }
 
 /// All that a payee learns of its request.

@@ -42,6 +42,8 @@ impl Bank {
         let requests =
             Vec::from_iter(self.sent.iter_after(request.as_ref()).take(SLICE_ROWS - accounts.len()));
         for account in &accounts {
+            // The one that it replaces ends when it is woken.
+            self.nudge(*account);
             self.begin_errand(this, Task::Serve(Service::of(*account)));
         }
         for (id, _) in requests.iter().filter(|(_, it)| it.state == RequestState::Open) {
@@ -82,5 +84,23 @@ impl Errand {
         } else if bank.read(|bank| bank.errands.get(subject) == Some(this)) {
             bank.update(|bank| _ = bank.errands.remove(subject));
         }
+    }
+}
+
+/// After a trap it begins all the bank's work anew, since the kernel does not say which call that was.
+#[object(name = "Reviver")]
+pub struct Reviver {
+    pub(super) bank: Ref<Bank>,
+    pub(super) at: Moment,
+}
+
+#[methods]
+impl Reviver {
+    #[on_group_end]
+    async fn revive(this: Ref<Self>) {
+        let (bank, at) = this.read(|it| (it.bank, it.at));
+        sleep_until(at).await;
+        bank.update(|bank| bank.reviving = Some((None, None)));
+        bank.wake_at_group_end();
     }
 }

@@ -149,7 +149,7 @@ impl Bank {
     }
 
     /// What to wait for, unless the directory has it.
-    fn receipt(&mut self, subject: &Subject) -> Option<Promise<()>> {
+    pub(super) fn receipt(&mut self, subject: &Subject) -> Option<Promise<()>> {
         match self.unrecorded.get(subject)?.settled() {
             Some(Ok(())) => _ = self.unrecorded.remove(subject),
             Some(Err(_)) => self.record(subject),

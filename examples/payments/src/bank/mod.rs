@@ -1,6 +1,7 @@
 //! The vat beside a ledger, which a bank's own applications call.
 
 mod aliases;
+mod backlog;
 mod errand;
 mod history;
 mod intake;
@@ -18,7 +19,7 @@ mod survey;
 
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
-use errand::Errand;
+use errand::{Errand, Reviver};
 use history::History;
 pub use history::{Line, Period, Statement};
 pub use notices::Notice;
@@ -40,7 +41,7 @@ use crate::{
     refusal,
 };
 
-vat!(Bank, BankReader, Counter, Errand, History, Notices, Surveyor);
+vat!(Bank, BankReader, Counter, Errand, History, Notices, Reviver, Surveyor);
 
 pub(crate) const GRANT: &str = "bank";
 const THE_HUB: &str = "the hub";
@@ -135,6 +136,8 @@ pub struct Bank {
     /// While aliases are added to `spellings`, the last.
     #[serde(default, rename = "spelt")]
     spelt: Option<String>,
+    #[serde(default, rename = "backlog")]
+    backlog: backlog::Backlog,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -279,6 +282,7 @@ impl Vat for Bank {
             review: review::Review::default(),
             reviving: None,
             spelt: None,
+            backlog: backlog::Backlog::Nothing,
             spellings: Map::new(),
             payroll_payers: Map::new(),
             surveys: Map::new(),
@@ -294,10 +298,18 @@ impl Vat for Bank {
         args.finish()
     }
 
+    fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        if let Some(at) = this.update(|bank| bank.place.note_trap(&failure)) {
+            Ref::new(Reviver { bank: this, at }).wake_at_group_end();
+        }
+        Ok(())
+    }
+
     fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
         match call.method {
             "work" => this.wake_at_group_end(),
             "step" => call.target.cast::<Errand>().wake_at_group_end(),
+            "revive" => call.target.cast::<Reviver>().wake_at_group_end(),
             method => return Err(crate::cancelled(method)),
         }
         Ok(Reply::new(&()))
@@ -528,7 +540,9 @@ impl Bank {
         if matches!(reading, Reading::Busy | Reading::Quiet) {
             reading = review::go_on(this).await.unwrap_or(reading);
         }
-        if this.update(|bank| bank.revive_errands(this) && bank.index_rows() && bank.index_spellings()) {
+        if this.update(|bank| {
+            bank.revive_errands(this) && bank.index_rows() && bank.note_backlog() && bank.index_spellings()
+        }) {
             companion::rest(this, round, reading).await;
         }
         if companion::is_latest(this, round) {

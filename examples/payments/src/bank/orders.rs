@@ -202,6 +202,8 @@ impl Bank {
             } else {
                 self.record(subject);
             }
+        } else if outcome == Outcome::Refunded && self.has_claim(&kept.payment) {
+            _ = self.mention(&log::of_order(&key));
         }
         kept.payment
     }

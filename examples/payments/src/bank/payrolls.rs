@@ -91,11 +91,14 @@ impl Bank {
         self.paid_row(key).map(Kept::from).or_else(pending).filter(|it| it.payment.payee == row.payee)
     }
 
-    /// For a row that did not come by `pay_row`.
-    pub(super) fn claim_if_free(&mut self, row: &Payment) {
-        if let Some(claim) = claim_of(row).filter(|_| self.other_holder(row).is_none()) {
-            self.keep_claim(claim, &row.key());
-        }
+    /// For a row that did not come by `pay_row`. Returns whether it has its payee.
+    pub(super) fn claim_if_free(&mut self, row: &Payment) -> bool {
+        let claim = claim_of(row).filter(|_| row.deadline.is_none() && self.other_holder(row).is_none());
+        claim.map(|claim| self.keep_claim(claim, &row.key())).is_some()
+    }
+
+    pub(super) fn has_claim(&self, row: &Payment) -> bool {
+        claim_of(row).is_some_and(|claim| self.claims.get(&claim) == Some(row.key()))
     }
 
     /// Takes in a payment that is under way, if it is a row of which the bank has no record.

@@ -12,7 +12,10 @@ use super::{
     funds, log, orders, parse_cursor,
     sendings::{IdState, id_state},
 };
-use crate::{Page, Refusal, messages::Mode};
+use crate::{
+    Page, Refusal,
+    messages::{Mode, Outcome},
+};
 
 const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The start of 2020. A smaller number is a span, or in seconds.
@@ -73,6 +76,10 @@ impl Bank {
         if kept.payment.is_open() {
             self.enqueue(this, kept);
         } else {
+            if kept.payment.outcome == Outcome::Refunded {
+                self.sendings.remove(key);
+                self.claim_if_free(&kept.payment);
+            }
             self.keep_end(&kept, open.is_some());
         }
     }

@@ -89,8 +89,18 @@ pub(super) async fn send(this: Ref<Bank>, request: &Request) -> Result<RequestSt
 async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
     let Request { id, account, payer, amount, expires, reference, name } = request.clone();
     let (alias, bank) = aliases::split(&payer)?;
-    let demand =
-        Demand { id, alias: alias.to_owned(), account, name, amount, reference, expires, sender: None };
+    let is_repeat = this.read(|bank| bank.sent.contains(&id) && !bank.unpresented.contains(&id));
+    let demand = Demand {
+        id,
+        alias: alias.to_owned(),
+        account,
+        name,
+        amount,
+        reference,
+        expires,
+        sender: None,
+        is_repeat,
+    };
     let subject = &[log::of_request(&request.id)];
     let hub = switch(this).await;
     log::recorded(this, subject).await?;
@@ -134,7 +144,9 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
     let payee = Side { ledger: from.to_owned(), account: demand.account };
     // A request stays with the account that it first came to, or that has paid it, though its alias moves.
     let known = this.read(|bank| match bank.payers.get(&id) {
-        Some(account) if !bank.has_had(account, &demand.alias)? => Err(other_terms(&demand.id)),
+        Some(account) if !demand.is_repeat && !bank.has_had(account, &demand.alias)? => {
+            Err(other_terms(&demand.id))
+        }
         account => Ok(account.map(|account| (account, id.clone()))),
     });
     if let Some(key) = known?

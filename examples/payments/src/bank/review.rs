@@ -37,6 +37,8 @@ pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
     bank.update(|bank| {
         for ((due, id), state) in slice.iter().zip(&states) {
             let key = (due.0, id.clone());
+            // A note that was on its way in the backup is written anew.
+            bank.receipt(&super::log::of_order(&key));
             if let Some(kept) = bank.orders.get(&key).filter(|it| it.payment.is_open())
                 && *state == IdState::Refunded
             {

@@ -39,6 +39,9 @@ pub struct Hub {
     /// The name that each expelled bank had.
     #[map(name = "former")]
     former: Map<String, String>,
+    /// After a trap, the next round waits until then.
+    #[serde(default, rename = "pause")]
+    pause: Option<Moment>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -104,8 +107,16 @@ impl Vat for Hub {
         let place = Place::new(args.take("escrow")?);
         args.finish()?;
         let (banks, names, tellers, revoked, former) = Default::default();
-        let this =
-            Ref::new(Self { place, windows: Windows::create(), banks, names, tellers, revoked, former });
+        let this = Ref::new(Self {
+            place,
+            windows: Windows::create(),
+            banks,
+            names,
+            tellers,
+            revoked,
+            former,
+            pause: None,
+        });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
         this.wake_at_group_end();
         Ok(this)
@@ -114,6 +125,14 @@ impl Vat for Hub {
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         this.wake_at_group_end();
         args.finish()
+    }
+
+    fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        if let Some(at) = this.update(|hub| hub.place.note_trap(&failure)) {
+            this.update(|hub| hub.pause = Some(at));
+            this.wake_at_group_end();
+        }
+        Ok(())
     }
 
     fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
@@ -196,6 +215,10 @@ impl Hub {
     #[on_group_end]
     async fn work(this: Ref<Self>) {
         let round = this.update(|hub| hub.place.begin_round());
+        if let Some(at) = this.update(|hub| hub.pause.take()) {
+            sleep_until(at).await;
+            return this.wake_at_group_end();
+        }
         if !windows::list_pending(this, round).await {
             let mut reading = companion::read(this, round).await;
             if matches!(reading, Reading::Busy | Reading::Quiet) {

@@ -274,15 +274,16 @@ fn a_paid_request_that_0_6_had_lost_in_a_restore_can_be_repeated() {
 }
 
 #[test]
-#[should_panic = "id_used"]
-fn known_issue_a_request_whose_alias_moved_under_0_6_cannot_be_repeated() {
+fn a_request_whose_alias_moved_under_0_6_can_be_repeated() {
     let world = sandboxed();
     let old = Old::new(&world);
     let ([payer, payee, _], request) = (old.scheme.banks, requests::request("x", 1, old.scheme.in_an_hour()));
     payee.request(&request).wait().unwrap();
     payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
     old.upgrade();
-    payee.request(request).wait().map_err(code).unwrap();
+    assert_eq!(payee.request(&request).wait().map(|it| it.state).map_err(code), Ok(RequestState::Open));
+    payer.decline(1, "request~south~x").wait().unwrap();
+    assert_eq!(payee.request(request).wait().unwrap().state, RequestState::Declined);
 }
 
 /// A payroll's row waits for its screening through the upgrade, and is then sent under another spelling.
@@ -343,4 +344,37 @@ fn an_upgrade_at_any_step_of_a_row_pays_its_payee_once() {
         assert_eq!(fate(payer.pay_row(respelt, None).wait()), "committed", "{steps}");
         assert_eq!(old.scheme.balances(), [700, 1300, 1000], "{steps}");
     }
+}
+
+#[test]
+fn what_0_6_took_after_a_backup_outlasts_a_restore_after_the_upgrade() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let (scheme, bank, backups) = (&old.scheme, old.scheme.banks[0], old.scheme.back_up(NORTH));
+    let upgrade = || {
+        world.upgrade(scheme.kernels[0], "ledger", built::LEDGER, ()).unwrap();
+        world.upgrade(scheme.kernels[0], "bank", built::BANK, ()).unwrap();
+        world.advance(A_WHILE);
+    };
+    for nth in 0..120 {
+        assert_eq!(scheme.queue(&format!("x{nth}"), "bo@south", 5000, 0), "queued");
+    }
+    let request = Request { payer: "cy@west".into(), ..requests::request("r", 1, scheme.in_an_hour()) };
+    bank.request(&request).wait().unwrap();
+    assert_eq!(
+        fate(bank.pay(order_to("march/000000000000000a", "south", 9, 1)).wait()),
+        "refunded no_account"
+    );
+    let queue =
+        || Vec::from_iter(bank.queued(1, None, Some(200)).wait().unwrap().rows.into_iter().map(|it| it.id));
+    let before = queue();
+    old.upgrade_from(1);
+    upgrade();
+    scheme.restore(&backups);
+    upgrade();
+    let other = bank.request(Request { payer: "bo@south".into(), ..request }).wait().err().map(code);
+    assert_eq!(
+        (bank.payroll_payers("march").wait().unwrap(), other.as_deref(), queue()),
+        (vec![1], Some("error: id_used"), before)
+    );
 }

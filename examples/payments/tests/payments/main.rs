@@ -10,6 +10,7 @@ mod races;
 mod requests;
 mod returns;
 mod screening;
+mod traps;
 mod windows;
 
 use std::time::Duration;

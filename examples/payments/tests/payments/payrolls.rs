@@ -105,3 +105,23 @@ fn a_pending_row_that_came_by_pay_keeps_its_payee_at_any_hub() {
         assert_eq!(scheme.balances(), [699, 1300, 1001]);
     }
 }
+
+#[test]
+fn a_restore_keeps_an_account_whose_rows_were_all_refunded() {
+    for is_by_pay in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        scheme.ledgers[1].freeze(1, None).wait().unwrap();
+        let row = Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 300) };
+        assert_eq!(
+            fate(if is_by_pay { bank.pay(row) } else { bank.pay_row(row, None) }.wait()),
+            "refunded frozen"
+        );
+        scheme.ledgers[1].unfreeze(1).wait().unwrap();
+        scheme.restore(&backups);
+        assert_eq!(bank.payroll_payers("march").wait().unwrap(), [1], "{is_by_pay}");
+        let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+        assert_eq!(bank.pay_row(other, None).wait().unwrap().outcome, Outcome::Refunded);
+    }
+}

@@ -171,14 +171,36 @@ fn an_overdue_payment_to_an_absent_bank_holds_up_no_other() {
     assert_eq!(scheme.fates(["late"]), ["refunded expired"]);
 }
 
+fn dated(world: &World, end: u8) -> String {
+    let ms = world.now().0;
+    format!("{:08x}-{:04x}-7000-8000-{end:012x}", ms >> 16, ms & 0xffff)
+}
+
+#[test]
+fn a_prune_straight_after_a_restore_spares_a_queued_id() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (ledger, [rent, other]) = (scheme.ledgers[0], [1, 2].map(|end| dated(&world, end)));
+    ledger.keep_for(0).wait().unwrap();
+    scheme.pay(0, &other, "bo@south", 1);
+    world.advance(A_WHILE);
+    let through = ledger.statement(None, None).wait().unwrap().next.unwrap();
+    let backup = world.backup(scheme.kernels[0]);
+    assert_eq!(scheme.queue(&rent, "bo@south", 1001, 0), "queued");
+    world.restore(scheme.kernels[0], &backup);
+    for _ in 0..200 {
+        _ = ledger.prune(&through).wait();
+        world.advance(Duration::from_millis(10));
+    }
+    assert_eq!(ledger.id_state(1, other).wait().unwrap(), settlement::ledger::IdState::TooOld);
+    scheme.pay(2, "funds", "ann@north", 1000);
+    assert_eq!(scheme.fates([&rent]), ["committed"]);
+}
+
 #[test]
 fn no_prune_makes_a_queued_payment_too_old_or_lets_it_be_paid_twice() {
     let world = World::new();
     let scheme = Scheme::new(&world);
-    let dated = |end: u8| {
-        let ms = world.now().0;
-        format!("{:08x}-{:04x}-7000-8000-{end:012x}", ms >> 16, ms & 0xffff)
-    };
     let prune_ledger = || {
         let ledger = scheme.ledgers[0];
         ledger.keep_for(0).wait().unwrap();
@@ -186,7 +208,7 @@ fn no_prune_makes_a_queued_payment_too_old_or_lets_it_be_paid_twice() {
         let through = ledger.statement(None, None).wait().unwrap().next.unwrap();
         while !ledger.prune(&through).wait().unwrap().done {}
     };
-    let [rent, cancelled, other, unused] = [1, 2, 3, 4].map(dated);
+    let [rent, cancelled, other, unused] = [1, 2, 3, 4].map(|end| dated(&world, end));
     scheme.queue(&rent, "bo@south", 1000 + 1, 0);
     scheme.queue(&cancelled, "bo@south", 1, 0);
     scheme.pay(0, &other, "bo@south", 1);

@@ -1,7 +1,7 @@
 //! Deleting the tries that ended [long enough](crate::retention) ago, with the keys of their dated IDs.
 
-use super::{Ledger, keys::Key, tries::Ended};
-use crate::{SLICE_ROWS, packing::unpack};
+use super::{Act, Ledger, keys::Key, tries::Ended};
+use crate::{SLICE_ROWS, packing::unpack, party::Role};
 
 impl Ledger {
     pub(super) fn read_clocks(&mut self) {
@@ -32,7 +32,9 @@ impl Ledger {
             }
             if self.retention.forget(&share.id, horizon) {
                 for it in share.debits() {
-                    self.awaited_ids.remove(&(it.account, share.id.to_string()));
+                    if self.awaited_ids.remove(&(it.account, share.id.to_string())).is_some() {
+                        self.log(&Act::EndAwait(it.account, share.id.to_string()));
+                    }
                     if [Some(Key::Try(name)), Some(Key::Refunded)]
                         .contains(&self.key_of(&share.id, it.account))
                     {

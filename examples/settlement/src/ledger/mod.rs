@@ -595,8 +595,13 @@ impl Ledger {
     /// As `id_state`, for an order that may wait long. An unused ID stays usable however old it gets.
     pub fn await_id(&mut self, account: u64, id: String) -> Result<IdState> {
         let (state, id) = (self.state_of_id(account, &id)?, crate::id::Id::of(&id));
-        if matches!(state, IdState::Unused | IdState::Held) && id.date().is_some() {
-            self.awaited_ids.insert(&(account, id.to_string()), &());
+        let key = (account, id.to_string());
+        if matches!(state, IdState::Unused | IdState::Held)
+            && id.date().is_some()
+            && !self.awaited_ids.contains(&key)
+        {
+            self.awaited_ids.insert(&key, &());
+            self.log(&Act::Await(account, key.1));
         }
         Ok(state)
     }

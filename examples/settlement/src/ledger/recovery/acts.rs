@@ -56,6 +56,10 @@ pub(crate) enum Act {
     ResolveEarlier(u64, Decision, String),
     /// An account gets its first control, and its payments count from then on.
     CountsFrom(u64, Time),
+    /// No prune may make an account's ID too old.
+    Await(u64, String),
+    /// Its key has been forgotten, so it is too old after all.
+    EndAwait(u64, String),
 }
 
 impl From<Note> for Act {
@@ -128,6 +132,8 @@ impl Ledger {
                 self.part_with(&party);
             }
             Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
+            Act::Await(account, id) => self.awaited_ids.insert(&(account, id), &()),
+            Act::EndAwait(account, id) => _ = self.awaited_ids.remove(&(account, id)),
             Act::CountsFrom(account, at) => self.date_first_control(account, at),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }

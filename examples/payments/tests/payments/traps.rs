@@ -1,0 +1,39 @@
+//! Work that no caller waits for begins again by itself after a trap.
+
+use std::{cell::Cell, rc::Rc};
+
+use vatkeep_sdk::abi::{Delivery, End, Host};
+
+use crate::*;
+
+/// While `is_faulty`, each call that resumes traps.
+fn faulty(
+    run: impl Fn(Delivery<'_>, &mut dyn Host) -> End + 'static,
+    is_faulty: Rc<Cell<bool>>,
+) -> impl Fn(Delivery<'_>, &mut dyn Host) -> End {
+    move |delivery, host| {
+        assert!(!(is_faulty.get() && matches!(delivery, Delivery::Resume { .. })), "a passing fault");
+        run(delivery, host)
+    }
+}
+
+#[test]
+fn work_goes_on_after_a_trap() {
+    let (world, is_faulty) = (World::new(), Rc::new(Cell::new(false)));
+    let scheme = Scheme::new(&world);
+    let kernels @ [north, centre] = [scheme.kernels[0], scheme.centre.kernel];
+    world.upgrade(north, "bank", faulty(bank::run, is_faulty.clone()), ()).unwrap();
+    world.upgrade(centre, "hub", faulty(hub::run, is_faulty.clone()), ()).unwrap();
+    scheme.queue("x", "bo@south", 1100, 0);
+    world.advance(2 * A_WHILE);
+    is_faulty.set(true);
+    world.advance(HOUR / 12);
+    is_faulty.set(false);
+    let trapped =
+        || kernels.map(|it| world.suspended_calls(it).iter().filter(|it| it.trapped.is_some()).count());
+    assert!(matches!(trapped(), [2..20, 1..10]), "{:?}", trapped());
+    world.advance(HOUR / 4);
+    scheme.pay(2, "funds", "ann@north", 100);
+    assert_eq!(scheme.fates(["x"]), ["committed"]);
+    assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions.len(), 3);
+}
