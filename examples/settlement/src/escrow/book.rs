@@ -55,6 +55,7 @@ impl Escrow {
         let is_sound = |ledger: &str| self.is_ready(&self.link(ledger));
         status.funded = status.funded
             && self.may_decide(number)
+            && self.unmarked.get(&number) != Some(false)
             && attempt.terms.parts.iter().all(|it| is_sound(&it.ledger));
         Kept {
             number,

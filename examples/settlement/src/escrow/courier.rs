@@ -44,6 +44,12 @@ pub(super) enum Task {
     SendRefunds(String, u64),
     #[serde(rename = "Release")]
     Release(super::release::Release),
+    /// Logs the funded deals of version 0.6, from this one on.
+    #[serde(rename = "LogFunded")]
+    LogFunded(u64),
+    /// Waits until this one is funded, and the directory has it.
+    #[serde(rename = "SayFunded")]
+    SayFunded(u64, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -110,6 +116,13 @@ impl Task {
                 tail!(Escrow::run_errand(this, Self::EndStrays))
             }
             Self::EndStrays => return,
+            Self::SayFunded(number, logged_in) => {
+                match super::unmarked::say_funded(this, number, logged_in).await {
+                    Some(logged_in) => tail!(Escrow::run_errand(this, Self::SayFunded(number, logged_in))),
+                    None => return,
+                }
+            }
+            Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
             Self::AwaitRepeat(vigil) => match vigil.step(this).await {
                 Some(task) => tail!(Escrow::run_errand(this, task)),
                 None => return,

@@ -35,6 +35,7 @@ mod settle;
 mod tellers;
 mod terms;
 mod unbacked;
+mod unmarked;
 mod when;
 mod witnessed;
 mod witnesses;
@@ -125,6 +126,9 @@ pub struct Escrow {
     /// The ends that the log has given back, until their deals are judged.
     #[map(name = "logged_ends")]
     logged_ends: Map<u64, Bytes>,
+    /// The [deals of version 0.6](unmarked), and whether each may be called funded yet.
+    #[map(name = "unmarked")]
+    unmarked: Map<u64, bool>,
     /// One row, unless version 0.6 was the last to run it.
     #[map(name = "has_witnesses")]
     has_witnesses: Map<u8, ()>,
@@ -270,6 +274,7 @@ impl Escrow {
             helpers: Map::new(),
             unjudged: Map::new(),
             logged_ends: Map::new(),
+            unmarked: Map::new(),
             has_witnesses: Map::new(),
             leads: Map::new(),
             gaps: Map::new(),

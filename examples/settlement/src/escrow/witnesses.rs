@@ -119,6 +119,7 @@ impl Escrow {
             self.has_witnesses.insert(&0, &());
             (self.witnesses.is_unannounced, self.witnesses.last_of_0_6) = (true, self.counts.admitted);
             self.log(&Act::Witnessed);
+            Courier::spawn(self.this(), Task::LogFunded(0));
         }
     }
 
@@ -146,7 +147,7 @@ impl Escrow {
         attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
     }
 
-    /// Version 0.6 gave a try neither a witness nor a keeper. No number is free for a mark.
+    /// Version 0.6 gave a try neither a witness nor a keeper. Its deals stay [unmarked](super::unmarked).
     #[cold]
     pub(super) fn with_duties(&self, row: Bytes) -> Bytes {
         let mut attempt = Try::from_row(row);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatkeep_testkit::admin::Command;
 
-use crate::{beside::beside_in_0_6, recovery::*, *};
+use crate::{beside::beside_in_0_6, conditions::ConditionsCalls, recovery::*, *};
 
 #[test]
 fn a_file_and_a_large_deal_that_0_6_began_end_after_either_order_of_upgrades() {
@@ -69,6 +69,7 @@ fn a_deal_that_0_6_began_and_that_was_funded_after_the_backup_outlasts_a_restore
     market.pay("first", 1);
     world.cut(market.hub, market.banks[1]);
     let _keeper = market.offer(market.swap("x", 10), "keeper");
+    world.run();
     (0..3).for_each(|part| market.upgrade(part));
     assert!(!market.is_funded("x"));
     let backups = back_up(&world, &[market.hub]);
@@ -78,4 +79,76 @@ fn a_deal_that_0_6_began_and_that_was_funded_after_the_backup_outlasts_a_restore
     restore(&world, &backups);
     world.advance(A_WHILE);
     assert!(market.is_funded("x"), "the deal was dropped: {:?}", market.outcome("x"));
+}
+
+#[test]
+fn a_deal_that_0_6_funded_and_then_its_end_outlast_a_restore_from_before_it() {
+    for (case, is_approved) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let world = sandboxed();
+        let market = beside_in_0_6(&world);
+        let backups = back_up(&world, &[market.hub]);
+        let upgrade = || {
+            (0..3).for_each(|part| market.upgrade(part));
+            world.advance(A_WHILE);
+        };
+        let terms = || if case == 2 { market.inside("x", 10) } else { market.swap("x", [10, -10][case]) };
+        market.offer(terms(), "first");
+        assert!(market.is_funded("x"));
+        market.pay("next", 1);
+        upgrade();
+        for _ in 0..2 {
+            restore(&world, &backups);
+            upgrade();
+            assert!(market.is_funded("x"), "{case}: {:?}", market.outcome("x"));
+            assert!(market.open_holds(0) > 0);
+        }
+        let keeper = market.offer(terms(), "second");
+        if is_approved { keeper.fulfil(Vec::new()).wait() } else { keeper.refuse().wait() }.unwrap();
+        world.advance(A_WHILE);
+        let end = (Some(if is_approved { Outcome::Committed } else { Outcome::Refunded }), market.balances());
+        restore(&world, &backups);
+        upgrade();
+        assert_eq!((market.outcome("x"), market.balances()), end, "{case}");
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn many_deals_that_0_6_funded_outlast_a_restore() {
+    let world = sandboxed();
+    let market = beside_in_0_6(&world);
+    let backups = back_up(&world, &[market.hub]);
+    let (when, ids) = (Some(market.condition("when")), Vec::from_iter((0..900).map(|it| it.to_string())));
+    ids.iter().for_each(|id| _ = market.escrow.settle(Settlement { when, ..market.swap(id, 1) }));
+    world.run();
+    (0..3).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    restore(&world, &backups);
+    (0..3).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    assert!(ids.iter().all(|id| market.is_funded(id)));
+}
+
+#[test]
+fn a_deal_that_0_6_began_is_first_called_funded_once_the_directory_has_it() {
+    let world = sandboxed();
+    let market = beside_in_0_6(&world);
+    market.pay("first", 1);
+    let backups = back_up(&world, &[market.hub]);
+    world.cut(market.hub, market.banks[1]);
+    market.offer(market.swap("x", 10), "keeper");
+    world.run();
+    (0..3).for_each(|part| market.upgrade(part));
+    assert!(!market.is_funded("x"));
+    world.heal();
+    world.cut(market.hub, market.home);
+    world.advance(Duration::from_secs(2));
+    assert!(!market.is_funded("x"));
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(market.is_funded("x"));
+    restore(&world, &backups);
+    (0..3).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    assert!(market.is_funded("x"));
 }

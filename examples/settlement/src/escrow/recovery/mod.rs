@@ -96,6 +96,8 @@ pub(crate) enum Act {
     Ended(Vec<(u64, crate::wire::End)>),
     /// Version 0.6 cannot read this, so a store of that recovers only once it is upgraded.
     Witnessed,
+    /// A [deal of version 0.6](super::unmarked), with its ID and terms.
+    Funded(u64, Bytes),
 }
 
 impl From<Note> for Act {
@@ -159,6 +161,7 @@ impl Role for Escrow {
                 return Ok(ends.len());
             }
             Act::Witnessed => {}
+            Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),
             Act::Gone(ledger) => self.part_with(&ledger),

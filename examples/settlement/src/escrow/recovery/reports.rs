@@ -243,15 +243,19 @@ impl Escrow {
     }
 
     fn lost_try(&mut self, number: u64, id: Id, terms: Terms) -> InHand {
+        if number > self.epoch.after {
+            self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
+        }
+        self.unknown_try(number, id, terms)
+    }
+
+    pub(in crate::escrow) fn unknown_try(&self, number: u64, id: Id, terms: Terms) -> InHand {
         let mut attempt = Try::new(id, self.located(terms), Moment::now());
         for progress in &mut attempt.progress {
             (progress.stage, progress.duties.keeps_mark) = (Stage::Unknown, false);
         }
         attempt.when = attempt.has_when.then_some(super::deals::LOST_WHEN);
         attempt.witnessed = attempt.is_inside().then(Box::default);
-        if number > self.epoch.after {
-            self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
-        }
         InHand { number, attempt, is_confirmed: false }
     }
 
@@ -290,7 +294,7 @@ impl Escrow {
     }
 
     /// An ID leads to its committed try, or else to its latest.
-    fn claim_id(&mut self, InHand { number, attempt, .. }: &InHand) {
+    pub(in crate::escrow) fn claim_id(&mut self, InHand { number, attempt, .. }: &InHand) {
         let key = attempt.key(self.counts.salt);
         let gives_way = |other: u64| {
             let is_undecided = |it: Try| it.outcome == Outcome::Pending && it.end != Some(End::Committed);
@@ -348,7 +352,9 @@ impl Escrow {
                 it.attempt.let_all_end();
             }
         }
-        let had_agreed = it.attempt.has_mark() && !it.attempt.may_disagree();
+        let is_logged = it.attempt.has_when && self.unmarked.get(&it.number) == Some(true);
+        it.attempt.witnessed.iter_mut().for_each(|witnessed| witnessed.may_be_marked |= is_logged);
+        let had_agreed = is_logged || it.attempt.has_mark() && !it.attempt.may_disagree();
         for part in 0..it.attempt.progress.len() {
             match (it.attempt.progress[part].stage, self.link(it.attempt.ledger(part)).is_remote) {
                 (Stage::Done, true) => {
