@@ -8,51 +8,68 @@ import os
 import sys
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
-from functools import cache
 from queue import SimpleQueue
 from typing import TypeVar
+
+from . import _threads
 
 T = TypeVar("T")
 
 
 def run(step: Callable[..., T], *args: object) -> T:
-    # A finalizer may run on that thread itself, or after Python has stopped it.
-    if sys.is_finalizing() or hasattr(_HERE, "is_worker"):
+    if not _WORKERS and (worker := _threads.start(_work)):
+        _WORKERS.add(worker)
+    # A finalizer may run on that thread itself, while a fork holds it up, or after Python has stopped it.
+    here = threading.get_ident()
+    if not _WORKERS or here in _WORKERS or here in _FORKING or sys.is_finalizing():
         return step(*args)
-    outcome: Future[T] = Future()
+    results: list[T] = []
+    errors: list[Exception] = []
+    ended: SimpleQueue[None] = SimpleQueue()
 
     def job() -> None:
         try:
             with _NO_FORK:
-                result = step(*args)
+                results.append(step(*args))
         except Exception as error:
-            outcome.set_exception(error)
-        else:
-            outcome.set_result(result)
+            errors.append(error)
+        ended.put(None)
 
-    with _NO_FORK:
-        _jobs().put(job)
-    return outcome.result()
-
-
-@cache
-def _jobs() -> "SimpleQueue[Callable[[], None]]":
-    jobs: SimpleQueue[Callable[[], None]] = SimpleQueue()
-    threading.Thread(target=_work, args=[jobs], daemon=True).start()
-    return jobs
+    _jobs.put(job)
+    ended.get()
+    if errors:
+        # If this frame kept it, that cycle would keep every caller's variables.
+        raise errors.pop()
+    return results.pop()
 
 
-def _work(jobs: "SimpleQueue[Callable[[], None]]") -> None:
-    _HERE.is_worker = True
+def _work() -> None:
+    _WORKERS.add(threading.get_ident())
     while True:
-        jobs.get()()
+        _jobs.get()()
 
 
-_HERE = threading.local()
+def _begin_fork() -> None:
+    _FORKING.add(threading.get_ident())
+    _NO_FORK.acquire()
+
+
+def _end_fork() -> None:
+    _NO_FORK.release()
+    _FORKING.discard(threading.get_ident())
+
+
+def _begin_child() -> None:
+    global _jobs
+    _jobs = SimpleQueue()
+    _WORKERS.clear()
+    _NO_FORK.release()
+    _FORKING.clear()
+
+
+_jobs: "SimpleQueue[Callable[[], None]]" = SimpleQueue()
+_WORKERS: set[int] = set()
+_FORKING: set[int] = set()
 _NO_FORK = threading.RLock()
 if sys.platform != "win32":
-    os.register_at_fork(
-        before=_NO_FORK.acquire, after_in_parent=_NO_FORK.release, after_in_child=_NO_FORK.release
-    )
-    os.register_at_fork(after_in_child=_jobs.cache_clear)
+    os.register_at_fork(before=_begin_fork, after_in_parent=_end_fork, after_in_child=_begin_child)

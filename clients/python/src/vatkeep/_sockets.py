@@ -1,7 +1,6 @@
 """Connecting to whichever of a name's addresses answers, and TLS that a fork never cuts in two."""
 
-# `getaddrinfo` would import it at first use, and a child that is forked during an import inherits its lock.
-import encodings.idna  # noqa: F401
+import codecs
 import os
 import selectors
 import socket
@@ -13,6 +12,9 @@ from contextlib import ExitStack, suppress
 from typing import Any, TypeVar
 
 from . import _openssl
+
+# `getaddrinfo` would import it at first use. The exit allows no import, and a fork may inherit one's lock.
+codecs.lookup("idna")
 
 _HEAD_START_S = 0.1
 # A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.

@@ -25,7 +25,7 @@ from http.client import HTTPConnection, HTTPException
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
-from . import _sockets
+from . import _sockets, _threads
 from ._errors import Effect
 from ._values import loads
 
@@ -194,7 +194,7 @@ class _Read:
         self.repeats.append(link)
         if len(self.repeats) > _OPEN_REPEATS:
             self.repeats.pop(0).break_off()
-        threading.Thread(target=run, daemon=True).start()
+        _threads.start(run)
 
 
 class Transport:
@@ -244,7 +244,13 @@ class Transport:
             link.disown()
         self._begin()
 
+    def _outlive_threads(self) -> None:
+        """The exit stops the other threads, one of which may have the lock."""
+        if sys.is_finalizing():
+            self._changed = threading.Condition()
+
     def close(self) -> None:
+        self._outlive_threads()
         with self._changed:
             self._close_idle()
             _dismiss(self._standbys)
@@ -259,6 +265,9 @@ class Transport:
 
         # Any other request has a short wait of its own.
         read = _Read(send) if verb == "POST" and "wait=" not in path else None
+        self._outlive_threads()
+        # Loading it waits for another thread, where a finalizer may want the lock.
+        self._trust(self._current)
         link, finds = self._take(read)
         try:
             answer = send(link)
@@ -299,17 +308,20 @@ class Transport:
     def _has_new_leader(self) -> bool:
         return self._term is not None and (self._current, self._term) != self._lost
 
-    def _link(self, address: Address, is_relayed: bool = False) -> _Link:
+    def _trust(self, address: Address) -> ssl.SSLContext | None:
         if address.tls and self._tls is None:
             self._tls = _sockets.default_trust()
-        return _Link(address, self._tls if address.tls else None, is_relayed, self._kernels.get(address))
+        return self._tls if address.tls else None
+
+    def _link(self, address: Address, is_relayed: bool = False) -> _Link:
+        return _Link(address, self._trust(address), is_relayed, self._kernels.get(address))
 
     def _post_standbys(self) -> None:
         if self._has_copies and len(self._standbys) < len(self._addresses):
             for address in set(self._addresses) - self._standbys.keys():
-                self._standbys[address] = self._link(address)
-                arguments = (weakref.ref(self), self._standbys[address])
-                threading.Thread(target=_stand_by, args=arguments, daemon=True).start()
+                self._standbys[address] = link = self._link(address)
+                if not _threads.start(_stand_by, weakref.ref(self), link):
+                    del self._standbys[address]
 
     def _take(self, read: _Read | None) -> tuple[_Link, int]:
         with self._changed:
@@ -324,8 +336,7 @@ class Transport:
                 self._reads[link] = read
             self._was_tried = True
             if not self._is_watched:
-                self._is_watched = True
-                threading.Thread(target=_watch, args=[weakref.ref(self)], daemon=True).start()
+                self._is_watched = bool(_threads.start(_watch, weakref.ref(self)))
             return link, self._finds
 
     def _look(self) -> bool:
@@ -334,7 +345,7 @@ class Transport:
             self._is_watched = bool(self._busy or self._was_tried)
             is_silent = self._standbys and not self._was_answered
             self._was_tried = self._was_answered = False
-            for link, read in self._reads.items():
+            for link, read in self._reads.copy().items():
                 if time.monotonic() - read.sent_at >= _REPEAT_S:
                     read.repeat(link, self._link(self._current, self._is_relayed))
             if not (self._is_watched and (is_silent or self._reads)):
@@ -364,7 +375,7 @@ class Transport:
 
     def _note_start(self, way: _Link) -> None:
         if way.start:
-            for link in self._reads:
+            for link in self._reads.copy():
                 if self._start not in (None, way.start):
                     link.break_off()
             self._start, self._silent_s = way.start, 0.0
