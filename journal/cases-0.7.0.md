@@ -26,12 +26,11 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 ## Seen or read, with no test yet
 
 - Lines and windows that 0.6 filed by a wrong clock stay so.
-- Pacing can make a deadline 15 s late. A cursor from a lost history may be refused without saying where the histories part. The documents promise no check that escrows `split` alike.
+- A cursor from a lost history may be refused without saying where the histories part.
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.
 - A restore revives a URL that 0.6 revoked, if 0.7 has yet to lead, or one that had lapsed when 0.6 withdrew its operator. It revives any if `urls.revoked` is lost too.
 - A paid request that 0.6 lost in a restore gets `id_used` once its line is pruned.
-- The program of 0.6 opens a store that 0.7 has written, since the format's number is the same though rows have grown. What it then drops has not been tested.
 - After an arbiter's restore, `outcome` says `pending` at once, and does not wait.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
 

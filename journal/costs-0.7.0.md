@@ -32,3 +32,8 @@ The host was short of processors in the runs marked †.
 | Their `kernel_cpu_s` | 332†, 340†, 267 | 351†, 271, 275 |
 | Their peak memory, MiB | 219†, 198†, 207 | 236†, 252, 252 |
 | Swaps a second | 28,500†, 32,900†, 45,900 | 12,500†, 44,300, 46,300 |
+
+## Why no format's number changed
+
+Three kinds of row gained last fields, which 0.6 ignores and 0.7 does without. A new number would stop a copy of 0.6 from leading during an upgrade, as happens from 0.5.
+So the program of 0.6 opens a store of 0.7, and then has the bugs of 0.6. Tried on a real process with a ledger of 0.7, it runs nothing, keeps the calls queued, and `check` is critical.

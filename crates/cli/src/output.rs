@@ -136,6 +136,11 @@ pub fn time(at: Time) -> String {
     date(at).map_or_else(|| format!("{} ms", at.0), |date| date.to_string())
 }
 
+/// A module states `Time::NEVER` as the last time but one.
+pub fn comes(deadline: &Time) -> bool {
+    deadline.0 < u64::MAX - 1
+}
+
 pub fn date(at: Time) -> Option<jiff::Timestamp> {
     jiff::Timestamp::from_second((at.0 / 1000).cast_signed()).ok()
 }

@@ -5,7 +5,7 @@ use vatkeep_kernel::admin::{Command, PromiseInfo};
 
 use crate::console::Console;
 use crate::operator::ask;
-use crate::output::{cells, or_dash, printable, span, time};
+use crate::output::{cells, comes, or_dash, printable, span, time};
 use crate::paging::Pages;
 
 const HEADS: &[&str] = &["ID", "AGE", "VAT", "PEER", "DEADLINE", "WAITS FOR"];
@@ -32,7 +32,7 @@ impl PromiseVerb {
                 span(promise.age_s),
                 or_dash(promise.vat.as_ref()),
                 or_dash(promise.peer.map(|peer| operator.name(peer))),
-                or_dash(promise.deadline.map(time)),
+                or_dash(promise.deadline.filter(comes).map(time)),
                 promise.waits_for,
             ]
         };

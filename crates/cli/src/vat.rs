@@ -11,7 +11,7 @@ use vatkeep_kernel::admin::{CallInfo, Command, Page, Paging, VatInfo};
 use crate::call::Arguments;
 use crate::console::Console;
 use crate::operator::ask;
-use crate::output::{Consent, cells, or_dash, print_json, printable, say, time};
+use crate::output::{Consent, cells, comes, or_dash, print_json, printable, say, time};
 use crate::paging::Pages;
 use crate::remote::{sent_folder, sent_module};
 
@@ -163,7 +163,7 @@ fn call_row(call: &CallInfo) -> Vec<String> {
         (None, [first, ..]) => format!("waits on promise {first} and others"),
     };
     let code = if call.old_code { "old" } else { "current" };
-    cells![call.id, call.vat, call.label, code, or_dash(call.deadline.map(time)), state]
+    cells![call.id, call.vat, call.label, code, or_dash(call.deadline.filter(comes).map(time)), state]
 }
 
 async fn existing(operator: &Console, name: &str) -> Result<VatInfo> {
@@ -206,5 +206,24 @@ async fn logs(operator: &Console, vat: Option<String>, follow: bool) -> Result<(
             (None, Some(name)) if from == 0 => return existing(operator, name).await.map(drop),
             (None, _) => return Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatkeep_abi::Time;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_waits_until_never_is_listed_with_no_deadline() {
+        let shown = |ms| {
+            let (vat, label, deadline) = ("shop".into(), "buy".into(), Some(Time(ms)));
+            let call =
+                CallInfo { id: 1, vat, label, old_code: false, waits_on: vec![], deadline, trapped: None };
+            call_row(&call).remove(4)
+        };
+        assert_eq!(shown(0), "1970-01-01T00:00:00Z");
+        assert_eq!(shown(u64::MAX - 1), "-");
     }
 }

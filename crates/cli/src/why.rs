@@ -14,7 +14,7 @@ use vatkeep_node::Statement;
 use crate::Exit;
 use crate::console::Console;
 use crate::operator::ask;
-use crate::output::{date, printable, span, time};
+use crate::output::{comes, date, printable, span, time};
 use crate::paging::Pages;
 use crate::proof;
 
@@ -142,11 +142,6 @@ async fn chain(operator: &Console, id: u64) -> Result<Vec<PromiseInfo>> {
         Err(error) if error.code != Code::AdminRefused => Err(error.into()),
         _ => Ok(Vec::new()),
     }
-}
-
-/// A module states `Time::NEVER` as the last time but one.
-fn comes(deadline: &Time) -> bool {
-    deadline.0 < u64::MAX - 1
 }
 
 fn describe_call(call: &CallInfo) -> String {

@@ -119,3 +119,49 @@ fn timers_that_drop_references_at_a_slow_peer_make_no_other_timer_over_fifteen_s
     let late_ms = world.now_ms().saturating_sub(due_ms);
     assert!(late_ms < 16_000, "the deadline was met {late_ms} ms late");
 }
+
+#[test]
+#[should_panic = "the deadline was met"]
+fn known_issue_a_flood_of_timers_makes_a_deadline_seconds_late() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
+    let (there, here, keep) = (world.introduce(b, a), world.introduce(a, b), world.keeping());
+    let ([due, just_after], due_ms) =
+        (world.crank(a, |vat| [100_000, 100_001].map(|ms| vat.wall_in_ms(ms))), world.now_ms() + 100_000);
+    let then = world.script(move |vat| {
+        let there = vat.get(there);
+        vat.notify(there, "take", &[], keep);
+        Finish::DONE
+    });
+    let sleep = world.script(move |_| Finish::Wait {
+        promises: vec![],
+        until: vatkeep_abi::Until::All,
+        deadline: Some(due),
+        keep: vec![],
+        then,
+    });
+    for _ in 0..600 {
+        world.crank(b, move |vat| {
+            let here = vat.get(here);
+            for _ in 0..100 {
+                vat.notify(here, "sleep", &[], sleep);
+            }
+        });
+    }
+    let bystander = world.crank(a, move |vat| {
+        let (promise, resolver) = vat.open(Some(just_after));
+        vat.keep(resolver);
+        vat.follow(promise);
+        vat.keep(promise)
+    });
+    world.run_for_ms(due_ms - 1000 - world.now_ms());
+
+    while world.outcome(bystander).is_none() {
+        world.pause_machine(b.kernel);
+        world.run_for_ms(200);
+        world.resume_machine(b.kernel);
+        world.run_for_ms(8);
+    }
+
+    let late_ms = world.now_ms().saturating_sub(due_ms);
+    assert!(late_ms < 2000, "the deadline was met {late_ms} ms late");
+}
