@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_abi::{Code, Effect, Moment, Rejection};
 use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record};
 
 use super::PairStep;
@@ -177,7 +177,7 @@ impl PairStep<'_> {
     }
 
     /// Empties the first chunk of the outbox.
-    fn keep_dead_letters(&mut self, pair: PairId) -> Option<u64> {
+    pub(super) fn keep_dead_letters(&mut self, pair: PairId) -> Option<u64> {
         let first = self.peers[pair].row.first_chunk;
         let whole = self.may_keep_body(pair, first).then(|| self.whole_chunk(pair, first)).flatten();
         let stored = self.take_first_chunk(pair)?;
@@ -185,10 +185,15 @@ impl PairStep<'_> {
         let (mut rest, acknowledged) = (&chunk.entries[..], self.peers[pair].row.acknowledged);
         self.log.count_written(chunk.entries.len() as u64);
         let end = first + u64::from(chunk.count);
+        let mut expiries = chunk.expiries.iter().peekable();
         for number in first..end {
+            let span = expiries.next_if(|(place, _)| first + u64::from(*place) == number);
+            let expiry = span.map(|(_, ms)| Moment(chunk.made.0 + u64::from(*ms)));
             let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");
             match Entry::decode(bytes).expect("we encoded it") {
-                _ if number <= acknowledged => continue,
+                _ if number <= acknowledged || self.readdress(pair, number, bytes, expiry).is_some() => {
+                    continue;
+                }
                 Entry::Call { method: "", .. } | Entry::Drop { object: Export::NOTHING, .. } => continue,
                 Entry::Call { method, reply: wire::ReplyTo::OneWay(receipt), .. } => {
                     self.fail_one_way(receipt, method, self.peers[pair].row.loss(number))

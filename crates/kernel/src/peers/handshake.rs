@@ -12,7 +12,7 @@ use crate::{
     state::{Given, PairId, Standing},
 };
 
-const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
+pub(super) const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
 /// How many unknown incarnations a peer may name in one boot, beyond a few for each member.
 const SPARE_RUMOURS: usize = 256;
 /// And how many of each home that it says it has met, until we meet one. Names that others invent, and it only passes
@@ -137,7 +137,7 @@ impl PairStep<'_> {
         entry.rumoured.retain(|other| *other != id);
         for other in entry.rumoured.clone() {
             if self.peers[other].row.incarnation < incarnation {
-                self.end_pair(other, STATE_LOST);
+                self.end_rumour(other, STATE_LOST, id);
             } else {
                 self.challenge(other, id);
             }
@@ -206,7 +206,13 @@ impl PairStep<'_> {
         for id in self.peers.by_id[self.peers[live].peer_place].rumoured.clone() {
             if matches!(self.peers[id].row.standing, Standing::Rumoured { ping: Some(ping) } if ping <= acknowledged)
             {
-                self.end_pair(id, Code::NoSuchObject);
+                // A lost history may have moved its calls by name to an incarnation that has ended since.
+                let row = &self.peers[id].row;
+                let is_in_doubt = id < live
+                    && row.left > 0
+                    && row.awaited > 0
+                    && self.peers[live].row.incarnation > Incarnation(1);
+                self.end_rumour(id, if is_in_doubt { STATE_LOST } else { Code::NoSuchObject }, live);
             }
         }
     }

@@ -19,6 +19,7 @@ mod outbound;
 mod outbox;
 mod passing;
 mod planting;
+mod readdress;
 mod reconcile;
 mod repair;
 mod wants;
@@ -118,6 +119,9 @@ pub(crate) struct Pair {
     /// Since when those dials have made no link.
     down_since: Option<Moment>,
     last_urgent: u64,
+    /// Whether it has been given a call or an outcome since boot, and whether a call by name.
+    has_messages: bool,
+    has_calls_by_name: bool,
     /// The number of the last of our claims that the peer has answered since boot.
     last_claim_answered: u64,
     /// An acknowledgement that has not been saved yet.
@@ -147,6 +151,8 @@ impl Pair {
         Self {
             peer_place,
             last_urgent: row.sent,
+            has_messages: false,
+            has_calls_by_name: false,
             last_claim_answered: 0,
             row,
             link: None,
@@ -228,6 +234,7 @@ pub(crate) struct Peers {
     roll_call: roll_call::RollCall,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
+    readdressing: VecDeque<readdress::Readdressing>,
     /// Where the scan for their promises has got to.
     pub lost_from: crate::state::PromiseId,
     changed: Vec<PairId>,
@@ -273,9 +280,13 @@ impl Peers {
         self.by_id.get(&peer)?.live
     }
 
-    /// The pair that a call to the member's grants goes to, unless one has to be made.
+    /// The pair that a call to the member's grants goes to, unless one has to be made. Calls that wait in a rumoured pair keep
+    /// later ones behind them, unless a message in the live one has overtaken them already.
     pub fn present(&self, member: KernelId) -> Option<PairId> {
-        self.by_id.get(&member)?.pairs().next()
+        let peer = self.by_id.get(&member)?;
+        let is_overtaken = peer.live.is_some_and(|live| self[live].has_messages);
+        let waiting = peer.rumoured.iter().copied().find(|id| !is_overtaken && self[*id].has_calls_by_name);
+        waiting.or_else(|| peer.pairs().next())
     }
 
     /// The pair with that incarnation, unless it has ended.

@@ -49,6 +49,7 @@ impl PairStep<'_> {
             Ok(pair) => pair,
             Err(error) => return self.follow_up(FollowUp::Unsent(result, error.into())),
         };
+        self.peers[pair].has_calls_by_name = true;
         let (question, entry) = (Question::Result(result.0), self.peers[pair].row.sent + 1);
         self.follow_up(FollowUp::Sent(result, Decider::Peer { pair, question, entry, pipelined: false }));
         self.pair_mut(pair).row.awaited += 1;
@@ -114,7 +115,7 @@ impl PairStep<'_> {
         self.counters.resolutions_sent += 1;
     }
 
-    fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
+    pub(super) fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
         let mut next = 0;
         while let Some(&(number, id)) = sequel.settled.get(next)
             && !self.must_put_off()
@@ -184,7 +185,12 @@ impl PairStep<'_> {
     }
 
     /// The payload must go into the pair's very next entry.
-    fn payload<'a>(&mut self, pair: PairId, message: &'a Message, sequel: &mut Sequel) -> Payload<'a> {
+    pub(super) fn payload<'a>(
+        &mut self,
+        pair: PairId,
+        message: &'a Message,
+        sequel: &mut Sequel,
+    ) -> Payload<'a> {
         let mut refs = SmallVec::with_capacity(message.slots.len());
         for slot in &message.slots {
             refs.push(match *slot {

@@ -66,6 +66,10 @@ impl PairStep<'_> {
         if !matches!(entry, Entry::Finish(_) | Entry::Forget(_)) {
             pair.last_urgent = number;
         }
+        pair.has_messages |= matches!(
+            entry,
+            Entry::Call { .. } | Entry::CallGrant { .. } | Entry::Resolve { .. } | Entry::Failed { .. }
+        );
         if pair.tail.len() >= CHUNK_BYTES {
             self.close_chunk(id);
         }

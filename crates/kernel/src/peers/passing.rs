@@ -91,7 +91,7 @@ impl PairStep<'_> {
 
     /// An unrooted promise may be on a garbage cycle that another kernel is emptying. The peer's copy keeps the objects in
     /// its value alive, but not the parcels that ours leads to.
-    fn may_stand_in(&mut self, id: PromiseId) -> bool {
+    pub(super) fn may_stand_in(&mut self, id: PromiseId) -> bool {
         let holds_promises = |it: &Promise| it.slots().iter().any(|slot| matches!(slot, Slot::Promise(_)));
         !self.graph.promises().get(&id).is_some_and(holds_promises)
             || self.graph.holds(id.into()).is_some_and(|holds| holds.rooted > 0)
@@ -159,7 +159,7 @@ impl PairStep<'_> {
         self.graph.promise_mut(id).expect("the caller has it")
     }
 
-    fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
+    pub(super) fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
         let id = PromiseId(origin.number);
         let is_ours = origin.home == self.history.id() && origin == self.past.promise_name(self.secrets, id);
         let is_known = |promise: &Promise| promise.relay.is_none() && !self.cycles.is_disowning(id);

@@ -104,11 +104,16 @@ impl Kernel {
         step
     }
 
-    /// Carries out a step's worth of what was put off, if that is at hand. The values that pairs owe go first.
+    /// Carries out a step's worth of what was put off, if that is at hand. The values that pairs owe go first, and then
+    /// the calls that they move.
     pub(crate) fn carry_out_stored(&mut self) {
-        let mut places = None;
+        let (mut places, mut readdresses) = (None, false);
         if !self.is_at_hand(Source::Consequences, |kernel| {
             if !kernel.need_for_pairs(|pairs| pairs.need_sequels(SequelStage::Owed)) {
+                readdresses = PairStep::of(kernel).need_to_readdress();
+                if readdresses {
+                    return;
+                }
                 let (next, ends_sequels) = VatStep::of(kernel).need_stored();
                 if ends_sequels {
                     kernel.need_for_pairs(|pairs| pairs.need_sequels(SequelStage::Sent));
@@ -117,6 +122,9 @@ impl Kernel {
             }
         }) {
             return;
+        }
+        if readdresses {
+            return self.with_pairs(|pairs| pairs.readdress_a_chunk());
         }
         let Some(places) = places else {
             return self.with_pairs(|pairs| pairs.send_stored_sequels(SequelStage::Owed));

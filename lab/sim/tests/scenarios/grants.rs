@@ -89,6 +89,92 @@ fn a_first_call_by_name_shares_its_stream_with_a_reference_that_arrives_meanwhil
     assert_eq!(world.counters().get("incarnations ended"), 0);
 }
 
+/// The caller has never met the home, is cut off from it, and is given a reference to its ended incarnation.
+/// Returns the two, the home's desk and that reference.
+fn hear_of_an_ended_incarnation(seed: u64) -> (World, [Vat; 2], [Id; 2]) {
+    let setup = Setup { cold_percent: seed % 2 * 30, cores: 1 + seed as usize % 3, ..Setup::default() };
+    let (mut world, [a, b, giver]) = World::with_setup(seed, setup);
+    let (desk, old, root) =
+        (grant_new(&mut world, b), world.share_object(b, giver), world.introduce(a, giver));
+    [a, giver].iter().for_each(|vat| world.cut(vat.kernel, b.kernel));
+    world.kill(b.kernel);
+    world.order_new_incarnation(b.kernel);
+    world.start(b.kernel);
+    give(&mut world, giver, root, old);
+    world.run_for_ms(1000);
+    (world, [a, b], [desk, old])
+}
+
+#[test]
+fn calls_by_name_that_wait_beside_an_old_reference_reach_the_incarnation_that_answers() {
+    for seed in 0..40 {
+        let (mut world, [a, b], [object, old]) = hear_of_an_ended_incarnation(seed);
+        let open = world.script(|vat| Finish::with(vat.this));
+        call_desk(&mut world, a, b, object, "first");
+        let failing = world.crank(a, move |vat| {
+            let (desk, old) = (vat.granted(b, "desk", object), vat.get(old));
+            let account = vat.call(desk, "open", &[old], open);
+            let lost = vat.call(old, "lost", &[], Task::Nothing);
+            let late = vat.call_expiring(desk, "late", &[], Task::Nothing, 3000);
+            (0..2000).for_each(|_| _ = vat.call(desk, "fill", &[], Task::Nothing));
+            vat.call_expiring(account, "put", &[account], Task::Nothing, 600_000);
+            let behind_late = vat.call(late, "behind", &[], Task::Nothing);
+            [lost, late, behind_late].map(|call| vat.follow(call))
+        });
+        world.run_for_ms(5000);
+        world.heal();
+        assert!(world.run_until(60_000, |world| world.counters().get("incarnations ended") > 1));
+        let mut events = 0..seed;
+        world.run_until(1000, |_| events.next().is_none());
+        call_desk(&mut world, a, b, object, "last");
+        world.run_until_settled();
+
+        let expected = [&["first", "open"][..], &["fill"; 2000], &["put", "last"]].concat();
+        assert!(world.deliveries(object) == expected, "only {} calls ran", world.deliveries(object).len());
+        assert_eq!(
+            failing.map(|call| world.outcome(call)),
+            [STATE_LOST, Code::Overdue, Code::BadTarget].map(|code| rejected(code, Effect::DidNotRun))
+        );
+        world.assert_tables_agree();
+    }
+}
+
+#[test]
+fn a_caller_that_fails_while_it_moves_calls_by_name_runs_none_twice_and_reports_the_rest() {
+    for step in 0..60 {
+        let (mut world, [a, b], [object, _]) = hear_of_an_ended_incarnation(step);
+        let calls = world.crank(a, move |vat| {
+            let desk = vat.granted(b, "desk", object);
+            let calls = Vec::from_iter((0..2000).map(|_| vat.call(desk, "fill", &[], Task::Nothing)));
+            [0, 1000, 1999].map(|nth| vat.follow(calls[nth]))
+        });
+        world.run_for_ms(100);
+        world.heal();
+        world.cut(2, b.kernel);
+        assert!(world.run_until(60_000, |world| world.counters().get("incarnations ended") > 1));
+        let mut events = 0..step;
+        world.run_until(1000, |_| events.next().is_none());
+        world.lose_power_and_recover(a.kernel);
+        world.heal();
+        world.run_until_settled();
+
+        assert!(calls.iter().all(|call| world.outcome(*call).is_some()));
+        world.assert_tables_agree();
+    }
+}
+
+#[test]
+#[should_panic = "the call failed"]
+fn known_issue_an_old_reference_fails_a_call_by_name_that_waits_through_a_restart() {
+    let (mut world, [a, b], [desk, _]) = hear_of_an_ended_incarnation(1);
+    let call = call_desk(&mut world, a, b, desk, "first");
+    world.lose_power_and_recover(a.kernel);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), FULFILLED, "the call failed");
+}
+
 #[test]
 fn a_call_that_waits_at_a_slow_vat_keeps_its_caller_across_a_restart() {
     let (mut world, [a, b]) = World::of(1);

@@ -355,8 +355,7 @@ fn senseless_greetings_and_entries_across_restarts_stop_no_kernel() {
 }
 
 #[test]
-#[should_panic = "was seen as Rejected(NoSuchObject, DidNotRun)"]
-fn known_issue_a_forged_incarnation_fails_the_calls_by_name_that_wait_for_a_first_link() {
+fn a_forged_incarnation_fails_no_call_by_name_that_waits_for_a_first_link() {
     let (mut world, [caller, callee]) = World::of(1);
     let ((_, real), (root, name)) = (name_of_root(&mut world, callee), name_of_root(&mut world, caller));
     let desk = grants::grant_new(&mut world, callee);
