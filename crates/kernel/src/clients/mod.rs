@@ -321,8 +321,13 @@ impl ClientStep<'_> {
         if let Some(key) = &key {
             self.open_key(key, *hash, result);
         }
-        let call =
-            Call { method: method.as_str().into(), args, reply: ReplyTo::Promise(result), caller: None };
+        let call = Call {
+            method: method.as_str().into(),
+            args,
+            reply: ReplyTo::Promise(result),
+            caller: None,
+            sender: None,
+        };
         Ok(Verdict::Run { result, way, call, key, is_announced })
     }
 

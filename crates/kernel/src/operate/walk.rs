@@ -83,7 +83,7 @@ impl Survey<'_> {
                 .vat_db
                 .rows()
                 .behind
-                .read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
+                .read_frozen(limit, |(promise, _), it| hold(Holder::Behind(*promise), &it.call.args.slots))
             || self.kernel_db.rows().jobs.read_frozen(limit, |_, job| match job.work {
                 Work::Listeners(promise) => hold(Holder::Job, &[promise.into()]),
                 Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),

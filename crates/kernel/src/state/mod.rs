@@ -211,7 +211,7 @@ tables! {
     /// A promise's listeners after its first.
     10 listeners: (PromiseId, Listener) => (), ordered true;
     /// Calls waiting for a promise.
-    11 behind: (PromiseId, u32) => Call, ordered false;
+    11 behind: (PromiseId, u32) => CallBehind, ordered false;
     12 suspended: CallId => Suspended, ordered false, numbered();
     /// Promises left open with no stated deadline, which a restart rejects.
     13 volatile: PromiseId => (), ordered false, numbered();

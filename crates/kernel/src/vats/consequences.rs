@@ -5,13 +5,13 @@
 //! overtakes them: what the crank did afterwards is stored behind them, and the scheduler takes no other step until they
 //! are done.
 
-use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_abi::Code;
 
-use super::VatStep;
+use super::{VatStep, grants::may_have_been_sent};
 use crate::{
     graph::By,
     mail::ToPairs,
-    state::{Consequence, Decider, Pending, Slot, outcome_bytes, promise_in},
+    state::{Call, Consequence, Decider, Pending, Slot, outcome_bytes, promise_in},
 };
 
 impl Consequence {
@@ -147,10 +147,7 @@ impl VatStep<'_> {
             && call.caller.is_some()
             && self.past.predates_restore(place)
         {
-            // A grant outlives the pairs, so nothing else would keep it from being sent a second time.
-            let text = "the call had yet to leave in a backup, and a lost history may have sent it";
-            let error = Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text);
-            self.fail(call.reply, &call.method, error);
+            self.fail(call.reply, &call.method, may_have_been_sent());
         } else {
             self.carry_out(consequence);
         }
@@ -171,7 +168,9 @@ impl VatStep<'_> {
                 Some(leader) => self.follow(id, leader),
                 None => self.settle_now(id, outcome),
             },
-            Consequence::Send { target, call, expiry } => self.route(target, call, expiry),
+            Consequence::Send { target, call, expiry, sender } => {
+                self.route(target, Call { sender, ..call }, expiry)
+            }
             Consequence::Revoke(id) => {
                 // An operator may have terminated its vat meanwhile.
                 if self.breakage(id).is_none() {

@@ -66,7 +66,7 @@ impl VatStep<'_> {
             }
             reply => reply,
         };
-        let call = Call { method, args, reply, caller };
+        let call = Call { method, args, reply, caller, sender: None };
         self.note_call(way, &call, |step| format!("peer {}", step.peers[pair].row.peer));
         if let Way::Peer(_, _, Slot::Promise(promise)) = way
             && hops >= MAX_HOPS
@@ -126,8 +126,13 @@ impl VatStep<'_> {
         let flush = self.new_promise(Decider::Queued, None);
         self.listen(flush, Listener::Embargo(id));
         // It goes ahead of any calls that wait here, since those wait for it.
-        let call =
-            Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush), caller: None };
+        let call = Call {
+            method: "".into(),
+            args: Message::null(),
+            reply: ReplyTo::Promise(flush),
+            caller: None,
+            sender: None,
+        };
         self.send_call(pair, Target::Promise(question), id.into(), call, 0);
         self.graph.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));

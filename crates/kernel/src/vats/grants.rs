@@ -11,7 +11,7 @@ use super::VatStep;
 use crate::{
     mail::{GrantCall, ToPairs},
     policy::Queue,
-    state::{Call, Granted, Kind, MapKey, ObjectId, Slot, Tail, Task, VatId},
+    state::{ByName, Call, Granted, Kind, MapKey, ObjectId, ReplyTo, Slot, Tail, Task, VatId},
 };
 
 /// A vat's own map may have the same number, but none of its keys is taken for a grant by chance.
@@ -35,6 +35,12 @@ pub(crate) fn address(member: KernelId, vat: &str) -> Box<str> {
 
 pub(crate) fn no_such_grant(why: &str) -> Rejection {
     Rejection::new(Code::NoSuchObject, Effect::DidNotRun, format!("there is no such grant: {why}"))
+}
+
+/// A grant outlives the pairs, so nothing else would keep a call in a backup from being sent a second time.
+pub(super) fn may_have_been_sent() -> Rejection {
+    let text = "the call had yet to leave in a backup, and a lost history may have sent it";
+    Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text)
 }
 
 impl Granted {
@@ -107,13 +113,38 @@ impl VatStep<'_> {
             member if member == self.past.party().id => {
                 self.vats.by_name.get(&*granted.vat).copied().map(Queue::Vat)
             }
-            member => self.peers.present(member).map(Queue::Outbox),
+            member => self.peers.present(member).filter(|_| self.past.is_member(member)).map(Queue::Outbox),
         }
     }
 
-    pub(super) fn stored_grant(&mut self, target: Slot) -> Option<Granted> {
+    /// The grant that a reference stands for, or that a promise is fulfilled with.
+    pub(super) fn stored_grant(&mut self, mut target: Slot) -> Option<Granted> {
+        if let Slot::Promise(id) = target {
+            let end = self.graph.last_leader(id);
+            target = self.graph.value(end)?.1.as_ref().as_ref().ok()?.as_reference()?;
+        }
         let Slot::Object(id) = target else { return None };
         if let Kind::Granted(it) = &self.graph.objects().get(&id)?.kind { Some((**it).clone()) } else { None }
+    }
+
+    /// The grant that a call's promise is fulfilled with, if its sender made that reference.
+    pub(super) fn senders_grant(&mut self, target: Slot, call: &Call) -> Option<Granted> {
+        self.stored_grant(target).filter(|granted| Some(granted.user) == call.sender)
+    }
+
+    /// For a call to something that is no object, and so can only be a grant.
+    pub(super) fn route_by_name(&mut self, target: Slot, mut call: Call, expiry: Option<Moment>) {
+        let Some(granted) = self.senders_grant(target, &call) else {
+            return self.refuse_target(target, &call);
+        };
+        let here = self.past.party().id;
+        let is_from_backup = matches!(call.reply, ReplyTo::Promise(id) if self.past.predates_restore(id.0));
+        if is_from_backup && granted.member != Some(here) {
+            return self.fail(call.reply, &call.method, may_have_been_sent());
+        }
+        call.caller =
+            Some(Box::new(ByName { address: address(here, &self.vats[granted.user].row.name), grant: None }));
+        self.route_to_grant(target, call, expiry);
     }
 
     pub(super) fn route_to_grant(&mut self, target: Slot, mut call: Call, expiry: Option<Moment>) {

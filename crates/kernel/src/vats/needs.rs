@@ -126,10 +126,13 @@ impl VatStep<'_> {
         depth: u32,
     ) {
         for place in places {
-            let Some(call) = self.db.behind.get(&(id, place)) else { continue };
+            let Some(call) = self.db.behind.get(&(id, place)).map(|row| &row.call) else { continue };
             let (args, reply) = (Slots::from_slice(&call.args.slots), call.reply);
             match value.first().and_then(|target| self.graph.pair_of(*target)) {
                 Some(pair) => self.need_to_pass(pair, &args),
+                None if let Some(it) = value.first().and_then(|target| self.stored_grant(*target)) => {
+                    self.need_to_call_grant(&it, &args)
+                }
                 None => self.graph.need_all(&args),
             }
             if let ReplyTo::Promise(result) = reply {

@@ -14,7 +14,9 @@ use crate::{
     mail::{Outgoing, ToPairs},
     peers::is_loss,
     policy::{Admitted, Class, Cost, FORWARDED, Queue},
-    state::{Call, Consequence, Decider, Load, PairId, PromiseId, ReplyTo, Report, Slot, Task, VatId},
+    state::{
+        Call, CallBehind, Consequence, Decider, Load, PairId, PromiseId, ReplyTo, Report, Slot, Task, VatId,
+    },
 };
 
 impl VatStep<'_> {
@@ -23,7 +25,7 @@ impl VatStep<'_> {
     pub(super) fn route(&mut self, target: Slot, call: Call, expiry: Option<Moment>) {
         match self.way(target) {
             _ if call.caller.is_some() => self.route_to_grant(target, call, expiry),
-            Way::Broken(Code::BadTarget) => self.refuse_target(target, &call),
+            Way::Broken(Code::BadTarget) => self.route_by_name(target, call, expiry),
             Way::Peer(pair, target, slot) => {
                 let expires_in_ms = expiry.map(|expiry| expiry.0.saturating_sub(self.clock.moment().0));
                 self.post_call(pair, (target, slot), call, 0, expires_in_ms)
@@ -119,7 +121,7 @@ impl VatStep<'_> {
         }
         self.graph.hold_all(&call.args.slots, By::Root);
         self.log.count_written(call.args.size_bytes());
-        self.db.behind.create((id, place), call);
+        self.db.behind.create((id, place), CallBehind { sender: call.sender, call });
     }
 
     /// Sends on the calls that waited for the promise, which no longer counts them as queued. Once the step is full, or `most`
@@ -132,7 +134,8 @@ impl VatStep<'_> {
                 self.put_off(Consequence::Move(id, place..places.end));
                 return false;
             }
-            let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
+            let row = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
+            let call = Call { sender: row.sender, ..row.call };
             // One that is only failed has had to be read.
             self.log.count_written(call.args.size_bytes());
             self.graph.release_all(&call.args.slots, By::Root);
@@ -151,10 +154,16 @@ impl VatStep<'_> {
             }
             let way = self.way(id.into());
             self.note_call(way, &call, |_| format!("a holder of promise {}", id.0));
+            let grant = matches!(way, Way::Broken(_)).then(|| self.senders_grant(id.into(), &call)).flatten();
+            let (way, has_room) = match grant.and_then(|granted| self.queue_of_grant(&granted)) {
+                Some(Queue::Vat(vat)) => (Way::Vat(vat, self.vats[vat].row.root), true),
+                Some(Queue::Outbox(pair)) => (way, self.make_room_onward(pair, &call)),
+                _ => (way, self.has_room_to_move_on(way, &call)),
+            };
             if let ReplyTo::Promise(result) = call.reply {
                 self.keep_order_along(way, result);
             }
-            match self.has_room_to_move_on(way, &call) {
+            match has_room {
                 true => self.route(id.into(), call, None),
                 false => self.send_along(Way::Broken(Code::OutboxFull), call),
             }

@@ -72,6 +72,10 @@ impl Office {
         other.or(self.kept).unwrap().who()
     }
 
+    pub fn ask_promised(&self, keeper: Ref<Self>, at: String) -> Promise<Option<String>> {
+        keeper.keep(at).who()
+    }
+
     pub fn withdraw(&self, then_throw: bool) -> Result<()> {
         withdraw_grant("desk");
         ensure!(!then_throw, "never mind");
@@ -158,6 +162,18 @@ fn a_stored_grant_outlives_a_restore_and_a_new_deployment_and_serves_no_other_va
     for call in [deputy.ask_kept(Some(kept)), world.remote(kept).who()] {
         assert_eq!(failure(call.wait()).0, Code::BadTarget);
     }
+}
+
+#[test]
+fn a_promise_of_a_granted_reference_serves_only_the_vat_that_made_it() {
+    let world = World::new();
+    let [here, there] = world.kernels();
+    let ((first, from), (_, at)) = (office(&world, here, "first"), office(&world, there, "second"));
+    let (deputy, _) = office(&world, here, "deputy");
+    let keeper = first.itself().wait().unwrap();
+
+    assert_eq!(first.ask_promised(keeper, &at).wait(), Ok(Some(from)));
+    assert_eq!(failure(deputy.ask_promised(keeper, &at).wait()).0, Code::BadTarget);
 }
 
 #[test]

@@ -257,8 +257,7 @@ fn a_call_by_name_finds_the_grant_as_the_calls_before_it_have_left_it() {
 }
 
 #[test]
-#[should_panic = "the call waits"]
-fn known_issue_a_call_by_name_to_a_member_that_was_removed_waits() {
+fn a_call_by_name_fails_while_its_member_is_off_the_roster() {
     let (mut world, [a, b]) = World::of(1);
     let desk = grant_new(&mut world, b);
     call_desk(&mut world, a, b, desk, "before");
@@ -269,5 +268,87 @@ fn known_issue_a_call_by_name_to_a_member_that_was_removed_waits() {
     let call = call_desk(&mut world, a, b, desk, "after");
     world.run_for_ms(1000);
 
-    assert_eq!(world.outcome(call), rejected(Code::NoSuchObject, Effect::DidNotRun), "the call waits");
+    assert_eq!(world.outcome(call), rejected(Code::NoSuchObject, Effect::DidNotRun));
+    world.leave_off_roster(a.kernel, None);
+    call_desk(&mut world, a, b, desk, "back");
+    world.run_until_settled();
+    assert_eq!(world.deliveries(desk), ["before", "back"]);
+}
+
+#[test]
+fn calls_on_a_promise_of_the_vats_own_granted_reference_run_in_order_across_a_restart() {
+    for (seed, is_local) in (0..30).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let setup = Setup { cold_percent: seed % 2 * 30, cores: 1 + seed as usize % 3, ..Setup::default() };
+        let (mut world, [a, b]) = World::with_setup(seed, setup);
+        let to = if is_local { a } else { b };
+        let object = grant_new(&mut world, to);
+        let check = world.script(move |vat| {
+            assert_eq!(vat.caller(), Some(a.address()));
+            Finish::DONE
+        });
+        let promise = open(&mut world, a, Some(DAY_S));
+        world.crank(a, move |vat| {
+            let promise = vat.get(promise);
+            vat.call(promise, "1", &[], check);
+            vat.notify(promise, "2", &[], check);
+            vat.call(promise, "3", &[], check);
+        });
+        world.lose_power_and_recover(a.kernel);
+        world.crank(a, move |vat| {
+            let (promise, resolver, desk) =
+                (vat.get(promise), vat.resolver(promise), vat.granted(to, "desk", object));
+            vat.resolve(resolver, Some(Answer::Just(desk)));
+            vat.call(promise, "4", &[], check);
+            vat.call(desk, "5", &[], check);
+        });
+        let mut events = 0..seed;
+        world.run_until(1000, |_| events.next().is_none());
+        world.lose_power_and_recover(a.kernel);
+        world.run_until_settled();
+
+        assert_eq!(world.deliveries(object), ["1", "2", "3", "4", "5"]);
+    }
+}
+
+#[test]
+fn a_call_that_waited_on_a_promise_in_a_backup_does_not_reach_a_grant_twice() {
+    let (mut world, [a, b]) = World::of(1);
+    let (object, promise) = (grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
+    let call = world.crank(a, move |vat| {
+        let promise = vat.get(promise);
+        let call = vat.call(promise, "pay", &[], Task::Nothing);
+        vat.follow(call)
+    });
+    let backup = world.back_up(a.kernel).unwrap();
+    let fulfil = |world: &mut World| {
+        world.crank(a, move |vat| {
+            let (resolver, desk) = (vat.resolver(promise), vat.granted(b, "desk", object));
+            vat.resolve(resolver, Some(Answer::Just(desk)));
+        });
+        world.run_until_settled();
+    };
+    fulfil(&mut world);
+    world.restore(a.kernel, &backup, Restore::NewIncarnation);
+    world.start(a.kernel);
+    fulfil(&mut world);
+
+    assert_eq!(world.deliveries(object), ["pay"]);
+    assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
+}
+
+#[test]
+#[should_panic = "Rejected(BadTarget, DidNotRun)"]
+fn known_issue_a_call_that_is_pipelined_through_a_peer_does_not_reach_the_vats_own_grant() {
+    let (mut world, [a, b]) = World::of(1);
+    let (object, root) = (grant_new(&mut world, a), world.introduce(b, a));
+    let echo = world.script(|vat| Finish::with(vat.args[0]));
+    world.crank(a, move |vat| {
+        let (root, desk) = (vat.get(root), vat.granted(a, "desk", object));
+        let echoed = vat.call(root, "echo", &[desk], echo);
+        let call = vat.call(echoed, "pay", &[], Task::Nothing);
+        vat.follow(call)
+    });
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(object), ["pay"]);
 }

@@ -57,6 +57,9 @@ pub(crate) enum Consequence {
         target: Slot,
         call: Call,
         expiry: Option<Moment>,
+        /// That of the call. Rows of 0.6 end before it.
+        #[serde(deserialize_with = "super::unless_ended")]
+        sender: Option<VatId>,
     },
     Revoke(ObjectId),
     /// The calls at these places of the promise's queue have yet to move on.

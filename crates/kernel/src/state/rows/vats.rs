@@ -61,6 +61,16 @@ pub(crate) struct Call {
     pub reply: ReplyTo,
     /// If it was sent to a grant.
     pub caller: Option<Box<ByName>>,
+    /// The vat of this kernel that sent it to a promise, which may turn out to be a grant. A row stores it beside the call.
+    pub sender: Option<VatId>,
+}
+
+/// A call in a promise's queue, and its sender. Rows of 0.6 end before that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CallBehind {
+    pub call: Call,
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub sender: Option<VatId>,
 }
 
 #[derive(Clone, Debug)]
@@ -132,7 +142,7 @@ impl<'de> Deserialize<'de> for Call {
             Sender::Any(reply, caller) => (reply, caller),
         };
         let caller = caller.map(|address| Box::new(ByName { address, grant: None }));
-        Ok(Self { method, args, reply, caller })
+        Ok(Self { method, args, reply, caller, sender: None })
     }
 }
 

@@ -255,7 +255,7 @@ impl VatStep<'_> {
                     call.reply = ReplyTo::Promise(self.new_promise(Decider::Queued, report));
                 }
                 let expiry = expires_in_ms.map(|ms| Moment(self.clock.moment().0.saturating_add(ms)));
-                self.carry_out_in_turn(Consequence::Send { target, call, expiry });
+                self.carry_out_in_turn(Consequence::Send { target, sender: call.sender, call, expiry });
             }
             Act::Revoke(id) => self.carry_out_in_turn(Consequence::Revoke(id)),
             Act::Finish(finish) => self.finish(*finish),

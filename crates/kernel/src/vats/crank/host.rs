@@ -157,7 +157,8 @@ impl<G: Ground> Crank<'_, G> {
         };
         let caller = (user == Some(self.draft.vat))
             .then(|| Box::new(crate::state::ByName { address: self.own_address(), grant: None }));
-        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody, caller })
+        let sender = matches!(self.draft.entry(target)?.0, Slot::Promise(_)).then_some(self.draft.vat);
+        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody, caller, sender })
     }
 
     fn own_address(&self) -> Box<str> {
