@@ -138,9 +138,15 @@ fn seeds_with_the_slowest_disk_settle_in_time() {
     }
 }
 
-/// A change to the kernel may move this fault to other seeds.
+/// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
 #[should_panic = "Rejected(QueueFull, DidNotRun), which nothing durable explains"]
 fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
-    assert_eq!(run_seeds(2_000_001_657..2_000_001_658, 3, 1, 1).failures, []);
+    let seeds =
+        [9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387, 1657];
+    for seed in seeds.map(|seed| FIRST_SEED_WITH_CORES + seed) {
+        for (_, failure) in run_seeds(seed..seed + 1, 3, 1, 1).failures {
+            assert!(!failure.contains("Rejected(QueueFull, DidNotRun)"), "{failure}");
+        }
+    }
 }
