@@ -124,8 +124,10 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
 }
 
 #[test]
-fn a_seed_in_which_a_clients_call_passes_on_a_refusal_keeps_every_promise() {
-    assert_eq!(run_seeds(2_040_000_253..2_040_000_254, 1, 1, 1).failures, []);
+fn seeds_in_which_a_clients_call_passes_on_a_refusal_keep_every_promise() {
+    for (seed, copies) in [(2_040_000_253, 1), (3_011_000_187, 1), (3_013_001_214, 3)] {
+        assert_eq!(run_seeds(seed..seed + 1, copies, 1, 1).failures, []);
+    }
 }
 
 /// Each has several cores, cold rows and tiny checkpoints.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Code, Effect, ValueBuf};
+use vatkeep_abi::{Code, ValueBuf};
 
 use super::{
     Oracle,
@@ -192,24 +192,15 @@ impl Oracle {
     pub fn measure_outboxes(&mut self, kernel: usize, mut outboxes: impl Iterator<Item = (u64, u64)>) {
         let is_long = outboxes.any(|(entries, bytes)| entries > LONG_ENTRIES || bytes > LONG_BYTES);
         // A sender sees a refusal at once, while every outbox is still presumed long. So each is judged again.
-        let mut refusals = Vec::new();
-        for id in std::mem::take(&mut self.kernels[kernel].sent_for_clients) {
-            for seen in self.promise(id).sightings() {
-                if let Seen::Rejected(Code::OutboxFull, effect) = seen
-                    && (effect == Effect::Ran || self.met_a_swamped_outbox(self.call(id)))
-                {
-                    refusals.push((id, effect));
-                }
-            }
-            self.call_mut(id).met_a_long_outbox = is_long;
-        }
-        for (id, effect) in refusals {
-            let is_explained = match effect {
-                // It passes on the refusal of another call.
-                Effect::Ran => self.may_be_rejected(id, Some(kernel), Code::OutboxFull),
-                _ => self.may_turn_away(id, Some(kernel), Code::OutboxFull),
-            };
-            assert!(is_explained, "backpressure: {id:?} was shed, though no outbox of k{kernel} is long");
+        let sent = std::mem::take(&mut self.kernels[kernel].sent_for_clients);
+        sent.iter().for_each(|id| self.call_mut(*id).met_a_long_outbox = is_long);
+        for id in sent {
+            let was_refused =
+                self.promise(id).sightings().any(|it| matches!(it, Seen::Rejected(Code::OutboxFull, _)));
+            assert!(
+                !was_refused || self.may_be_rejected(id, Some(kernel), Code::OutboxFull),
+                "backpressure: {id:?} was shed, though no outbox of k{kernel} is long"
+            );
         }
     }
 
@@ -282,6 +273,8 @@ impl Oracle {
 
 #[cfg(test)]
 mod tests {
+    use vatkeep_abi::Effect;
+
     use super::*;
 
     const NEAR: Vat = Vat { kernel: 0, number: 0 };
