@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, log,
-    orders::{other_terms, outwait, paid_and_pruned, paid_before, send},
+    orders::{other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
     sendings::{IdState, await_id, prospect},
 };
@@ -12,7 +12,7 @@ use crate::{
     MAX_ID_BYTES, Refusal, check_text,
     companion::{be_informed, catch_up},
     has_code,
-    messages::{Likeness, Mode, Outcome, PAID_BEFORE, Side},
+    messages::{Likeness, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side},
     refusal, under_way,
 };
 
@@ -31,7 +31,12 @@ impl Bank {
             .orders
             .get(&order.key())
             .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())?;
-        Some(if order.repeats(&kept) { Ok(kept.payment) } else { Err(other_terms(&order.id)) })
+        Some(match kept.payment.code.as_deref() {
+            _ if order.repeats(&kept) => Ok(kept.payment),
+            // The stored terms may be only a repeat's, and these the first.
+            Some(REFUNDED_BEFORE) => Err(refunded_before(&order.id)),
+            _ => Err(other_terms(&order.id)),
+        })
     }
 }
 

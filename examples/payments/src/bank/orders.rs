@@ -149,7 +149,7 @@ pub(super) fn other_terms(id: &str) -> Error {
     refusal("id_used", format!("the ID `{id}` was used with other terms"))
 }
 
-fn refunded_before(id: &str) -> Error {
+pub(super) fn refunded_before(id: &str) -> Error {
     refusal(REFUNDED_BEFORE, format!("`{id}` was refunded, and its terms are not kept"))
 }
 
@@ -291,6 +291,11 @@ pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Pay
                 IdState::Refunded if !kept.payment.is_open() && has_code(&error, &["id_used"]) => {
                     return Err(error);
                 }
+                IdState::Refunded
+                    if has_code(&error, &["no_bank"]) && bank.read(|bank| bank.order(key).is_none()) =>
+                {
+                    return Err(refunded_before(&key.1));
+                }
                 IdState::Refunded => refund(REFUNDED_BEFORE),
                 IdState::Paid => {
                     let paid =
@@ -381,6 +386,10 @@ async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, Id
     if find().is_none_or(|it| matches!(it.outcome, Outcome::Pending | Outcome::Refused)) {
         state = id_state(bank, key).await?;
     }
+    if find().is_none() && vatkeep_sdk::kernel_may_have_lost_state() {
+        // Version 0.6 also paid from split-off accounts, of which this ledger gets nothing back.
+        super::funds(bank, key.0).await?;
+    }
     let payment = find();
     let is_unseen = state == IdState::Held || bank.read(|bank| bank.is_arriving(key));
     match (payment.as_ref().map(|it| it.outcome), state) {
@@ -412,8 +421,10 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
         }
     }
     match (look_up(bank, key).await?, bank.read(|bank| bank.order(key))) {
-        // Its answer was lost. To ask again cannot pay it.
-        ((_, IdState::Refunded), Some(kept)) if !bank.read(|bank| bank.awaits_answer(key)) => {
+        // The ID has ended, so it is not pending, and to ask on which terms cannot pay it.
+        ((_, IdState::Refunded | IdState::TooOld), Some(kept))
+            if kept.payment.outcome == Outcome::Pending =>
+        {
             send(bank, &kept, Mode::Offer).await.map(Some)
         }
         ((None, IdState::Refunded), _) if vatkeep_sdk::kernel_may_have_lost_state() => {

@@ -34,11 +34,14 @@ pub struct Hub {
     /// Each bank's address by its ledger's name, and the reverse.
     banks: Map<String, String>,
     names: Map<String, String>,
+    /// Only the open calls of version 0.6 use these.
     tellers: Map<String, Ref>,
     revoked: Map<u64, ()>,
     /// The name that each expelled bank had.
     #[map(name = "former")]
     former: Map<String, String>,
+    #[map(name = "home_tellers")]
+    home_tellers: Map<String, Ref>,
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
@@ -115,6 +118,7 @@ impl Vat for Hub {
             tellers,
             revoked,
             former,
+            home_tellers: Map::new(),
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);

@@ -46,18 +46,19 @@ struct Other {
     pruned: bool,
 }
 
+/// A bank knows its payments only from the ledger beside it, so it may not debit one that was split off from that.
 async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     check_text("a ledger's name", ledger, 64)?;
-    if let Some(teller) = hub.read(|hub| hub.tellers.get(ledger)) {
+    if let Some(teller) = hub.read(|hub| hub.home_tellers.get(ledger)) {
         return Ok(teller);
     }
-    let teller = escrow.call::<Ref>("teller", (ledger, vec![(0_u64, u64::MAX)]));
+    let teller = escrow.call::<Ref>("home_teller", (ledger,));
     let teller = answer("the escrow", PATIENCE, teller).await;
     let teller = teller.map_err(|error| match error.data::<Refusal>() {
         Some(_) => error,
         None => refusal("no_bank", error.message()),
     })?;
-    hub.update(|hub| hub.tellers.insert(ledger, &teller));
+    hub.update(|hub| hub.home_tellers.insert(ledger, &teller));
     Ok(teller)
 }
 

@@ -87,3 +87,78 @@ fn a_pruned_id_is_still_called_paid_or_refunded() {
         );
     }
 }
+
+#[test]
+fn a_bank_neither_pays_from_nor_speaks_for_an_account_that_was_split_off() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, escrow, [kernel]) = (scheme.banks[0], scheme.centre.escrow, world.kernels());
+    scheme.pay(0, "before", "bo@south", 5);
+    let annex = open_ledger(&world, scheme.directory, kernel, "EUR");
+    annex.open_accounts(100, 2, OPENING, None).wait().unwrap();
+    connect(escrow, "annex", annex);
+    escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
+    scheme.ledgers[0].open_accounts(101, 1, OPENING, None).wait().unwrap();
+    let backups = scheme.back_up(NORTH);
+    for account in [100, 101] {
+        let order = Order { account, ..order("x", "bo@south", 5) };
+        assert_eq!(fate(bank.pay(&order).wait()), "error: not_allowed");
+        let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+        bank.pay(Order { queue, ..order }).wait().unwrap();
+        world.advance(A_WHILE);
+        assert_eq!(fate(bank.payment(account, "x", None).wait().map(Option::unwrap)), "refused not_allowed");
+    }
+    scheme.pay(0, "after", "bo@south", 5);
+    assert_eq!(fate(bank.pay(order_to("in", "north", 100, 5)).wait()), "committed");
+    assert_eq!([100, 101].map(|it| annex.balance(it).wait().unwrap().balance), [1005, 1000]);
+    scheme.queue("short", "bo@south", 5000, 0);
+    assert_eq!(fate(bank.cancel(1, "short").wait()), "refunded cancelled");
+
+    scheme.restore(&backups);
+    assert_eq!(bank.payment(1, "unknown", None).wait(), Ok(None));
+    assert!(bank.payment(100, "unknown", None).wait().unwrap_err().message().contains("no account 100"));
+}
+
+#[test]
+fn a_refund_stands_through_a_repeat_that_the_hub_has_yet_to_answer() {
+    for (is_restored, amount) in [(false, 5000), (true, 5000), (false, 7), (true, 7)] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        let refund = fate(bank.pay(order_to("x", "south", 1, 5000)).wait());
+        if is_restored {
+            scheme.restore(&backups)
+        } else {
+            scheme.prune_bank(0)
+        }
+        world.cut(scheme.kernels[0], scheme.centre.kernel);
+        bank.pay(order_to("x", "south", 1, amount));
+        world.run();
+        assert_eq!(scheme.fates(["x"]), ["later: unavailable"]);
+        world.heal();
+        world.advance(A_WHILE);
+        let again = |amount| fate(bank.pay(order_to("x", "south", 1, amount)).wait());
+        assert_eq!([again(7), again(5000)], ["error: id_used", &refund]);
+    }
+}
+
+#[test]
+fn a_repeat_on_other_terms_does_not_take_a_forgotten_refund_from_the_first() {
+    for (is_restored, ledger, expected) in [
+        (true, "east", ["error: refunded_before", "refunded insufficient_funds"]),
+        (false, "south", ["refunded refunded_before", "error: refunded_before"]),
+    ] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        let first = order_to("x", "south", 1, 5000);
+        bank.pay(&first).wait().unwrap();
+        if is_restored {
+            scheme.restore(&backups);
+        } else {
+            scheme.prune_escrow();
+            scheme.prune_bank(0);
+        }
+        assert_eq!([order_to("x", ledger, 2, 7), first].map(|it| fate(bank.pay(it).wait())), expected);
+    }
+}

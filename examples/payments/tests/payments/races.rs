@@ -63,7 +63,7 @@ impl StandIn {
         Listing::default()
     }
 
-    pub fn teller(&self, this: Ref<Self>, _ledger: String, _debit: Vec<(u64, u64)>) -> Ref<Self> {
+    pub fn home_teller(&self, this: Ref<Self>, _ledger: String) -> Ref<Self> {
         this
     }
 

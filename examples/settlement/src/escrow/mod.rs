@@ -105,6 +105,9 @@ pub struct Escrow {
     done_files: Map<(Time, String), ()>,
     #[map(name = "splits")]
     splits: Map<String, Split>,
+    /// The fingerprints of the tellers that debit no split-off account.
+    #[map(name = "home_tellers")]
+    home_tellers: Map<u64, ()>,
     /// Runs of tries that wait for the end of the commit group: the first, and how many.
     #[map(name = "queue")]
     queue: Map<u64, u32>,
@@ -266,6 +269,7 @@ impl Escrow {
             files: Map::new(),
             done_files: Map::new(),
             splits: Map::new(),
+            home_tellers: Map::new(),
             queue: Map::new(),
             links: Map::new(),
             owed: Map::new(),
@@ -616,6 +620,12 @@ impl Escrow {
     /// A new teller for one client, which may debit only these accounts.
     pub fn teller(&mut self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
         self.new_teller(this, ledger, debit)
+    }
+
+    /// For a hub: a new teller that may debit every account but those that are split off, now or later.
+    pub fn home_teller(&mut self, this: Ref<Self>, ledger: String) -> Result<Ref<Teller>> {
+        self.new_teller(this, ledger, Accounts::all())
+            .inspect(|teller| self.home_tellers.insert(&teller.fingerprint(), &()))
     }
 
     /// Breaks a teller, wherever its reference is. It may be repeated.

@@ -107,6 +107,12 @@ impl Routes {
 }
 
 impl Escrow {
+    /// The other ledger that keeps this account, if it was split off.
+    pub(super) fn keeper_of(&self, ledger: &str, account: u64) -> Option<String> {
+        let split = self.has_splits.then(|| self.splits.get(ledger))??;
+        split.into_iter().rfind(|(first, _)| *first <= account).map(|it| it.1).filter(|it| it != ledger)
+    }
+
     /// Adds a leg at the ledger that its client has named, and returns its part.
     pub(super) fn route(
         &mut self,
@@ -116,10 +122,7 @@ impl Escrow {
         leg: Move,
         currency: Option<&str>,
     ) -> Result<usize> {
-        let split = self.has_splits.then(|| self.splits.get(&ledger)).flatten().unwrap_or_default();
-        let keeper =
-            split.into_iter().rfind(|(first, _)| *first <= leg.account).filter(|(_, it)| *it != ledger);
-        let named = keeper.map(|(_, keeper)| std::mem::replace(&mut ledger, keeper));
+        let named = self.keeper_of(&ledger, leg.account).map(|keeper| std::mem::replace(&mut ledger, keeper));
         named.as_deref().map(|name| self.connected(name)).transpose()?;
         let part = match routes.find(&ledger) {
             Some(part) => {

@@ -99,7 +99,18 @@ impl Escrow {
     /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.
     pub(super) fn ledger_of(&self, this: Ref<Self>, leg: &Leg, is_operator: bool) -> Result<String> {
         if self.is_live(leg.ledger) {
-            leg.ledger.read(|teller| teller.admit(this, leg))
+            let ledger = leg.ledger.read(|teller| teller.admit(this, leg))?;
+            if leg.amount < 0
+                && let Some(keeper) = self.keeper_of(&ledger, leg.account)
+                && self.home_tellers.contains(&leg.ledger.fingerprint())
+            {
+                let why = format!(
+                    "account {} was split off to `{keeper}`, and only a bank there can debit it",
+                    leg.account
+                );
+                return Err(Cause::NotAllowed.refusal(why));
+            }
+            Ok(ledger)
         } else if is_operator {
             self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
         } else {
