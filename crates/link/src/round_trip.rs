@@ -11,6 +11,7 @@ pub(crate) struct RoundTrip {
     pub last_us: Option<u64>,
     pub least_us: Option<u64>,
     asked_at_us: Option<u64>,
+    unanswered_since_us: Option<u64>,
     echoed_at_us: Option<u64>,
 }
 
@@ -24,7 +25,15 @@ fn is_due(last_us: &mut Option<u64>, gap_us: u64, now_us: u64) -> bool {
 
 impl RoundTrip {
     pub fn asks(&mut self, now_us: u64) -> bool {
-        is_due(&mut self.asked_at_us, TIMING_GAP_US, now_us)
+        let asks = is_due(&mut self.asked_at_us, TIMING_GAP_US, now_us);
+        self.unanswered_since_us = self.unanswered_since_us.or(asks.then_some(now_us));
+        asks
+    }
+
+    /// The last one, or the one that is under way if that is already longer.
+    pub fn current_us(&self, now_us: u64) -> u64 {
+        let waited_us = self.unanswered_since_us.map(|since_us| now_us.saturating_sub(since_us));
+        waited_us.max(self.last_us).unwrap_or(0)
     }
 
     pub fn echoes(&mut self, now_us: u64) -> bool {
@@ -33,6 +42,7 @@ impl RoundTrip {
 
     pub fn hear_echo(&mut self, now_us: u64, at_us: u64) {
         self.last_us = now_us.checked_sub(at_us).or(self.last_us);
+        self.unanswered_since_us = self.asked_at_us.filter(|asked_at_us| *asked_at_us > at_us);
         self.least_us = self.least_us.into_iter().chain(self.last_us).min();
     }
 }

@@ -178,7 +178,7 @@ impl Link {
             }
             Frame::Ack(ack) => {
                 self.last_acknowledged = self.last_acknowledged.max(ack.received);
-                self.meter.hear_ack(ack.received, self.round_trip.least_us);
+                self.meter.hear_ack(ack.received, &self.round_trip);
                 return Ok(Some(Event::Ack(ack)));
             }
             Frame::Credit { limit } => {

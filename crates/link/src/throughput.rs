@@ -2,12 +2,16 @@
 
 use std::collections::VecDeque;
 
+use crate::round_trip::RoundTrip;
+
 const SAMPLE_US: u64 = 1_000_000;
 /// A fast line's sample ends early, at this many bytes.
 const SAMPLE_BYTES: u64 = 8 << 20;
 /// A line is full only while `FULL_S` of work waits for it, within these bounds, and each batch takes two round trips.
 const FULL_BYTES: (u64, u64) = (64 << 10, 1 << 20);
 const FULL_S: u64 = 8;
+/// An echo must wait for this share of a batch's time. A peer that is only busy acknowledges late, but echoes at once.
+const ON_LINE_SHARE: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Throughput {
@@ -46,7 +50,7 @@ impl Meter {
         (self.sent_bytes, self.unsent_bytes) = (self.sent_bytes + bytes, unsent_bytes);
     }
 
-    pub fn hear_ack(&mut self, received: u64, round_trip_us: Option<u64>) {
+    pub fn hear_ack(&mut self, received: u64, round_trip: &RoundTrip) {
         let (now_us, mut bytes, mut delay_us) = (self.now_us, 0, u64::MAX);
         while let Some((_, its_bytes, at_us)) = self.sent.pop_front_if(|(last, ..)| *last <= received) {
             (bytes, delay_us) = (bytes + its_bytes, now_us.saturating_sub(at_us));
@@ -72,7 +76,8 @@ impl Meter {
         let bytes_per_s = sample.bytes * 1_000_000 / took_us.max(1);
         // A window that is still widening keeps much waiting too, but delays nothing that it lets through.
         let is_full = sample.least_waiting_bytes >= (FULL_S * bytes_per_s).clamp(FULL_BYTES.0, FULL_BYTES.1)
-            && round_trip_us.is_some_and(|us| sample.least_delay_us / 2 >= us);
+            && round_trip.least_us.is_some_and(|us| sample.least_delay_us / 2 >= us)
+            && round_trip.current_us(now_us) >= sample.least_delay_us / ON_LINE_SHARE;
         // One stall makes one slow sample, however long it is, so it takes two to show a slow line.
         self.full = match is_full {
             true => (self.full.0 + took_us.min(SAMPLE_US), self.full.1.max(bytes_per_s)),

@@ -16,7 +16,7 @@ const ROUNDS: u8 = 2;
 const TRIPS: u64 = 8;
 /// A shorter drain does not show that a pair is slow.
 const TELLING_US: u64 = 1_000_000;
-/// One stall says nothing of speed, so a longer gap than this counts for no more than the longest before it.
+/// A few stalls say nothing of speed, so a longer gap than this counts for at most twice what any before it did.
 const USUAL_GAP_US: u64 = 250_000;
 /// Only a gap this long may have been a wait for a round trip.
 const IDLE_GAP_US: u64 = 20_000;
@@ -91,9 +91,10 @@ impl Drain {
             return;
         }
         let gap_us = now_us - std::mem::replace(&mut self.moved_at_us, now_us);
-        self.took_us += gap_us.min(self.longest_gap_us.max(USUAL_GAP_US));
+        let counted_us = gap_us.min(USUAL_GAP_US.max(2 * self.longest_gap_us));
+        self.took_us += counted_us;
         self.idle_us += if gap_us >= IDLE_GAP_US { gap_us } else { 0 };
-        self.longest_gap_us = self.longest_gap_us.max(gap_us);
+        self.longest_gap_us = self.longest_gap_us.max(counted_us);
         let left = self.through.saturating_sub(pair.row.acknowledged);
         if self.rounds == 0 && left < self.entries {
             self.first_trip_us.get_or_insert(self.took_us.max(gap_us));

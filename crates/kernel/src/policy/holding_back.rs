@@ -8,9 +8,6 @@ use crate::{
     waits::Reason,
 };
 
-/// A queue that takes longer than this is a slow vat's, for which no stream waits.
-const BRIEF_QUEUE_US: u64 = 20_000_000;
-
 impl Policy<'_> {
     /// Whether a peer or the clients must keep their next call to this vat, since enough are waiting behind its errand.
     /// Their own buffers then take the strain, as they do for a vat that is running.
@@ -46,8 +43,8 @@ impl Policy<'_> {
         let entries = self.peers[pair].inbound_entries();
         let bytes = entries.saturating_mul(vat.queue().bytes / vat.queue().entries.max(1));
         !self.vat_has_room(id, Load { entries, bytes }, 1)
-            && match (self.waits.parked(id), vat.time_for_queue_us()) {
-                (None | Some(Reason::Aside), Some(us)) => us < BRIEF_QUEUE_US,
+            && match (self.waits.parked(id), vat.has_brief_queue()) {
+                (None | Some(Reason::Aside), Some(is_brief)) => is_brief,
                 // The queue has gathered behind one long crank.
                 (parked, _) => parked == Some(Reason::Aside),
             }

@@ -83,8 +83,18 @@ impl Policy<'_> {
         entries + SCATTER_FACTOR * self.peers.surcharges.at_most() > most
             && match self.limits.is_short(self.peers[id].outbox()) {
                 true => self.peers.outbox_cost(id) > most,
-                false => entries + self.all_surcharges() > most,
+                false => entries + self.all_surcharges() > most.max(self.entries_drainable_together()),
             }
+    }
+
+    /// The pairs' limits, averaged by the time that each one's outbox would now take.
+    fn entries_drainable_together(&self) -> u64 {
+        let (cost, shares) =
+            (0..self.peers.pairs.len() as u32).map(PairId).fold((0.0, 0.0), |(all, shares), id| {
+                let cost = self.peers.outbox_cost(id) as f64;
+                (all + cost, shares + cost / self.drainable_entries(id) as f64)
+            });
+        f64::round(cost / shares) as u64
     }
 
     /// How full all outboxes are together, by whichever limit is nearest.

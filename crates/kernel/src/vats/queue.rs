@@ -138,9 +138,9 @@ impl Vat {
         self.is_slow() || self.shedding.as_ref().is_some_and(Shedding::is_delayed)
     }
 
-    /// At the speed that its queue has moved, if that has lasted long enough to tell.
-    pub fn time_for_queue_us(&self) -> Option<u64> {
-        self.shedding.as_ref()?.time_for_us(self.queue().entries)
+    /// Whether its queue will be brief, at the speed that it has moved, if it has lasted long enough to tell.
+    pub fn has_brief_queue(&self) -> Option<bool> {
+        self.shedding.as_ref()?.is_brief(self.queue().entries)
     }
 
     /// Whether its next task has waited for most of the time in which promises must settle.

@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 const SHED_US: u64 = 30_000_000;
 /// Past this wait, calls that have begun may overtake.
 const DELAYED_US: u64 = 500_000;
+/// A brief queue ends within these times: from now, and from when it began.
+const BRIEF_US: (u64, u64) = (20_000_000, 45_000_000);
 /// Arrivals are timed to within this.
 const GRAIN_US: u64 = 100_000;
 /// The time before one task counts for at most this, so that a pause sheds little. It is longer than any throttle for fuel.
@@ -45,8 +47,9 @@ impl Shedding {
         self.has_waited(SHED_US)
     }
 
-    pub fn time_for_us(&self, tasks: u64) -> Option<u64> {
-        tasks.saturating_mul(self.spent_us).checked_div(self.tasks)
+    pub fn is_brief(&self, entries: u64) -> Option<bool> {
+        let left_us = entries.saturating_mul(self.spent_us).checked_div(self.tasks)?;
+        Some(left_us < BRIEF_US.0 && self.spent_us + left_us < BRIEF_US.1)
     }
 
     pub fn is_delayed(&self) -> bool {

@@ -306,3 +306,95 @@ fn a_few_long_calls_get_none_of_a_backlog_refused() {
 
     assert_eq!(world.deliveries(far).len(), 20_001);
 }
+
+fn notify_many(world: &mut World, (a, far): (Vat, Id), hundreds: u64, bytes: u32, task: Task) {
+    for _ in 0..hundreds {
+        world.crank(a, move |vat| {
+            let far = vat.get(far);
+            vat.padding = bytes;
+            (0..100).for_each(|_| _ = vat.notify(far, "take", &[], task));
+        });
+    }
+}
+
+fn burning(world: &mut World, fuel: u64) -> Task {
+    world.script(move |vat| {
+        vat.burn(fuel);
+        Finish::DONE
+    })
+}
+
+#[test]
+fn a_busy_peer_is_not_taken_for_a_slow_line() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 30_000, ..line(100, 16 << 20) });
+    let (far, work) = (world.share_object(b, a), burning(&mut world, 5_000_000));
+    assert_eq!(ping(&mut world, a, far), FULFILLED);
+
+    notify_many(&mut world, (a, far), 200, 0, work);
+    world.run_until_settled();
+
+    let limit = world.peer(0, 1).unwrap().outbox_limit_bytes.unwrap();
+    assert!(limit > 100 << 20, "only {limit} bytes are admitted");
+}
+
+#[test]
+fn an_outbox_for_a_slow_peer_is_not_refused_for_what_a_fast_one_will_soon_take() {
+    let limits = Limits { backlog_entries: 60_000, kernel_outbox_entries: 60_000, ..Limits::default() };
+    let limits = Limits { short_outbox_entries: 10, ..limits };
+    let (mut world, [a, b, c]) = World::with_setup(1, Setup { budget_us: 30_000, ..large(limits) });
+    let (slow, fast) = (world.share_object(b, a), world.share_object(c, a));
+    await_behind_a_cut(&mut world, (a, slow), 30, 12_000_000);
+    assert!(world.peer(0, 1).unwrap().outbox_limit_entries < Some(40_000));
+    world.run_until_quiet();
+
+    world.cut(0, 1);
+    world.cut(0, 2);
+    world.lose_power_and_recover(a.kernel);
+    notify_many(&mut world, (a, fast), 400, 0, Task::Nothing);
+    notify_many(&mut world, (a, slow), 90, 0, Task::Nothing);
+
+    let peer = world.peer(0, 1).unwrap();
+    assert!(peer.outbox_entries.abs_diff(peer.outbox_limit_entries.unwrap() / 3) < 200, "{peer:?}");
+}
+
+#[test]
+fn pauses_during_a_drain_do_not_lower_what_is_admitted() {
+    let (mut world, pair, _) = slow_machines();
+    let work = burning(&mut world, 1_000_000);
+    world.cut(0, 1);
+    world.lose_power_and_recover(0);
+    notify_many(&mut world, pair, 100, 0, work);
+    let left = |world: &mut World| world.status(0).unwrap().outbox_entries;
+
+    world.heal();
+    for most in [9000, 6000, 3000] {
+        assert!(world.run_until(60_000, |world| left(world) < most) && left(&mut world) > 0);
+        (0..2).for_each(|kernel| world.pause_machine(kernel));
+        world.run_for_ms(10_000);
+        (0..2).for_each(|kernel| world.resume_machine(kernel));
+    }
+    world.run_until_settled();
+
+    assert_eq!(world.peer(0, 1).unwrap().outbox_limit_entries, Some(60_000));
+}
+
+#[test]
+fn a_backlog_of_minutes_for_one_vat_does_not_hold_up_a_peers_call_to_another() {
+    let limits = Limits { vat_queue_entries: 1000, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 30_000, ..large(limits) });
+    let other = world.deploy(b.kernel);
+    let (busy, idle) = (world.share_object(b, a), world.share_object(other, a));
+    let work = world.script(|vat| {
+        vat.fuel = 20_000_000;
+        vat.burn(40_000_000);
+        Finish::DONE
+    });
+    world.cut(0, 1);
+    world.lose_power_and_recover(0);
+    notify_many(&mut world, (a, busy), 150, 0, work);
+    notify_many(&mut world, (a, idle), 1, 0, Task::Nothing);
+
+    world.heal();
+
+    assert!(world.run_until(60_000, |world| !world.deliveries(idle).is_empty()), "the call is late");
+}

@@ -1,0 +1,7 @@
+# A backlog that was held back always seemed brief
+- **Found by:** the independent test of the core.
+- **How it showed:** After an outage, 90 s of work for one vat held a peer's call to an idle vat for 70 s and more.
+- **Cause:** The fix that holds a stream for a vat that is briefly behind judged only the queue, which holding keeps short.
+- **Fix:** The time that the queue has already stood counts too, up to 45 s in all.
+- **Cost:** What a vat cannot queue after that is refused as `QueueFull`. The peer's other calls may wait for those 45 s, where 0.6 refused the excess at once.
+- **Test:** `a_backlog_of_minutes_for_one_vat_does_not_hold_up_a_peers_call_to_another` in lab/sim/tests/scenarios/backlogs.rs, seen to fail without the fix.
