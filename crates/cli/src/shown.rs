@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, bail};
 use vatkeep_api::operators::{Pass, Role};
 use vatkeep_kernel::admin::{
-    Action, CLOSED, Command, ENDED, ENDED_SOURCES, Paging, REOPENED, RESTORED, SHARED, SHOWN, UrlId, UrlInfo,
+    Action, CLOSED, CLOSED_LOST, Command, ENDED, ENDED_SOURCES, KEPT, LOWERED, Paging, REOPENED, RESTORED,
+    SETTLED, SHARED, SHARED_LOST, SHOWN, UrlId, UrlInfo,
 };
 
 use crate::console::Console;
@@ -13,8 +14,6 @@ use crate::operator::ask;
 use crate::output::{Consent, printable};
 use crate::paging::Pages;
 
-/// Comes before an operator's key, once all that a restore may have hidden has been revoked or kept.
-const SETTLED: &str = "settle the URLs of ";
 const IDS_IN_A_NOTE: usize = 32;
 const MOST_ROUNDS: usize = 16;
 
@@ -41,6 +40,8 @@ struct Had {
     urls: BTreeSet<UrlId>,
     /// Those that are not closed.
     shared: BTreeSet<u64>,
+    /// What follows each [`SHARED_LOST`].
+    lost: BTreeSet<String>,
 }
 
 /// URLs, each with the one that it was made with, unless they were shown it.
@@ -55,14 +56,19 @@ impl Shown {
         had.shared.retain(|object| !self.keep_shared.contains(object));
         let mut reach = self.reach(console, &had.urls).await?;
         let urls = live_urls(console, reach.keys()).await?;
-        let is_any_left = !urls.is_empty() || !had.shared.is_empty();
-        if is_any_left {
+        if !urls.is_empty() || !had.shared.is_empty() {
             self.ask(&urls, &reach, &had.shared)?;
         }
         self.revoke_urls(console, &had.urls, &mut reach, urls).await?;
         let sources =
             reach.values().flatten().chain(&had.urls).filter(|id| !self.keep_made_with.contains(id));
+        note(console, KEPT, self.keep.iter().chain(&self.keep_made_with).copied().collect()).await?;
         note(console, ENDED_SOURCES, sources.copied().collect()).await?;
+        for lost in had.lost {
+            if !number_after("", &lost).is_some_and(|object| self.keep_shared.contains(&object)) {
+                console.admin.kernel(Command::Note { what: format!("{CLOSED_LOST}{lost}") }).await?;
+            }
+        }
         let mut closed = Ok(());
         for object in had.shared {
             let answer = console.admin.kernel(Command::SetClosed { object, is_closed: true }).await;
@@ -70,8 +76,8 @@ impl Shown {
                 .and(answer.map(drop).with_context(|| format!("to leave it, add --keep-shared {object}")));
         }
         closed?;
-        for Pass { key, .. } in passes.iter().filter(|_| is_any_left) {
-            console.admin.kernel(Command::Note { what: format!("{SETTLED}{key}") }).await?;
+        for Pass { key, changes, .. } in passes {
+            console.admin.kernel(Command::Note { what: format!("{SETTLED}{key} {changes}") }).await?;
         }
         Ok(())
     }
@@ -175,13 +181,14 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
     let (mut urls, mut closed) = (BTreeSet::new(), BTreeSet::new());
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
-    let mut shared = BTreeSet::new();
+    let (mut shared, mut lost) = (BTreeSet::new(), BTreeSet::new());
     let (mut role, mut is_lowered) = (None, false);
     let take = |actions: Vec<Action>| {
         for Action { what, .. } in &actions {
             if what.contains(&passes[0].key) {
                 let given = what.rsplit_once(" the role ").and_then(|it| it.1.parse::<Role>().ok());
                 is_lowered = given.is_some() && given < role || is_lowered && !what.starts_with(SETTLED);
+                is_lowered |= what.starts_with(LOWERED);
                 role = given.or(role);
             }
             closed.extend(number_after(CLOSED, what));
@@ -196,6 +203,7 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
         }
         let theirs = actions.iter().filter(|action| passes.iter().any(|pass| pass.name == action.by));
         shared.extend(theirs.clone().filter_map(|it| number_after(SHARED, &it.what)));
+        lost.extend(theirs.clone().filter_map(|it| it.what.strip_prefix(SHARED_LOST)).map(String::from));
         let words =
             theirs.filter_map(|action| action.what.strip_prefix(SHOWN)).flat_map(str::split_whitespace);
         urls.extend(words.flat_map(str::parse::<UrlId>));
@@ -217,5 +225,5 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
         };
         Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
     }
-    Ok(Some(Had { urls, shared: &shared - &closed }))
+    Ok(Some(Had { urls, shared: &shared - &closed, lost }))
 }

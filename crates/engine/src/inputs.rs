@@ -35,7 +35,7 @@ impl Engine {
 /// Inputs, each as the [`Kernel`]'s method of the same name.
 impl Engine {
     /// The kernel, for an input that must be followed by work and a seal.
-    pub(crate) fn kernel_mut(&mut self) -> &mut Kernel {
+    pub fn kernel_mut(&mut self) -> &mut Kernel {
         self.is_ready = true;
         &mut self.kernel
     }

@@ -202,7 +202,7 @@ pub(crate) fn boot(
         kernel.greet_every_member();
     }
     if is_asked || is_copied {
-        crate::revocations::recall(dir, &mut kernel)?;
+        shared.recall_revocations(&mut kernel)?;
     }
     kernel.set_entropy(random);
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));

@@ -13,7 +13,7 @@
 //! backup.keys       opens the backups from before each rotation
 //! backup.recipients seals backups for the other copies' keys
 //! operators.toml    the operators' [`Passes`](crate::Passes)
-//! urls.revoked      the URLs that no restore may revive
+//! urls.revoked      the URLs that no restore may revive or unpin; `urls.unlisted` says that a write to it has failed
 //! *.unrecorded      actions that wait for the kernel's record
 //! archive.key       encrypts the archive; `archive.credentials` opens its bucket
 //! archive.end       the last piece that was sent there; `archive.unset` says that no archive is wanted any more

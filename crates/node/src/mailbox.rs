@@ -43,6 +43,8 @@ pub(crate) enum KernelInput {
         probe: bool,
         answerer: oneshot::Sender<Option<String>>,
     },
+    /// Other copies have added to `urls.revoked` since a restored store booted.
+    Recall(Box<crate::revocations::Memory>, oneshot::Sender<()>),
     /// The socket may be readable or writable.
     Ready(ConnId),
     /// Another thread has read or written it, and has news.

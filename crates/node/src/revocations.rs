@@ -2,6 +2,8 @@
 //!
 //! The leader sends each line to the followers in reach. Each copy also reads what the others have added, and so gets those that it missed.
 
+mod recall;
+
 use std::{
     collections::{BTreeSet, HashMap},
     fs::File,
@@ -13,19 +15,28 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tokio::{task::AbortHandle, time::sleep};
-use vatkeep_api::admin::{AdminAnswer, AdminRequest};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time::sleep,
+};
+use vatkeep_api::{
+    admin::{AdminAnswer, AdminRequest},
+    operators::Pass,
+};
 use vatkeep_kernel::{
     Closing, Kernel, ReferenceId, UrlNews,
     admin::{Answer, Command, Paging, UrlId},
 };
 
+pub(crate) use self::recall::Memory;
 use crate::{
     Dir, files,
-    shared::{Shared, lock},
+    shared::{Condition, Shared, lock},
 };
 
 const FILE: &str = "urls.revoked";
+/// While it is there, no [`Line::Listed`] counts. It is empty, so that it fits on a full disk.
+const UNLISTED: &str = "urls.unlisted";
 const ASK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 /// About the most that is read at once.
@@ -41,6 +52,13 @@ enum Line {
     Shown(String, Vec<UrlId>),
     /// See [`vatkeep_kernel::admin::ENDED_SOURCES`].
     EndedSources(Vec<UrlId>),
+    /// See [`vatkeep_kernel::admin::KEPT`].
+    Kept(Vec<UrlId>),
+    Pinned(Vec<UrlId>),
+    /// An operator's key, and which change to it lowered its role.
+    Lowered(String, u32),
+    /// See [`vatkeep_kernel::admin::SETTLED`].
+    Settled(String, u32),
     Shared(String, ReferenceId),
     Closing(Closing),
     /// The history that a boot went on from: see [`Kernel::branches`].
@@ -56,12 +74,18 @@ enum Line {
     },
     /// The file accounts for each revocation before this boot, which lists its own. A boot of 0.6 does not.
     Listed(u64),
+    /// This boot of a restored store could not read the file of every other copy.
+    Unheard(u64),
+    /// The store has since been told of what they all list.
+    Heard(u64),
 }
 
 #[derive(Default)]
 pub(crate) struct Revocations {
     unsaved: Mutex<Vec<u8>>,
-    saving: Mutex<()>,
+    saving: tokio::sync::Mutex<()>,
+    /// How much of each other copy's file has been merged.
+    offsets: Mutex<HashMap<u64, usize>>,
     census: Mutex<Option<AbortHandle>>,
 }
 
@@ -117,6 +141,8 @@ fn append(dir: &Dir, lines: &[u8]) -> Result<()> {
 }
 
 fn merge(dir: &Dir, text: &str) -> Result<()> {
+    static MERGING: Mutex<()> = Mutex::new(());
+    let _one_at_a_time = lock(&MERGING);
     let lines = || text.split('\n').map(str::as_bytes).filter(|line| !line.is_empty());
     let mut lacking = BTreeSet::from_iter(lines());
     // Most have lately come from the leader.
@@ -129,34 +155,11 @@ fn merge(dir: &Dir, text: &str) -> Result<()> {
     if new.is_empty() { Ok(()) } else { append(dir, &new.concat()) }
 }
 
-/// Call it at a boot, before any request.
-pub(crate) fn recall(dir: &Dir, kernel: &mut Kernel) -> Result<()> {
-    let (point, mut later) = (kernel.branches().1.pop(), BTreeSet::new());
-    for_each(dir, |line| {
-        if let (Line::Follows { boot, ends }, Some((branch, position))) = (line, point)
-            && ends.iter().any(|&(its, end)| its == branch && position <= end)
-        {
-            later.insert(boot);
-        }
-    })?;
-    let (mut shown, mut shared, mut sources) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for_each(dir, |line| match line {
-        Line::Revoked(urls) => urls.into_iter().for_each(|id| kernel.recall_revocation(id)),
-        Line::Ended(urls) => urls.into_iter().for_each(|id| kernel.recall_end(id)),
-        Line::Shown(to, urls) if shown.insert((to.clone(), urls.clone())) => kernel.recall_showing(to, urls),
-        Line::Live { boot, places, urls } if later.contains(&boot) => kernel.recall_live_urls(places, &urls),
-        Line::EndedSources(urls) => sources.extend(urls),
-        Line::Shared(by, reference) if shared.insert((by.clone(), reference)) => {
-            kernel.recall_sharing(by, reference)
-        }
-        Line::Closing(closing) => kernel.recall_closing(closing),
-        _ => {}
-    })?;
-    kernel.recall_ended_sources(&sources);
-    Ok(())
-}
-
 impl Dir {
+    pub(crate) fn list_lower_role(&self, pass: &Pass) -> Result<()> {
+        append(self, encode([Line::Lowered(pass.key.clone(), pass.changes)]).as_bytes())
+    }
+
     pub fn pass_on_revocations(&self, to: &Self) -> Result<()> {
         let mut offset = 0;
         while let Some(text) = Some(part(self, offset)?).filter(|text| !text.is_empty()) {
@@ -170,20 +173,20 @@ impl Dir {
 impl Shared {
     /// At this copy, and at each follower that is in reach, beside the sync of their record.
     pub fn spread_revocations(self: &Arc<Self>, news: UrlNews) {
-        let UrlNews { revoked, ended, shown, ended_sources, shared, closings } = news;
-        let sources = Some(ended_sources).filter(|urls| !urls.is_empty()).map(Line::EndedSources);
-        let shared = shared.into_iter().map(|(by, reference)| Line::Shared(by, reference));
-        let references = shared.chain(closings.into_iter().map(Line::Closing));
-        let revoked = Some(revoked).filter(|urls| !urls.is_empty()).map(Line::Revoked);
-        let ended = Some(ended).filter(|urls| !urls.is_empty()).map(Line::Ended);
+        let UrlNews { revoked, ended, shown, ended_sources, kept, pinned, settled, shared, closings } = news;
+        let any = |urls: Vec<UrlId>| Some(urls).filter(|urls| !urls.is_empty());
         self.spread(
             shown
                 .into_iter()
                 .map(|(to, urls)| Line::Shown(to, urls))
-                .chain(revoked)
-                .chain(ended)
-                .chain(sources)
-                .chain(references),
+                .chain(any(pinned).map(Line::Pinned))
+                .chain(any(revoked).map(Line::Revoked))
+                .chain(any(ended).map(Line::Ended))
+                .chain(any(kept).map(Line::Kept))
+                .chain(any(ended_sources).map(Line::EndedSources))
+                .chain(shared.into_iter().map(|(by, reference)| Line::Shared(by, reference)))
+                .chain(closings.into_iter().map(Line::Closing))
+                .chain(settled.into_iter().map(|(key, changes)| Line::Settled(key, changes))),
         );
     }
 
@@ -203,13 +206,23 @@ impl Shared {
         if unsaved.len() > lines.len() {
             return;
         }
-        self.side.spawn_blocking(move || {
-            let _turn = lock(&shared.office.revocations.saving);
-            let lines = std::mem::take(&mut *lock(&shared.office.revocations.unsaved));
-            if let Err(error) = append(&shared.dir, &lines) {
-                lock(&shared.alarms)
-                    .raise(format!("cannot write {FILE}, so a restore may revive a URL: {error:#}"));
+        self.side.spawn(async move {
+            let _turn = shared.office.revocations.saving.lock().await;
+            let lines = Arc::new(std::mem::take(&mut *lock(&shared.office.revocations.unsaved)));
+            let save = |lines: Arc<Vec<u8>>| {
+                shared.with_dir(move |dir| {
+                    append(dir, &lines).or_else(|error| {
+                        files::write_file(&dir.path().join(UNLISTED), b"", 0o644).and(Err(error))
+                    })
+                })
+            };
+            while let Err(error) = save(lines.clone()).await {
+                let text =
+                    format!("cannot write {FILE}, so a restore may revive a URL: {}", error.root_cause());
+                shared.alarm(Condition::Revocations, Some(text));
+                sleep(RETRY_EVERY).await;
             }
+            shared.alarm(Condition::Revocations, None);
         });
     }
 
@@ -225,19 +238,32 @@ impl Shared {
         self.with_dir(move |dir| part(dir, offset)).await
     }
 
-    pub async fn keep_fetching_revocations(self: Arc<Self>) {
-        let mut offsets = HashMap::new();
+    /// Gives that copy's number, once all of its file has been merged.
+    async fn fetch_revocations(self: Arc<Self>, copy: u64) -> Option<u64> {
+        // After any failure it begins again, since that copy may have another disk.
+        let mut offset = lock(&self.office.revocations.offsets).remove(&copy).unwrap_or(0);
         loop {
-            for copy in self.other_copies() {
-                // After any failure it begins again, since that copy may have another disk.
-                let offset = offsets.remove(&copy).unwrap_or(0);
-                let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_EVERY).await;
-                let Some(AdminAnswer::Line(text)) = answer else { continue };
-                let end = offset + text.len();
-                if self.with_dir(move |dir| merge(dir, &text)).await.is_ok() {
-                    offsets.insert(copy, end);
-                }
+            let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_EVERY).await;
+            let AdminAnswer::Line(text) = answer? else { return None };
+            let is_last = text.len() <= PART_BYTES;
+            offset += text.len();
+            self.with_dir(move |dir| merge(dir, &text)).await.ok()?;
+            if is_last {
+                lock(&self.office.revocations.offsets).insert(copy, offset);
+                return Some(copy);
             }
+        }
+    }
+
+    /// Gives those that were read to the end.
+    async fn fetch_from_each(self: &Arc<Self>, copies: Vec<u64>) -> Vec<u64> {
+        let fetches = JoinSet::from_iter(copies.into_iter().map(|copy| self.clone().fetch_revocations(copy)));
+        fetches.join_all().await.into_iter().flatten().collect()
+    }
+
+    pub async fn keep_fetching_revocations(self: Arc<Self>) {
+        loop {
+            self.fetch_from_each(self.other_copies()).await;
             sleep(ASK_EVERY).await;
         }
     }
@@ -247,6 +273,9 @@ impl Shared {
         let (shared, (boot, ends)) = (self.clone(), kernel.branches());
         let census = self.side.spawn(async move {
             while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
+                sleep(RETRY_EVERY).await;
+            }
+            while shared.is_serving() && shared.hear_the_other_copies().await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
         });
@@ -260,7 +289,7 @@ impl Shared {
             for_each(dir, |line| {
                 _ = unlisted.take_if(|last| matches!(line, Line::Listed(it) if it == *last))
             })?;
-            Ok(unlisted.is_some())
+            Ok(unlisted.is_some() || files::exists(&dir.path().join(UNLISTED))?)
         };
         if self.with_dir(look).await? {
             save(Line::Follows { boot, ends }).await?;
@@ -289,6 +318,9 @@ impl Shared {
                 let line = encode([Line::Live { boot, places, urls }]);
                 self.with_dir(move |dir| append(dir, line.as_bytes())).await?;
             }
+            let _none_is_failing = self.office.revocations.saving.lock().await;
+            // If it stays, the next boot only takes another census.
+            drop(tokio::fs::remove_file(self.dir.path().join(UNLISTED)).await);
         }
         save(Line::Listed(boot)).await
     }

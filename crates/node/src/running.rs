@@ -117,6 +117,10 @@ impl Running {
                 }
                 drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
+            KernelInput::Recall(memory, done) => {
+                memory.tell(engine.kernel_mut());
+                let _stopping = done.send(());
+            }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Pumped(conn) => self.sockets.take(engine, conn),
             KernelInput::Accepted(offer) if offer.is_offer => self.sockets.consider(engine, offer),

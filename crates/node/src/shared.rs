@@ -77,6 +77,7 @@ pub(crate) enum Condition {
     KeyRefused,
     Certificate,
     Operators,
+    Revocations,
 }
 
 #[derive(Default)]

@@ -5,7 +5,8 @@ use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
 pub use crate::record::{
-    Action, CLOSED, ENDED, ENDED_SOURCES, Head, REOPENED, RESTORED, SHARED, SHOWN, UrlId, UrlInfo,
+    Action, CLOSED, CLOSED_LOST, ENDED, ENDED_SOURCES, Head, KEPT, LOWERED, REOPENED, RESTORED, SETTLED,
+    SHARED, SHARED_LOST, SHOWN, UrlId, UrlInfo,
 };
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};

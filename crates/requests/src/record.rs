@@ -14,6 +14,15 @@ pub const SHOWN: &str = "was shown ";
 pub const ENDED: &str = "let no restore revive ";
 /// Comes before the IDs of URLs that were taken back with all that was made with them.
 pub const ENDED_SOURCES: &str = "take back what was made with ";
+/// Comes before the IDs of URLs that were spared, or whose descendants were, when their source was taken back.
+pub const KEPT: &str = "make an exception of ";
+/// Comes before the key of an operator who may have been given a lower role that a restore has hidden.
+pub const LOWERED: &str = "find that a lower role may have left URLs with ";
+/// Comes before an operator's key and the number of its changes, once all that they had has been taken back or kept.
+pub const SETTLED: &str = "settle the URLs of ";
+/// These come before the number of an object that only another backup may have, and the rest of what closes it there.
+pub const SHARED_LOST: &str = "share the lost object ";
+pub const CLOSED_LOST: &str = "close the lost object ";
 /// These come before an object's number.
 pub const SHARED: &str = "share object ";
 pub const CLOSED: &str = "close the reference to object ";

@@ -26,6 +26,7 @@ mod reapply;
 mod record;
 mod recovery;
 mod remote;
+mod revocations;
 mod roster;
 mod roster_files;
 mod seaweed;

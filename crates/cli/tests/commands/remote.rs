@@ -18,7 +18,7 @@ pub fn configure(at: &At, change: impl FnOnce(&mut Config)) {
     config.save(&dir.config_path()).unwrap();
 }
 
-fn open_port(shop: &mut Workshop, at: &At) -> SocketAddr {
+pub fn open_port(shop: &mut Workshop, at: &At) -> SocketAddr {
     let address = SocketAddr::from(([127, 0, 0, 1], shop.ports(2)));
     configure(at, |config| {
         (config.admin_listen, config.monitor_listen) = (Some(address), Some(monitor(address)));
@@ -39,10 +39,16 @@ fn get(address: SocketAddr, path: &str) -> String {
 }
 
 /// Someone whose machine has only their key and the access file.
-struct Person(At);
+pub struct Person(pub At);
 
 impl Person {
-    async fn admit(shop: &Workshop, owner: &At, name: &str, role: &str, addresses: &[SocketAddr]) -> Self {
+    pub async fn admit(
+        shop: &Workshop,
+        owner: &At,
+        name: &str,
+        role: &str,
+        addresses: &[SocketAddr],
+    ) -> Self {
         let home = shop.home(name);
         let key = home.ok("operator keygen me.pem").await;
         owner.ok(format_args!("operator add {name} {key} --role {role}")).await;
@@ -59,7 +65,7 @@ impl Person {
         self.0.run(Self::line(line)).await
     }
 
-    async fn ok(&self, line: impl Display) -> String {
+    pub async fn ok(&self, line: impl Display) -> String {
         self.0.ok(Self::line(line)).await
     }
 

@@ -29,6 +29,13 @@ impl ClientStep<'_> {
     }
 
     pub(crate) fn pin(&mut self, token: Token) -> Result<Slot, Refusal> {
+        if self.db.urls.get(&token).is_some_and(|url| url.target.is_some() && url.lease.is_some()) {
+            self.clients.url_news.borrow_mut().pinned.push(UrlId::of(token));
+        }
+        self.cancel_lease(token)
+    }
+
+    pub(crate) fn cancel_lease(&mut self, token: Token) -> Result<Slot, Refusal> {
         let target = self.url(token)?;
         if let Some(lease) = self.db.urls.get_mut(&token).and_then(|url| url.lease.take()) {
             self.timers.cancel(Dial::Uptime, &lease);
@@ -37,7 +44,7 @@ impl ClientStep<'_> {
     }
 
     pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
-        match self.pin(token) {
+        match self.cancel_lease(token) {
             Ok(target) => self.release_url(token, target),
             Err(Refusal::UnknownUrl) => self.take_lapsed(token)?,
             Err(refusal) => return Err(refusal),

@@ -12,7 +12,7 @@ const CLOSINGS: u8 = 3;
 
 /// Names a reference without giving its use. After a restore, its number alone may be another object's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ReferenceId(pub(crate) u64, UrlId);
+pub struct ReferenceId(pub(crate) u64, pub(super) UrlId);
 
 impl ReferenceId {
     pub(crate) fn of(name: Export) -> Self {
@@ -21,10 +21,16 @@ impl ReferenceId {
 }
 
 /// A reference, and how often it has been closed or opened again.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Closing(pub(crate) ReferenceId, pub(super) u64);
 
 impl Closing {
+    /// From what follows [`crate::admin::CLOSED_LOST`].
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let [number, id, changes] = Vec::from_iter(text.split(' '))[..] else { return None };
+        Some(Self(ReferenceId(number.parse().ok()?, id.parse().ok()?), changes.parse().ok()?))
+    }
+
     pub(crate) fn closes(self, name: Export) -> bool {
         self.1 % 2 == 1 && self.0 == ReferenceId::of(name)
     }

@@ -1,11 +1,13 @@
 //! First references: sharing, closing and importing them, and recording where those of a network file came from.
 
+use std::collections::BTreeSet;
+
 use vatkeep_wire::{Export, Name, Token};
 
 use super::{Closing, Deed, ReferenceId, refuse};
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, CLOSED, ObjectInfo, Origin, OriginInfo, REOPENED, SHARED},
+    admin::{AdminError, CLOSED, ObjectInfo, Origin, OriginInfo, REOPENED, SHARED, SHARED_LOST},
     clients::ClientStep,
     graph::broken,
     state::{Kind, ObjectId, Slot},
@@ -179,10 +181,24 @@ impl Kernel {
     }
 
     /// For a store that may be from before that was shared. It may wait for the disk.
-    pub fn recall_sharing(&mut self, by: String, reference: ReferenceId) {
-        if self.reference_id(ObjectId(reference.0)) == Some(reference) {
-            self.record(Deed { by, what: format!("{SHARED}{} before a restore", reference.0), call: None });
-        }
+    pub fn recall_sharing(
+        &mut self,
+        by: String,
+        reference @ ReferenceId(number, id): ReferenceId,
+        closings: &BTreeSet<Closing>,
+    ) {
+        let changes = closings
+            .range(Closing(reference, 0)..=Closing(reference, u64::MAX))
+            .next_back()
+            .map_or(0, |it| it.1);
+        let what = if self.reference_id(ObjectId(number)) == Some(reference) {
+            format!("{SHARED}{number} before a restore")
+        } else if changes.is_multiple_of(2) {
+            format!("{SHARED_LOST}{number} {id} {}", changes + 1)
+        } else {
+            return;
+        };
+        self.record(Deed { by, what, call: None });
     }
 
     /// For a store that may be from before that change. It may wait for the disk.

@@ -1,14 +1,19 @@
 //! Listing URLs, and finding one by its ID. No token leaves here.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vatkeep_wire::Token;
 
 use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, survey::Survey};
 use crate::{
-    admin::{ENDED, ENDED_SOURCES, Page, Paging, SHOWN, UrlId, UrlInfo},
+    admin::{CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo},
     state::{Kind, Slot, Url},
 };
+
+const IDS_IN_A_LINE: usize = 32;
 
 /// What the node remembers outside the store, for after a restore.
 #[derive(Default)]
@@ -20,6 +25,11 @@ pub struct UrlNews {
     pub shown: Vec<(String, Vec<UrlId>)>,
     /// See [`ENDED_SOURCES`].
     pub ended_sources: Vec<UrlId>,
+    /// See [`KEPT`].
+    pub kept: Vec<UrlId>,
+    pub pinned: Vec<UrlId>,
+    /// See [`SETTLED`].
+    pub settled: Vec<(String, u32)>,
     pub shared: Vec<(String, ReferenceId)>,
     pub closings: Vec<Closing>,
 }
@@ -39,15 +49,29 @@ impl crate::Kernel {
         news.shown.extend(self.operator.acting.clone().zip(ids(SHOWN)));
         news.ended_sources.extend(ids(ENDED_SOURCES).unwrap_or_default());
         news.ended.extend(ids(ENDED).unwrap_or_default());
+        news.kept.extend(ids(KEPT).unwrap_or_default());
+        news.closings.extend(what.strip_prefix(CLOSED_LOST).and_then(Closing::parse));
+        let settled = what.strip_prefix(SETTLED).and_then(|rest| rest.split_once(' '));
+        news.settled.extend(settled.and_then(|(key, changes)| Some((key.into(), changes.parse().ok()?))));
     }
 
-    /// For a store that may be from before they were shown. It may wait for the disk.
-    pub fn recall_showing(&mut self, by: String, mut urls: Vec<UrlId>) {
-        urls.retain(|&id| self.survey().find_url(id).is_some());
-        urls.iter().for_each(|&id| self.clients.mark_shown(id));
-        if !urls.is_empty() {
+    /// For a store that may be from before they were shown. One that it lacks counts until it is `taken_back`, since
+    /// another backup may have it. It may wait for the disk.
+    pub fn recall_showing(&mut self, by: &str, mut urls: BTreeSet<UrlId>, taken_back: &BTreeSet<UrlId>) {
+        urls.retain(|&id| {
+            let is_here = self.survey().find_url(id).inspect(|_| self.clients.mark_shown(id)).is_some();
+            is_here || !taken_back.contains(&id)
+        });
+        for urls in Vec::from_iter(urls).chunks(IDS_IN_A_LINE) {
             let urls = String::from_iter(urls.iter().map(|id| format!("{id} ")));
-            self.record(Deed { by, what: format!("{SHOWN}{urls}before a restore"), call: None });
+            self.record(Deed { by: by.into(), what: format!("{SHOWN}{urls}before a restore"), call: None });
+        }
+    }
+
+    /// For a store that may be from before that URL was pinned. It may wait for the disk.
+    pub fn recall_pin(&mut self, id: UrlId) {
+        if let Some(token) = self.survey().find_url(id) {
+            let _revoked = self.with_clients(|clients| clients.cancel_lease(token));
         }
     }
 
@@ -67,24 +91,30 @@ impl crate::Kernel {
     /// For a store that may be from before that URL ended. Its keys keep their outcomes. It may wait for the disk.
     pub fn recall_end(&mut self, id: UrlId) {
         if let Some(token) = self.survey().find_url(id)
-            && self.with_clients(|clients| clients.pin(token).map(|_| clients.end_lease(token))).is_ok()
+            && self
+                .with_clients(|clients| clients.cancel_lease(token).map(|_| clients.end_lease(token)))
+                .is_ok()
         {
             self.record_action(format!("end {id} again, after a restore"));
         }
     }
 
-    /// Ends what has these sources, and may have lapsed before it could be revoked. It may wait for the disk.
-    pub fn recall_ended_sources(&mut self, sources: &BTreeSet<UrlId>) {
-        let mut next = (!sources.is_empty()).then_some(0);
+    /// Ends what was made with these, however indirectly, unless it was `kept`. It may wait for the disk.
+    pub fn recall_ended_sources(&mut self, sources: &BTreeSet<UrlId>, kept: &BTreeSet<UrlId>) {
+        let (mut next, mut made) = ((!sources.is_empty()).then_some(0), BTreeMap::<_, Vec<_>>::new());
         while let Some(from) = next {
             let page = self.clients.sources(from, MAX_PAGE_ROWS);
-            for (id, _) in page.rows.into_iter().filter(|(_, source)| sources.contains(source)) {
-                let token = self.survey().find_url(id);
-                if token.and_then(|token| self.clients.rows().urls.get(&token)?.lease).is_some() {
-                    self.recall_end(id);
-                }
+            for (id, source) in page.rows.into_iter().filter(|(id, _)| !kept.contains(id)) {
+                made.entry(source).or_default().push(id);
             }
             next = page.next;
+        }
+        let mut sources = Vec::from_iter(sources.iter().copied());
+        while let Some(source) = sources.pop() {
+            for id in made.remove(&source).unwrap_or_default() {
+                self.recall_end(id);
+                sources.push(id);
+            }
         }
     }
 

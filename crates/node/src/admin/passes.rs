@@ -70,7 +70,13 @@ impl Passes {
         }
         let _lock = files::lock(&dir.path().join(FILE).with_extension("lock"), File::lock)?;
         let mut saved = Self::load(dir)?;
+        let before = saved.all.clone();
         saved.merge(self);
+        for pass in &saved.all {
+            if before.iter().any(|was| was.key == pass.key && pass.role < was.role) {
+                dir.list_lower_role(pass)?;
+            }
+        }
         let text = HEADING.to_owned() + &toml::to_string(&saved)?;
         Replacement::of_shared(&dir.path().join(FILE), text.as_bytes(), 0o644)?.commit()
     }

@@ -1,0 +1,182 @@
+//! What was taken back, or pinned, stays so through restores.
+
+use std::{fs, net::SocketAddr};
+
+use vatkeep_local::{Network, Options, Slot};
+
+use crate::harness::{At, Workshop, World, eventually_within};
+use crate::remote::{Person, open_port};
+
+async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
+    let network = Network::create(Options { kernels: 1, copies: 1, ..World::options() }).unwrap();
+    let at = At(network.dir(network.slots()[0]));
+    let port = [open_port(shop, &at)];
+    network.start_all().await.unwrap();
+    at.ok("vat deploy ledger example:ledger").await;
+    (network, at, port)
+}
+
+async fn lose_and_restore(network: &Network, at: &At, backup: &str) {
+    network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
+    at.ok(format_args!("restore {backup} --yes")).await;
+}
+
+async fn restore(network: &Network, at: &At, backup: &str) {
+    at.run("stop").await;
+    lose_and_restore(network, at, backup).await;
+    network.start_all().await.unwrap();
+}
+
+async fn reader(at: &At, ledger: &str) -> String {
+    at.call(format_args!("{ledger} reader")).await["$ref"].as_str().unwrap().into()
+}
+
+fn id(url: &str) -> String {
+    vatkeep_kernel::admin::UrlId::of(url.parse::<vatkeep_client::Ref>().unwrap().0).to_string()
+}
+
+async fn until_listed(at: &At, text: &str) {
+    let list = at.0.join("urls.revoked");
+    eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
+}
+
+#[tokio::test]
+async fn an_unfinished_demotion_is_finished_after_a_restore_and_only_once() {
+    for is_list_lost in [false, true] {
+        let mut shop = Workshop::new();
+        let (network, at, port) = create(&mut shop).await;
+        until_listed(&at, "listed").await;
+        at.ok("backup saved").await;
+        let root = Person::admit(&shop, &at, "ada", "admin", &port).await.ok("vat url ledger").await;
+        let key = at.rows("operator list").await[0]["key"].take();
+        let demote = format!("operator add ada {key} --role viewer");
+        at.ok("stop").await;
+        assert_eq!(at.run(format_args!("{demote} --yes")).await.code, Some(3));
+        if is_list_lost {
+            fs::remove_file(at.0.join("urls.revoked")).unwrap();
+        }
+        restore(&network, &at, "saved").await;
+        at.ok(format_args!("{demote} --yes")).await;
+        at.refuses(format_args!("call {root} summary"), "UrlRevoked").await;
+
+        until_listed(&at, "listed").await;
+        until_listed(&at, "settled").await;
+        at.ok("vat url ledger").await;
+        at.ok("backup later").await;
+        restore(&network, &at, "later").await;
+        at.ok(demote).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restored_copy_heeds_what_only_the_others_list_before_it_serves() {
+    restore_at_a_copy_that_was_away(false).await;
+}
+
+#[tokio::test]
+async fn a_restored_copy_that_served_alone_heeds_what_the_others_list_once_they_come() {
+    restore_at_a_copy_that_was_away(true).await;
+}
+
+async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    let away = Slot { kernel: 0, copy: (leader.copy + 1) % 3 };
+    let (first, at) = (At(network.dir(leader)), At(network.dir(away)));
+    first.ok("copies status --wait").await;
+    let root = first.ok("vat deploy ledger example:ledger").await;
+    let backup = format!("{:?}", network.root().join("saved"));
+    first.ok(format_args!("backup {backup}")).await;
+    network.kill(away);
+    first.ok(format_args!("url revoke {root} --yes")).await;
+    until_listed(&first, &id(&root)).await;
+    lose_and_restore(&network, &at, &format!("{backup} --new-incarnation")).await;
+    network.start(away).unwrap();
+    eventually_within(30, async || at.run("copies status").await.out.contains("COPY")).await;
+    let pin = format!("url pin {root}");
+    if serves_alone {
+        eventually_within(30, async || {
+            at.run("copies force-join --yes").await;
+            at.run("vat list").await.code == Some(0)
+        })
+        .await;
+    }
+    network.slots().into_iter().filter(|it| *it != away).for_each(|it| network.start(it).unwrap());
+    network.ready(0).await.unwrap();
+    if serves_alone {
+        eventually_within(30, async || at.run(&pin).await.err.contains("UrlRevoked")).await;
+    }
+    at.refuses(pin, "UrlRevoked").await;
+}
+
+#[tokio::test]
+async fn a_revocation_that_could_not_be_listed_is_listed_later_even_after_a_crash() {
+    for crashes in [false, true] {
+        let mut shop = Workshop::new();
+        let (network, at, _) = create(&mut shop).await;
+        let (kept, revoked) = (reader(&at, "ledger").await, reader(&at, "ledger").await);
+        at.ok("backup saved").await;
+        until_listed(&at, "listed").await;
+        let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
+        fs::rename(&list, &aside).and_then(|()| fs::create_dir(&list)).unwrap();
+        at.ok(format_args!("url revoke {revoked} --yes")).await;
+        eventually_within(20, async || at.run("check").await.out.contains("cannot write urls.revoked")).await;
+        if crashes {
+            network.kill(network.slots()[0]);
+        }
+        rustix::fs::renameat_with(
+            rustix::fs::CWD,
+            &aside,
+            rustix::fs::CWD,
+            &list,
+            rustix::fs::RenameFlags::EXCHANGE,
+        )
+        .unwrap();
+        if crashes {
+            network.start_all().await.unwrap();
+        }
+        until_listed(&at, "url:").await;
+        restore(&network, &at, "saved").await;
+        at.refuses(format_args!("url pin {revoked}"), "UrlRevoked").await;
+        at.ok(format_args!("url pin {kept}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawal_on_an_older_backup_holds_in_a_newer_one() {
+    let mut shop = Workshop::new();
+    let (network, at, port) = create(&mut shop).await;
+    let ada = Person::admit(&shop, &at, "ada", "admin", &port).await;
+    let spared = reader(&at, &ada.ok("vat url ledger").await).await;
+    at.ok("backup older").await;
+    let root = ada.ok("vat deploy other example:ledger").await;
+    let made = reader(&ada.0, &root).await;
+    ada.ok("ref share other").await;
+    at.ok(format_args!("url pin {made}")).await;
+    at.ok("backup newer").await;
+    until_listed(&at, "shared").await;
+    restore(&network, &at, "older").await;
+    at.ok(format_args!("operator withdraw ada --yes --keep {}", id(&spared))).await;
+    until_listed(&at, "settled").await;
+    restore(&network, &at, "newer").await;
+    for url in [root, made] {
+        at.refuses(format_args!("url pin {url}"), "UnknownUrl").await;
+    }
+    at.refuses("ref share other", "was closed").await;
+    at.ok(format_args!("url pin {spared}")).await;
+}
+
+#[tokio::test]
+async fn a_url_that_was_pinned_after_the_backup_is_pinned_after_its_restore() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let (pinned, leased) = (reader(&at, "ledger").await, reader(&at, "ledger").await);
+    at.ok("backup saved").await;
+    at.ok(format_args!("url pin {pinned}")).await;
+    until_listed(&at, &id(&pinned)).await;
+    restore(&network, &at, "saved").await;
+    let rows = at.rows("url list").await;
+    let is_pinned = |url| rows.iter().find(|row| row["id"] == id(url)).unwrap()["lease_s"].is_null();
+    assert!(is_pinned(&pinned) && !is_pinned(&leased), "{rows:?}");
+}

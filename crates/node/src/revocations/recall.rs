@@ -1,0 +1,158 @@
+//! Tells a restored store what the `urls.revoked` of every copy lists.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use tokio::{sync::oneshot, time::sleep};
+use vatkeep_api::operators::Role;
+use vatkeep_kernel::{
+    Closing, Kernel, ReferenceId,
+    admin::{Command, LOWERED, UrlId},
+};
+
+use super::{FILE, Line, RETRY_EVERY, encode, for_each};
+use crate::{
+    Dir, Passes,
+    mailbox::{Input, KernelInput},
+    shared::Shared,
+};
+
+/// What holds for any store, however long it has run since its restore.
+#[derive(Default)]
+pub(crate) struct Memory {
+    revoked: Vec<UrlId>,
+    ended: Vec<UrlId>,
+    pinned: Vec<UrlId>,
+    sources: BTreeSet<UrlId>,
+    kept: BTreeSet<UrlId>,
+    shown: BTreeMap<String, BTreeSet<UrlId>>,
+    shared: BTreeSet<(String, ReferenceId)>,
+    closings: BTreeSet<Closing>,
+    /// The last change of each operator's key that is listed, and whether its URLs are settled.
+    roles: BTreeMap<String, (u32, bool)>,
+}
+
+impl Memory {
+    fn read(dir: &Dir) -> Result<Self> {
+        let mut memory = Self::default();
+        for_each(dir, |line| match line {
+            Line::Revoked(urls) => memory.revoked.extend(urls),
+            Line::Ended(urls) => memory.ended.extend(urls),
+            Line::Pinned(urls) => memory.pinned.extend(urls),
+            Line::EndedSources(urls) => memory.sources.extend(urls),
+            Line::Kept(urls) => memory.kept.extend(urls),
+            Line::Shown(to, urls) => memory.shown.entry(to).or_default().extend(urls),
+            Line::Shared(by, reference) => _ = memory.shared.insert((by, reference)),
+            Line::Closing(closing) => _ = memory.closings.insert(closing),
+            Line::Lowered(key, changes) => memory.note_role(key, (changes, false)),
+            Line::Settled(key, changes) => memory.note_role(key, (changes, true)),
+            Line::Follows { .. }
+            | Line::Live { .. }
+            | Line::Listed(_)
+            | Line::Unheard(_)
+            | Line::Heard(_) => {}
+        })?;
+        Ok(memory)
+    }
+
+    fn note_role(&mut self, key: String, change: (u32, bool)) {
+        let last = self.roles.entry(key).or_default();
+        *last = change.max(*last);
+    }
+
+    pub fn tell(self, kernel: &mut Kernel) {
+        self.revoked.into_iter().for_each(|id| kernel.recall_revocation(id));
+        self.ended.into_iter().for_each(|id| kernel.recall_end(id));
+        kernel.recall_ended_sources(&self.sources, &self.kept);
+        self.pinned.into_iter().for_each(|id| kernel.recall_pin(id));
+        self.shown.into_iter().for_each(|(to, urls)| kernel.recall_showing(&to, urls, &self.sources));
+        self.shared.into_iter().for_each(|(by, it)| kernel.recall_sharing(by, it, &self.closings));
+        self.closings.into_iter().for_each(|closing| kernel.recall_closing(closing));
+        for (key, _) in self.roles.into_iter().filter(|(_, (_, is_settled))| !is_settled) {
+            kernel.record_action(format!("{LOWERED}{key}"));
+        }
+    }
+}
+
+/// The boots that have a [`Line::Unheard`], and no [`Line::Heard`].
+fn unheard(dir: &Dir) -> Result<BTreeSet<u64>> {
+    let (mut unheard, mut heard) = (BTreeSet::new(), BTreeSet::new());
+    for_each(dir, |line| match line {
+        Line::Unheard(boot) => _ = unheard.insert(boot),
+        Line::Heard(boot) => _ = heard.insert(boot),
+        _ => {}
+    })?;
+    Ok(&unheard - &heard)
+}
+
+impl Shared {
+    /// Call it at the boot of a restored store, before any request. This blocks.
+    pub fn recall_revocations(self: &Arc<Self>, kernel: &mut Kernel) -> Result<()> {
+        let ((boot, history), others) = (kernel.branches(), self.other_copies());
+        let (branch, position) = history.last().copied().unwrap_or_default();
+        if !history.is_empty()
+            && self.side.block_on(self.fetch_from_each(others.clone())).len() < others.len()
+        {
+            self.save_revocations(encode([Line::Unheard(boot)]).as_bytes());
+        }
+        let (mut later, mut is_kept) = (BTreeSet::new(), false);
+        for_each(&self.dir, |line| match line {
+            Line::Follows { boot, ends }
+                if ends.iter().any(|&(its, end)| its == branch && position <= end) =>
+            {
+                later.insert(boot);
+            }
+            Line::Listed(boot) => is_kept |= history.iter().any(|&(its, _)| its == boot),
+            _ => {}
+        })?;
+        for_each(&self.dir, |line| match line {
+            Line::Live { boot, places, urls } if later.contains(&boot) => {
+                kernel.recall_live_urls(places, &urls)
+            }
+            _ => {}
+        })?;
+        let mut memory = Memory::read(&self.dir)?;
+        // Without the file, any change may have been to a lower role.
+        for pass in Passes::load(&self.dir)?.all {
+            if !is_kept && pass.changes > 0 && pass.role < Role::Admin {
+                memory.note_role(pass.key, (pass.changes, false));
+            }
+        }
+        memory.tell(kernel);
+        Ok(())
+    }
+
+    /// If a restored store booted without them, tells it what each lists as soon as that can be read.
+    pub(super) async fn hear_the_other_copies(self: &Arc<Self>) -> Result<()> {
+        let mut heard = self.fetch_from_each(self.other_copies()).await;
+        let (boots, mut told) = (self.with_dir(unheard).await?, None);
+        while !boots.is_empty() && self.is_serving() {
+            if told.replace(heard.len()) != Some(heard.len()) {
+                let (memory, (done, is_done)) = (self.with_dir(Memory::read).await?, oneshot::channel());
+                self.mailbox.send(Input::Kernel(KernelInput::Recall(memory.into(), done)));
+                is_done.await?;
+                // Its answer waits until all that is durable.
+                let what = format!("heed the {FILE} of {} other copies, after a restore", heard.len());
+                while self
+                    .console()
+                    .command("the kernel", Command::Note { what: what.clone() })
+                    .await
+                    .is_err()
+                {
+                    sleep(RETRY_EVERY).await;
+                }
+            }
+            let left = Vec::from_iter(self.other_copies().into_iter().filter(|copy| !heard.contains(copy)));
+            if left.is_empty() {
+                self.spread(boots.into_iter().map(Line::Heard));
+                break;
+            }
+            sleep(RETRY_EVERY).await;
+            heard.extend(self.fetch_from_each(left).await);
+        }
+        Ok(())
+    }
+}
