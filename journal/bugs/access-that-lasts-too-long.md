@@ -1,4 +1,4 @@
-# Four kinds of access that last too long (open)
+# Three kinds of access that last too long (open)
 Each keeps its `known_issue_` test and its row.
 
 - **A decision crosses an appointment.** The cure would be to pass on what a lapsed decision shut out. A statement has no time that anyone can check, so one signed
@@ -12,9 +12,5 @@ Each keeps its `known_issue_` test and its row.
 - **One kernel missed the change.** A kernel that reaches only the suspended member sees just what it would if no decision had been made and the others were down.
   Waiting at each start would not close it: a running kernel behind the same cut has the same view, and so has one whose vouchers missed the change too.
   It would have to stop every link unless the governors renewed a lease, and they are people with offline keys.
-- **A rotated key opens new backups.** Whoever has only the old key is a thief, or an owner who did not save the new one. A kernel cannot see that a key
-  has been saved elsewhere, since any file that it is shown may be on the disk that will be lost. So only the operator's word can drop old keys without
-  risking every backup. `key saved` now gives that word, and an alarm asks for it after each rotation, so `check` exits with 1 until then.
-  The test is `a_rotated_key_opens_no_new_backup_once_the_new_one_is_saved`; the same steps without the command are the expected failure.
 - **The store has every URL.** `vat url`, `apply` and a repeated call must give a token again, and a kernel starts unattended. So whatever opens the tokens is
   on the machine, and in its image. Only a secret that is kept elsewhere would help.

@@ -206,7 +206,8 @@ class Nemesis:
         decide(registry, "reinstate", kernel.name)
 
     def rotate(self, kernel: Kernel) -> None:
-        self.event["said"] = self.dice.choice(kernel.copies).cli("key", "rotate", "--yes", check=False)
+        self.event["said"] = (copy := self.dice.choice(kernel.copies)).cli("key", "rotate", "--yes", check=False)
+        copy.cli("key", "saved", copy.cli("governor", "show", copy.dir / "key.pem").strip(), check=False)
 
     def hand_over(self, kernel: Kernel) -> None:
         kernel.cli("copies", "hand-over", check=False)

@@ -20,7 +20,7 @@ pub enum KeyVerb {
     Prepare,
     /// Start using the next key, once every member has added it
     Switch(Consent),
-    /// Stop earlier keys from opening new backups, once a copy of key.pem is kept off this machine
+    /// Allow backups after a rotation, once a copy of key.pem is kept off this machine
     Saved {
         /// What `vatkeep governor show FILE` prints for that copy
         key: PublicKey,
@@ -104,7 +104,7 @@ impl KeyVerb {
             }
         };
         eprintln!(
-            "Copy the new key.pem off this machine, and run `vatkeep key saved`. Until then the old one opens new backups too."
+            "Copy the new key.pem off this machine, and run `vatkeep key saved`. No backup is made until then."
         );
         operator.output.either(&json!({ "key": next, "old": key }), next)
     }

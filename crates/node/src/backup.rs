@@ -34,23 +34,23 @@ use crate::{
 const PART_BYTES: usize = 256 << 10;
 const FENCED: &str =
     "this store is fenced, so it lacks confirmed work; back up the newer one, or copy this one's files";
+pub(crate) const UNSAVED_KEY: &str = "no backup is made until the new key is saved, since only that will open it; at each \
+                                      copy that has a new key.pem, keep it off the machine, and run `vatkeep key saved`";
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
-/// A key that is about to replace the present one opens it too. So do earlier ones, since one of them may be all that was kept
-/// off the machine; but not once a later one has been saved, or governors have replaced them.
+/// A key that is about to replace the present one opens it too. No earlier one does. So none is made while one of
+/// those may be all that was kept off the machine.
 fn own_recipients(
     dir: &Dir,
     key: &Key,
     own_keys: &[PublicKey],
     history: Option<&History>,
 ) -> Result<Vec<Recipient>> {
-    let mut earlier = dir.earlier_identities()?;
-    earlier.retain(|(key, _)| history.is_some_and(|history| !history.is_replaced(*key)));
-    let earlier = earlier.into_iter().map(|(_, identity)| identity.to_public());
+    ensure!(!history.is_some_and(History::has_unsaved_key), UNSAVED_KEY);
     let mut copies = dir.recipients_of_copies()?;
     copies.retain(|(key, _)| own_keys.contains(key) && !history.is_some_and(|it| it.is_replaced(*key)));
-    let earlier = earlier.chain(copies.into_iter().map(|(_, recipient)| recipient));
-    Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(earlier).collect())
+    let copies = copies.into_iter().map(|(_, recipient)| recipient);
+    Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(copies).collect())
 }
 
 /// Backs up a kernel that is not running. This is also how the last of three copies is brought back: restore its

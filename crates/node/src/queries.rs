@@ -75,12 +75,9 @@ impl View<'_> {
                 self.shared.members().describe(peer)
             )
         }));
-        alarms.extend(self.shared.roster.history().lingering_key().map(|key| {
-            format!(
-                "the earlier key {key} still opens new backups; copy key.pem off this machine, and run \
-                 `vatkeep key saved`"
-            )
-        }));
+        alarms.extend(
+            self.shared.roster.history().has_unsaved_key().then(|| crate::backup::UNSAVED_KEY.into()),
+        );
         if let count @ 1.. = self.shared.relays.count() {
             alarms.push(format!(
                 "other copies are carrying {count} of this one's connections with peers and clients; check this machine's network"

@@ -264,3 +264,33 @@ async fn a_rehearsal_in_another_directory_is_not_restored_unasked() {
     fs::remove_file(at.0.join("incarnation")).unwrap();
     at.refuses("restore --archive --yes", "--stream").await;
 }
+
+#[tokio::test]
+async fn a_start_that_must_search_the_archive_stops_confirming_but_not_for_good() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    at.ok("archive set vault").await;
+    let _running = shop.run(&at).await;
+    let root = at.ok("vat deploy ledger example:ledger").await;
+    at.until("check", CAUGHT_UP).await;
+    at.ok("stop").await;
+    fs::remove_file(at.0.join("archive.end")).unwrap();
+    // The search hangs when it opens this.
+    let start = objects(&at.0.with_file_name("vault"), "log")[0].ancestors().nth(3).unwrap().join("start");
+    fs::remove_file(&start).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &start, rustix::fs::Mode::RWXU).unwrap();
+
+    let account = std::cell::Cell::new(0);
+    let is_confirmed = async || {
+        let number = account.replace(account.get() + 1);
+        at.run(format_args!("call {root} open_accounts {number} 1 5 --timeout 2")).await.code == Some(0)
+    };
+    // On a busy machine the archive may seem too slow to be waited for.
+    for _ in 0..5 {
+        let _running = shop.run(&at).await;
+        if crate::harness::eventually_within(5, async || !is_confirmed().await).await {
+            return eventually("it went on without the archive", is_confirmed).await;
+        }
+    }
+    panic!("it confirmed 5 s of work that the archive lacks");
+}

@@ -105,7 +105,8 @@ async fn urls_are_listed_and_revoked_by_id_and_are_in_no_backup_even_after_a_rot
     }
 
     fs::copy(bank.0.join("key.pem"), bank.0.with_file_name("old.pem")).unwrap();
-    for line in ["key prepare", "key switch --yes", "backup later", "stop", "restore saved --yes"] {
+    let saved = format!("key saved {}", bank.ok("key prepare").await);
+    for line in ["key switch --yes", &saved, "backup later", "stop", "restore saved --yes"] {
         bank.ok(line).await;
     }
     fs::write(bank.0.with_file_name("cut"), &backup[..backup.len() - 100]).unwrap();
@@ -113,8 +114,9 @@ async fn urls_are_listed_and_revoked_by_id_and_are_in_no_backup_even_after_a_rot
     fs::remove_file(bank.0.join("backup.keys")).unwrap();
     bank.refuses("restore saved --yes", "an earlier key").await;
     bank.ok("restore saved --yes --key old.pem").await;
-    fs::copy(bank.0.with_file_name("old.pem"), bank.0.join("key.pem")).unwrap();
     bank.ok("restore later --yes").await;
+    fs::copy(bank.0.with_file_name("old.pem"), bank.0.join("key.pem")).unwrap();
+    bank.refuses("restore later --yes", "an earlier key").await;
     let _running = shop.run(&bank).await;
     assert_eq!(bank.call(format_args!("{} balance 1", urls[1])).await["balance"], 500);
 }

@@ -254,7 +254,7 @@ async fn try_a_stolen_key(cure: impl AsyncFnOnce(&At)) {
     let stolen = std::fs::read(at.0.join("key.pem")).unwrap();
     at.ok("backup earlier").await;
     at.ok("key rotate").await;
-    at.until("check", "still opens new backups").await;
+    at.until("check", "no backup is made").await;
     cure(&at).await;
     let checked = at.run("check").await;
     for line in ["backup running", "stop", "backup stopped", "restore earlier --yes", "restore running --yes"]
@@ -268,7 +268,7 @@ async fn try_a_stolen_key(cure: impl AsyncFnOnce(&At)) {
         assert!(ran.code != Some(0), "the old key opened it");
         assert!(ran.err.contains("an earlier key"), "{ran:?}");
     }
-    assert!(!checked.out.contains("still opens new backups"), "{checked:?}");
+    assert!(!checked.out.contains("no backup is made"), "{checked:?}");
 }
 
 #[tokio::test]
@@ -292,9 +292,17 @@ async fn a_rotated_key_opens_no_new_backup_once_the_new_one_is_saved() {
 }
 
 #[tokio::test]
-#[should_panic = "the old key opened it"]
-async fn known_issue_a_rotated_key_opens_new_backups_until_the_new_one_is_saved() {
-    try_a_stolen_key(async |_| {}).await;
+async fn no_backup_is_made_between_a_rotation_and_the_saving_of_its_key() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _running = shop.run(&at).await;
+    let key = at.ok("key prepare").await;
+    for line in ["key switch --yes", "stop"] {
+        at.ok(line).await;
+        at.refuses("backup saved", "vatkeep key saved").await;
+    }
+    at.ok(format_args!("key saved {key}")).await;
+    at.ok("backup saved").await;
 }
 
 #[tokio::test]

@@ -294,7 +294,7 @@ impl History {
         governed::file::save(dir, charter)
     }
 
-    /// The present key is safe elsewhere, so no earlier one need open new backups. A running kernel heeds it at its next reload.
+    /// The present key is safe elsewhere, so backups may be made for it alone. A running kernel heeds it at its next reload.
     pub fn drop_earlier_keys(dir: &Dir, config: &Config) -> Result<()> {
         let _lock = lock(dir)?;
         let mut history = Self::read(dir, config)?;
@@ -346,9 +346,9 @@ impl History {
         self.replaced.contains(&key) || self.charter.as_ref().is_some_and(|it| it.has_replaced(self.id, key))
     }
 
-    /// An earlier key that still opens new backups.
-    pub(crate) fn lingering_key(&self) -> Option<PublicKey> {
-        self.earlier_keys.iter().copied().find(|key| !self.is_replaced(*key))
+    /// Whether an earlier key may be the only one that is kept elsewhere.
+    pub(crate) fn has_unsaved_key(&self) -> bool {
+        self.earlier_keys.iter().any(|key| !self.is_replaced(*key))
     }
 
     /// Without the charter.

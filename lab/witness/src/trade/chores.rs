@@ -127,6 +127,7 @@ impl Trade<'_> {
                 self.command(peer, &format!("member set k{kernel} --add-key {new}")).await?;
             }
             self.command(slot, "key switch --yes").await?;
+            self.command(slot, &format!("key saved {new}")).await?;
         }
         for (key, &slot) in old.iter().flat_map(|key| peers.iter().chain([&own]).map(move |slot| (key, slot)))
         {
