@@ -1,6 +1,6 @@
 //! Sends a running kernel's store to its archive.
 //!
-//! The kernel's thread only begins and ends a [`Shipping`], and never waits for the archive. Everything else is done on
+//! The kernel's thread only begins and ends a [`Shipping`], and never blocks on the archive. Everything else is done on
 //! other threads, which read confirmed entries back from the log. So an archive that is away costs only what the
 //! store is willing to keep of its log, and past that, another pass over the rows.
 
@@ -143,6 +143,13 @@ impl Shipper {
     pub fn drain(&self, patience: Duration) {
         let tenure = self.0.tenure.lock().upgrade();
         tenure.inspect(|tenure| tenure.wait_until_sent(patience));
+    }
+}
+
+impl Shipping {
+    /// Whether the kernel is to confirm nothing for now: the archive answers well, but its end is still being searched for.
+    pub fn is_awaited(&self) -> bool {
+        self.0.is_awaited()
     }
 }
 

@@ -74,6 +74,10 @@ impl Archiving {
         self.review(shared, engine);
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.shipping.as_ref().is_some_and(Shipping::is_awaited)
+    }
+
     /// A store sends and prunes nothing until it has heard from its members, or while it is fenced or unconfirmed.
     pub fn review(&mut self, shared: &Shared, engine: &Engine) {
         let Some(shipper) = &shared.archive else { return };

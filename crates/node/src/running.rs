@@ -40,6 +40,7 @@ const SLICE_PER_LOOK: u64 = 3;
 const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
 /// Beside a longer sync, waking another thread for it costs little.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
+const ARCHIVE_LOOK_US: u64 = 20_000;
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -55,6 +56,8 @@ pub(crate) struct Running {
     unnoted: Option<Unnoted>,
     roster: roster::Row,
     archiving: Archiving,
+    /// The last durable record, while the gate waits for the archive.
+    withheld: Option<u64>,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
     /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
@@ -88,6 +91,7 @@ impl Running {
             sockets,
             unnoted: Some(unnoted),
             roster: Default::default(),
+            withheld: None,
             busy_since_us: None,
             is_at_last_look: false,
             is_look_due: false,
@@ -198,7 +202,7 @@ impl Running {
     }
 
     fn open_gate(&mut self) -> Result<()> {
-        let Some(number) = self.log.take_durable() else { return Ok(()) };
+        let Some(number) = self.log.take_durable().or(self.withheld.take()) else { return Ok(()) };
         if let Some(Unnoted { incarnation, was_pending }) = self.unnoted.take() {
             self.log.set_incarnation(incarnation.0);
             if was_pending {
@@ -207,6 +211,10 @@ impl Running {
         }
         self.roster.durable(&self.shared, number);
         self.archiving.durable(&self.shared, &self.engine);
+        if self.archiving.is_awaited() {
+            self.withheld = Some(number);
+            return Ok(());
+        }
         self.engine.durable(number);
         self.is_look_due = true;
         Ok(())
@@ -270,7 +278,8 @@ impl Running {
     }
 
     pub fn wake_at(&self) -> Option<u64> {
-        self.engine.wake_at()
+        let look_at = self.withheld.map(|_| self.shared.now().steady_us + ARCHIVE_LOOK_US);
+        self.engine.wake_at().into_iter().chain(look_at).min()
     }
 
     pub fn rests_until(&self) -> Option<Instant> {

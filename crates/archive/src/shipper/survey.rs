@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    sync::Arc,
     thread::{self, ScopedJoinHandle},
 };
 
@@ -73,11 +74,14 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn of(glance: &mut Glance, tenure: &Tenure, lineage: &Lineage) -> Result<Self> {
+    pub fn of(glance: &mut Glance, tenure: &Arc<Tenure>, lineage: &Lineage) -> Result<Self> {
         let Glance { archive, streams, noted } = glance;
         let (mut earlier, mut age, mut ended) = (None, 0, None);
         for &stream in streams.iter().rev().take(TRIED_STREAMS) {
             let known = noted.take_if(|(its, _)| *its == stream);
+            if known.is_none() {
+                tenure.begin_search_step();
+            }
             if let Some((start, piece)) = known.map_or_else(|| ends(archive, stream), |it| Ok(Some(it.1)))? {
                 age = age.max(piece.age);
                 ended =
@@ -93,17 +97,20 @@ impl Survey {
         }
         let mut ended = ended.map_or_else(|| ended_by(tenure, archive, streams), Ok)?;
         ended.iter_mut().for_each(|ended| ended.retain(|stream, _| streams.first() <= Some(stream)));
+        tenure.end_search();
         Ok(Self { earlier, age, ended })
     }
 }
 
 /// As any stream of the tenure's incarnation says. If there is none, that incarnation has just begun.
 fn ended_by(
-    tenure: &Tenure,
+    tenure: &Arc<Tenure>,
     archive: &Archive,
     streams: &[StreamId],
 ) -> Result<Option<BTreeMap<StreamId, u64>>> {
-    let all = archive.of_each(streams.to_vec(), |archive, stream| {
+    let searcher = tenure.clone();
+    let all = archive.of_each(streams.to_vec(), move |archive, stream| {
+        searcher.begin_search_step();
         Ok((stream, archive.start(stream)?.ok(), archive.last_number(stream)?))
     })?;
     let mut starts = all.iter().filter_map(|(_, start, _)| start.as_ref());

@@ -20,6 +20,10 @@ use crate::{
 const LOSS_ALARM_LIFE: Duration = Duration::from_secs(3600);
 /// In milliseconds. No other copy takes the lead and confirms an entry sooner than this after it was written.
 const LEAST_LULL: u64 = 300;
+/// How much work is confirmed before a search is waited for. An archive that has not answered by then is not waited for.
+const HEAD_START: Duration = Duration::from_millis(1500);
+/// For each step of that search, which is at most five requests in a row.
+const STEP_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Job {
@@ -56,6 +60,7 @@ struct State {
     baseless: Option<(Instant, u64)>,
     troubles: BTreeMap<Job, String>,
     loss: Option<(Instant, String)>,
+    awaited_until: Option<Instant>,
     has_ended: bool,
     is_sent: bool,
 }
@@ -80,6 +85,7 @@ impl Tenure {
             baseless: None,
             troubles: BTreeMap::new(),
             loss: None,
+            awaited_until: None,
             has_ended: false,
             is_sent: false,
         });
@@ -135,6 +141,26 @@ impl Tenure {
         *first_age + elapsed
     }
 
+    /// The first piece needs more requests than it usually does.
+    pub fn begin_search_step(&self) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        if now < state.awaited_until.unwrap_or(self.began + HEAD_START) {
+            state.awaited_until = Some(now + STEP_PATIENCE);
+        }
+    }
+
+    /// Sending what a search has led to is its last step.
+    pub fn end_search(&self) {
+        if self.state.lock().awaited_until.is_some() {
+            self.begin_search_step();
+        }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        let until = self.state.lock().awaited_until;
+        until.is_some_and(|until| (self.began + HEAD_START..until).contains(&Instant::now()))
+    }
+
     pub fn leaps(&self) -> Vec<RangeInclusive<Time>> {
         self.state.lock().dating.leaps.clone()
     }
@@ -158,6 +184,7 @@ impl Tenure {
         let since = state.lacking_since().unwrap_or_else(Instant::now);
         state.baseless =
             head.next_base.as_ref().filter(|_| head.base.is_none()).map(|next| (since, next.rows.bytes));
+        state.awaited_until.take_if(|_| head.base.is_some());
         while let Some((sent, _)) = state.unsent.pop_front_if(|(it, _)| it.index <= head.last().index) {
             state.lulls.remove(&sent.at);
         }
@@ -167,7 +194,8 @@ impl Tenure {
     }
 
     pub fn note_trouble(&self, job: Job, error: Option<&anyhow::Error>) {
-        let troubles = &mut self.state.lock().troubles;
+        let State { troubles, awaited_until, .. } = &mut *self.state.lock();
+        awaited_until.take_if(|_| error.is_some());
         match error.map(|error| format!("{error:#}")) {
             Some(text) if troubles.insert(job, text.clone()).is_none() => {
                 tracing::error!("the archive: {text}")
