@@ -125,6 +125,12 @@ pub enum PeerVerb {
     List,
     /// Show one peer's link, streams and tables
     Show { peer: String },
+    /// Take a peer back from a backup of this kernel that was started and given up
+    Release {
+        peer: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Part with a peer for good
     Retire {
         peer: String,
@@ -166,6 +172,15 @@ impl PeerVerb {
             Self::Show { peer } => {
                 let peer = find(operator, &peer).await?;
                 operator.output.either(&peer, describe(&peer))
+            }
+            Self::Release { peer, consent } => {
+                let peer = find(operator, &peer).await?;
+                consent.ask("That backup must never run again. If a member that is away has taken it, this store will be fenced.")?;
+                operator.admin.kernel(Command::ReleasePeer { peer: peer.id }).await?;
+                operator.output.done(format_args!(
+                    "{} is released at its next link, unless this kernel restarts first.",
+                    peer.name
+                ))
             }
             Self::Retire { peer, consent } => {
                 let operator = &Operator::open(global)?;

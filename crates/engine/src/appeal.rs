@@ -1,8 +1,13 @@
 //! Appeals: how an original gets back a member that a copy has [reserved](crate::reservation) and then left.
 //!
 //! It makes a new link with the contest's arbiter. If the copy has won there, that fences it. Otherwise the arbiter saves a mark that
-//! the copy lacks, so the copy has given no marks and never will, and the member can be released.
+//! the copy lacks, so the copy has given no marks and never will, and the member can be released. While the arbiter is away, only
+//! an operator can say that the copy has gone.
 
+use vatkeep_kernel::{
+    Request,
+    admin::{AdminError, Command},
+};
 use vatkeep_link::{ConnId, Message};
 use vatkeep_wire::{Ack, Contest, KernelId};
 
@@ -25,8 +30,9 @@ pub(crate) struct Appeal {
 impl Engine {
     pub(crate) fn appeal(&mut self, member: KernelId, contest: Contest) {
         let arbiter = contest.arbiter;
-        self.peers[&member].last_error =
-            Some(format!("a copy of this store has reserved it, and only member {arbiter} can undo that"));
+        self.peers[&member].last_error = Some(format!(
+            "a copy of this store has reserved it, until member {arbiter} is reached; see `vatkeep peer release`"
+        ));
         let stands = |last: &Appeal| last.contest == contest || self.now_us < last.began_us + APPEAL_GAP_US;
         if self.appeals.get(&member).is_some_and(stands) || !self.kernel.history().is_running() {
             return;
@@ -41,6 +47,23 @@ impl Engine {
                 self.read_want(peer);
             }
         }
+    }
+
+    /// Carries out a [`Command::ReleasePeer`], and lets any other request pass.
+    pub(crate) fn take_any_release(&mut self, request: &Request) -> Result<(), AdminError> {
+        match request {
+            Request::By(by) => return self.take_any_release(&by.1),
+            Request::Admin(command) if let Command::ReleasePeer { peer } = **command => {
+                let appeal = self.appeals.get_mut(&peer).filter(|_| self.roster.contains(&peer));
+                let none =
+                    || AdminError("that peer has not said that a copy of this store has reserved it".into());
+                appeal.ok_or_else(none)?.is_won = true;
+                self.read_want(peer);
+                self.dialler.schedule(peer, Some(self.now_us));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     pub(crate) fn appeals_to(&self, peer: KernelId) -> bool {

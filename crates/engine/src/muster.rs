@@ -115,6 +115,10 @@ impl Engine {
 
     pub fn request_on(&mut self, stream: StreamId, id: RequestId, request: Request) {
         self.committer.spacing.note_input(self.now_us);
+        if let Err(error) = self.take_any_release(&request) {
+            self.is_ready = true;
+            return self.gate.hold_output(Output::Reply(id, Reply::Admin(Box::new(Err(error)))));
+        }
         let Some(muster) = &mut self.muster else { return self.kernel_mut().request_on(stream, id, request) };
         if let Err(refusal) = muster.hold(stream, id, request) {
             self.gate.hold_output(Output::Reply(id, Reply::Refused(refusal)));

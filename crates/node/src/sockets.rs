@@ -282,7 +282,7 @@ impl Sockets {
             }
             refused_at.push(address);
         }
-        if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_)) {
+        if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_) | Closing::Reserved) {
             line.give_last(&last_bytes);
             tokio::spawn(timeout(LINGER, poll_fn(move |context| line.poll_close(context))));
         }

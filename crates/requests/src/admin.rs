@@ -130,6 +130,8 @@ pub enum Command {
     Sources { paging: Paging },
     /// [`Answer::Done`]. The name of a closed object works only for the members that hold it, or are sent it from here.
     SetClosed { object: u64, is_closed: bool },
+    /// [`Answer::Done`]: ends the reservation that a copy of this store made at a peer, on the word that the copy has gone.
+    ReleasePeer { peer: KernelId },
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]

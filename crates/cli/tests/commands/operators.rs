@@ -188,3 +188,53 @@ async fn known_issue_an_ended_incarnation_serves_though_its_only_peer_knows_a_la
         "it confirmed a write"
     );
 }
+
+#[tokio::test]
+async fn an_original_hears_that_a_vanished_backup_has_reserved_a_member_and_can_take_it_back() {
+    let mut shop = Workshop::new();
+    let (north, absent) = (shop.init("north").await, shop.init("absent").await);
+    let mut members = [("south", shop.init("south").await), ("west", shop.init("west").await)];
+    members.sort_by_key(|(_, at)| vatkeep_node::Dir::new(&at.0).config().unwrap().id);
+    let [(_, arbiter), (name, member)] = members;
+    for (one, other) in [(&north, &arbiter), (&north, &member), (&arbiter, &absent)] {
+        exchange_cards(one, other).await;
+    }
+    let _running = (shop.run(&north).await, shop.run(&arbiter).await, shop.run(&member).await);
+    open_bank(&member).await;
+    let ledger = north.ok(format_args!("ref import {}", member.ok("ref share ledger").await)).await;
+    north.ok(format_args!("call {ledger} summary")).await;
+    let release = format!("peer release {name} --yes");
+    north.refuses(&release, "has not said").await;
+    for (at, file) in [(&north, "one"), (&arbiter, "other")] {
+        for line in ["stop", &format!("backup {file}"), &format!("restore {file} --yes")] {
+            at.ok(line).await;
+        }
+    }
+    // It awaits confirmation itself, so it answers probes and opens no link.
+    let _arbiter = shop.start(&arbiter);
+    let (store, original) = (north.0.join("store"), north.0.join("store.replaced-1"));
+    let swap = || {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        renameat_with(CWD, &store, CWD, &original, RenameFlags::EXCHANGE).unwrap();
+    };
+    let says = async |at: &At, text| {
+        crate::harness::eventually_within(10, async || at.run("peer list").await.out.contains(text)).await
+    };
+    // A backup that is not killed within 5 s releases the member itself.
+    for _ in 0..4 {
+        let backup = shop.start(&north);
+        says(&member, "connected").await;
+        drop(backup);
+        swap();
+        let running = shop.run(&north).await;
+        let call = format!("call {ledger} summary --key first");
+        north.run(format_args!("{call} --timeout 1")).await;
+        if says(&north, "a copy of this store has reserved it").await {
+            north.ok(release).await;
+            return drop(north.ok(call).await);
+        }
+        drop(running);
+        swap();
+    }
+    panic!("it never heard of the reservation: {:?}", member.run("peer list").await);
+}

@@ -224,6 +224,11 @@ impl Kernel {
             _ if !self.is_running() => {
                 return Err(self.past().unavailable().expect("it is not running").into());
             }
+            // The engine has done it.
+            Command::ReleasePeer { peer } => {
+                self.record_action(format!("release peer {peer} from a copy of the store"));
+                Answer::Done
+            }
             Command::Note { .. } if self.is_space_low() => return refuse("the disk is full"),
             Command::Note { ref what } => {
                 self.record_action(crate::clipped(what).into());

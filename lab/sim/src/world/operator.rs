@@ -266,6 +266,10 @@ impl World {
         self.command(kernel, Command::RetirePeer { peer: kernel_id(peer) }, |_, _| {});
     }
 
+    pub fn order_release(&mut self, kernel: usize, peer: usize) {
+        self.command(kernel, Command::ReleasePeer { peer: kernel_id(peer) }, |_, _| {});
+    }
+
     pub(crate) fn has_heard_rogue(&self) -> bool {
         self.operator.has_heard_rogue
     }

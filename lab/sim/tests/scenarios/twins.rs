@@ -136,3 +136,22 @@ fn an_original_gets_its_members_back_from_a_backup_that_vanished_before_it_had_w
     });
     assert!((1..100).contains(&survivals.count()));
 }
+
+#[test]
+fn an_operator_gets_a_member_back_from_a_vanished_backup_while_the_arbiter_is_away() {
+    let releases = (0..100).filter(|&delay_ms| {
+        let (world, vats) = network(1, 500);
+        let (mut world, scene, _) = run_twin((world, vats), |world, _| world.run_for_ms(delay_ms));
+        [1, 3, 4].into_iter().for_each(|other| world.kill(vats[other].kernel));
+        scene.call(&mut world);
+        world.run_for_ms(90_000);
+        let is_shut_out = !world.is_fenced(scene.home.kernel) && world.deliveries(scene.object).is_empty();
+        if is_shut_out {
+            world.order_release(scene.home.kernel, scene.member.kernel);
+            world.run_for_ms(5000);
+            assert_eq!(world.deliveries(scene.object), ["work"], "after {delay_ms} ms");
+        }
+        is_shut_out
+    });
+    assert!(releases.count() > 0);
+}
