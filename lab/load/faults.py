@@ -206,7 +206,8 @@ class Nemesis:
         decide(registry, "reinstate", kernel.name)
 
     def rotate(self, kernel: Kernel) -> None:
-        self.event["said"] = (copy := self.dice.choice(kernel.copies)).cli("key", "rotate", "--yes", check=False)
+        copy = self.dice.choice(kernel.copies)
+        self.event["said"] = copy.cli("key", "rotate", "--yes", check=False)
         copy.cli("key", "saved", copy.cli("governor", "show", copy.dir / "key.pem").strip(), check=False)
 
     def hand_over(self, kernel: Kernel) -> None:
