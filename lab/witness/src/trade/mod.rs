@@ -104,8 +104,6 @@ struct Trade<'a> {
     books: RefCell<Books>,
     /// Nothing is pruned meanwhile, since that would outdate the earlier release's backups.
     is_upgrading: Cell<bool>,
-    /// Followers wait meanwhile, since an earlier module cannot read a later one's cursor.
-    is_on_earlier_backup: Cell<bool>,
     is_over: Cell<bool>,
 }
 
@@ -129,7 +127,6 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
         backups: RefCell::default(),
         books: Books { is_tight: options.is_tight(), ..Books::default() }.into(),
         is_upgrading: upgrade.is_some().into(),
-        is_on_earlier_backup: false.into(),
         is_over: false.into(),
     };
     trade.furnish(upgrade).await?;
@@ -237,9 +234,6 @@ impl Trade<'_> {
         let mut follower = Follower::new(party.clone());
         while !self.is_over.get() {
             sleep(Duration::from_millis(200)).await;
-            if self.is_on_earlier_backup.get() {
-                continue;
-            }
             follower.read_or_resume(&self.site, listing).await?;
             if !self.options.has_old_backups() && !self.is_upgrading.get() && fastrand::u8(..20) == 0 {
                 self.site.call(party, "prune", json!([follower.cursor])).await?;

@@ -43,9 +43,7 @@ impl Trade<'_> {
         }
 
         for kernel in RESTORED {
-            self.until_more_payments(100).await?;
-            self.is_on_earlier_backup.set(true);
-            self.until_more_payments(50).await?;
+            self.until_more_payments(150).await?;
             let from_ms = now_ms();
             self.lose(dice, &[(kernel, Disaster::AllLost)]).await?;
             self.come_back(&[kernel]).await?;
@@ -53,7 +51,6 @@ impl Trade<'_> {
             if kernel < ESCROWS {
                 site.upgrade(kernel, "arbiter", vatkeep_vats::ARBITER).await?;
             }
-            self.is_on_earlier_backup.set(false);
             let recovered = self.until_recovered(from_ms).await;
             recovered.with_context(|| format!("with kernel {kernel} on the earlier release's backup"))?;
             self.backups.borrow_mut()[kernel].clear();
