@@ -6,5 +6,5 @@
   of those. Going by the quickest ever was tried, and failed the case, whose disks become slow later.
   That left up to 12% refused, as did one pause of the peer for 1.2 s (case record/97). A window widens only while a queue stands, so a slow link now gets six more round trips. The case then had no `OutboxFull` in four runs.
   Counting no delay as standing until it had passed those three round trips was tried, refused no fewer, and was undone.
-- **Test:** `a_peer_that_keeps_up_refuses_nothing_though_its_round_trip_has_grown_long` in lab/sim/tests/scenarios/bystanders.rs, and `slow_syncs_get_no_call_refused_while_the_window_widens` in overload.rs. The second passes without its fix too; only the case showed that.
+- **Test:** `a_peer_that_keeps_up_refuses_nothing_though_its_round_trip_has_grown_long` in lab/sim/tests/scenarios/bystanders.rs, and `slow_syncs_get_no_call_refused_while_the_window_widens` in overload.rs. Without the six round trips, the second test's heavier load has 2,580 of 30,030 calls refused.
 - **Cost:** an overloaded link may queue for three round trips, or up to nine long ones, before it refuses.

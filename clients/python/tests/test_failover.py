@@ -189,6 +189,7 @@ def test_a_bad_certificate_is_forgotten_once_another_copy_has_answered(
 def test_a_read_is_answered_by_any_connection_that_a_proxy_has_not_lost(
     copies: Copies, client: Client, monkeypatch: pytest.MonkeyPatch, lost: range
 ) -> None:
+    assert _transport._REPEAT_S + 2 * _transport._DOUBT_S < 20, "by default, a read is repeated too late"
     monkeypatch.setattr(_transport, "_DOUBT_S", 0.05)
     monkeypatch.setattr(_transport, "_REPEAT_S", 0.05)
     assert served_by(client) == 1

@@ -27,10 +27,9 @@ async fn enrolled(pair: &Pair) -> String {
     pair.beta.put("network.toml", &file);
     pair.beta.run(APPLY).await;
     pair.beta.enrol_beside("ledger").await;
-    for at in [&pair.beta, &pair.alpha] {
-        at.put("network.toml", &file);
-        at.ok(APPLY).await;
-    }
+    pair.beta.ok(APPLY).await;
+    pair.alpha.put("network.toml", &file);
+    assert!(pair.alpha.ok(APPLY).await.contains("Enrolled escrow"));
     file
 }
 

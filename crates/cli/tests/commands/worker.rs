@@ -150,6 +150,32 @@ async fn a_page_that_its_receiver_will_not_take_is_sent_in_parts() {
 
 /// A request that times out ends an HTTP/1.1 connection, but leaves one of HTTP/2 in use.
 #[tokio::test]
+async fn a_receiver_is_told_which_rows_a_restore_took_back_before_their_numbers_are_used_again() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    ledger(&at, "ledger", 1).await;
+    let (_worker, receiver) = follow(&shop, &at, "ledger", "http").await;
+    Post::next(&receiver).await.answer(204, "").await;
+    at.ok("backup one.backup").await;
+    at.ok("call ledger open_accounts 2 1 1000").await;
+    let lost = Post::next(&receiver).await.answer(204, "").await["data"][0].take();
+
+    at.ok("stop").await;
+    at.ok("restore one.backup --yes").await;
+    let _kernel = shop.run(&at).await;
+    at.ok(r#"call ledger open_without '"directory"'"#).await;
+    at.ok("call ledger open_accounts 3 1 1000").await;
+
+    for status in [500, 204] {
+        let told = Post::next(&receiver).await.answer(status, "").await;
+        assert!(told["type"] == "restored" && told["data"]["last_shared"] == 1, "{told}");
+    }
+    let row = Post::next(&receiver).await.answer(204, "").await["data"][0].take();
+    assert!(row["account"] == 3 && row["number"] == lost["number"] && row["key"] != lost["key"], "{row}");
+}
+
+#[tokio::test]
 async fn a_worker_offers_only_http_1() {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;

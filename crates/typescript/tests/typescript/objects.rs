@@ -132,12 +132,14 @@ fn a_stored_constant_is_itself_and_no_other() {
           return [FEES.get(this.state), FEES.has(this.all[0]), new Map([[SHUT, 6]]).get(this.state),
             new WeakSet([this.state]).has(SHUT), new Set([SHUT]).delete(this.state), new Set([SHUT, this.state, ...this.all]).size];
         }
+        others() { return [[OPEN, SHUT].includes(this.state), SHUT === TWIN, { ...SHUT } === SHUT, FEES.has(OPEN), FEES.get(SHUT)] }
         tailed() { return tail(this.isShut, this.state) } isShut(it: unknown) { return it === SHUT }
         change() { this.state.is.push('more'); return this.state === SHUT } undo() { this.state.is.pop() }",
     );
     let (world, [kernel, _]) = world();
     let desk = deploy(&world, kernel, &module(&format!("{constants} {source}")));
     desk.ask("fill", ());
+    assert_eq!(desk.ask("others", ()), json!([true, false, false, false, 5]));
     assert_eq!(desk.ask("keyed", ()), json!([5, false, 6, true, true, 5]));
     assert_eq!(desk.ask("same", ()), json!([2, -1, 1, 3, 0]));
     assert_eq!(desk.ask("inRows", ()), json!([0, 1, 2, 3]));

@@ -37,6 +37,22 @@ fn a_file_and_a_large_deal_that_0_6_began_end_after_either_order_of_upgrades() {
 }
 
 #[test]
+#[should_panic = "this cursor is not the `next` of a page"]
+fn known_issue_a_ledger_on_a_backup_of_0_6_does_not_say_where_a_later_cursor_parts() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW_0_6, LEDGER_0_6);
+    let (bank, ledger) = (market.banks[1], market.ledgers[1]);
+    let backup = world.backup(bank);
+    (0..3).for_each(|part| market.upgrade(part));
+    ledger.open_accounts(10, 2, 0, None).wait().unwrap();
+    let cursor = ledger.statement(None, None).wait().unwrap().next;
+    world.restore(bank, &backup);
+    let error = ledger.statement(cursor, None).wait().unwrap_err();
+    let parted = error.data::<Parted>();
+    assert_eq!(parted.map(|it| it.last_shared), Some(3), "{}", error.message());
+}
+
+#[test]
 fn a_refund_of_what_0_6_began_beside_a_ledger_outlasts_a_restore() {
     for is_deal in [true, false] {
         let world = sandboxed();

@@ -342,23 +342,31 @@ fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
 
 #[test]
 fn slow_syncs_get_no_call_refused_while_the_window_widens() {
-    let (mut world, [a, b]) = World::with_setup(1, Setup { sync_us: 400_000, ..large(Limits::default()) });
-    let (ledger, clients) = (world.share_object(b, a), Clients::default());
-    let pay = world.script(move |vat| {
-        let ledger = vat.get(ledger);
-        vat.padding = 1500;
-        vat.notify(ledger, "reserve", &[], Task::Nothing);
-        vat.padding = 0;
-        Finish::DONE
-    });
+    for (sync_us, padding, lone_calls, each_tick, ticks) in
+        [(400_000, 1500, 0, 6, 2000), (200_000, 5000, 30, 20, 1500)]
+    {
+        let (mut world, [a, b]) = World::with_setup(1, Setup { sync_us, ..large(Limits::default()) });
+        let (ledger, clients) = (world.share_object(b, a), Clients::default());
+        let pay = world.script(move |vat| {
+            let ledger = vat.get(ledger);
+            vat.padding = padding;
+            vat.notify(ledger, "reserve", &[], Task::Nothing);
+            vat.padding = 0;
+            Finish::DONE
+        });
 
-    for _ in 0..2000 {
-        clients.call_for(&mut world, a, 6, pay);
-        world.run_for_ms(10);
+        for _ in 0..lone_calls {
+            clients.call_for(&mut world, a, 1, pay);
+            world.run_for_ms(100);
+        }
+        for _ in 0..ticks {
+            clients.call_for(&mut world, a, each_tick, pay);
+            world.run_for_ms(10);
+        }
+        clients.wait(&mut world);
+
+        assert_eq!(world.deliveries(ledger).len() as u64, lone_calls + each_tick * ticks);
     }
-    clients.wait(&mut world);
-
-    assert_eq!(world.deliveries(ledger).len(), 12_000);
 }
 
 #[test]
