@@ -12,7 +12,7 @@ A reading of 0.6.0's history listed fifteen tests that had been loosened, lost o
 | J6 | `OutboxFull` behind 64 calls | An outbox of that kernel must also have had over 256 entries or 128 KiB. Doubt needs a chain to the forged call, as it did. | |
 | J7 | "Did not run" after "pending"; refusals; `over_limit` | The witness catches the first, and a refusal that names a full disk or an absent peer with no such cause. The load allows a refusal only within 60 s of a fault, and `over_limit` only if the limit is in reach. | A refusal for a queue's length, amid faults. `over_limit` is bounded, not recomputed. |
 | J8 | An escrow restored from before its upgrade | The witness's `upgrade` restores one from a backup of 0.6, under load. Each kernel of `mixed-versions` has its own release's escrows. 0.7 settles with neither 0.5 nor 0.4. | Neither is in CI, which lacks the program of 0.6. |
-| J9 | Stories that had caught no planted bug | `open_settlements_at_a_full_ledger` catches a full disk that declines every call of a peer. | `trade chores` missed a plant that marks a returning member's keys as left; whether that plant does harm is not known. A false "refunded" broke `an_escrow_restored_from_before_its_ledgers` only in its set-up. The webhook's tests were not looked at. |
+| J9 | Stories that had caught no planted bug | `open_settlements_at_a_full_ledger` catches a full disk that declines every call of a peer. `an_escrow_restored_from_before_its_ledgers` catches a false "refunded" by its own claim. The webhook's tests catch a 500 taken for success, a cursor saved too soon and a key with no source. A new one catches a restore that is not told. | `trade chores` missed a plant that marks a returning member's keys as left; whether that plant does harm is not known. |
 | J13 | Refusals on trust; uncounted calls in upgrades | The drill's one-way `QueueFull` needs a full disk or enough callers. For the load, see J7. An upgrade counts 10,000 waiting calls. | The oracle, in seeds with tiny limits |
 | J14 | `recovery_s`; the compiler's memory; 100 reads before the test's | The first read is tested. `recovery_s` stays, since a wiped ledger or escrow commits nothing until it has recovered. | `max_rss_mib` omits the compiler. |
 | J15 | Three cases that might not show | Two must show, or CI fails. | The cold vat's wait is 1.7 to 10 s, against a bound of 2 s, so that case runs only on request. |
@@ -24,7 +24,22 @@ The drill now needs a settlement, and a fault of its own escrow's kernel that ca
 
 ## What the stricter judges showed
 
-They broke no claim. `mixed-versions` passed against 0.6.0 with one copy and with three. Two things were seen in `upgrade`:
+`mixed-versions` passed against 0.6.0 with one copy and with three. Two things were seen in `upgrade`:
 
 - The program of 0.6 still opens a store that 0.7 has written, so it needs `--same-format`. No claim broke in 2 s back on 0.6, with vats of 0.6.
-- A ledger that is restored from a backup of 0.6 refuses a cursor of 0.7 with no `resume`, until it is upgraded again. The trade's followers wait for that.
+- A ledger that is restored from a backup of 0.6 refuses a cursor of 0.7 with no `resume`. That breaks the trade, and is a known issue.
+
+## A second reading of the later changes to tests
+
+Five were looser than what they replaced. The oracle's changes, the recovery model's and the rest were as strict.
+
+| Test | It let pass | Now |
+|---|---|---|
+| The witness's `upgrade` | That refusal, since its followers paused across the restore | They read throughout. |
+| The known issue of the slowest disk | Any other failure of its seeds | The first seed that fails must show that fault. |
+| TypeScript's constants | A wrong `includes`, or a fresh copy that passed for its constant | Both are checked again. |
+| `apply` with a directory | An escrow that it did not say it had enrolled | That is checked again. |
+| Python's lost read | Any default delay before the repeat, since it sets its own | The defaults must fit its 20 s. |
+
+`slow_syncs_get_no_call_refused_while_the_window_widens` has gained a load that fails without its fix.
+The test of a statement's order, and the three that the journal cites for lines' times, each failed with only its own fix taken out.

@@ -147,8 +147,6 @@ fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
     let seeds =
         [9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387, 1657];
     for seed in seeds.map(|seed| FIRST_SEED_WITH_CORES + seed) {
-        for (_, failure) in run_seeds(seed..seed + 1, 3, 1, 1).failures {
-            assert!(!failure.contains("Rejected(QueueFull, DidNotRun)"), "{failure}");
-        }
+        assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
     }
 }
