@@ -32,6 +32,17 @@ impl PairStep<'_> {
         self.db.drainable.slice(&PairId(0), usize::MAX, |id, bytes| self.peers[*id].drainable = *bytes);
     }
 
+    /// A new incarnation has the line and the machines of the last.
+    pub(super) fn inherit_drainable(&mut self, id: PairId) {
+        let peer = self.peers[id].row.peer;
+        let mut earlier =
+            self.peers.pairs.iter().rev().filter(|it| it.row.peer == peer).map(|it| it.drainable);
+        if let Some(learnt) = earlier.find(|it| it.by_line.is_some() || it.entries.is_some()) {
+            self.peers[id].drainable = learnt;
+            self.db.drainable.put(id, learnt);
+        }
+    }
+
     pub fn hear_link_rate(&mut self, peer: KernelId, bytes_per_s: u64) {
         let Some(id) = self.peers.live(peer) else { return };
         let bytes = match bytes_per_s.saturating_mul(DRAIN_S) {

@@ -130,6 +130,7 @@ impl PairStep<'_> {
         }
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
+        self.inherit_drainable(id);
         self.peers.by_id.values_mut().for_each(|source| _ = source.met_rumours.remove(&peer));
 
         let entry = self.peers.by_id.entry(peer).or_default();

@@ -398,3 +398,53 @@ fn a_backlog_of_minutes_for_one_vat_does_not_hold_up_a_peers_call_to_another() {
 
     assert!(world.run_until(60_000, |world| !world.deliveries(idle).is_empty()), "the call is late");
 }
+
+/// A line of a megabyte a second, which has been full.
+fn measured_line() -> (World, [Vat; 2]) {
+    let (mut world, [a, b]) = World::with_setup(1, line(10_000, 10_000));
+    let far = world.share_object(b, a);
+    notify_many(&mut world, (a, far), 8, 10_000, Task::Nothing);
+    world.run_until_settled();
+    (world, [a, b])
+}
+
+#[test]
+fn a_line_stays_measured_through_a_new_incarnation_at_either_end() {
+    for renewed in [0, 1] {
+        let (mut world, [a, b]) = measured_line();
+
+        world.kill(renewed);
+        world.order_new_incarnation(renewed);
+        world.start(renewed);
+        world.run_until_settled();
+        let far = world.share_object(b, a);
+        assert_eq!(ping(&mut world, a, far), FULFILLED);
+
+        let limit = world.peer(0, 1).unwrap().outbox_limit_bytes.unwrap();
+        assert!(limit < 60_000_000, "{limit} bytes are admitted");
+    }
+}
+
+#[test]
+#[should_panic = "the answers are late"]
+fn known_issue_short_calls_with_long_answers_drain_late() {
+    let (mut world, [a, b]) = measured_line();
+    let far = world.share_object(b, a);
+    let read = world.script(|vat| {
+        vat.padding = 100_000;
+        Finish::DONE
+    });
+    world.cut(0, 1);
+    let last = world.crank(a, move |vat| {
+        let far = vat.get(far);
+        let calls = Vec::from_iter((0..800).map(|_| vat.call(far, "read", &[], read)));
+        let holder = vat.create(&calls);
+        vat.keep(holder);
+        vat.follow(calls[799]);
+        vat.keep(calls[799])
+    });
+
+    world.heal();
+
+    assert!(world.run_until(60_000, |world| world.outcome(last).is_some()), "the answers are late");
+}
