@@ -37,5 +37,5 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 ## Read in the latest fixes to the kernel, and not tried
 
 - One slow drain lowers an outbox's limit to as little as 1/256, and only another timed backlog raises it (`peers/drains.rs`).
-- Where rosters differ for good, a lost giver's holds stay until an operator acts. A home of 0.6 has not been given the longer answer to a canvass.
+- Where a kernel lists a home that never adds it, a lost giver's holds stay until an operator acts. A home of 0.6 has not been given the longer answer to a canvass.
 - `lose_answer` may reject in doubt a promise that other holders saw fulfilled.

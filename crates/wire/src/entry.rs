@@ -118,10 +118,10 @@ impl From<WrittenReference> for Reference {
 /// Whom a canvass is for.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Canvass {
-    /// The sender, which cannot ask the members that it has retired. The receiver first asks each of those that could
+    /// The sender, which cannot ask the members that it has retired or lacks. The receiver first asks each of those that could
     /// still send it anything.
     Own { retired: Vec<KernelId> },
-    /// A kernel that is said to have retired the receiver. The receiver first waits to hear that from it.
+    /// A kernel that is said to lack the receiver. The receiver first waits until that kernel has retired or added it.
     For(Party),
 }
 

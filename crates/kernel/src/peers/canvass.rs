@@ -11,8 +11,8 @@
 //! A taker may hand an object on to a member that has answered, and then be lost itself. So all are asked again, until the
 //! same incarnations have answered two rounds in a row.
 //!
-//! A taker may be a new member that we have yet to add. So each answer names its sender's roster, and a *stranger* among
-//! those holds up the round until we add or retire it. A liar gains nothing that its silence would not give it.
+//! A taker may be a new member that we have yet to add. So each answer names its sender's roster, and that member asks
+//! each *stranger* among those for us, as if we had retired it. One that lists us answers once we have added or retired it.
 //!
 //! Only the holds are stored, as pins of the ended pair: each boot and each connection asks again.
 
@@ -30,6 +30,9 @@ use crate::{
 /// That of a kernel which an answer names only for being on its sender's roster.
 const LISTED: Incarnation = Incarnation(0);
 
+/// A question must fit in an entry. A member that lists more holds up the release, as its silence would.
+const MOST_STRANGERS: usize = 1 << 14;
+
 /// The peer that a member is asked for. `None` is this kernel.
 type For = Option<PairId>;
 
@@ -42,12 +45,13 @@ pub(super) struct Canvass {
     /// Who has answered in this round, and in the one before, each with the retired members that its answer named.
     heard: Heard,
     heard_before: Option<Heard>,
-    /// The first that each answer of this round has named. A later round finds the next.
-    strangers: BTreeSet<KernelId>,
-    /// Peers' questions that wait for the members that those peers have retired.
+    /// Those that each member's last answer named, and whether an answer of this round named one that it had not asked.
+    strangers: BTreeMap<KernelId, BTreeSet<KernelId>>,
+    has_new_strangers: bool,
+    /// Peers' questions that wait for the members that those peers have retired or lack.
     passed_on: BTreeMap<PairId, PassedOn>,
     /// Questions that wait for a kernel's word that it has retired us, by that kernel and the peer that asks for it.
-    untold: BTreeMap<(KernelId, PairId), (u64, Party)>,
+    untold: BTreeMap<(KernelId, PairId), Untold>,
     /// Questions that wait only for our own claims, by the peer that asks and the kernel that it asks for.
     asked: BTreeMap<(PairId, Option<KernelId>), Asked>,
 }
@@ -59,6 +63,13 @@ struct PassedOn {
     heard: Vec<Party>,
     /// The peer's last question since, and whom it names. It waits its turn, or one entry could cause hundreds at once.
     next: Option<(u64, BTreeSet<KernelId>)>,
+}
+
+struct Untold {
+    question: u64,
+    party: Party,
+    /// Sent to that kernel since. If it acknowledges this, it has us on its roster, and asks us itself.
+    ping: Option<(PairId, u64)>,
 }
 
 struct Asked {
@@ -122,20 +133,13 @@ impl Peers {
         let passed_on = canvass.unheard.keys().find_map(|&(member, behalf)| {
             let asker = self[behalf?].row.peer;
             Some(format!(
-                "waiting for {member} to answer for {asker}, which has retired it; if it is gone, retire it here too"
+                "waiting for {member} to answer for {asker}, which has retired it or does not list it; if it is gone, retire it here too"
             ))
         });
         let untold = canvass.untold.keys().next().map(|(by, _)| {
-            format!("waiting for {by} to say that it has retired this kernel; if it has, retire it here too")
+            format!("waiting for {by} to add this kernel, or to say that it has retired it; if it has, retire it here too")
         });
-        let stranger = canvass.strangers.first().map(|it| {
-            format!("keeping what a lost peer held until {it}, which another member lists, is added or retired here")
-        });
-        [own.or(stranger), passed_on, untold]
-            .into_iter()
-            .flatten()
-            .map(|what| JobInfo { what, rows_done: 0 })
-            .collect()
+        [own, passed_on, untold].into_iter().flatten().map(|what| JobInfo { what, rows_done: 0 }).collect()
     }
 }
 
@@ -160,7 +164,7 @@ impl PairStep<'_> {
     fn begin_round(&mut self, heard_before: Option<Heard>) {
         let peers = &mut self.peers;
         peers.canvass.heard.clear();
-        peers.canvass.strangers.clear();
+        peers.canvass.has_new_strangers = false;
         peers.canvass.heard_before = heard_before;
         let tied = peers.by_id.iter().filter(|(_, peer)| peer.live.is_some()).map(|(id, _)| id);
         let members: BTreeSet<_> = tied
@@ -183,13 +187,13 @@ impl PairStep<'_> {
         canvass.unheard.retain(|(member, _), _| !self.history.members().is_retired(*member));
         members.iter().for_each(|member| self.ask_member(*member, None));
         self.peers.announced.extend(members);
-        let is_held_up = self.peers.canvass.strangers.iter().any(|it| self.is_stranger(*it));
         let canvass = &mut self.peers.canvass;
-        if is_held_up || canvass.unheard_for(None).next().is_some() {
+        if canvass.unheard_for(None).next().is_some() {
             return;
         }
         let heard = std::mem::take(&mut canvass.heard);
-        if canvass.heard_before.as_ref() == Some(&heard) && canvass.strangers.is_empty() {
+        if canvass.heard_before.as_ref() == Some(&heard) && !canvass.has_new_strangers {
+            canvass.strangers.clear();
             std::mem::take(&mut canvass.kept).into_iter().for_each(|pair| self.release_pins(pair));
         } else {
             self.begin_round(Some(heard));
@@ -227,7 +231,9 @@ impl PairStep<'_> {
         if last.is_some_and(|(asked, number)| asked == pair && number >= link.first) {
             return; // The last question has yet to arrive.
         }
-        let retired = self.history.retired_peers().into_iter();
+        let strangers = peers.canvass.strangers.get(&member).into_iter().flatten().copied();
+        let retired =
+            self.history.retired_peers().into_iter().chain(strangers.filter(|it| self.is_stranger(*it)));
         let canvass = match behalf {
             None => wire::Canvass::Own { retired: retired.collect() },
             Some(asker) => wire::Canvass::For(peers[asker].party()),
@@ -242,11 +248,13 @@ impl PairStep<'_> {
             if key != Some((pair, answered)) {
                 continue;
             }
-            let stranger = heard.iter().find(|it| it.incarnation == LISTED && self.is_stranger(it.id));
-            if let (Some(&Party { id, .. }), None) = (stranger, behalf) {
-                // That lists it among the peers, for an operator to retire.
-                self.peers.by_id.entry(id).or_default();
-                self.peers.canvass.strangers.insert(id);
+            if behalf.is_none() {
+                let listed = heard.iter().filter(|it| it.incarnation == LISTED).map(|it| it.id);
+                let strangers = BTreeSet::from_iter(listed.filter(|id| self.is_stranger(*id)));
+                let canvass = &mut self.peers.canvass;
+                let asked = canvass.strangers.entry(party.id).or_default();
+                canvass.has_new_strangers |= !strangers.is_subset(asked);
+                *asked = strangers.into_iter().take(MOST_STRANGERS).collect();
             }
             let canvass = &mut self.peers.canvass;
             let retired = heard.iter().copied().filter(|it| it.incarnation != LISTED);
@@ -286,7 +294,7 @@ impl PairStep<'_> {
                 self.answer_after_claims((asker, Some(party.id)), question, Vec::new())
             }
             wire::Canvass::For(party) => {
-                self.peers.canvass.untold.insert((party.id, asker), (question, party));
+                self.peers.canvass.untold.insert((party.id, asker), Untold { question, party, ping: None });
                 self.peers.announced.push(party.id);
             }
         }
@@ -315,15 +323,24 @@ impl PairStep<'_> {
         }
     }
 
-    /// Moves on the questions that no longer wait for another kernel.
-    fn review_questions(&mut self) {
-        for (key, (question, party)) in std::mem::take(&mut self.peers.canvass.untold) {
-            if self.has_done_with(party) {
-                self.answer_after_claims((key.1, Some(party.id)), question, Vec::new());
+    fn review_untold(&mut self) {
+        for (key, mut it) in std::mem::take(&mut self.peers.canvass.untold) {
+            let lists_us = it.ping.is_some_and(|(pair, ping)| {
+                !self.peers[pair].has_ended() && self.peers[pair].has_acknowledged(ping)
+            });
+            if lists_us || self.has_done_with(it.party) {
+                self.answer_after_claims((key.1, Some(it.party.id)), it.question, Vec::new());
             } else if !self.peers[key.1].has_ended() {
-                self.peers.canvass.untold.insert(key, (question, party));
+                let linked = self.peers.find(it.party).filter(|pair| self.peers[*pair].link.is_some());
+                it.ping = it.ping.or_else(|| linked.map(|pair| (pair, self.send(pair, &Entry::Ping))));
+                self.peers.canvass.untold.insert(key, it);
             }
         }
+    }
+
+    /// Moves on the questions that no longer wait for another kernel.
+    fn review_questions(&mut self) {
+        self.review_untold();
         let mut unheard = std::mem::take(&mut self.peers.canvass.unheard);
         let peers = &mut self.peers;
         unheard.retain(|&(member, behalf), _| {
@@ -357,6 +374,7 @@ impl PairStep<'_> {
     }
 
     pub(crate) fn answer_questions(&mut self) {
+        self.review_untold();
         self.advance_roll_call();
         if self.peers.canvass.asked.is_empty() {
             return;

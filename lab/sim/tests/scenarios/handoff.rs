@@ -722,8 +722,30 @@ fn lose_a_giver_before_the_home_adds_the_taker<const KERNELS: usize>(is_retired:
     world.run_for_ms(60_000);
 
     assert_eq!(ping(&mut world, taker, object), FULFILLED, "the reference died");
+    for kernel in (0..KERNELS).filter(|kernel| !is_retired || *kernel != giver.kernel) {
+        let jobs = world.status(kernel).expect("it runs").jobs;
+        assert!(jobs.is_empty(), "{jobs:?}");
+    }
+}
+
+#[test]
+fn what_a_lost_hub_held_is_collected_though_its_spokes_do_not_list_each_other() {
+    let (mut world, [home, hub, other]) = World::of(1);
+    retire_rogue(&mut world);
+    world.leave_off_roster(home.kernel, Some(other.kernel));
+    world.leave_off_roster(other.kernel, Some(home.kernel));
+    world.share_object(home, hub);
+    world.run_for_ms(1000);
+    let objects = world.rows(home.kernel).objects;
+
+    world.kill(hub.kernel);
+    world.order_new_incarnation(hub.kernel);
+    world.start(hub.kernel);
+    world.run_for_ms(60_000);
+
     let jobs = world.status(home.kernel).expect("it runs").jobs;
-    assert!(!jobs.iter().any(|job| job.what.starts_with("keeping")), "{jobs:?}");
+    assert!(jobs.is_empty(), "{jobs:?}");
+    assert!(world.rows(home.kernel).objects < objects);
 }
 
 #[test]
