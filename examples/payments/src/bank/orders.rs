@@ -222,6 +222,9 @@ impl Bank {
             && !kept.payment.outcome.is_final()
             && (Some(&kept.payment.payee), -kept.payment.amount) == (line.payee.as_ref(), line.amount)
         {
+            // A repeat with another reference may be the one that was paid.
+            let kept =
+                Kept { payment: Payment { reference: line.reference.clone(), ..kept.payment }, ..kept };
             self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
         }
     }

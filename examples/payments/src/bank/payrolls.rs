@@ -7,7 +7,7 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED,
+    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED, THE_LEDGER,
     intake::{Arrival, draft},
     log::{self, State},
     orders::send,
@@ -15,11 +15,11 @@ use super::{
     survey::surveyed_hub,
 };
 use crate::{
-    MAX_ID_BYTES, PATIENCE, check_text,
+    MAX_ID_BYTES, PATIENCE, answer, check_text,
     companion::{be_informed, catch_up, write},
     for_now,
     hub::{self, Switch, SwitchCalls},
-    messages::{Outcome, REFUNDED_BEFORE, Unended},
+    messages::{Outcome, REFUNDED_BEFORE, Side, Unended},
 };
 
 const MOST_AT_ONCE: usize = 1000;
@@ -27,8 +27,8 @@ const MOST_PAYERS: usize = 100;
 /// If the hub takes longer, the row is still pending for now.
 const PROBING: Duration = Duration::from_secs(2);
 
-/// A payroll's name, and its payee's ledger and account.
-pub(super) type Claim = (String, String, u64);
+/// A payroll's name, and its payee's account and ledger. A ledger may have several names.
+pub(super) type Claim = (String, u64, String);
 
 fn payroll_of(id: &str) -> Option<&str> {
     let (name, row) = id.rsplit_once('/')?;
@@ -37,7 +37,11 @@ fn payroll_of(id: &str) -> Option<&str> {
 }
 
 fn claim_of(Payment { id, payee, .. }: &Payment) -> Option<Claim> {
-    Some((payroll_of(id)?.to_owned(), payee.ledger.clone(), payee.account))
+    Some((payroll_of(id)?.to_owned(), payee.account, payee.ledger.clone()))
+}
+
+fn terms(row: &Payment) -> (&Side, i64, &Option<String>) {
+    (&row.payee, row.amount, &row.reference)
 }
 
 pub(super) fn may_be_row(order: &Order) -> bool {
@@ -70,6 +74,14 @@ impl Bank {
     pub(super) fn payers_of(&self, name: &str) -> Vec<u64> {
         let payers = self.payroll_payers.iter_from(&(name.to_owned(), 0));
         payers.map_while(|((its, account), ())| (its == name).then_some(account)).collect()
+    }
+
+    /// The other ledgers' names under which the payroll has had this row's account number.
+    fn namesakes(&self, row: &Payment) -> Vec<String> {
+        let Some((name, account, ledger)) = claim_of(row) else { return Vec::new() };
+        let claims = self.claims.iter_from(&(name.clone(), account, String::new()));
+        let names = claims.map_while(|(it, _)| (it.0 == name && it.1 == account).then_some(it.2));
+        names.filter(|it| *it != ledger).collect()
     }
 
     /// Another row that was last sent to this one's payee.
@@ -115,14 +127,19 @@ impl Bank {
     }
 
     /// Returns the payment that has this row's payee, which is the row's own unless another is paid or pending.
-    fn claim(&mut self, row: &Kept) -> Result<Kept> {
+    fn claim(&mut self, row: &Kept, spellings: &[Payment]) -> Result<Kept> {
         let claim = claim_of(&row.payment).ok_or("a row's ID ends in a slash and 16 hexadecimal digits")?;
-        if let Some(other) = self.other_holder(&row.payment) {
+        // What is stored, claimed and noted is what may have left.
+        let own = self.order(&row.payment.key()).filter(|it| it.payment.outcome != Outcome::Refused);
+        if own.as_ref().is_some_and(|it| terms(&it.payment) != terms(&row.payment)) {
+            return Err(crate::under_way(&row.payment.id));
+        }
+        if let Some(other) = spellings.iter().find_map(|it| self.other_holder(it)) {
             return Ok(other);
         }
         ensure!(self.hub.is_some(), "{NO_HUB}");
         let key = row.payment.key();
-        let is_new = self.order(&key).is_none_or(|it| it.payment.outcome == Outcome::Refused);
+        let is_new = own.is_none();
         if is_new {
             self.presume_sent(row);
         }
@@ -162,6 +179,63 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
     ids.iter().try_for_each(|id| check_text("an ID", id, MAX_ID_BYTES))?;
     know_all_rows(bank).await?;
     Ok(bank.read(|bank| ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone()))).collect()))
+}
+
+/// The row under each name that leads to its payee's account.
+async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<Payment>> {
+    let asked = bank.read(|bank| bank.place.party.call("names_of", (hub, &row.payee, bank.namesakes(row))));
+    let answers: Vec<[Vec<String>; 2]> = answer(THE_LEDGER, RELAYED, asked).await?;
+    let under =
+        |ledger: &String| Payment { payee: Side { ledger: ledger.clone(), ..row.payee }, ..row.clone() };
+    let mut unknown = answers.iter().flat_map(|[_, unknown]| unknown);
+    if let Some(other) = unknown.find_map(|it| bank.read(|bank| bank.other_holder(&under(it)))) {
+        let Side { ledger, account } = &other.payment.payee;
+        if other.payment.outcome == Outcome::Pending {
+            probe(bank, &other.payment.key()).await;
+            return Err(may_be_paying(&other.payment.key()));
+        }
+        let why = format!(
+            "this payroll has paid account {account} at `{ledger}`, which the hub does not know and may be this one"
+        );
+        return Err(crate::refusal("no_bank", why));
+    }
+    let others = answers.iter().flat_map(|[names, _]| names).filter(|it| **it != row.payee.ledger);
+    Ok([row.clone()].into_iter().chain(others.map(under)).collect())
+}
+
+/// The outcome that stands for a row, if it or any other for its payee has one.
+async fn standing_outcome(
+    bank: Ref<Bank>,
+    spellings: &[Payment],
+    others: &[OrderKey],
+) -> Result<Option<Payment>> {
+    let rivals = bank.read(|bank| {
+        let own = bank
+            .order(&spellings[0].key())
+            .filter(|it| terms(&it.payment) != terms(&spellings[0]))
+            .map(|it| it.payment.key());
+        Vec::from_iter(spellings.iter().filter_map(|it| bank.rival_of(it)).chain(own))
+    });
+    for key in others.iter().chain(&rivals) {
+        probe(bank, key).await;
+        match prospect(bank, key).await? {
+            // Its payee may since have been paid under another name.
+            IdState::Refunded => {
+                let (outcome, code) = (Outcome::Refunded, Some(REFUNDED_BEFORE.to_owned()));
+                let known = bank.read(|bank| bank.known_outcome(key));
+                return Ok(known.or(Some(Payment { outcome, code, ..spellings[0].clone() })));
+            }
+            IdState::Held | IdState::Paid if others.contains(key) => {
+                return first_paid(bank, others).map(Some).ok_or_else(|| may_be_paying(key));
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+fn first_paid(bank: Ref<Bank>, keys: &[OrderKey]) -> Option<Payment> {
+    bank.read(|bank| keys.iter().find_map(|key| bank.paid_row(key)))
 }
 
 fn may_be_paying((account, id): &OrderKey) -> Error {
@@ -214,37 +288,29 @@ pub(super) async fn pay(
     {
         return Ok(ended);
     }
-    let paid = || bank.read(|bank| others.iter().find_map(|key| bank.paid_row(key)));
-    if let Some(paid) = paid() {
+    if let Some(paid) = first_paid(bank, others) {
         return Ok(paid);
     }
+    let hub = surveyed_hub(bank, RELAYED).await?;
+    probe(bank, &order.key()).await;
     let row = draft(bank, order).await?;
-    surveyed_hub(bank, RELAYED).await?;
-    for key in others.iter().chain(&bank.read(|bank| bank.rival_of(&row.payment))) {
-        probe(bank, key).await;
-        match prospect(bank, key).await? {
-            // Its payee may since have been paid under another name.
-            IdState::Refunded => {
-                let (outcome, code) = (Outcome::Refunded, Some(REFUNDED_BEFORE.to_owned()));
-                return Ok(bank.read(|bank| bank.known_outcome(key)).unwrap_or(Payment {
-                    outcome,
-                    code,
-                    ..row.payment
-                }));
-            }
-            IdState::Held | IdState::Paid if others.contains(key) => {
-                return paid().ok_or_else(|| may_be_paying(key));
-            }
-            _ => {}
-        }
+    let (mut spellings, mut has_asked) = (vec![row.payment.clone()], false);
+    if let Some(ended) = standing_outcome(bank, &spellings, others).await? {
+        return Ok(ended);
     }
     // The claim may pass to another row during any wait.
     let holder = loop {
+        if !has_asked && bank.read(|bank| !bank.namesakes(&row.payment).is_empty()) {
+            (spellings, has_asked) = (spellings_of(bank, &hub, &row.payment).await?, true);
+            if let Some(ended) = standing_outcome(bank, &spellings, &[]).await? {
+                return Ok(ended);
+            }
+        }
         if history != incarnation() {
             return Err(for_now("unavailable", "the kernel was restored"));
         }
         arrival.check()?;
-        let holder = bank.update(|bank| bank.claim(&row))?;
+        let holder = bank.update(|bank| bank.claim(&row, &spellings))?;
         let Payment { account, amount, reference, outcome, .. } = &holder.payment;
         if *outcome == Outcome::Committed {
             return Ok(holder.payment);

@@ -125,3 +125,118 @@ fn a_restore_keeps_an_account_whose_rows_were_all_refunded() {
         assert_eq!(bank.pay_row(other, None).wait().unwrap().outcome, Outcome::Refunded);
     }
 }
+
+/// A row to `bo` that is stored and never leaves.
+fn strand_a_row(scheme: &Scheme, absent: Kernel) {
+    scheme.banks[0].pay_row(order("april/000000000000000c", "cy@west", 1), None).wait().unwrap();
+    scheme.world.cut(scheme.kernels[0], absent);
+    let row = if absent == scheme.directory {
+        order(BY_ALIAS, "bo@south", 10)
+    } else {
+        order_to(BY_ALIAS, "south", 1, 10)
+    };
+    let row = Order { reference: Some("February".into()), ..row };
+    assert_eq!(fate(scheme.banks[0].pay_row(row, None).wait()), "later: unavailable");
+    scheme.world.heal();
+    scheme.world.advance(A_WHILE);
+}
+
+#[test]
+fn a_corrected_row_claims_its_new_payee() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ([bank, south, _], worker) = (scheme.banks, scheme.screen_credits());
+    south.set_aliases(vec![alias("bo", 2, "Bo")]).wait().unwrap();
+    strand_a_row(&scheme, scheme.directory);
+    south.set_aliases(vec![alias("bo", 1, "Bo")]).wait().unwrap();
+    for row in [order(BY_ALIAS, "bo@south", 12), order_to(BY_NUMBER, "south", 1, 12)] {
+        bank.pay_row(row, None);
+        world.advance(Duration::from_secs(1));
+    }
+    for question in worker.next().wait().unwrap() {
+        worker.answer(question, "accept").wait().unwrap();
+    }
+    assert_eq!(scheme.balances(), [987, 1012, 1001]);
+}
+
+#[test]
+fn a_corrected_row_shows_the_terms_that_left() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, worker) = (scheme.banks[0], scheme.screen_credits());
+    strand_a_row(&scheme, scheme.directory);
+    let row = |month: &str| Order { reference: Some(month.into()), ..order(BY_ALIAS, "bo@south", 10) };
+    let shown = || bank.payment(1, BY_ALIAS, None).wait().unwrap().unwrap().reference.unwrap();
+    bank.pay_row(row("March"), None);
+    let question = worker.next().wait().unwrap().remove(0);
+    assert_eq!(shown(), "March");
+    assert_eq!(fate(bank.pay_row(row("April"), None).wait()), "later: under_way");
+    worker.answer(question, "accept").wait().unwrap();
+    assert_eq!((scheme.balances()[1], &shown()[..]), (1010, "March"));
+}
+
+#[test]
+fn a_row_that_never_left_frees_its_payee() {
+    for is_hub in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        strand_a_row(&scheme, if is_hub { scheme.centre.kernel } else { scheme.directory });
+        let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+        assert_eq!(
+            fate(scheme.banks[0].pay_row(other, Some(vec![(1, BY_ALIAS.to_owned())])).wait()),
+            "committed"
+        );
+    }
+}
+
+#[test]
+fn an_account_is_paid_once_under_all_its_ledgers_names() {
+    for (is_split, is_at_once) in [(false, false), (false, true), (true, false), (true, true)] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, escrow) = (scheme.banks[0], scheme.centre.escrow);
+        if is_split {
+            escrow.split("south", vec![(1, "west".to_owned())]).wait().unwrap();
+        } else {
+            connect(escrow, "ouest", scheme.ledgers[2]);
+        }
+        let other = order_to(BY_NUMBER, if is_split { "south" } else { "ouest" }, 1, 300);
+        bank.pay_row(order(BY_ALIAS, "cy@west", 300), None);
+        if !is_at_once {
+            world.run();
+        }
+        bank.pay_row(&other, None);
+        assert_eq!(scheme.balances(), [700, 1000, 1300]);
+        assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
+        let elsewhere = Order { account: 2, ..order_to("march/000000000000000c", "north", 1, 5) };
+        assert_eq!(fate(bank.pay_row(elsewhere, None).wait()), "committed");
+        assert_eq!(scheme.balances(), [705, 1000, 1300]);
+    }
+}
+
+#[test]
+fn a_row_is_refused_if_a_spare_hub_lacks_the_name_under_which_its_number_was_paid() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    connect(scheme.centre.escrow, "ouest", scheme.ledgers[2]);
+    scheme.banks[0].pay_row(order_to(BY_ALIAS, "ouest", 1, 300), None).wait().unwrap();
+    scheme.move_to_a_spare_hub();
+    assert_eq!(
+        fate(scheme.banks[0].pay_row(order_to(BY_NUMBER, "west", 1, 300), None).wait()),
+        "error: no_bank"
+    );
+}
+
+#[test]
+#[should_panic = "the payee got 600"]
+fn known_issue_a_name_that_has_passed_to_another_ledger_hides_its_rows() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+    scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None).wait().unwrap();
+    scheme.move_to_a_spare_hub();
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
+    _ = scheme.banks[0].pay_row(order_to(BY_NUMBER, "west", 1, 300), None).wait();
+    let paid = scheme.balances()[2] - OPENING;
+    assert_eq!(paid, 300, "the payee got {paid}");
+}

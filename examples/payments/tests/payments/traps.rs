@@ -25,6 +25,8 @@ fn work_goes_on_after_a_trap() {
     world.upgrade(north, "bank", faulty(bank::run, is_faulty.clone()), ()).unwrap();
     world.upgrade(centre, "hub", faulty(hub::run, is_faulty.clone()), ()).unwrap();
     scheme.queue("x", "bo@south", 1100, 0);
+    let queue = Some(Queueing { deadline: world.now() + 3 * A_WHILE, priority: 0 });
+    scheme.banks[0].pay(Order { queue, ..order("brief", "bo@south", 9000) }).wait().unwrap();
     world.advance(2 * A_WHILE);
     is_faulty.set(true);
     world.advance(HOUR / 12);

@@ -10,7 +10,10 @@ use super::{
     attempt::Part,
     links::{Link, unavailable},
 };
-use crate::wire::{MAX_LEGS, Move};
+use crate::{
+    Side,
+    wire::{MAX_LEGS, Move},
+};
 
 /// So many ledgers keep a try's sealed terms, unless their copies would have more legs than this in all.
 const MOST_KEEPERS: usize = 16;
@@ -153,6 +156,17 @@ impl Escrow {
         routes.parts[part].moves.push(leg);
         routes.sums[routes.parts[part].currency].1 += i128::from(leg.amount);
         Ok(part)
+    }
+
+    /// Every name that leads to this account, and those of `others` that lead nowhere.
+    pub(super) fn spellings(&self, side: &Side, mut others: Vec<String>) -> [Vec<String>; 2] {
+        let home = |name: &str| {
+            let link = self.find_link(self.keeper_of(name, side.account).as_deref().unwrap_or(name));
+            link.map(|it| it.address).filter(|it| !it.is_empty())
+        };
+        let own @ Some(_) = home(&side.ledger) else { return Default::default() };
+        others.retain(|it| home(it).is_none());
+        [self.links.iter().map(|it| it.0).filter(|it| home(it) == own).collect(), others]
     }
 
     pub(super) fn split_ledger(&mut self, ledger: &str, split: &Split) -> Result<()> {

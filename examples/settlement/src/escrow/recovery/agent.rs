@@ -38,6 +38,18 @@ impl EscrowAgent {
         })
     }
 
+    /// For a connected ledger. Every name that leads to this account, and those of `others` that lead nowhere.
+    pub fn names_of(
+        &self,
+        side: crate::Side,
+        others: Vec<String>,
+        own_name: String,
+        identity: u64,
+    ) -> Result<[Vec<String>; 2]> {
+        self.address_of(own_name.clone(), own_name, identity)?;
+        Ok(self.escrow.read(|escrow| escrow.spellings(&side, others.clone())))
+    }
+
     /// Whether it has pruned one of the calling ledger's tries after this one.
     pub fn has_pruned(&self, name: String, identity: u64, after: u64) -> Result<bool> {
         self.address_of(name.clone(), name.clone(), identity)?;
