@@ -50,6 +50,9 @@ pub struct Unended {
     pub reference: Option<String>,
 }
 
+/// A ledger's name, and the address that some escrow had for it, if that is known.
+pub type Meaning = (String, Option<String>);
+
 /// A leg at a ledger that is understood.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Move {

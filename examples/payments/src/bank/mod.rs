@@ -119,6 +119,9 @@ pub struct Bank {
     /// Each alias whose plainest spelling is not its key, after that spelling.
     #[map(name = "spellings")]
     spellings: Map<(String, String), ()>,
+    /// The address of each ledger that a payroll has paid, by the payroll's name, the ledger's and the escrow's.
+    #[map(name = "payroll_ledgers")]
+    payroll_ledgers: Map<(String, String, String), Promise<String>>,
     /// The latest of each hub.
     #[map(name = "surveys")]
     surveys: Map<String, survey::Survey>,
@@ -197,6 +200,7 @@ impl Companion for Bank {
             if line.amount < 0 {
                 self.see_order_paid(line);
                 self.see_row_paid(line);
+                escrow.inspect(|escrow| self.locate_payee(line, escrow));
             } else if let Some(payer) = line.payer.as_ref().filter(|_| escrow.is_some()) {
                 // The escrow may be gone by the time of a return.
                 _ = self.locate(&payer.ledger, *escrow, line.number);
@@ -286,6 +290,7 @@ impl Vat for Bank {
             spellings: Map::new(),
             payroll_payers: Map::new(),
             surveys: Map::new(),
+            payroll_ledgers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();

@@ -84,6 +84,27 @@ impl Bank {
         names.filter(|it| *it != ledger).collect()
     }
 
+    /// A spare hub may give the name to another ledger.
+    pub(super) fn locate_payee(&mut self, line: &Line, escrow: &String) {
+        if let (Some(name), Some(payee)) = (line.id.as_deref().and_then(payroll_of), &line.payee) {
+            let address = self.locate(&payee.ledger, Some(escrow), line.number);
+            self.payroll_ledgers.insert(&(name.to_owned(), payee.ledger.clone(), escrow.clone()), &address);
+        }
+    }
+
+    /// Each namesake, alone and with each address at which the payroll has paid it.
+    fn meanings(&self, row: &Payment) -> Vec<(String, Option<String>)> {
+        let (name, mut meanings) = (payroll_of(&row.id).unwrap_or_default(), Vec::new());
+        for ledger in self.namesakes(row) {
+            let known = self.payroll_ledgers.iter_from(&(name.to_owned(), ledger.clone(), String::new()));
+            let known = known.take_while(|(it, _)| it.0 == name && it.1 == ledger);
+            meanings
+                .extend(known.map(|(_, address)| (ledger.clone(), address.settled().and_then(Result::ok))));
+            meanings.push((ledger, None));
+        }
+        meanings
+    }
+
     /// Another row that was last sent to this one's payee.
     fn rival_of(&self, row: &Payment) -> Option<OrderKey> {
         let has_payee = |key: &OrderKey| self.orders.get(key).is_none_or(|it| it.payment.payee == row.payee);
@@ -183,7 +204,7 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
 
 /// The row under each name that leads to its payee's account.
 async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<Payment>> {
-    let asked = bank.read(|bank| bank.place.party.call("names_of", (hub, &row.payee, bank.namesakes(row))));
+    let asked = bank.read(|bank| bank.place.party.call("names_of", (hub, &row.payee, bank.meanings(row))));
     let answers: Vec<[Vec<String>; 2]> = answer(THE_LEDGER, RELAYED, asked).await?;
     let under =
         |ledger: &String| Payment { payee: Side { ledger: ledger.clone(), ..row.payee }, ..row.clone() };

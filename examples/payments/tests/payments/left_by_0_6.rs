@@ -378,3 +378,15 @@ fn what_0_6_took_after_a_backup_outlasts_a_restore_after_the_upgrade() {
         (vec![1], Some("error: id_used"), before)
     );
 }
+
+#[test]
+#[should_panic = "the payee got 600"]
+fn known_issue_a_name_that_has_passed_to_another_ledger_hides_a_row_of_0_6() {
+    let world = sandboxed();
+    let mut old = Old::new(&world);
+    connect(old.scheme.centre.escrow, "branch", old.scheme.ledgers[2]);
+    old.scheme.banks[0].pay(order_to("march/000000000000000a", "branch", 1, 300)).wait().unwrap();
+    world.advance(A_WHILE);
+    old.upgrade();
+    payrolls::respell_at_a_hub_with_another_branch(&mut old.scheme);
+}

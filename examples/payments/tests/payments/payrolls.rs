@@ -228,12 +228,15 @@ fn a_row_is_refused_if_a_spare_hub_lacks_the_name_under_which_its_number_was_pai
 }
 
 #[test]
-#[should_panic = "the payee got 600"]
-fn known_issue_a_name_that_has_passed_to_another_ledger_hides_its_rows() {
+fn a_name_that_has_passed_to_another_ledger_hides_no_row() {
     let world = World::new();
     let mut scheme = Scheme::new(&world);
     connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
     scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None).wait().unwrap();
+    respell_at_a_hub_with_another_branch(&mut scheme);
+}
+
+pub fn respell_at_a_hub_with_another_branch(scheme: &mut Scheme) {
     scheme.move_to_a_spare_hub();
     connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
     _ = scheme.banks[0].pay_row(order_to(BY_NUMBER, "west", 1, 300), None).wait();

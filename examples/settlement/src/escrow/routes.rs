@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Side,
-    wire::{MAX_LEGS, Move},
+    wire::{MAX_LEGS, Meaning, Move},
 };
 
 /// So many ledgers keep a try's sealed terms, unless their copies would have more legs than this in all.
@@ -158,14 +158,18 @@ impl Escrow {
         Ok(part)
     }
 
-    /// Every name that leads to this account, and those of `others` that lead nowhere.
-    pub(super) fn spellings(&self, side: &Side, mut others: Vec<String>) -> [Vec<String>; 2] {
+    /// Every name that leads to this account, and those of `others` that it lacks in that meaning.
+    pub(super) fn spellings(&self, side: &Side, others: &[Meaning]) -> [Vec<String>; 2] {
         let home = |name: &str| {
             let link = self.find_link(self.keeper_of(name, side.account).as_deref().unwrap_or(name));
             link.map(|it| it.address).filter(|it| !it.is_empty())
         };
         let own @ Some(_) = home(&side.ledger) else { return Default::default() };
-        others.retain(|it| home(it).is_none());
+        let has_moved = |name, address: &String| self.find_link(name).is_none_or(|it| it.address != *address);
+        let others = others.iter().filter(|(name, address)| {
+            home(name).is_none() || address.as_ref().is_some_and(|it| has_moved(name, it))
+        });
+        let others = others.map(|it| it.0.clone()).collect();
         [self.links.iter().map(|it| it.0).filter(|it| home(it) == own).collect(), others]
     }
 

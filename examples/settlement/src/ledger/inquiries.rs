@@ -70,7 +70,7 @@ pub(super) async fn names_of(
     this: Ref<Ledger>,
     hub: &str,
     side: &Side,
-    others: &[String],
+    others: &[crate::wire::Meaning],
 ) -> Result<Vec<[Vec<String>; 2]>> {
     let answers = this.read(|ledger| {
         let beside = ledger.connections.iter().filter(|((address, _), it)| {

@@ -626,7 +626,7 @@ impl Ledger {
         this: Ref<Self>,
         hub: String,
         side: crate::Side,
-        others: Vec<String>,
+        others: Vec<crate::wire::Meaning>,
     ) -> Result<Vec<[Vec<String>; 2]>> {
         inquiries::names_of(this, &hub, &side, &others).await
     }
