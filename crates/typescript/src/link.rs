@@ -104,7 +104,7 @@ fn link_code<'n>(link: &Link<'_, '_>, name_of: impl Fn(FileId) -> &'n str, bundl
     code
 }
 
-/// Hands the engine a module's stored classes, the values that are to be frozen, and the same by name.
+/// Hands the engine a module's stored classes, the values that are to be frozen, and its constants by name.
 fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
     let (file, mut classes, mut values) = (&types.sources.files[id], Vec::new(), Vec::new());
     let (mut code, mut constants) = (String::from("\n;"), Vec::new());
@@ -119,9 +119,9 @@ fn declarations(id: FileId, types: &Types<'_, '_>) -> String {
             Named::Class(_, class) => {
                 classes.extend(types.own(class).map(|class| format!("[{class}, {name}]")))
             }
+            Named::Constant(..) => constants.push(format!("{}: {name}", quoted(&constant_name(id, name)))),
             _ => {}
         }
-        constants.push(format!("{}: {name}", quoted(&constant_name(id, name))));
         values.push(name);
     }
     format!(

@@ -120,7 +120,7 @@ pub fn tail(receiver: Js, function: Js, arguments: Js) -> Js {
     let (Some(class), Some(Bound { method, .. })) = (class, bound) else {
         trap("tail() takes a method of an object of this vat, written out as in tail(object.method, …)")
     };
-    let arguments = write::row(arguments)
+    let arguments = write::write(arguments, Form::Stored)
         .and_then(|written| {
             Reader::of_written(written, Rules::Stored).fit(method.parameters, 0).map(|()| written)
         })

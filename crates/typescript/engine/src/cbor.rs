@@ -137,27 +137,6 @@ fn take_head(from: &mut Value<'_>) -> Option<(u8, Left)> {
     Some((first, Some(number)))
 }
 
-/// The first head's major type, its number and its length, and the least length for that number.
-fn first_head(mut from: Value<'_>) -> Option<(u8, u64, usize, usize)> {
-    let (whole, (first, number)) = (from.body.len(), take_head(&mut from)?);
-    let least = if number? < 24 { 0 } else { (8 - number?.leading_zeros() / 8).next_power_of_two() };
-    Some((first & 0xe0, number?, whole - from.body.len(), 1 + least as usize))
-}
-
-/// Writes the first head in the next wider form, and gives the bytes added. One with no number gets a version before it.
-pub fn widen(body: &mut Vec<u8>) -> usize {
-    let (major, number, length, least) =
-        first_head(Value { body, refs: &[] }).unwrap_or((TAG, VERSION_TAGS, 0, 3));
-    let bytes = least.next_power_of_two();
-    let wide = [&[major | (24 + bytes.trailing_zeros() as u8)], &number.to_be_bytes()[8 - bytes..]].concat();
-    body.splice(..length, wide);
-    1 + bytes - length
-}
-
-pub fn is_widened(value: Value<'_>) -> bool {
-    matches!(first_head(value), Some((BYTES | LIST | MAP | TAG, _, length, least)) if length > least)
-}
-
 fn half(bits: u64) -> f64 {
     let size = match (bits >> 10 & 31, (bits & 1023) as f64) {
         (0, fraction) => fraction * 2_f64.powi(-24),

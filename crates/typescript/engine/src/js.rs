@@ -161,7 +161,6 @@ pub type Function = fn(this: Js, arguments: &[Js]) -> Js;
 impl Js {
     pub const UNDEFINED: Self = Self(JS_UNDEFINED);
     pub const NULL: Self = Self(JS_NULL);
-    pub const LEAST: Self = Self(0);
 
     /// # Safety
     /// `value` is live.
@@ -178,13 +177,7 @@ impl Js {
         if value == JS_EXCEPTION { thrown() } else { Self(value) }
     }
 
-    /// # Safety
-    /// It is the address of an object that is never freed.
-    pub unsafe fn object_at(address: u32) -> Self {
-        Self(JS_MKVAL(JS_TAG_OBJECT, address as i32))
-    }
-
-    pub fn address(self) -> usize {
+    fn address(self) -> usize {
         self.0 as usize
     }
 

@@ -16,7 +16,6 @@ mod identity;
 mod js;
 mod keys;
 mod maps;
-mod marks;
 mod misfit;
 mod native;
 mod natives;

@@ -10,7 +10,7 @@ use crate::misfit::Misfit;
 use crate::native::Native;
 use crate::objects::{self, Object};
 use crate::program::{self, Field};
-use crate::read::Reader;
+use crate::read::{Reader, Rules};
 use crate::vat::Class;
 use crate::write::{self, Form, Writer};
 use crate::{history, keys};
@@ -83,16 +83,12 @@ impl Map {
     }
 
     fn value(&self, row: Value<'static>) -> Js {
-        self.sure("value", Reader::of_row(row).stored(self.class, self.field))
-    }
-
-    fn written(&self, value: Js) -> Result<Writer, Misfit> {
-        let mut writer = Writer::new(Form::Stored);
-        writer.versioned(value, self.field).map(|()| writer)
+        self.sure("value", Reader::new(row, Rules::Stored).stored(self.class, self.field))
     }
 
     fn row(&self, value: Js) -> Result<ValueBuf, Misfit> {
-        self.written(value).map(Writer::into_row)
+        let mut writer = Writer::new(Form::Stored);
+        writer.versioned(value, self.field).map(|()| writer.out)
     }
 
     /// A copy of an entry as an `update` has it now.
@@ -137,7 +133,7 @@ impl Map {
         matches!(
             (other.kind(), value.kind()),
             (Kind::Plain, Kind::Plain) | (Kind::Array, Kind::Array) | (Kind::Bytes, Kind::Bytes)
-        ) && self.written(other).ok().map(|it| it.out) != self.written(value).ok().map(|it| it.out)
+        ) && self.row(other).ok() != self.row(value).ok()
             && !all_parts(value).contains(&other)
     }
 

@@ -102,7 +102,7 @@ natives! {
     connect(hooks) { vat::HOOKS.set(hooks) }
     declare(id, constructor) { vat::CONSTRUCTORS.with_borrow_mut(|all| all.push((index(id), constructor))) }
     loadPackages(is_now) { vat::ARE_PACKAGES_LOADING.set(is_now == true.into()) }
-    nameConstant(value, holder, key) { identity::name_constant(value, holder, key.try_text().unwrap_or_default()) }
+    noteConstants(all) { identity::note_constants(all) }
     freeze(value) { write::freeze(value) }
     abort(message) { fault::abort(message.text()) as Js }
     trap(message) { trap(message.text()) as Js }

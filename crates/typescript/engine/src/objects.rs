@@ -102,11 +102,10 @@ pub fn save() {
             let mut writer = Writer::new(Form::Stored);
             writer.seen = seen;
             record.write(class, &mut writer);
-            seen = writer.seen.take();
-            let row = writer.into_row();
-            if row.as_value() != record.read {
-                history::sure(history::host().write(object.handle, row.as_value()));
+            if writer.out.as_value() != record.read {
+                history::sure(history::host().write(object.handle, writer.out.as_value()));
             }
+            seen = writer.seen;
         }
     }
     write::check_frozen_bytes();
@@ -152,7 +151,7 @@ impl Record {
     }
 
     fn read(class: &'static Class, row: Value<'static>) -> Result<Self, Misfit> {
-        let (mut record, mut reader) = (Self::blank(class, row, false), Reader::of_row(row));
+        let (mut record, mut reader) = (Self::blank(class, row, false), Reader::new(row, Rules::Stored));
         let Item::Map(mut left) = reader.item()? else { unreachable!("a record is a map") };
         let mut seen = vec![false; class.fields.len()];
         let sure = |field, value: Result<Js, Misfit>| {
@@ -175,7 +174,7 @@ impl Record {
         }
         for (place, field) in class.fields.iter().enumerate() {
             if field.key.is_none() && !seen[place] {
-                let default = read::read(class.default_rows[place], field.current(), Rules::Exact);
+                let default = read::read(class.defaults[place].as_value(), field.current(), Rules::Exact);
                 record.values[place].set(sure(field, default));
             }
         }
@@ -193,9 +192,9 @@ impl Record {
         }
         for &(name, value) in &self.unknown {
             writer.put(Item::Text(name));
-            let mut reader = Reader::of_row(self.read);
-            reader.from = value;
-            reader.copy(UNKNOWN, writer).unwrap_or_else(|error| abort(&error.of(name)));
+            Reader::new(value, Rules::Stored)
+                .copy(UNKNOWN, &mut writer.out)
+                .unwrap_or_else(|error| abort(&error.of(name)));
         }
     }
 }

@@ -4,16 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{Handle, Host, Value};
+use vatkeep_abi::{Handle, Host, Value, ValueBuf};
 
 use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
 use crate::js::Js;
-use crate::marks::Marks;
 use crate::misfit::{Misfit, Step, Why};
 use crate::program::{ClassId, Field, Literal, Type, TypeId, UNKNOWN};
 use crate::promises::{PROMISES, RESOLVERS};
 use crate::vat::{self, Class, type_of, vat};
-use crate::write::{Form, Writer};
 use crate::{compare, history, identity, objects, promises};
 
 pub const MAX_DEPTH: usize = 64;
@@ -39,7 +37,6 @@ type Choice = (TypeId, usize, &'static [u8]);
 pub struct Reader {
     pub from: Value<'static>,
     rules: Rules,
-    marks: Marks,
     /// This vat has just written the value, as a replay may not, so the check adds nothing to the history.
     is_written: bool,
     pub dropped: usize,
@@ -50,12 +47,7 @@ pub struct Reader {
 }
 
 pub fn read(from: Value<'static>, of: TypeId, rules: Rules) -> Result<Js, Misfit> {
-    let mut reader = Reader::new(from, rules);
-    if !reader.is_message() {
-        reader.marks = Marks::of(from);
-        reader.version()?;
-    }
-    if is_void(of) { Ok(Js::UNDEFINED) } else { reader.value(of) }
+    if is_void(of) { Ok(Js::UNDEFINED) } else { Reader::new(from, rules).value(of) }
 }
 
 /// Whether it is all of a result that no one looks at. As a part of a type, `void` is `undefined`.
@@ -98,19 +90,7 @@ fn left_off(list: &'static Type, count: usize) -> &'static [TypeId] {
 
 impl Reader {
     pub fn new(from: Value<'static>, rules: Rules) -> Self {
-        Self {
-            from,
-            rules,
-            marks: Marks::default(),
-            is_written: false,
-            dropped: 0,
-            path: Vec::new(),
-            choices: BTreeMap::new(),
-        }
-    }
-
-    pub fn of_row(row: Value<'static>) -> Self {
-        Self { marks: Marks::of(row), ..Self::new(row, Rules::Stored) }
+        Self { from, rules, is_written: false, dropped: 0, path: Vec::new(), choices: BTreeMap::new() }
     }
 
     pub fn of_written(written: Value<'static>, rules: Rules) -> Self {
@@ -151,7 +131,7 @@ impl Reader {
         for step in version..field.versions.len() - 1 {
             let steps = vat().classes[field.declared_by].constructor.get("migrations").get(&field.name);
             let migrated = history::without_host(|| steps.item(step as u32).call(&[value]));
-            let written = crate::write::row(migrated)?;
+            let written = crate::write::write(migrated, crate::write::Form::Stored)?;
             value = read(written, field.versions[step + 1], Rules::Exact)?;
         }
         Ok(value)
@@ -338,47 +318,37 @@ impl Reader {
 
     /// What its type declares of a value that fits.
     pub fn trim(mut self, of: TypeId) -> Value<'static> {
-        let mut out = Writer::new(Form::Message);
+        let mut out = ValueBuf::default();
         self.copy(of, &mut out).ok().expect("it fits");
-        crate::write::leak(out.out)
+        crate::write::leak(out)
     }
 
     /// Takes one value, which fits, and writes what its type declares of it.
-    pub fn copy(&mut self, of: TypeId, out: &mut Writer) -> Result<(), Misfit> {
+    pub fn copy(&mut self, of: TypeId, out: &mut ValueBuf) -> Result<(), Misfit> {
         let wanted = type_of(of);
         if let Type::Union(variants) = wanted {
             return self.choose(of, variants, 0).and_then(|choice| self.copy(choice.0, out));
         }
-        let (at, item, start, mut count) = (self.from.body, self.item()?, out.out.body.len(), 0);
-        if let Item::List(_) | Item::Map(_) | Item::Bytes(_) = item {
-            out.mark(|| self.marks.name_at(at));
-        }
+        let (item, start, mut count) = (self.item()?, out.body.len(), 0);
         let (Item::List(mut left) | Item::Map(mut left)) = item else {
-            out.put(item);
+            cbor::put(out, item);
             return if let Item::Version(_) = item { self.copy(of, out) } else { Ok(()) };
         };
-        let stated = left;
-        out.put(item);
-        let first_part = out.out.body.len();
         while cbor::has_more(&mut self.from, &mut left) {
             let of = if let Item::List(_) = item {
                 item_type(wanted, count)
             } else {
                 let key = Self::new(self.from, self.rules).item()?;
-                property_type(wanted, self.key()?).map(|it| it.0).inspect(|_| out.put(key))
+                property_type(wanted, self.key()?).map(|it| it.0).inspect(|_| cbor::put(out, key))
             };
             match of {
                 Some(of) => self.copy(of, out).map(|()| count += 1)?,
                 None => self.fit(UNKNOWN, 0)?,
             }
         }
-        let (out, count) = (&mut out.out, stated.map(|_| count as u64));
-        if count != stated {
-            let parts = out.body.split_off(first_part);
-            out.body.truncate(start);
-            cbor::put(out, Item::Map(count));
-            out.body.extend(parts);
-        }
+        let (parts, count) = (out.body.split_off(start), left.map(|_| count as u64));
+        cbor::put(out, if let Item::List(_) = item { Item::List(count) } else { Item::Map(count) });
+        out.body.extend(parts);
         cbor::end_map(out, count);
         Ok(())
     }
@@ -393,8 +363,7 @@ impl Reader {
             Type::Undefined | Type::Void => return self.fit(UNKNOWN, 0).map(Js::from),
             _ => {}
         }
-        let (at, item) = (self.from.body, self.item()?);
-        let made = match item {
+        let made = match self.item()? {
             Item::Integer(integer) if matches!(wanted, Type::BigInt | Type::Literal(Literal::BigInt(_))) => {
                 big(integer)
             }
@@ -432,8 +401,8 @@ impl Reader {
             }
             item => plain(item, of),
         };
-        if matches!(item, Item::List(_) | Item::Map(_) | Item::Bytes(_)) && !self.is_message() {
-            identity::name_copy(made, self.marks.name_at(at));
+        if made.is_object() && !self.is_message() {
+            identity::note_copy(made);
         }
         Ok(made)
     }

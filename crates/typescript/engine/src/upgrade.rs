@@ -167,7 +167,7 @@ impl Saved {
             if field.key.is_none() && (before.is_none() || relied_on.is_some()) {
                 let mut tagged = Writer::new(Form::Stored);
                 tagged.put(Item::Version(field.versions.len() - 1));
-                self.defaults.push((place.clone(), [tagged.out.body, default.body.to_vec()].concat()));
+                self.defaults.push((place.clone(), [tagged.out.body, default.body.clone()].concat()));
             }
             if is_listed(&waivers.unchecked, &place) {
                 continue;
@@ -177,14 +177,16 @@ impl Saved {
                 check_inherited(&old.schema, was, before, bound.id, field)?;
             } else {
                 types.add_place(&place)?;
-                if field.key.is_none() && read::read(*default, field.current(), Rules::Exact).is_err() {
+                if field.key.is_none()
+                    && read::read(default.as_value(), field.current(), Rules::Exact).is_err()
+                {
                     let at = &field.place;
                     return Err(format!(
                         "`{place}` ({at}) is new, so make it optional, or give it a constant first value"
                     ));
                 }
             }
-            if relied_on.is_some_and(|was| migrated(was, field) != Some(*default)) {
+            if relied_on.is_some_and(|was| migrated(was, field) != Some(default.as_value())) {
                 return Err(format!(
                     "`{place}` has another first value, which would change the records that lack it"
                 ));

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use vatkeep_abi::Value;
+use vatkeep_abi::ValueBuf;
 
 use crate::js::{self, Atom, Js};
 use crate::program::{self, ClassId, Field, Method, Modules, Program, Type, TypeId};
@@ -20,9 +20,7 @@ pub struct Class {
     pub fields: &'static [Field],
     pub field_keys: Vec<Atom>,
     /// What each field is in a record that lacks it.
-    pub defaults: Vec<Value<'static>>,
-    /// The same, with their marks.
-    pub default_rows: Vec<Value<'static>>,
+    pub defaults: Vec<ValueBuf>,
     pub methods: Vec<Bound>,
 }
 
@@ -148,11 +146,11 @@ fn bind(program: &'static Program, id: ClassId) -> Class {
     let (_, constructor) = declared.expect("each class's module has run");
     let prototype = constructor.get("prototype");
     let default = |field: &Field| {
+        let mut writer = write::Writer::new(write::Form::Stored);
         let value = field.default.as_deref().map(js::constant).into();
-        let both = write::write(value, write::Form::Stored).and_then(|plain| Ok((plain, write::row(value)?)));
-        both.unwrap_or_else(|error| fault::abort(&error.at_field(&class.name, field)))
+        writer.value(value).unwrap_or_else(|error| fault::abort(&error.at_field(&class.name, field)));
+        writer.out
     };
-    let (defaults, default_rows) = class.fields.iter().map(default).unzip();
     let bound = |method: &'static Method| Bound {
         method,
         key: Atom::new(&method.name),
@@ -166,8 +164,7 @@ fn bind(program: &'static Program, id: ClassId) -> Class {
         prototype,
         fields: &class.fields,
         field_keys: class.fields.iter().map(|field| Atom::new(&field.name)).collect(),
-        defaults,
-        default_rows,
+        defaults: class.fields.iter().map(default).collect(),
         methods: program.methods[id].iter().map(bound).collect(),
     }
 }

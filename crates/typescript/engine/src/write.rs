@@ -7,11 +7,10 @@ use vatkeep_abi::{Value, ValueBuf};
 
 use crate::cbor::{self, Integer, Item, MAX_SAFE_INTEGER};
 use crate::js::{Js, Kind, Property};
-use crate::marks::Runs;
 use crate::misfit::{Misfit, Step, Why};
 use crate::program::{Field, TypeId};
 use crate::read::{MAX_DEPTH, Reader, Rules};
-use crate::{fault, identity, promises, read, vat};
+use crate::{fault, promises, read, vat};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
@@ -23,7 +22,6 @@ pub enum Form {
 pub struct Writer {
     pub out: ValueBuf,
     form: Form,
-    runs: Runs,
     /// The objects and arrays that have been written, if none may be written twice.
     pub seen: Option<BTreeSet<Js>>,
 }
@@ -38,13 +36,6 @@ pub fn write(value: Js, form: Form) -> Result<Value<'static>, Misfit> {
     Ok(leak(writer.out))
 }
 
-/// In the stored form, with its marks.
-pub fn row(value: Js) -> Result<Value<'static>, Misfit> {
-    let mut writer = Writer::new(Form::Stored);
-    writer.value(value)?;
-    Ok(leak(writer.into_row()))
-}
-
 /// A result, which must be of its declared type.
 pub fn message(value: Js, of: TypeId) -> Result<Value<'static>, Misfit> {
     read::trimmed(write(value, Form::Message)?, of)
@@ -52,23 +43,7 @@ pub fn message(value: Js, of: TypeId) -> Result<Value<'static>, Misfit> {
 
 impl Writer {
     pub fn new(form: Form) -> Self {
-        Self {
-            out: ValueBuf { body: Vec::with_capacity(64), refs: Vec::new() },
-            form,
-            runs: Runs::default(),
-            seen: None,
-        }
-    }
-
-    /// An object, an array or bytes begin here.
-    pub fn mark(&mut self, name: impl FnOnce() -> identity::Name) {
-        if self.form == Form::Stored {
-            self.runs.note(self.out.body.len(), name());
-        }
-    }
-
-    pub fn into_row(self) -> ValueBuf {
-        self.runs.mark(self.out)
+        Self { out: ValueBuf { body: Vec::with_capacity(64), refs: Vec::new() }, form, seen: None }
     }
 
     pub fn put(&mut self, item: Item<'_>) {
@@ -132,7 +107,7 @@ impl Writer {
             if depth >= MAX_DEPTH {
                 return refuse("holds itself, or is nested over 64 deep");
             }
-            self.mark(|| identity::name_of(value));
+            // No one can tell two copies of a frozen value from one.
             if self.seen.as_mut().is_some_and(|seen| !seen.insert(value)) && !is_frozen(value) {
                 return refuse("is also stored in another place, and would come back as two; store a copy");
             }

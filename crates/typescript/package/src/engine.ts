@@ -28,7 +28,7 @@ interface Engine {
   declare(id: number, type: unknown): void;
   /** Stops the clock at 0 while this is true. */
   loadPackages(isNow: boolean): void;
-  nameConstant(value: unknown, holder: unknown, key: string): void;
+  noteConstants(all: unknown[]): void;
   freeze(value: unknown): void;
   /** Both end the crank. `trap` adds the stack. */
   abort(message: string): never;

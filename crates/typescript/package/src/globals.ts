@@ -91,6 +91,20 @@ const isIterator = (value: object): boolean =>
 
 const isObject = (value: unknown): boolean => Object(value) === value;
 
+/** A lookup by hash would miss a constant's stored copy, where a comparison traps. */
+function compareKeysOnLookup(collection: Map<unknown, unknown> | Set<unknown>): void {
+  const keys = [...collection.keys()].filter(isObject);
+  const has = collection.has.bind(collection);
+  for (const name of ["get", "has"].filter((name) => keys.length > 0 && name in collection)) {
+    const lookUp = Reflect.get(collection, name) as (key: unknown) => unknown;
+    const value = (key: unknown): unknown => {
+      if (isObject(key) && !has(key)) keys.includes(key);
+      return lookUp.call(collection, key);
+    };
+    Reflect.defineProperty(collection, name, { value });
+  }
+}
+
 /** A package's objects are left alone, since they may keep caches. */
 function freezeConstants(): void {
   const own = new Set<unknown>([null, Object.prototype, Array.prototype]);
@@ -98,17 +112,9 @@ function freezeConstants(): void {
     if (typeof value === "function" && Reflect.get(value, "fileName") !== "node_modules")
       own.add(value).add(value.prototype);
   }
-  const all = new Set<unknown>();
-  function reach(value: unknown, holder?: object, key?: unknown): void {
-    if (!isObject(value) || all.has(value)) return;
-    all.add(value);
-    engine.nameConstant(value, holder, isObject(key) ? "" : String(key));
-  }
-  // Stored data has these names, so they leave out the number of the file, which an upgrade may change.
-  for (const [name, value] of Object.entries(byName)) reach(value, undefined, name.split(".")[1]);
-  for (const value of constants) reach(value, undefined, "default");
-  for (const { get } of hidden) reach(get());
+  const all = new Set([...constants, ...hidden.map(({ get }) => get())]);
   for (const value of all as Set<object>) {
+    if (Object(value) !== value) continue;
     const buffer = ArrayBuffer.isView(value) ? value.buffer : value;
     if (buffer instanceof ArrayBuffer) {
       engine.freeze(value instanceof Uint8Array ? value : new Uint8Array(buffer));
@@ -124,19 +130,17 @@ function freezeConstants(): void {
     const isOwn = typeof value === "function" ? own.has(value) : own.has(prototype) || all.has(prototype);
     if (changers.length === 0 && !isOwn) continue;
     if (value instanceof Map || value instanceof Set) {
-      let place = 0;
-      value.forEach((item: unknown, key: unknown) => {
-        reach(key, value, place++);
-        reach(item, value, isObject(key) ? -place : key);
-      });
+      value.forEach((item: unknown, key: unknown) => all.add(item).add(key));
+      compareKeysOnLookup(value);
     }
     for (const key of Reflect.ownKeys(value)) {
       if (typeof value !== "function" || key !== "prototype")
-        reach(Object.getOwnPropertyDescriptor(value, key)?.value, value, key);
+        all.add(Object.getOwnPropertyDescriptor(value, key)?.value);
     }
     for (const name of changers) Reflect.defineProperty(value, name, { value: refuseChange });
     Object.freeze(value);
   }
+  engine.noteConstants([...all].filter(isObject));
 }
 
 const remove = (names: string[]): void => names.forEach((name) => Reflect.deleteProperty(globalThis, name));
