@@ -113,7 +113,7 @@ impl VatStep<'_> {
             member if member == self.past.party().id => {
                 self.vats.by_name.get(&*granted.vat).copied().map(Queue::Vat)
             }
-            member => self.peers.present(member).filter(|_| self.past.is_member(member)).map(Queue::Outbox),
+            member => self.peers.present(member).map(Queue::Outbox),
         }
     }
 
