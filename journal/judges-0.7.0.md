@@ -27,7 +27,7 @@ The drill now needs a settlement, and a fault of its own escrow's kernel that ca
 `mixed-versions` passed against 0.6.0 with one copy and with three. Two things were seen in `upgrade`:
 
 - The program of 0.6 still opens a store that 0.7 has written, so it needs `--same-format`. No claim broke in 2 s back on 0.6, with vats of 0.6.
-- A ledger that is restored from a backup of 0.6 refuses a cursor of 0.7 with no `resume`. That breaks the trade, and is a known issue.
+- A ledger that is restored from a backup of 0.6 refused a cursor of 0.7 with no `resume`. That broke the trade, and [is fixed](bugs/backup-of-0-6-refused-a-later-cursor.md).
 
 ## A second reading of the later changes to tests
 

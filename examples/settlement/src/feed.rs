@@ -93,12 +93,15 @@ struct Place {
     branches: Vec<Branch>,
 }
 
-const FILTERED: &str = "_filtered";
+/// Both are written as branches that start after every row, since a restore may bring back a module of 0.6 to read them.
+const FILTERED: &str = "-0.999999999999999998";
+const SOURCE_START: &str = ".999999999999999999";
 const FOREIGN: &str = "this cursor is from another vat's pages";
 
 /// Tells this vat's cursors from another's.
 fn source() -> String {
-    format!("_{:08x}", siphasher::sip::SipHasher24::new().hash(vatkeep_sdk::address().as_bytes()) as u32)
+    let hash = siphasher::sip::SipHasher24::new().hash(vatkeep_sdk::address().as_bytes());
+    format!("-{}{SOURCE_START}", hash as u32)
 }
 
 impl Cursor {
@@ -114,7 +117,7 @@ impl Cursor {
 
 impl Place {
     fn parse(text: &str) -> Option<Self> {
-        let mut parts = text.split('_').next()?.split('-');
+        let mut parts = text.split('-');
         let (number, time) = (parts.next()?.parse().ok()?, parts.next()?);
         let (at, behind) = time.split_once('.').unwrap_or((time, "0"));
         let stamp = Stamp(Time(at.parse().ok()?), behind.parse().ok()?);
@@ -219,7 +222,9 @@ impl Feed {
             own.push((incarnation(), self.tip.last));
         }
         let Place { number, stamp: Stamp(at, behind), branches } = match *cursor {
-            Cursor::Text(ref text) if text.contains('_') && !text.contains(&source()) => bail!("{FOREIGN}"),
+            Cursor::Text(ref text) if text.contains(SOURCE_START) && !text.contains(&source()) => {
+                bail!("{FOREIGN}")
+            }
             Cursor::Text(ref text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
             Cursor::Number(number) => {
                 // A history that wrote no row before its backup has left no branch.

@@ -37,8 +37,7 @@ fn a_file_and_a_large_deal_that_0_6_began_end_after_either_order_of_upgrades() {
 }
 
 #[test]
-#[should_panic = "this cursor is not the `next` of a page"]
-fn known_issue_a_ledger_on_a_backup_of_0_6_does_not_say_where_a_later_cursor_parts() {
+fn a_ledger_on_a_backup_of_0_6_says_where_a_later_cursor_parts() {
     let world = sandboxed();
     let market = Market::new(&world, ESCROW_0_6, LEDGER_0_6);
     let (bank, ledger) = (market.banks[1], market.ledgers[1]);
