@@ -48,8 +48,8 @@ fn own_recipients(
 ) -> Result<Vec<Recipient>> {
     ensure!(!history.is_some_and(History::has_unsaved_key), UNSAVED_KEY);
     let mut copies = dir.recipients_of_copies()?;
-    copies.retain(|(key, _)| own_keys.contains(key) && !history.is_some_and(|it| it.is_replaced(*key)));
-    let copies = copies.into_iter().map(|(_, recipient)| recipient);
+    copies.retain(|(key, ..)| own_keys.contains(key) && !history.is_some_and(|it| it.is_replaced(*key)));
+    let copies = copies.into_iter().map(|(_, recipient, _)| recipient);
     Ok(dir.next_key().ok().flatten().iter().chain([key]).map(keys::recipient).chain(copies).collect())
 }
 
@@ -93,12 +93,16 @@ impl Shared {
         keys::recipient(&self.members().key).to_string()
     }
 
-    pub fn save_recipient(&self, key: PublicKey, recipient: String) {
+    pub fn save_recipient(self: &Arc<Self>, copy: u64, key: PublicKey, recipient: String) {
         static SAVING: std::sync::Mutex<()> = std::sync::Mutex::new(());
-        let dir = self.dir.clone();
+        let shared = self.clone();
         self.side.spawn_blocking(move || {
             let _one_at_a_time = lock(&SAVING);
-            dir.note_recipient(key, &recipient).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            let is_latest = shared.outlets.keys.borrow().get(&copy) == Some(&key);
+            if is_latest && let Ok(recipient) = recipient.parse() {
+                let noted = shared.dir.note_recipient(copy, &shared.other_copies(), key, recipient);
+                noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            }
         });
     }
 

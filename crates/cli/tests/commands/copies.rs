@@ -415,7 +415,9 @@ async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_
     let early = std::io::BufReader::new(std::fs::File::open(early).unwrap());
     assert!(thiefs.open_backup(early, None).is_err(), "the old key opens it");
     copies[0].ok(format_args!("member set k0 --withdraw-key {old}")).await;
-    let (third, known) = (copies[2].ok("key show").await, copies[0].0.join("backup.recipients"));
+    std::fs::copy(copies[2].0.join("key.pem"), stolen.path().join("key.pem")).unwrap();
+    let (third, known) = (copies[2].ok("key prepare").await, copies[0].0.join("backup.recipients"));
+    eventually("it switched again", async || copies[2].run("key switch --yes").await.code == Some(0)).await;
     eventually("it was saved", async || std::fs::read_to_string(&known).is_ok_and(|it| it.contains(&third)))
         .await;
     network.slots().into_iter().for_each(|slot| network.kill(slot));
@@ -423,6 +425,8 @@ async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_
     let file = network.root().join("saved");
     copies[0].ok(format_args!("backup {file:?} --yes")).await;
     copies[2].ok(format_args!("restore {file:?} --yes")).await;
+    let file = std::io::BufReader::new(std::fs::File::open(file).unwrap());
+    assert!(thiefs.open_backup(file, None).is_err(), "another copy's replaced key opens it");
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use crate::{Dir, Key, PublicKey, files};
 
 /// Has a line for each earlier key: its public half, and what opens its backups.
 const EARLIER_KEYS: &str = "backup.keys";
-/// Has a line for each key that another copy has had: its public half, and what seals backups for it.
+/// Has a line for each other copy's key: its public half, what seals backups for it, and the copy's number unless 0.6 wrote it.
 const RECIPIENTS: &str = "backup.recipients";
 const MAGIC: &[u8] = b"age-encryption.org/";
 
@@ -56,24 +56,43 @@ impl Dir {
         pairs(&self.earlier_backup_keys()?).with_context(|| format!("{EARLIER_KEYS} is damaged"))
     }
 
-    pub(super) fn recipients_of_copies(&self) -> Result<Vec<(PublicKey, Recipient)>> {
+    pub(super) fn recipients_of_copies(&self) -> Result<Vec<(PublicKey, Recipient, Option<u64>)>> {
         let path = self.path().join(RECIPIENTS);
         let text = if files::exists(&path)? { files::read_text(&path)? } else { String::new() };
-        pairs(&text).with_context(|| format!("{RECIPIENTS} is damaged; delete it, and restart this copy"))
+        let parse = |line: &str| {
+            let mut words = line.split_whitespace();
+            Some((
+                words.next()?.parse().ok()?,
+                words.next()?.parse().ok()?,
+                words.next().map(str::parse).transpose().ok()?,
+            ))
+        };
+        let all: Option<_> = text.lines().map(parse).collect();
+        all.with_context(|| format!("{RECIPIENTS} is damaged; delete it, and restart this copy"))
     }
 
-    /// Another copy has that key, and may be away when a backup is made.
-    pub(crate) fn note_recipient(&self, key: PublicKey, recipient: &str) -> Result<()> {
-        let known = self.recipients_of_copies()?;
-        if key == self.key()?.public() || known.iter().any(|(its, _)| *its == key) {
+    /// That one of the `others` now has this key, and may be away when a backup is made.
+    pub(crate) fn note_recipient(
+        &self,
+        copy: u64,
+        others: &[u64],
+        key: PublicKey,
+        recipient: Recipient,
+    ) -> Result<()> {
+        let mut known = self.recipients_of_copies()?;
+        let is_unrotated = known.is_empty() && key == self.key()?.public();
+        if is_unrotated || known.iter().any(|(its, _, owner)| (*its, *owner) == (key, Some(copy))) {
             return Ok(());
         }
-        let lines: String = known.iter().map(|(key, recipient)| format!("{key} {recipient}\n")).collect();
-        files::write_file(
-            &self.path().join(RECIPIENTS),
-            format!("{lines}{key} {recipient}\n").as_bytes(),
-            0o600,
-        )
+        known.retain(|(its, _, owner)| owner.map_or(*its != key, |owner| owner != copy));
+        known.push((key, recipient, Some(copy)));
+        if others.iter().all(|other| known.iter().any(|(.., owner)| *owner == Some(*other))) {
+            known.retain(|(.., owner)| owner.is_some());
+        }
+        let lines = String::from_iter(known.iter().map(|(key, recipient, owner)| {
+            format!("{key} {recipient} {}\n", owner.map(|it| it.to_string()).unwrap_or_default())
+        }));
+        files::write_file(&self.path().join(RECIPIENTS), lines.as_bytes(), 0o600)
     }
 
     /// Call it before the present key is replaced, or with the directory of a new copy.

@@ -238,7 +238,7 @@ impl Shared {
             lock(&self.roster.state).saved_keys.insert(*copy, saved_keys);
             if let Some((key, recipient)) = key {
                 self.outlets.keys.send_modify(|keys| _ = keys.insert(*copy, key));
-                self.save_recipient(key, recipient);
+                self.save_recipient(*copy, key, recipient);
             }
         }
         if let Some((copy, url)) = client_url
