@@ -18,6 +18,8 @@ pub const TERM: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// With their pauses, these take 20 s.
 const MOST_LOOKS: u32 = 11;
+/// Its pause is 82 s.
+const SLOWEST_LOOK: u32 = 13;
 
 const UNLISTED_ADVICE: &str = "The arbiter may lack deals that a version before 0.6 opened, and would pay them again, so it opens \
     none. Call `exclude` with their settlements' IDs, which are in the ledgers' statements and holds, or with `[]` if it has them all.";
@@ -317,8 +319,24 @@ impl Arbiter {
     /// Answers once the money has moved.
     pub async fn outcome(this: Ref<Self>, id: String) -> Result<Promise<Status>> {
         let attempt = this.read(|arbiter| arbiter.find(&id).map(|open| open.attempt))?;
+        tail!(Self::await_outcome(this, id, attempt, 0))
+    }
+
+    /// After a restore the escrow has no way left to answer, so it is asked ever less often, and again at the verdict.
+    async fn await_outcome(this: Ref<Self>, id: String, attempt: u64, looks: u32) -> Result<Promise<Status>> {
         let asked = ask_again(this, &id, attempt).await?;
-        asked.map_or_else(|| this.read(|arbiter| Ok(arbiter.find_attempt(&id, attempt)?.outcome)), Ok)
+        let Open { outcome, when, .. } = this.read(|arbiter| arbiter.find_attempt(&id, attempt))?;
+        let Some(asked) = asked else { return Ok(outcome) };
+        if !asked.await.is_ok_and(|it| it.outcome == Outcome::Pending && it.in_doubt.is_empty()) {
+            return Ok(asked);
+        }
+        let (pause, mut looks) = (Duration::from_millis(10 << looks), SLOWEST_LOOK.min(looks + 1));
+        match when.filter(|it| it.settled().is_none()) {
+            Some(when) if timeout(pause, when).await.is_ok() => looks = 0,
+            Some(_) => {}
+            None => sleep(pause).await,
+        }
+        tail!(Self::await_outcome(this, id, attempt, looks))
     }
 
     fn find(&self, id: &str) -> Result<Open> {

@@ -330,12 +330,15 @@ fn a_funded_deal_waits_for_its_ruling_or_its_term_through_a_restore_of_the_escro
         assert!(status().funded, "{lost}: {:?}", status());
         escrow.open_without("directory").wait().unwrap();
         arbiter.connect(escrow.desk().wait().unwrap()).wait().unwrap();
+        let awaited = arbiter.outcome("bell");
+        world.advance(Duration::from_secs(600));
         match ruling {
             Some(ruling) => arbiter.rule("bell", ruling, "-").wait().unwrap(),
             None => world.advance(DAY + Duration::from_secs(60)),
         }
         let outcome = if ruling == Some(Ruling::Release) { Outcome::Committed } else { Outcome::Refunded };
         assert_eq!(status().outcome, outcome);
+        assert_eq!(awaited.wait().unwrap().outcome, outcome);
     }
 }
 
