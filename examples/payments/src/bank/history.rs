@@ -145,10 +145,16 @@ pub struct History {
     /// By account and end, for each account whose times have fallen.
     #[map(name = "runs")]
     runs: Map<(u64, u64), Run>,
+    /// A random mark for each history that has added lines, by its first number.
+    #[map(name = "marks")]
+    marks: Map<u64, u64>,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
     is_after_gap: bool,
+    /// The incarnation of the last mark.
+    #[serde(default, rename = "marked_in")]
+    marked_in: u64,
 }
 
 #[methods]
@@ -156,6 +162,9 @@ impl History {}
 
 impl History {
     pub(super) fn add(&mut self, line: &Line, escrow: Option<&String>, legs: Option<u32>) {
+        if std::mem::replace(&mut self.marked_in, incarnation()) != incarnation() {
+            self.marks.insert(&line.number, &random());
+        }
         if line.amount > 0 && legs >= Some(4) {
             self.wide.insert(&line.number, &());
         }
@@ -202,14 +211,20 @@ impl History {
         lines.map_while(move |((its, time, _), line)| (its == account).then_some((time, line)))
     }
 
+    /// A restore may give a line its old number and time, with other lines before it. So a cursor names its line's history.
+    fn cursor(&self, time: Time, number: u64) -> String {
+        let mark = self.marks.iter().take_while(|(first, _)| *first <= number).last();
+        format!("{}-{number}{}", time.0, mark.map_or(String::new(), |(_, mark)| format!(".{mark:x}")))
+    }
+
     fn place_of(&self, account: u64, period: Period, after: Option<&str>) -> Result<Place> {
         period.since.map(|since| self.check_kept(since)).transpose()?;
-        let (time, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
+        let (time, number) = after.and_then(|it| it.split('.').next()).map_or(Ok((0, 0)), parse_cursor)?;
         let first_kept = self.by_number.iter().next().map_or(u64::MAX, |(first, _)| first);
-        if after.is_some()
-            && number >= first_kept
-            && self.by_number.get(&number) != Some((account, Time(time)))
-        {
+        if after.is_some_and(|after| {
+            after != self.cursor(Time(time), number)
+                || number >= first_kept && self.by_number.get(&number) != Some((account, Time(time)))
+        }) {
             return Err(refusal(
                 "bad_cursor",
                 "this cursor is another account's, or from before a restore; begin again",
@@ -320,7 +335,7 @@ pub(super) async fn statement(
     let (mut lines, wanted, began) = (Vec::new(), crate::page_rows(limit) + 1, state());
     while let Some(place) = next {
         let (found, rest) = history.read(|it| it.search(account, period, place, wanted - lines.len()));
-        lines.extend(found.into_iter().map(|(time, line)| (format!("{}-{}", time.0, line.number), line)));
+        lines.extend(found.into_iter().map(|(time, line)| ((time, line.number), line)));
         next = rest.filter(|_| lines.len() < wanted);
         if next.is_some() {
             sleep(Duration::ZERO).await;
@@ -330,6 +345,7 @@ pub(super) async fn statement(
         return Err(crate::for_now("unavailable", "the bank was pruned or restored meanwhile"));
     }
     let Page { rows, next, more } = Page::of(lines.into_iter(), limit);
+    let next = next.map(|(time, number)| history.read(|it| it.cursor(time, number)));
     Ok(Statement { rows, next, more, whole_since: began.1 })
 }
 

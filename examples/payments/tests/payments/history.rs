@@ -88,3 +88,32 @@ fn a_statements_cursor_from_a_lost_history_or_another_account_is_refused() {
     assert!(after_lost == Ok(2) || after_lost == Err("error: bad_cursor".into()), "{after_lost:?}");
     assert_eq!(rest(2, &shared), Err("error: bad_cursor".into()));
 }
+
+#[test]
+fn a_statements_cursor_skips_no_line_if_a_restore_reorders_those_around_its_own() {
+    let mut refused = 0;
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let centres = [(); 3].map(|()| {
+            scheme.move_to_a_spare_hub();
+            scheme.centre
+        });
+        let backups = scheme.back_up(SOUTH);
+        for nth in order {
+            let Centre { escrow, tellers, .. } = centres[nth];
+            let legs = vec![Leg::new(tellers[0], 1, -1), Leg::new(tellers[1], 1, 1)];
+            assert!(escrow.settle(Settlement::new(nth.to_string(), legs)).wait().unwrap().applied);
+        }
+        let first = scheme.banks[1].statement(1, None, None, Some(3)).wait().unwrap();
+        scheme.restore(&backups);
+        match scheme.banks[1].statement(1, None, first.next, None).wait() {
+            Ok(rest) => assert_eq!(rest.rows[0].id, Some(order[2].to_string()), "a line was skipped"),
+            Err(error) => {
+                assert_eq!(code(error), "error: bad_cursor");
+                refused += 1;
+            }
+        }
+    }
+    assert!(refused > 0);
+}
