@@ -23,6 +23,21 @@ pub enum Cursor {
     Text(String),
 }
 
+/// Whose rows a reader shows. A webhook's key is made from this.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Source {
+    pub address: String,
+    /// When the vat was upgraded from version 0.6, if it was.
+    pub upgraded: Option<Time>,
+}
+
+impl Source {
+    pub fn here(upgraded: Option<Time>) -> Self {
+        Self { address: vatkeep_sdk::address(), upgraded }
+    }
+}
+
 /// The data of the error that refuses a cursor from a history that was lost.
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -141,6 +156,11 @@ impl Feed {
 
     pub fn pruned(&self) -> u64 {
         self.tip.pruned
+    }
+
+    /// No row so far has a later time.
+    pub fn horizon(&self) -> Time {
+        self.tip.latest.max(now())
     }
 
     /// Than that of the latest row.

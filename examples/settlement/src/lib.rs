@@ -22,7 +22,7 @@ pub use escrow::{
     FileStatus, Filter, ItemOutcome, Label, Leg, LegResolution, Outcome, Payer, Payment, PaymentFile,
     Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
-pub use feed::{Cursor, Parted, Pruned};
+pub use feed::{Cursor, Parted, Pruned, Source};
 pub use id::{deal_id, deal_name, earlier_deal_name};
 pub use ledger::{
     Acceptance, Balance, Controls, Entry, Freeze, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls,

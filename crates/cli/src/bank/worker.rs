@@ -16,7 +16,11 @@ use tokio::task::{AbortHandle, JoinSet};
 use vatkeep_client::{Client, Code, Error, Ref, settlement::Page};
 use vatkeep_node::files;
 
-use super::{Refusal, events::event, pause};
+use super::{
+    Refusal,
+    events::{Source, event_at},
+    pause,
+};
 use crate::call::Target;
 use crate::operator::Global;
 use crate::output::printable;
@@ -214,13 +218,12 @@ impl Worker {
     }
 
     async fn give_keys(&self, rows: &mut [Row]) -> Result<()> {
-        let source: Option<String> = match self.read("source", &()).await {
+        let source: Option<Source> = match self.read("source", &()).await {
             Err(error) if error.code == Code::NoSuchMethod => None,
             source => source?,
         };
         for row in rows {
-            let event = event(&row.clone().into());
-            let event = if let Some(source) = &source { json!([source, event]) } else { event };
+            let event = event_at(source.as_ref(), row.clone().into());
             row.insert("key".into(), digest(&event.to_string()).into());
         }
         Ok(())

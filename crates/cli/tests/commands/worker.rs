@@ -108,6 +108,48 @@ async fn no_two_events_share_a_key_whatever_their_escrows_call_their_ledgers() {
 }
 
 #[tokio::test]
+async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_their_vat() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/settlement/tests/0.6.0");
+    let vats =
+        [("north", "ledger"), ("east", "ledger"), ("north-escrow", "escrow"), ("east-escrow", "escrow")];
+    for (vat, kind) in vats {
+        at.ok(format_args!("vat deploy {vat} {old}/{kind}.wasm")).await;
+    }
+    let mut tellers = Vec::new();
+    for bank in ["north", "east"] {
+        at.ok(format_args!("call {bank} open_accounts 1 2 1000")).await;
+        let mandate =
+            at.call(format!(r#"{bank} mandate '"m"' '{{"debit": [[1, 1]], "limit": 9000}}'"#)).await;
+        tellers.push((bank, at.call(format!(r#"{bank}-escrow connect '"own"' '{mandate}'"#)).await));
+    }
+    let keys_after = async |id: &str| {
+        for (bank, teller) in &tellers {
+            let leg = |account, amount| json!({ "ledger": teller, "account": account, "amount": amount });
+            let terms = json!({ "id": id, "legs": [leg(1, -5), leg(2, 5)] });
+            assert_eq!(at.call(format!("{bank}-escrow settle '{terms}'")).await["outcome"], "committed");
+        }
+        let mut keys = Vec::new();
+        for (vat, _) in vats {
+            let (_worker, receiver) = follow(&shop, &at, vat, "http").await;
+            let told = Post::next(&receiver).await.answer(504, "").await;
+            let rows = told["data"].as_array().unwrap().iter();
+            keys.extend(rows.map(|row| (row["id"] == "later", row["key"].to_string())));
+        }
+        keys
+    };
+    let before = keys_after("rent").await;
+    for (vat, kind) in vats {
+        at.ok(format_args!("vat upgrade {vat} example:{kind}")).await;
+    }
+    let (later, again): (Vec<_>, Vec<_>) = keys_after("later").await.into_iter().partition(|it| it.0);
+    assert_eq!(again, before);
+    assert_eq!(BTreeSet::from_iter(later).len(), 6);
+}
+
+#[tokio::test]
 async fn a_worker_starts_at_another_address_if_that_of_its_url_is_down() {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;

@@ -30,6 +30,17 @@ pub struct Notices {
     /// Tells its histories from those of a vat whose place it has taken.
     #[serde(default, rename = "identity")]
     identity: u64,
+    /// The time of the last row that version 0.6 wrote, or zero, once a later version has written one.
+    #[serde(default, rename = "upgraded")]
+    upgraded: Option<Time>,
+}
+
+/// As a ledger's reader gives it.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Source {
+    pub address: String,
+    pub upgraded: Option<Time>,
 }
 
 #[methods]
@@ -50,7 +61,16 @@ impl Notices {
         self.identity ^ incarnation()
     }
 
+    fn upgraded(&self) -> Time {
+        self.upgraded.or_else(|| Some(self.rows.get(&self.last)?.at)).unwrap_or_default()
+    }
+
+    pub(super) fn source(&self) -> Source {
+        Source { address: vatkeep_sdk::address(), upgraded: Some(self.upgraded()).filter(|it| it.0 > 0) }
+    }
+
     pub(super) fn add(&mut self, payment: Option<&Payment>, request: Option<&RequestStatus>) {
+        self.upgraded = Some(self.upgraded());
         self.last += 1;
         let notice =
             Notice { number: self.last, at: now(), payment: payment.cloned(), request: request.cloned() };

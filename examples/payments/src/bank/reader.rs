@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Notice, Payment, Period, Statement};
+use super::{Bank, Notice, Payment, Period, Statement, notices::Source};
 use crate::{Netted, Page, Window, companion::admit};
 
 /// It can only read. Each method is as the [`Bank`]'s.
@@ -67,9 +67,8 @@ impl BankReader {
         admit(this.read(|it| it.of), async |bank| Bank::follow(bank, after, limit).await).await
     }
 
-    /// The bank's address, which tells its notices from another's.
-    pub async fn source(this: Ref<Self>) -> Result<String> {
-        admit(this.read(|it| it.of), async |_| Ok(vatkeep_sdk::address())).await
+    pub async fn source(this: Ref<Self>) -> Result<Source> {
+        admit(this.read(|it| it.of), async |bank| Ok(bank.read(|it| it.notices).read(|it| it.source()))).await
     }
 
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {

@@ -35,6 +35,10 @@ pub struct Directory {
     /// The highest of those for each party.
     #[map(name = "rumours")]
     rumours: Map<String, u64>,
+    /// A party's epochs before its tentative ones. They count only in the history that wrote them, since a restored directory
+    /// may have forgotten a `confirm`.
+    #[map(name = "confirmed")]
+    confirmed: Map<String, (u64, Vec<Branch>)>,
     /// Who has yet to answer the roll call and why, and who has yet to be asked.
     unheard: Map<String, String>,
     uncalled: Map<String, ()>,

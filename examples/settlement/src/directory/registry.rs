@@ -28,6 +28,9 @@ pub struct Claim {
     pub branches: Vec<Branch>,
     /// Rises with every change to a try or to the log.
     pub progress: u64,
+    /// It will call `confirm` before it acts on that store. Version 0.6 does not.
+    #[serde(default)]
+    pub is_tentative: bool,
 }
 
 #[record]
@@ -36,6 +39,9 @@ pub struct Begun {
     pub acts: u64,
     /// Whether those are all the acts that the party had recorded.
     pub is_whole: bool,
+    /// The epoch gives up no newer store until `confirm`.
+    #[serde(default)]
+    pub is_tentative: bool,
 }
 
 #[record(compact)]
@@ -95,6 +101,16 @@ impl Registry {
         directory.update(|directory| directory.begin(&party, identity, claim.clone(), latest))
     }
 
+    /// Has the caller's epoch give up every newer store.
+    pub fn confirm(&self, epoch: u64) -> Result<()> {
+        let party = self.party()?;
+        self.directory.update(|directory| {
+            ensure!(directory.entries.get(&party).is_none_or(|entry| epoch >= entry.epoch), "{REPLACED}");
+            directory.confirmed.remove(&party);
+            Ok(())
+        })
+    }
+
     /// The page of the caller's log that begins at an act, or else its first.
     pub fn log(&self, first: u64) -> Result<LogPage> {
         let party = self.party()?;
@@ -126,6 +142,7 @@ impl Registry {
     }
 }
 
+const REPLACED: &str = "it knows of a later restore, which has replaced this party";
 const ANOTHER: &str =
     "it has another party at this address; to rebuild that one, `enrol` with its recovery key";
 
@@ -135,10 +152,11 @@ impl Directory {
         ensure!(branches.len() <= MOST_BRANCHES, "a party has at most {MOST_BRANCHES} epochs");
         let (mut entry, epoch) = (self.entries.get(party).unwrap_or_default(), Branch::last_epoch(branches));
         ensure!(*insists || entry.identity.is_none_or(|it| it == *identity), "{ANOTHER}");
-        ensure!(
-            *insists || epoch >= entry.epoch,
-            "it knows of a later restore, which has replaced this party"
-        );
+        ensure!(*insists || epoch >= entry.epoch, "{REPLACED}");
+        // A newer store may have other acts in the place of new ones.
+        if *insists || page.end() > entry.acts || entry.branches != *branches {
+            self.confirmed.remove(party);
+        }
         if (entry.identity, &entry.branches) != (Some(*identity), branches) || page.first == 0 {
             (entry.acts, entry.whole_in) = (0, 0);
         }
@@ -168,10 +186,16 @@ impl Directory {
         let mut entry = self.entries.get(party).unwrap_or_default();
         ensure!(entry.identity.is_none_or(|it| it == identity) || entry.acts == 0, "{ANOTHER}");
         let is_whole = entry.is_whole() && entry.identity == Some(identity);
-        let shared = match Branch::last_epoch(&claim.branches) {
+        let shared_with = |branches: &[Branch]| match Branch::last_epoch(&claim.branches) {
             0 => Some(0),
-            epoch => entry.branches.iter().position(|branch| branch.epoch == epoch).map(|place| place + 1),
+            epoch => branches.iter().position(|branch| branch.epoch == epoch).map(|place| place + 1),
         };
+        let confirmed = self.confirmed.get(party).filter(|(history, _)| *history == incarnation());
+        let confirmed = confirmed.map_or_else(|| entry.branches.clone(), |(_, branches)| branches);
+        if shared_with(&confirmed).is_some() {
+            entry.branches.clone_from(&confirmed);
+        }
+        let shared = shared_with(&entry.branches);
         let is_abandoned = match shared {
             Some(shared) => entry.branches.get(shared).is_some_and(|next| claim.progress > next.from),
             None => Branch::last_epoch(&claim.branches) < Branch::last_epoch(&entry.branches),
@@ -194,6 +218,11 @@ impl Directory {
         entry.whole_in = if is_whole { entry.whole_in } else { 0 };
         entry.branches.push(Branch { epoch: entry.epoch, from: claim.progress });
         self.entries.insert(party, &entry);
-        Ok(Begun { branches: entry.branches, acts: entry.acts, is_whole })
+        let is_tentative = claim.is_tentative && is_whole;
+        match is_tentative {
+            true => self.confirmed.insert(party, &(incarnation(), confirmed)),
+            false => _ = self.confirmed.remove(party),
+        }
+        Ok(Begun { branches: entry.branches, acts: entry.acts, is_whole, is_tentative })
     }
 }

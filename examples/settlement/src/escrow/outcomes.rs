@@ -196,9 +196,9 @@ impl EscrowReader {
         })
     }
 
-    /// The escrow's address, which tells its rows from another's.
-    pub fn source(&self, this: Ref<Self>) -> Result<String> {
-        self.escrow.read(|escrow| escrow.check_gift(this)).map(|()| vatkeep_sdk::address())
+    pub fn source(&self, this: Ref<Self>) -> Result<crate::Source> {
+        self.escrow
+            .read(|escrow| escrow.check_gift(this).map(|()| escrow.party().read(|party| party.source())))
     }
 
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {

@@ -3,20 +3,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Act, Courier, Escrow, Task,
-    attempt::{Terms, Try},
-    gather::Load,
-};
-use crate::{
-    id::Id,
-    packing::{pack, unpack},
-    party::{Role, pause, recorded},
-};
+use super::{Act, Courier, Escrow, Task, attempt::Try, gather::Load};
+use crate::party::{Role, pause, recorded};
 
 impl Escrow {
     fn log_funded(&self, number: u64, attempt: &Try) {
-        self.log(&Act::Funded(number, pack(&(attempt.id.to_string(), &*attempt.terms))));
+        self.log(&Act::Funded(number, attempt.for_log()));
     }
 
     /// After an upgrade.
@@ -36,19 +28,6 @@ impl Escrow {
             }
         }
         rest.into_iter().for_each(|from| Courier::spawn(self.this(), Task::LogFunded(from)));
-    }
-
-    /// Returns how many legs it has.
-    pub(super) fn replay_funded(&mut self, number: u64, deal: &[u8]) -> usize {
-        let (id, terms): (String, Terms) = unpack(deal);
-        let deal = self.unknown_try(number, Id::of(&id), terms);
-        self.unmarked.insert(&number, &true);
-        if !self.tries.contains(&number) {
-            self.tries.insert(&number, &deal.attempt.to_row());
-            self.note_open(number);
-            self.claim_id(&deal);
-        }
-        deal.attempt.leg_count as usize
     }
 }
 

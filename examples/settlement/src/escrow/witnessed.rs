@@ -19,6 +19,9 @@ use crate::{
 /// A try's end, or none for a deal that is funded.
 pub(super) type Fact = Option<End>;
 
+/// In place of a ledger's name, for a fact that the directory keeps.
+pub(super) const IN_LOG: &str = "";
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Witnessed {
     /// The latest fact that a witness has, and that ledger.
@@ -73,7 +76,12 @@ impl Try {
     }
 
     pub fn witness(&self) -> Option<&str> {
-        Some(&self.witnessed.as_ref()?.kept.as_ref()?.1)
+        Some(self.witnessed.as_ref()?.kept.as_ref()?.1.as_str()).filter(|it| *it != IN_LOG)
+    }
+
+    /// Its ID and its terms. The log has a seal of its own.
+    pub fn for_log(&self) -> vatkeep_sdk::prelude::Bytes {
+        crate::packing::pack(&(self.id.to_string(), &*self.terms))
     }
 
     /// After a restore, whether any ledger at all may have a fact that changes it.

@@ -1,8 +1,9 @@
 //! Finding a [witness](super::witnessed). A *search* asks the ledger that served last, and another each second, until one has
 //! the facts. No try ends for a witness's failure.
 //!
-//! An escrow that has no directory, or no ledger at another kernel, does without. Its log says when it begins and ceases to,
-//! so that it does not open by itself on a backup that may lack such tries. The first of them wait until the directory has that.
+//! With no ledger at another kernel, the facts go in the log, so the directory is their witness. An escrow that has no directory
+//! elsewhere either does without. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
+//! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
 
@@ -12,7 +13,7 @@ use super::{
     beside::Duties,
     links::{Flow, Link},
     round::{Round, find},
-    witnessed::{Fact, Witnessed},
+    witnessed::{Fact, IN_LOG, Witnessed},
 };
 use crate::{
     Cause, PATIENCE,
@@ -27,7 +28,7 @@ const TURN: Duration = Duration::from_secs(1);
 const NO_WITNESS: Alarm = Alarm::new(
     "no_witness",
     "Settlements within this kernel wait until a connected ledger at another has a sealed copy, and none takes one. They go \
-     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected, or after an upgrade from 0.6, the first wait for the directory.",
+     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected they wait for the directory, as do the first after an upgrade from 0.6.",
 );
 
 #[record(compact)]
@@ -38,8 +39,6 @@ pub(super) struct Witnesses {
     silent_in: u64,
     /// It has done without one, and may go on so.
     pub are_waived: bool,
-    /// The directory knows that.
-    is_waiver_recorded: bool,
     /// The directory may lack the act that stops version 0.6, which would recover without the witnesses' facts.
     is_unannounced: bool,
     pub last_of_0_6: u64,
@@ -64,8 +63,9 @@ pub(super) struct Search {
     asked: Vec<Asked>,
     /// The ledger that it asked last.
     place: Option<String>,
-    /// For the announcement, or for the waiver if there is no ledger to ask.
+    /// For the announcement, or for the facts if they are in the log.
     receipt: Option<Promise<()>>,
+    is_logged: bool,
 }
 
 impl Search {
@@ -93,12 +93,18 @@ impl Escrow {
     }
 
     fn can_be_witnessed(&self) -> bool {
-        self.party().read(Party::is_enrolled) && self.candidates(&self.witnesses.last).next().is_some()
+        match self.party().read(Party::is_directory_here) {
+            Some(is_here) => !is_here || self.has_candidate(),
+            None => false,
+        }
+    }
+
+    fn has_candidate(&self) -> bool {
+        self.candidates(&self.witnesses.last).next().is_some()
     }
 
     fn waive_witnesses(&mut self, are_waived: bool) {
         if std::mem::replace(&mut self.witnesses.are_waived, are_waived) != are_waived {
-            self.witnesses.is_waiver_recorded = false;
             self.log(&Act::Unwitnessed);
         }
     }
@@ -119,6 +125,9 @@ impl Escrow {
             self.has_witnesses.insert(&0, &());
             (self.witnesses.is_unannounced, self.witnesses.last_of_0_6) = (true, self.counts.admitted);
             self.log(&Act::Witnessed);
+            let at = self.feed.horizon();
+            self.party().update(|party| party.note_upgraded(at));
+            self.log(&Act::UpgradedAt(at));
             Courier::spawn(self.this(), Task::LogFunded(0));
         }
     }
@@ -141,7 +150,7 @@ impl Escrow {
 
     /// For a try that is inside.
     pub(super) fn require_witness(&mut self, attempt: &mut Try, has_mark: bool) {
-        if self.witnesses.is_waiver_recorded || !self.party().read(Party::is_enrolled) {
+        if !self.can_be_witnessed() {
             return self.waive_witnesses(true);
         }
         attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
@@ -184,9 +193,16 @@ impl Escrow {
         }
         if !facts.is_empty() {
             let (history, begun) = (incarnation(), Moment::now());
-            let mut search =
-                Search { history, facts: pack(&facts), begun, asked: Vec::new(), place: None, receipt: None };
-            if !self.may_do_without(&mut search) {
+            let mut search = Search {
+                history,
+                facts: pack(&facts),
+                begun,
+                asked: Vec::new(),
+                place: None,
+                receipt: None,
+                is_logged: false,
+            };
+            if self.can_be_witnessed() && !self.ask_directory(&mut search) {
                 self.ask_another(&mut search);
             }
             Courier::spawn(this, Task::Search(search));
@@ -204,8 +220,11 @@ impl Escrow {
             let standing = self.link(&it.ledger).standing;
             objections.is_some_and(|it| it.0.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
         });
-        if witness.is_some() || self.may_do_without(&mut search) {
-            self.end_search(this, facts, witness.map(|it| it.ledger.as_str()));
+        let witness = witness.map(|it| it.ledger.as_str());
+        let is_waived = witness.is_none() && !self.can_be_witnessed();
+        let witness = witness.or_else(|| (!is_waived && self.ask_directory(&mut search)).then_some(IN_LOG));
+        if witness.is_some() || is_waived {
+            self.end_search(this, facts, witness);
             return None;
         }
         if search.begun.elapsed() >= PATIENCE {
@@ -218,21 +237,23 @@ impl Escrow {
         Some(search)
     }
 
-    /// Whether there is no ledger to ask, and any directory knows that.
-    fn may_do_without(&mut self, search: &mut Search) -> bool {
-        let has_none = !self.can_be_witnessed();
-        let earlier = search.receipt.take().filter(|_| self.witnesses.are_waived == has_none);
-        if has_none {
-            self.waive_witnesses(true);
-        } else if !self.witnesses.is_unannounced {
+    /// Gives it the announcement, and the facts if there is no ledger to ask. Returns whether it has the facts.
+    fn ask_directory(&mut self, search: &mut Search) -> bool {
+        if !search.is_logged && self.is_sure() && !self.has_candidate() {
+            let facts = unpack::<Vec<(u64, Fact)>>(&search.facts).into_iter();
+            let facts =
+                facts.filter_map(|(number, fact)| Some((number, fact, self.attempt(number)?.for_log())));
+            self.log(&Act::Facts(now(), facts.collect()));
+            (search.is_logged, search.receipt) = (true, None);
+        }
+        if !search.is_logged && !self.witnesses.is_unannounced {
             return false;
         }
         search.receipt =
-            earlier.filter(|it| !matches!(it.settled(), Some(Err(_)))).or_else(|| self.receipt());
-        let is_recorded = search.receipt.is_none_or(|it| it.settled().is_some());
-        self.witnesses.is_unannounced &= !is_recorded;
-        search.receipt.take_if(|_| is_recorded && !has_none);
-        is_recorded && has_none
+            search.receipt.filter(|it| !matches!(it.settled(), Some(Err(_)))).or_else(|| self.receipt());
+        search.receipt.take_if(|it| it.settled().is_some());
+        self.witnesses.is_unannounced &= search.receipt.is_some();
+        search.is_logged && search.receipt.is_none()
     }
 
     fn ask_another(&mut self, search: &mut Search) {
@@ -263,7 +284,7 @@ impl Escrow {
         self.end_silence();
         match witness {
             Some(ledger) => ledger.clone_into(&mut self.witnesses.last),
-            None => self.witnesses.is_waiver_recorded = true,
+            None => self.waive_witnesses(true),
         }
         let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());
         for (number, fact) in facts {

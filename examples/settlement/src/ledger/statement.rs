@@ -206,9 +206,8 @@ impl LedgerReader {
         self.look(this, |ledger| ledger.check_open().map(|()| ledger.summary()))
     }
 
-    /// The ledger's address, which tells its rows from another's.
-    pub fn source(&self, this: Ref<Self>) -> Result<String> {
-        self.look(this, |ledger| Ok(ledger.address()))
+    pub fn source(&self, this: Ref<Self>) -> Result<crate::Source> {
+        self.look(this, |ledger| Ok(ledger.party().read(|party| party.source())))
     }
 
     /// Every method reads by way of this, since a restore may have brought back a reader that was revoked.

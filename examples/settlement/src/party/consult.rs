@@ -5,7 +5,9 @@ use vatkeep_sdk::{granted, prelude::*};
 use super::{
     DIRECTORY, Party, Role, Roll, SILENT, Tie, check_address, is_here,
     log::{Counts, decode},
-    next_epoch, pause, recorded, waits,
+    next_epoch, pause, recorded,
+    tentative::Tentative,
+    waits,
 };
 use crate::{
     SLICE_ROWS,
@@ -60,7 +62,11 @@ pub(crate) fn notice<R: Role>(role: &mut R) {
     if role.party().read(|party| party.history != incarnation()) {
         let progress = role.progress();
         role.party().update(|party| {
-            party.claim = Claim { branches: party.branches.clone(), progress: progress + party.counts.acts };
+            party.claim = Claim {
+                branches: party.branches.clone(),
+                progress: progress + party.counts.acts,
+                is_tentative: true,
+            };
             party.history = incarnation();
             party.excused.clear();
             party.ask_again();
@@ -99,6 +105,7 @@ pub(crate) fn trust_operator<R: Role>(role: &mut R, is_gone: bool) {
             return;
         }
         (party.is_alone, party.turn, party.counts.recorded) = (true, None, 0);
+        party.tentative = Tentative::No;
         if party.is_listening() {
             party.become_sure();
         }
@@ -170,6 +177,7 @@ impl Party {
 
     fn ask_again(&mut self) {
         (self.stage, self.turn, self.is_vouched_for, self.is_alone) = (Stage::Asking, None, false, false);
+        self.tentative = Tentative::No;
         self.set_fetched(0);
         self.wait(&waits::directory(), SILENT, false);
     }
@@ -232,7 +240,8 @@ impl Party {
     }
 
     fn has_work(&self) -> bool {
-        !self.is_listening() || self.is_sure() && self.has_unrecorded()
+        !self.is_listening()
+            || self.is_sure() && (self.has_unrecorded() || self.tentative == Tentative::Ending)
     }
 
     fn is_turn(&self, turn: Turn) -> bool {
@@ -250,12 +259,13 @@ impl Party {
     }
 
     fn begin(&mut self, begun: Option<&Begun>) {
-        let Some(Begun { branches, acts, is_whole }) = begun else {
+        let Some(Begun { branches, acts, is_whole, is_tentative }) = begun else {
             let epoch = next_epoch(self.epoch(), BLIND_STEP);
             self.branches.push(Branch { epoch, from: self.claim.progress });
             return self.stage = Stage::Fetching(0, 0);
         };
         (self.branches, self.is_vouched_for) = (branches.clone(), *is_whole && !self.predates_log);
+        self.tentative = if *is_tentative { Tentative::Yes } else { Tentative::No };
         let first = if *acts > self.counts.acts { self.counts.recorded } else { *acts };
         (self.stage, self.counts.recorded) = (Stage::Fetching(first, *acts), first);
     }
@@ -351,13 +361,16 @@ impl Turn {
                 sleep(Duration::ZERO).await;
             }
             (Stage::Resuming(after), registry) => self.resume(this, party, after, registry).await?,
+            (Stage::Sure, Some(_)) if party.read(|it| it.tentative == Tentative::Ending) => {
+                super::confirm(this).await?
+            }
             (Stage::Sure, Some(registry)) => self.record(this, party, registry).await?,
             (Stage::Sure | Stage::Unsure, _) => unreachable!("it has no work then"),
         }
         Ok(())
     }
 
-    /// An epoch gives up every newer backup, so a store that is known to be too old asks for none.
+    /// An epoch may come to give up every newer backup, so a store that is known to be too old asks for none.
     async fn check_age<R: Role>(self, this: Ref<R>, party: Ref<Party>) -> Result<()> {
         let (ties, answers): (Vec<Tie>, Vec<Promise<bool>>) = this.read(|role| {
             let excused = party.read(Party::excused);

@@ -9,6 +9,7 @@ mod consult;
 mod gifts;
 mod log;
 mod notes;
+mod tentative;
 mod waits;
 
 pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
@@ -16,6 +17,7 @@ pub(crate) use gifts::{Gift, give, take_back};
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
 pub(crate) use notes::{Note, note};
+pub(crate) use tentative::{confirm, confirm_for};
 use vatkeep_sdk::{
     Object,
     prelude::*,
@@ -141,6 +143,11 @@ pub struct Party {
     /// The store is from before the log began, so the log may lack some of what it lost.
     #[serde(default, rename = "predates_log")]
     predates_log: bool,
+    #[serde(default, rename = "tentative", skip_serializing_if = "crate::is_default")]
+    tentative: tentative::Tentative,
+    /// From version 0.6, in the first history that did so.
+    #[serde(default, rename = "upgraded", skip_serializing_if = "Option::is_none")]
+    upgraded: Option<Time>,
 }
 
 #[methods]
@@ -158,6 +165,18 @@ impl Party {
 
     pub(crate) fn is_enrolled(&self) -> bool {
         self.directory.is_some()
+    }
+
+    pub(crate) fn note_upgraded(&mut self, at: Time) {
+        self.upgraded = Some(self.upgraded.map_or(at, |other| other.min(at)));
+    }
+
+    pub(crate) fn source(&self) -> crate::Source {
+        crate::Source::here(self.upgraded)
+    }
+
+    pub(crate) fn is_directory_here(&self) -> Option<bool> {
+        self.directory.as_deref().map(is_here)
     }
 
     pub(crate) fn identity(&self) -> u64 {

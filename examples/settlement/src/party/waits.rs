@@ -118,6 +118,7 @@ impl Party {
         if !self.excused.iter().any(|it| it == party) {
             ensure!(self.excused.len() < MOST_EXCUSED, "it can open without at most {MOST_EXCUSED} parties");
             self.excused.push(party.to_owned());
+            self.claim.is_tentative = false;
         }
         let waits = self.waits.iter_from(&(party.to_owned(), String::new()));
         for (tie, Wait { why, .. }) in Vec::from_iter(waits.take_while(|((its, _), _)| its == party)) {

@@ -27,3 +27,33 @@ fn a_filtered_pages_cursor_can_be_followed_but_prunes_nothing() {
     assert!(error.message().contains("filter"), "{error}");
     assert_eq!(market.escrow.outcomes(None, None, None).wait().unwrap().rows.len(), 1);
 }
+
+/// A line's webhook key goes by whether its time is after the upgrade's.
+fn restore_a_ledger_from_before_its_upgrade(is_escrow_upgraded: bool) {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::new(&world, ESCROW_0_6, LEDGER_0_6));
+    let backups = back_up(&world, &[market.banks[1]]);
+    market.pay("before", 1);
+    world.advance(A_WHILE);
+    (usize::from(!is_escrow_upgraded)..3).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    market.pay("after", 1);
+    restore(&world, &backups);
+    market.upgrade(2);
+    world.advance(A_WHILE);
+    let upgraded = world.remote(market.ledgers[1].reader().wait().unwrap()).source().wait().unwrap().upgraded;
+    let [.., before, after] = &statement(market.ledgers[1])[..] else { panic!() };
+    assert_eq!([&before.id, &after.id].map(Option::as_deref), [Some("before"), Some("after")]);
+    assert!(before.at <= upgraded && upgraded < after.at, "a line has another key");
+}
+
+#[test]
+fn a_restore_keeps_each_line_on_its_side_of_the_upgrade() {
+    restore_a_ledger_from_before_its_upgrade(true);
+}
+
+#[test]
+#[should_panic = "a line has another key"]
+fn known_issue_a_line_that_an_escrow_of_0_6_gives_back_has_another_webhook_key() {
+    restore_a_ledger_from_before_its_upgrade(false);
+}

@@ -247,13 +247,71 @@ fn restore_a_newer_backup_after_a_cut(is_escrow: bool) {
 }
 
 #[test]
-#[should_panic = "earlier restore gave up"]
-fn known_issue_a_ledger_refuses_a_newer_backup_if_the_escrow_that_pruned_was_away() {
+fn a_ledger_takes_a_newer_backup_though_the_escrow_that_pruned_was_away() {
     restore_a_newer_backup_after_a_cut(false);
 }
 
 #[test]
-#[should_panic = "earlier restore gave up"]
-fn known_issue_an_escrow_refuses_a_newer_backup_if_the_ledger_that_pruned_was_away() {
+fn an_escrow_takes_a_newer_backup_though_the_ledger_that_pruned_was_away() {
     restore_a_newer_backup_after_a_cut(true);
+}
+
+#[test]
+fn an_escrow_and_the_ledger_beside_it_take_a_backup_of_a_later_epoch_after_two_that_are_too_old() {
+    let world = World::new();
+    let market = crate::beside::beside(&world);
+    let old = back_up(&world, &[market.hub]);
+    market.pay("x", 1);
+    restore(&world, &back_up(&world, &[market.hub]));
+    market.pay("y", 1);
+    let new = back_up(&world, &[market.hub]);
+    market.prune_all();
+    market.pay("z", 1);
+    for _ in 0..2 {
+        world.cut(market.hub, market.banks[1]);
+        restore(&world, &old);
+        world.heal();
+        world.advance(A_WHILE);
+        assert_waits(market.escrow, &market.banks[1].address_of("ledger"), "restore a newer backup");
+    }
+    let stuck = back_up(&world, &[market.hub]);
+    restore(&world, &new);
+    market.pay("next", 1);
+    assert_eq!(market.balances(), [996, 1004]);
+    assert_eq!([market.open_holds(0), market.open_holds(1)], [0, 0]);
+    restore(&world, &stuck);
+    assert!(!recovery(market.escrow).open && !recovery(market.ledgers[0]).open);
+}
+
+#[test]
+fn a_closed_ledger_that_has_reported_to_a_restored_escrow_has_given_up_newer_backups() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (old, of_hub) = (back_up(&world, &[market.banks[0]]), back_up(&world, &[market.hub]));
+    market.pay("x", 1);
+    let new = back_up(&world, &[market.banks[0]]);
+    world.cut(market.hub, market.banks[1]);
+    restore(&world, &Vec::from_iter(old.into_iter().chain(of_hub)));
+    assert!(!recovery(market.ledgers[0]).open);
+    restore(&world, &new);
+    assert_waits(market.ledgers[0], "directory", "an earlier restore gave up");
+}
+
+#[test]
+#[should_panic = "earlier restore gave up"]
+fn known_issue_an_escrow_that_has_served_another_ledger_refuses_the_newer_backup_that_it_asks_for() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let old = back_up(&world, &[market.hub]);
+    market.pay("x", 1);
+    let (new, ledger) = (back_up(&world, &[market.hub]), market.ledgers[1]);
+    ledger.keep_for(0).wait().unwrap();
+    ledger.prune(ledger.statement(None, None).wait().unwrap().next.unwrap()).wait().unwrap();
+    world.cut(market.hub, market.banks[1]);
+    restore(&world, &old);
+    world.heal();
+    world.advance(A_WHILE);
+    assert_waits(market.escrow, &market.banks[1].address_of("ledger"), "restore a newer backup");
+    restore(&world, &new);
+    assert_eq!(recovery(market.escrow).waits_for, []);
 }

@@ -156,10 +156,10 @@ fn a_funded_deal_and_its_end_come_back_from_different_witnesses() {
 fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
     let world = World::new();
     let market = beside(&world);
-    market.escrow.disconnect(NAMES[1]).wait().unwrap();
     let early = back_up(&world, &[market.hub]);
+    market.escrow.gone("directory").wait().unwrap();
     assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
-    market.connect(market.escrow);
+    market.enrol(market.escrow, None);
     restore(&world, &back_up(&world, &[market.hub]));
     market.assert_nothing_frozen();
 
@@ -173,30 +173,59 @@ fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
 }
 
 #[test]
-fn with_no_witness_the_first_settlement_waits_until_the_directory_knows_that() {
-    for is_lost in [false, true] {
-        let world = World::new();
-        let market = beside(&world);
-        market.escrow.disconnect(NAMES[1]).wait().unwrap();
-        let backups = back_up(&world, &[market.hub]);
-        world.cut(market.hub, market.home);
-        market.escrow.settle(market.inside("x", 10));
-        world.advance(5 * A_WHILE);
-        assert_eq!((market.outcome("x"), market.balances()[0]), (Some(Outcome::Pending), 1000));
-        if is_lost {
+fn with_no_ledger_elsewhere_what_was_said_stands_though_the_directory_is_cut_off_at_any_step() {
+    for (amount, is_in_backup) in [(10, false), (10, true), (5000, false), (5000, true)] {
+        let mut said = 0;
+        for steps in 0..20 {
+            let world = World::new();
+            let market = beside(&world);
+            market.escrow.disconnect(NAMES[1]).wait().unwrap();
+            let early = back_up(&world, &[market.hub]);
+            market.escrow.settle(market.inside("x", amount));
+            world.step();
+            let backups = if is_in_backup { back_up(&world, &[market.hub]) } else { early };
+            (0..steps).for_each(|_| _ = world.step());
+            world.cut(market.hub, market.home);
+            world.advance(3 * A_WHILE);
+            let before = (market.outcome("x"), market.balances()[0]);
             restore(&world, &backups);
+            world.heal();
+            world.advance(A_WHILE);
+            if before != (Some(Outcome::Pending), 1000) {
+                assert_eq!((market.outcome("x"), market.balances()[0]), before, "{amount}, {steps}");
+                said += 1;
+            }
+            market.assert_nothing_frozen();
         }
-        world.heal();
-        world.advance(A_WHILE);
-        market.assert_nothing_frozen();
-        assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
-        world.cut(market.hub, market.home);
-        assert_eq!(market.settle_inside("y", 10), Outcome::Committed);
-        restore(&world, &backups);
-        world.heal();
-        world.advance(A_WHILE);
-        assert_waits(market.escrow, "directory", "with no witness");
+        assert!((1..20).contains(&said), "{said}");
     }
+}
+
+#[test]
+fn with_no_ledger_elsewhere_payments_and_deals_outlast_the_loss_of_the_directory_and_then_of_the_bank() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    let (own, of_directory) = (back_up(&world, &[market.hub]), back_up(&world, &[market.home]));
+    let keepers = ["open", "paid", "off"].map(|id| market.offer(market.inside(id, 10), id));
+    world.advance(A_WHILE);
+    assert!(market.is_funded("off"));
+    keepers[1].fulfil(Vec::new()).wait().unwrap();
+    keepers[2].refuse().wait().unwrap();
+    let all = Vec::from_iter((0..900).map(|id| market.escrow.settle(market.inside(&id.to_string(), 1))));
+    assert!(all.into_iter().all(|it| it.wait().unwrap().applied));
+    for backups in [&of_directory, &own, &of_directory, &own] {
+        restore(&world, backups);
+        assert_eq!((market.balances()[0], market.is_funded("open")), (90, true));
+        assert_eq!(
+            ["paid", "off"].map(|id| market.outcome(id)),
+            [Outcome::Committed, Outcome::Refunded].map(Some)
+        );
+        assert_eq!(market.settle_inside("7", 1), Outcome::Committed);
+    }
+    market.escrow.cancel("open", None).wait().unwrap();
+    world.advance(A_WHILE);
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -392,18 +421,6 @@ fn a_restore_lists_no_conflict_over_the_limit_that_a_refunded_deal_had_freed() {
     assert_eq!((recovery(market.ledgers[0]).open, market.outcome("deal")), (true, Some(Outcome::Refunded)));
 }
 
-#[test]
-#[should_panic = "the settlement is lost"]
-fn known_issue_an_escrow_with_no_ledger_elsewhere_loses_its_settlements_with_its_disk() {
-    let world = World::new();
-    let market = beside(&world);
-    market.escrow.disconnect(NAMES[1]).wait().unwrap();
-    let backups = back_up(&world, &[market.hub]);
-    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
-    restore(&world, &backups);
-    assert!(market.outcome("x").is_some(), "the settlement is lost");
-}
-
 impl Enrolled<'_> {
     /// Restores the escrow's kernel, which hears last from `last`. The line may have waited a second for a silent ledger.
     #[track_caller]
@@ -536,4 +553,16 @@ fn if_all_forget_that_its_only_deal_was_freed_an_account_that_spent_the_money_re
     world.advance(A_WHILE);
     assert_eq!(market.outcome("off"), Some(Outcome::Refunded));
     assert!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows.is_empty());
+}
+
+#[test]
+#[should_panic = "the settlement is lost"]
+fn known_issue_an_escrow_with_no_directory_loses_its_settlements_with_its_disk() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.gone("directory").wait().unwrap();
+    let backups = back_up(&world, &[market.hub]);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    restore(&world, &backups);
+    assert!(market.outcome("x").is_some(), "the settlement is lost");
 }

@@ -7,6 +7,7 @@ mod book;
 mod deals;
 mod earlier;
 mod gone;
+mod logged;
 mod reports;
 mod session;
 
@@ -98,6 +99,10 @@ pub(crate) enum Act {
     Witnessed,
     /// A [deal of version 0.6](super::unmarked), with its ID and terms.
     Funded(u64, Bytes),
+    /// For tries that have no ledger as their [witness](super::witnesses).
+    Facts(Time, Vec<(u64, super::witnessed::Fact, Bytes)>),
+    /// From version 0.6.
+    UpgradedAt(Time),
 }
 
 impl From<Note> for Act {
@@ -161,6 +166,8 @@ impl Role for Escrow {
                 return Ok(ends.len());
             }
             Act::Witnessed => {}
+            Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
+            Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),
             Act::Suspect(tie) => self.suspect(&tie),

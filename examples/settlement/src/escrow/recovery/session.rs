@@ -212,6 +212,13 @@ impl Session {
         let (name, epoch, is_whole) =
             (&self.ledger.clone(), self.epoch, self.gap.is_none() && !self.is_closed);
         let own_epoch = this.read(|escrow| escrow.party().read(Party::epoch_if_listening))?;
+        match self.step {
+            Step::Judge(0) => {
+                crate::party::confirm_for(this, &this.read(|escrow| escrow.link(name).address)).await?
+            }
+            Step::Holds(0, _) | Step::Abandon(0) => crate::party::confirm(this).await?,
+            _ => {}
+        }
         Ok(Some(match self.step.clone() {
             Step::Greet => {
                 let asked = now();

@@ -62,6 +62,9 @@ impl Ledger {
                 // What is older may have been paid at another ledger of its name, and be in its opening balances.
                 let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
                 ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
+                let at = ledger.feed.horizon();
+                ledger.party().update(|party| party.note_upgraded(at));
+                ledger.log(&Act::UpgradedAt(at));
             } else {
                 currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
             }

@@ -56,6 +56,8 @@ pub(crate) enum Act {
     ResolveEarlier(u64, Decision, String),
     /// An account gets its first control, and its payments count from then on.
     CountsFrom(u64, Time),
+    /// From version 0.6.
+    UpgradedAt(Time),
     /// No prune may make an account's ID too old.
     Await(u64, String),
     /// Its key has been forgotten, so it is too old after all.
@@ -106,6 +108,7 @@ impl Ledger {
                     "its log is of a ledger in {currency}, and this one is in {own}; terminate it, and deploy it again"
                 );
             }
+            Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::LateCurrency => self.note_late_currency(),
             Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),

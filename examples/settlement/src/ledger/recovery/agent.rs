@@ -54,7 +54,18 @@ impl LedgerAgent {
 
     /// A page of the tries after this one, or else after the last page, so that several can be asked for at once. Also returns
     /// which try that was.
-    pub fn report_after(&self, name: String, epoch: u64, after: Option<u64>) -> Result<(u64, Bytes)> {
+    pub async fn report_after(
+        this: Ref<Self>,
+        name: String,
+        epoch: u64,
+        after: Option<u64>,
+    ) -> Result<(u64, Bytes)> {
+        let escrow = caller().unwrap_or_default();
+        let page = this.read(|agent| agent.next_page(name.clone(), epoch, after))?;
+        party::confirm_for(this.read(|agent| agent.ledger), &escrow).await.map(|()| page)
+    }
+
+    fn next_page(&self, name: String, epoch: u64, after: Option<u64>) -> Result<(u64, Bytes)> {
         self.serve(name, Some(epoch), |ledger, tie, connection| {
             let after = after.unwrap_or(connection.reported);
             let (reported, page) = ledger.report_after(connection.number, after)?;

@@ -120,6 +120,11 @@ impl Role for Ledger {
         let (is_listening, is_held_up, excused) =
             self.party().read(|party| (party.is_listening(), party.is_held_up(), party.excused()));
         let is_held_up = is_held_up || !self.is_open() && self.is_over_a_limit();
+        let is_confirming = !is_held_up && self.party().update(Party::begin_confirming);
+        if is_confirming {
+            self.wake();
+        }
+        let is_held_up = is_held_up || is_confirming;
         self.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
         self.counts.open_in = if is_held_up { 0 } else { incarnation() };
         if self.is_whole() {

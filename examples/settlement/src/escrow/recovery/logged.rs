@@ -1,0 +1,43 @@
+//! Tries that the log gives back. Each is then put in doubt, as if the backup had had it open.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{
+    escrow::{
+        Escrow,
+        attempt::{Terms, Try},
+        witnessed::{Fact, IN_LOG},
+    },
+    id::Id,
+    packing::unpack,
+};
+
+impl Escrow {
+    /// This and the next return how many legs it has.
+    pub(super) fn replay_funded(&mut self, number: u64, logged: &[u8]) -> usize {
+        self.unmarked.insert(&number, &true);
+        self.replay_try(number, logged, |_| {})
+    }
+
+    pub(super) fn replay_fact(&mut self, at: Time, (number, fact, logged): &(u64, Fact, Bytes)) -> usize {
+        self.replay_try(*number, logged, |attempt| {
+            fact.iter().for_each(|end| attempt.end_as(*end));
+            attempt.note_witness(*fact, IN_LOG);
+            fact.iter().for_each(|_| attempt.date_beside(at));
+        })
+    }
+
+    fn replay_try(&mut self, number: u64, logged: &[u8], change: impl FnOnce(&mut Try)) -> usize {
+        let (id, terms): (String, Terms) = unpack(logged);
+        let found = match self.tries.contains(&number) {
+            true => self.in_hand(number),
+            false => Some(self.unknown_try(number, Id::of(&id), terms)),
+        };
+        let Some(mut it) = found else { return 1 };
+        change(&mut it.attempt);
+        self.tries.insert(&number, &it.attempt.to_row());
+        self.note_open(number);
+        self.claim_id(&it);
+        it.attempt.leg_count as usize
+    }
+}
