@@ -5,4 +5,4 @@
 - **Fix:** The date applies only in the recovery that gives the control back, and only once it has passed. A payment before that date logs a correction.
 - **Cost:** One more row is read for each debit of an account with controls. In doubt, a payment from before the control counts, as after restoring a backup that was taken during a recovery.
 - **Test:** `a_restore_counts_what_was_paid_since_a_control_that_a_fast_clock_dated`, which failed before the fix.
-- **Left:** The backup lacks the control, the correction never reached the directory, and the wrong date has passed. It is a known issue.
+- **Later:** [The order of tries](slow-clock-and-restore-changed-paid-today.md) replaced the correction, which needed the directory.

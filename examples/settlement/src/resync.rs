@@ -107,7 +107,20 @@ pub enum Listing {
 }
 
 /// When a page's tries ended, by the ledger's clock. They follow its entries, where version 0.6 neither wrote nor read anything.
-pub type Dates = std::collections::BTreeMap<u64, Time>;
+pub type Dates = std::collections::BTreeMap<u64, Dated>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Dated {
+    pub at: Time,
+    /// When the lines beside the escrow were written, by its clock, if a book has said so. They may have waited for that book.
+    pub beside: Option<Time>,
+}
+
+impl From<Time> for Dated {
+    fn from(at: Time) -> Self {
+        Self { at, beside: None }
+    }
+}
 
 pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(Vec<T>, Dates)> {
     let (entries, rest) = take(page)?;

@@ -94,6 +94,12 @@ impl Try {
         self.applied[part] = at;
     }
 
+    /// When a commit's lines beside the escrow were written. Those that still wait for another kernel are about to be.
+    pub fn written_beside(&self) -> Option<Time> {
+        let beside = (0..self.progress.len()).filter(|part| self.terms.parts[*part].is_beside);
+        beside.filter_map(|part| self.applied_at(part).or_else(|| self.waits_to_end(part).then(now))).min()
+    }
+
     /// The lines that were lost with the escrow were written just after the first other kernel had the end.
     pub fn date_beside(&mut self, at: Time) {
         self.date_deal(at);

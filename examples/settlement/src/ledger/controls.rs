@@ -11,7 +11,7 @@ use crate::{
     party::{Role, recorded},
 };
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
+pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
 
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -52,13 +52,6 @@ pub(crate) enum Control {
     Freeze(Option<Freeze>),
     Close,
     Limit(Option<u64>, Option<u64>, u32),
-}
-
-#[record(compact)]
-pub(super) struct FirstControl {
-    at: Time,
-    /// The incarnation whose recovery may give back payments from before it. To a store that had it, all are later.
-    recovered_in: Option<u64>,
 }
 
 impl Controls {
@@ -122,7 +115,7 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
             (Control::Freeze(_), _) => {}
         }
         if ledger.account(account)?.controls.is_none() {
-            ledger.count_from_now(account);
+            ledger.count_from_now(account)?;
         }
         ledger.log(&Act::Control(account, control));
         ledger.control(account, control)
@@ -131,35 +124,6 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
 }
 
 impl Ledger {
-    fn count_from_now(&mut self, account: u64) {
-        self.date_first_control(account, now());
-        self.log(&Act::CountsFrom(account, now()));
-    }
-
-    /// The earliest date stands.
-    pub(super) fn date_first_control(&mut self, account: u64, at: Time) {
-        let first = match self.first_controls.get(&account) {
-            Some(first) => FirstControl { at: at.min(first.at), ..first },
-            None => FirstControl { at, recovered_in: (!self.is_whole()).then(incarnation) },
-        };
-        self.first_controls.insert(&account, &first);
-    }
-
-    /// For an account that pays now. If a fast clock dated its first control, a recovery would take this payment for an earlier one.
-    #[cold]
-    pub(super) fn correct_first_control(&mut self, account: u64) {
-        if self.first_controls.get(&account).is_some_and(|first| now() < first.at) {
-            self.count_from_now(account);
-        }
-    }
-
-    /// For a payment that a book gives back. A date that has yet to come is wrong, so all count then.
-    pub(super) fn predates_controls(&self, account: u64, paid: Time) -> bool {
-        self.first_controls
-            .get(&account)
-            .is_some_and(|it| it.recovered_in == Some(incarnation()) && paid < it.at && it.at <= now())
-    }
-
     pub(super) fn control(&mut self, number: u64, control: Control) -> Result<Controls> {
         let mut account = self.account(number)?;
         let mut controls = account.controls_today(number, &self.counted_at);

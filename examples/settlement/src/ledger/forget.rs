@@ -45,7 +45,7 @@ impl Ledger {
             }
             if share.leg_count == 0 && share.id.as_bytes() == crate::wire::DEAL_FACT.as_bytes() {
                 let share = crate::wire::Share { sealed: Default::default(), ..share };
-                let at = super::tries::first_ended(&row);
+                let at = super::tries::first_ended(&row).at;
                 self.deal_facts.insert(&name, &crate::packing::pack(&Ended { share, at, end, tag }));
             }
             self.ended.remove(&name);

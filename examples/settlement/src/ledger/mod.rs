@@ -15,6 +15,7 @@ mod mandate;
 mod members;
 mod offers;
 mod overdue;
+mod recount;
 mod recovery;
 mod room;
 mod screening;
@@ -149,7 +150,10 @@ pub struct Ledger {
     #[map(name = "items_floor")]
     items_floor: Map<u8, Time>,
     #[map(name = "first_controls")]
-    first_controls: Map<u64, controls::FirstControl>,
+    first_controls: Map<u64, recount::FirstControl>,
+    /// By try and account, the start of the day for which a payment counted, if its line is dated before that.
+    #[map(name = "counted_later")]
+    counted_later: Map<(ConnectionNo, u64, u64), Time>,
     /// What each [offer](offers) holds, by account and try.
     #[map(name = "offers")]
     offers: Map<(u64, TryName), i64>,

@@ -17,6 +17,7 @@ use crate::{
     cause::Reason,
     id::{Id, check_id},
     packing::{append, pack, unpack},
+    resync::Dated,
     wire::{self, End, Item, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Objection, Objections, Owner, Share},
 };
 
@@ -45,9 +46,9 @@ pub(super) struct Ended {
 }
 
 /// If a book has put a try back, the time of its first end follows its row.
-pub(super) fn first_ended(row: &[u8]) -> Time {
+pub(super) fn first_ended(row: &[u8]) -> Dated {
     let (Ended { at, .. }, rest) = postcard::take_from_bytes(row).expect("this vat packed it");
-    if rest.is_empty() { at } else { unpack(rest) }
+    if rest.is_empty() { at.into() } else { unpack(rest) }
 }
 
 /// What all the items of a batch share, so that each is read and written once.
@@ -59,7 +60,7 @@ pub(super) struct Session {
     /// A row that is on the disk looks absent, in a run that is then dropped. Going on has them all fetched together.
     lacks_an_account: bool,
     /// When the try that a book is putting back first committed.
-    pub dated: Option<Time>,
+    pub dated: Option<Dated>,
 }
 
 impl Session {
@@ -124,7 +125,7 @@ impl Ledger {
                             times.get_or_insert_with(|| wire::Times { now: now(), earlier: Vec::new() });
                         let earlier = (self.counts.ended == ended)
                             .then(|| self.ended.get(&(session.connection.number, number)));
-                        times.earlier.extend(earlier.flatten().map(|row| (place, first_ended(&row))));
+                        times.earlier.extend(earlier.flatten().map(|row| (place, first_ended(&row).at)));
                     }
                     done
                 }
@@ -413,18 +414,17 @@ impl Ledger {
             self.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
-            // What was paid before the account's first control counts for no day.
-            let dated =
-                session.dated.map(|at| if self.predates_controls(account, at) { Time(0) } else { at });
-            let Some((balance, has_controls)) = self.accounts.update(&account, |funds| {
+            let name = (session.connection.number, number);
+            let dated = session.dated.map(|it| self.counts_at(name, account, it.at));
+            let Some((balance, day_ends)) = self.accounts.update(&account, |funds| {
                 let balance = funds.end_and_count(account, amount, decision, dated, &mut self.counted_at);
-                (balance, funds.controls.is_some())
+                (balance, funds.controls.map(|it| it.day_ends))
             }) else {
                 session.lacks_an_account = true;
                 continue;
             };
-            if has_controls && amount < 0 && dated.is_none() {
-                self.correct_first_control(account);
+            if let (Some(day_ends), End::Committed, ..0, None) = (day_ends, end, amount, dated) {
+                self.note_day(name, account, day_ends);
             }
             match mandate.as_deref() {
                 None => {}
@@ -445,7 +445,7 @@ impl Ledger {
                         other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
                         reference: share.reference.clone(),
                         named: share.named.clone(),
-                        dated: session.dated,
+                        dated: session.dated.map(|it| it.at),
                         ..Change::default()
                     });
                 }

@@ -201,7 +201,55 @@ fn a_restore_counts_what_was_paid_since_a_control_that_a_fast_clock_dated() {
 }
 
 #[test]
-#[should_panic = "the count is short"]
-fn known_issue_a_restore_forgets_payments_if_the_directory_never_heard_that_a_clock_was_fast() {
+fn a_restore_counts_payments_though_the_directory_never_heard_that_a_clock_was_fast() {
     assert_eq!(paid_after_a_fast_clock(false, true, DAY / 12), 90, "the count is short");
+}
+
+#[test]
+fn a_restore_counts_what_was_paid_under_a_slow_clock_as_it_was_counted() {
+    for began_ms_ago in [60_000, 6 * 3_600_000] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let (bank, ledger) = (market.banks[0], market.ledgers[0]);
+        let backups = back_up(&world, &[bank]);
+        market.pay("before", 500);
+        world.cut(market.hub, market.banks[1]);
+        market.settle("held", 1);
+        world.advance(Duration::from_secs(1));
+        let day_starts_ms = (u128::from(world.now().0 - began_ms_ago) % DAY.as_millis()) as u32;
+        ledger
+            .limit_account(1, ledger::Limits { payment: None, day: Some(100), day_starts_ms })
+            .wait()
+            .unwrap();
+        world.skew_clock(bank, -120_000);
+        world.heal();
+        world.advance(A_WHILE);
+        market.pay("after", 90);
+        world.skew_clock(bank, 0);
+        world.advance(A_WHILE);
+        for restores in 0..3 {
+            assert_eq!(ledger.controls(1).wait().unwrap().paid_today, 91, "{began_ms_ago}, {restores}");
+            restore(&world, &backups);
+        }
+    }
+}
+
+#[test]
+#[should_panic = "the count is short"]
+fn known_issue_a_restore_forgets_a_payment_if_the_directory_never_heard_that_its_clock_was_slow() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (bank, ledger) = (market.banks[0], market.ledgers[0]);
+    let backups = back_up(&world, &[bank]);
+    let day_starts_ms = (u128::from(world.now().0 - 60_000) % DAY.as_millis()) as u32;
+    ledger.limit_account(1, ledger::Limits { payment: None, day: Some(100), day_starts_ms }).wait().unwrap();
+    world.cut(bank, market.home);
+    world.skew_clock(bank, -120_000);
+    market.pay("x", 90);
+    world.skew_clock(bank, 0);
+    assert_eq!(ledger.controls(1).wait().unwrap().paid_today, 90);
+    restore(&world, &backups);
+    world.heal();
+    world.advance(A_WHILE);
+    assert_eq!(ledger.controls(1).wait().unwrap().paid_today, 90, "the count is short");
 }

@@ -466,6 +466,28 @@ fn a_line_beside_the_escrow_keeps_its_time_though_a_late_ledger_reports_first() 
 }
 
 #[test]
+fn a_line_that_waited_for_a_lost_ledger_keeps_its_time() {
+    let world = World::new();
+    let market = beside(&world);
+    let [here, there] = [market.hub, market.banks[1]].map(|it| back_up(&world, &[it]));
+    let keeper = market.offer(market.swap("x", 10), "when");
+    world.run();
+    world.cut(market.hub, market.banks[1]);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    world.advance(A_WHILE);
+    restore(&world, &there);
+    world.heal();
+    world.advance(A_WHILE);
+    let lines = || market.ledgers.map(|it| statement(it).pop().map(|it| (it.amount, it.at)).unwrap());
+    let before = lines();
+    assert!(before[0].0 == -10 && before[0].1 > before[1].1, "{before:?}");
+    for backups in [&here, &there, &here] {
+        restore(&world, backups);
+        assert_eq!(lines(), before);
+    }
+}
+
+#[test]
 fn a_line_keeps_its_time_though_a_late_witness_reports_first() {
     let world = World::new();
     let market = beside(&world);

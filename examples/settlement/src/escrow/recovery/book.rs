@@ -10,7 +10,7 @@ use crate::{
         links::Link,
     },
     packing::pack,
-    resync::{BOOK_PAGE_LEGS, Booked, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
+    resync::{BOOK_PAGE_LEGS, Booked, Dated, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
     wire::{End, Share},
 };
 
@@ -70,7 +70,8 @@ impl Escrow {
                         .min()
                         .map(by_its_clock),
                 };
-                Some((number, applied.or_else(|| attempt.decided_at().map(by_its_clock))?))
+                let at = applied.or_else(|| attempt.decided_at().map(by_its_clock))?;
+                Some((number, Dated { at, beside: attempt.written_beside() }))
             }
             _ => None,
         };

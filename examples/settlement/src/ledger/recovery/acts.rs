@@ -7,7 +7,7 @@ use crate::{
     Decision,
     ledger::{
         Connection, ConnectionNo, HoldResolution, Ledger, Screening, Terms, TryName, controls::Control,
-        door::Joiner, mandate::State, tries::Held,
+        door::Joiner, mandate::State, recount::Cut, tries::Held,
     },
     packing::unpack,
     party::{Gift, Note, Party, Role, Tie},
@@ -55,9 +55,11 @@ pub(crate) enum Act {
     /// For a hold from before version 0.6.
     ResolveEarlier(u64, Decision, String),
     /// An account gets its first control, and its payments count from then on.
-    CountsFrom(u64, Time),
     /// From version 0.6.
     UpgradedAt(Time),
+    CountsFrom(u64, Time, Option<Cut>),
+    /// An account's payment counted for the day that starts then.
+    CountsAt(TryName, u64, Time),
     /// No prune may make an account's ID too old.
     Await(u64, String),
     /// Its key has been forgotten, so it is too old after all.
@@ -137,7 +139,8 @@ impl Ledger {
             Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
             Act::Await(account, id) => self.awaited_ids.insert(&(account, id), &()),
             Act::EndAwait(account, id) => _ = self.awaited_ids.remove(&(account, id)),
-            Act::CountsFrom(account, at) => self.date_first_control(account, at),
+            Act::CountsFrom(account, at, cut) => self.date_first_control(account, at, cut),
+            Act::CountsAt(name, account, at) => self.counted_later.insert(&(name.0, name.1, account), &at),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }
         Ok(1)

@@ -15,7 +15,7 @@ use crate::{
     },
     packing::{pack, unpack},
     party::{Role, Tie},
-    resync::{Booked, Dates, read_page},
+    resync::{Booked, Dated, Dates, read_page},
     wire::{End, Move, Share},
 };
 
@@ -106,7 +106,7 @@ impl Ledger {
             }
             session.dated = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } => {
-                    dates.get(&number).map(|at| now().min(*at))
+                    dates.get(&number).map(|it| Dated { at: now().min(it.at), ..*it })
                 }
                 _ => None,
             };

@@ -31,7 +31,7 @@ fn ended(((_, number), row): (TryName, Bytes)) -> Reported {
 }
 
 impl Ledger {
-    pub(super) fn holds_of(
+    pub(in crate::ledger) fn holds_of(
         &self,
         connection: ConnectionNo,
         from: u64,
@@ -40,7 +40,7 @@ impl Ledger {
     }
 
     /// No more than one crank can end.
-    pub(super) fn page_of_holds(&self, connection: ConnectionNo, after: u64) -> Vec<u64> {
+    pub(in crate::ledger) fn page_of_holds(&self, connection: ConnectionNo, after: u64) -> Vec<u64> {
         let mut legs = 0;
         let take = |((_, number), row): (TryName, Bytes)| {
             let has_room = legs < PAGE_LEGS;
