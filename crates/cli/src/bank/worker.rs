@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
-use vatkeep_client::{Client, Code, Error, Ref, settlement::Page};
+use vatkeep_client::{Client, Code, Error, Ref};
 use vatkeep_node::files;
 
 use super::{
@@ -71,6 +71,14 @@ struct Worker {
     http: reqwest::Client,
     url: Url,
     key: hmac::Key,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    rows: Vec<Row>,
+    next: Option<String>,
+    /// A bank says this where a ledger or an escrow refuses the cursor.
+    last_shared: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -236,8 +244,12 @@ impl Worker {
         let mut cursor =
             files::exists(path)?.then(|| files::read_text(path)).transpose()?.map(|it| it.trim().to_owned());
         loop {
-            let next = match self.read::<Page<Row>>("follow", &(&cursor,)).await {
-                Ok(Page { mut rows, next, .. }) => {
+            let restored = |last_shared: u64| json!({ "type": "restored", "data": { "last_shared": last_shared, "lost": cursor } });
+            let next = match self.read::<Page>("follow", &(&cursor,)).await {
+                Ok(Page { mut rows, next, last_shared }) => {
+                    if let Some(last_shared) = last_shared {
+                        self.post_until_taken(&restored(last_shared)).await;
+                    }
                     if !rows.is_empty() {
                         self.give_keys(&mut rows).await?;
                         self.post_rows(&rows).await;
@@ -253,7 +265,7 @@ impl Worker {
                     else {
                         return Err(error).with_context(|| format!("cannot follow from {}", path.display()));
                     };
-                    self.post_until_taken(&json!({ "type": "restored", "data": { "last_shared": last_shared, "lost": cursor } })).await;
+                    self.post_until_taken(&restored(last_shared)).await;
                     resume
                 }
             };

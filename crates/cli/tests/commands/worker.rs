@@ -282,3 +282,32 @@ async fn a_question_that_a_restore_opens_again_is_posted_again() {
 
     assert_eq!(Post::next(&receiver).await.body, first);
 }
+
+#[tokio::test]
+async fn a_banks_follower_is_told_of_a_restore() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    let ledger = at.ok("vat deploy ledger example:ledger").await;
+    at.ok("call ledger open_accounts 1 1 1000").await;
+    at.ok(format_args!("vat deploy bank example:bank '{}'", json!({ "$ref": ledger.trim() }))).await;
+    let (_worker, receiver) = follow(&shop, &at, "bank", "http").await;
+    // With no hub, each is refused.
+    let queue = async |id: &str| {
+        let (to, queue) =
+            (json!({ "ledger": "south", "account": 1 }), json!({ "deadline": 1_600_000_000_000_u64 }));
+        let order = json!({ "id": id, "account": 1, "to": to, "amount": 1, "queue": queue });
+        at.ok(format_args!("call bank pay '{order}'")).await;
+        assert_eq!(Post::next(&receiver).await.answer(204, "").await["data"][0]["payment"]["id"], id);
+    };
+    queue("kept").await;
+    at.ok("backup bank.backup").await;
+    queue("lost").await;
+
+    at.ok("stop").await;
+    at.ok("restore bank.backup --yes").await;
+    let _kernel = shop.run(&at).await;
+    at.ok(r#"call ledger open_without '"directory"'"#).await;
+    let told = Post::next(&receiver).await.body;
+    assert_eq!((&told["type"], &told["data"]["last_shared"]), (&json!("restored"), &json!(1)));
+}

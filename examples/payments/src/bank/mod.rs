@@ -22,8 +22,8 @@ pub use aliases::{Alias, Reveal};
 use errand::{Errand, Reviver};
 use history::History;
 pub use history::{Line, Period, Statement};
-pub use notices::Notice;
 use notices::Notices;
+pub use notices::{Notice, NoticePage};
 use orders::{Kept, OrderKey};
 pub use orders::{Order, Payee, Payment, Queueing};
 use queue::Turn;
@@ -472,11 +472,7 @@ impl Bank {
     }
 
     /// The notices after a cursor. If there are none, it waits a while for one.
-    pub async fn follow(
-        this: Ref<Self>,
-        after: Option<String>,
-        limit: Option<usize>,
-    ) -> Result<Page<Notice, String>> {
+    pub async fn follow(this: Ref<Self>, after: Option<String>, limit: Option<usize>) -> Result<NoticePage> {
         let page = notices::follow(this.read(|bank| bank.notices), after.as_deref(), limit).await?;
         let payments = page.rows.iter().filter_map(|it| it.payment.as_ref());
         log::recorded(this, &Vec::from_iter(payments.map(|it| log::of_order(&it.key())))).await.map(|()| page)

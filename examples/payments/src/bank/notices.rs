@@ -19,6 +19,18 @@ pub struct Notice {
     pub request: Option<RequestStatus>,
 }
 
+/// As a [`Page`].
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct NoticePage {
+    pub rows: Vec<Notice>,
+    pub next: Option<String>,
+    pub more: bool,
+    /// If the cursor was past what a restore kept: the number after which rows come anew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_shared: Option<u64>,
+}
+
 #[object]
 #[derive(Default)]
 pub struct Notices {
@@ -84,7 +96,8 @@ impl Notices {
     }
 
     /// A cursor is a history and a number. A restore uses numbers again, so it counts only as far as that history is kept.
-    fn start(&mut self, after: Option<&str>) -> Result<u64> {
+    /// Also returns whether the cursor's own row was lost.
+    fn start(&mut self, after: Option<&str>) -> Result<(u64, bool)> {
         if !self.ends.contains(&self.history()) {
             self.ends.insert(&self.history(), &self.last);
         }
@@ -103,7 +116,7 @@ impl Notices {
                 "too_old",
                 format!("the notices after {start}, up to {pruned}, have been pruned"),
             )),
-            _ => Ok(start.unwrap_or(pruned)),
+            _ => Ok((start.unwrap_or(pruned), start.unwrap_or(0) < number)),
         }
     }
 
@@ -119,14 +132,17 @@ pub(super) async fn follow(
     notices: Ref<Notices>,
     after: Option<&str>,
     limit: Option<usize>,
-) -> Result<Page<Notice, String>> {
-    let start = notices.update(|notices| notices.start(after))?;
-    if let Some(news) = notices.update(|notices| (start == notices.last).then(|| notices.listen())) {
+) -> Result<NoticePage> {
+    let (start, is_lost) = notices.update(|notices| notices.start(after))?;
+    if let Some(news) =
+        notices.update(|notices| (start == notices.last && !is_lost).then(|| notices.listen()))
+    {
         _ = news.await;
     }
     Ok(notices.read(|notices| {
         let Page { rows, next, more } = Page::of(notices.rows.iter_after(Some(&start)), limit);
-        Page {
+        NoticePage {
+            last_shared: is_lost.then_some(start),
             rows,
             next: Some(format!("{}-{}.{}", notices.history(), next.unwrap_or(notices.last), signature())),
             more,

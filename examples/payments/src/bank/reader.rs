@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Notice, Payment, Period, Statement, notices::Source};
+use super::{Bank, NoticePage, Payment, Period, Statement, notices::Source};
 use crate::{Netted, Page, Window, companion::admit};
 
 /// It can only read. Each method is as the [`Bank`]'s.
@@ -59,11 +59,7 @@ impl BankReader {
         admit(this.read(|it| it.of), async |bank| Bank::requests(bank, account, after, limit).await).await
     }
 
-    pub async fn follow(
-        this: Ref<Self>,
-        after: Option<String>,
-        limit: Option<usize>,
-    ) -> Result<Page<Notice, String>> {
+    pub async fn follow(this: Ref<Self>, after: Option<String>, limit: Option<usize>) -> Result<NoticePage> {
         admit(this.read(|it| it.of), async |bank| Bank::follow(bank, after, limit).await).await
     }
 
