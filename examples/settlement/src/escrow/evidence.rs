@@ -95,8 +95,8 @@ impl Try {
     }
 
     /// When a commit's lines beside the escrow were written. Those that still wait for another kernel are about to be.
-    pub fn written_beside(&self) -> Option<Time> {
-        let beside = (0..self.progress.len()).filter(|part| self.terms.parts[*part].is_beside);
+    pub fn written_beside(&self, is_beside: impl Fn(&str) -> bool) -> Option<Time> {
+        let beside = (0..self.progress.len()).filter(|part| is_beside(&self.terms.parts[*part].ledger));
         beside.filter_map(|part| self.applied_at(part).or_else(|| self.waits_to_end(part).then(now))).min()
     }
 

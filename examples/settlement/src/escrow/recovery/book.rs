@@ -58,6 +58,7 @@ impl Try {
 impl Escrow {
     fn dated_page(&self, ledger: &str, entries: &[Booked]) -> Option<Bytes> {
         let lead = self.leads.get(ledger).unwrap_or(0);
+        let is_beside = |ledger: &str| self.find_link(ledger).is_some_and(|link| !link.is_remote);
         let date = |entry: &Booked| match *entry {
             Booked::End { number, .. } | Booked::Try { number, end: Some(_), .. } => {
                 let attempt = self.attempt(number).filter(|it| it.end == Some(End::Committed))?;
@@ -71,7 +72,7 @@ impl Escrow {
                         .map(by_its_clock),
                 };
                 let at = applied.or_else(|| attempt.decided_at().map(by_its_clock))?;
-                Some((number, Dated { at, beside: attempt.written_beside() }))
+                Some((number, Dated { at, beside: attempt.written_beside(is_beside) }))
             }
             _ => None,
         };
