@@ -8,8 +8,7 @@ A leader that does not answer this client, but does through a follower, is used 
 directly.
 
 A proxy may keep open a connection whose far half has died. So a read is broken off once another process is
-found to serve, or the same one after a long silence. One lost connection looks like a slow read, so a read
-that waits is also repeated beside itself, and takes the first outcome.
+found to serve, or the same one after a long silence.
 """
 
 import os
@@ -19,7 +18,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException
 from typing import Any, NamedTuple
@@ -40,9 +39,6 @@ _STANDBY_GAP_S = 0.2
 # After this long with no answer the leader is asked whether it serves, and has as long again to say so.
 _DOUBT_S = 1.0
 _DEAD_S = 15.0
-# A read that waits is repeated this often. Its first try stays open, as do so many of the latest.
-_REPEAT_S = 15.0
-_OPEN_REPEATS = 4
 # There are no probes while something is unacknowledged, and the system resends that ever more seldom.
 _UNACKNOWLEDGED_S = 10
 # A larger body may have to wait for room, for as long as the gateway allows for one.
@@ -113,6 +109,8 @@ class _Link(HTTPConnection):
         # What its last answer gave: the kernel's ID, and then its copies' addresses.
         self.copies: list[str] = []
         self.start: str | None = None
+        # Whether its request has no short wait of its own.
+        self.is_patient = False
         # Any other refuses.
         self._kernel = kernel
         self._tls = tls
@@ -173,30 +171,6 @@ class _Link(HTTPConnection):
             return _failure("Interrupted", Effect.IN_DOUBT, f"no answer came from {where}: {error}")
 
 
-class _Read:
-    """The repeats of a read that waits."""
-
-    def __init__(self, send: Callable[[_Link], Answer]) -> None:
-        self.send = send
-        self.sent_at = time.monotonic()
-        self.repeats: list[_Link] = []
-        self.outcome: Answer | None = None
-
-    def repeat(self, first: _Link, link: _Link) -> None:
-        def run() -> None:
-            answer = self.send(link)
-            link.close()
-            if answer.status in (200, 422):
-                self.outcome = answer
-                first.break_off()
-
-        self.sent_at = time.monotonic()
-        self.repeats.append(link)
-        if len(self.repeats) > _OPEN_REPEATS:
-            self.repeats.pop(0).break_off()
-        _threads.start(run)
-
-
 class Transport:
     """Stays with one copy until it redirects or fails, or another serves in a later term."""
 
@@ -233,14 +207,12 @@ class Transport:
         self._silent_s = 0.0
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
-        self._reads: dict[_Link, _Read] = {}
         self._standbys.clear()
         self._changed = threading.Condition()
 
     def _leave_parent(self) -> None:
         """Answers name no request, so two processes must never share a connection."""
-        repeats = [link for read in self._reads.values() for link in read.repeats]
-        for link in (*(link for _, link in self._idle), *self._busy, *repeats, *self._standbys.values()):
+        for link in (*(link for _, link in self._idle), *self._busy, *self._standbys.values()):
             link.disown()
         self._begin()
 
@@ -259,27 +231,16 @@ class Transport:
         self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
     ) -> Answer:
         """A failure to send or to hear back is returned as an answer, like the gateway's own."""
-
-        def send(link: _Link) -> Answer:
-            return link.exchange(verb, path, body, timeout_s, traceparent)
-
-        # Any other request has a short wait of its own.
-        read = _Read(send) if verb == "POST" and "wait=" not in path else None
         self._outlive_threads()
         # Loading it waits for another thread, where a finalizer may want the lock.
         self._trust(self._current)
-        link, finds = self._take(read)
+        link, finds = self._take()
+        link.is_patient = verb == "POST" and "wait=" not in path
         try:
-            answer = send(link)
+            answer = link.exchange(verb, path, body, timeout_s, traceparent)
         finally:
             with self._changed:
                 self._busy.remove(link)
-                for repeat in self._reads.pop(link).repeats if read else ():
-                    repeat.break_off()
-        if read and read.repeats:
-            answer = read.outcome or answer
-            # A repeat may yet break it off, so no other request may have it.
-            link.is_broken |= answer.status not in (307, 503)
         with self._changed:
             self._untrusted = self._untrusted | {link.address} if link.is_untrusted else set()
             if self._untrusted.issuperset(self._addresses):
@@ -323,7 +284,7 @@ class Transport:
                 if not _threads.start(_stand_by, weakref.ref(self), link):
                     del self._standbys[address]
 
-    def _take(self, read: _Read | None) -> tuple[_Link, int]:
+    def _take(self) -> tuple[_Link, int]:
         with self._changed:
             self._post_standbys()
             if self._idle and time.monotonic() - self._idle[-1][0] < _KEEP_IDLE_S:
@@ -332,23 +293,19 @@ class Transport:
                 self._close_idle()
                 link = self._link(self._current, self._is_relayed)
             self._busy.add(link)
-            if read:
-                self._reads[link] = read
             self._was_tried = True
             if not self._is_watched:
                 self._is_watched = bool(_threads.start(_watch, weakref.ref(self)))
             return link, self._finds
 
     def _look(self) -> bool:
-        """Repeats reads, and finds a relay if one is needed. Returns whether to look again."""
+        """Finds a relay, if one is needed. Returns whether to look again."""
         with self._changed:
             self._is_watched = bool(self._busy or self._was_tried)
             is_silent = self._standbys and not self._was_answered
             self._was_tried = self._was_answered = False
-            for link, read in self._reads.copy().items():
-                if time.monotonic() - read.sent_at >= _REPEAT_S:
-                    read.repeat(link, self._link(self._current, self._is_relayed))
-            if not (self._is_watched and (is_silent or self._reads)):
+            is_reading = any(link.is_patient for link in self._busy.copy())
+            if not (self._is_watched and (is_silent or is_reading)):
                 return self._is_watched
             leader, finds = self._named or self._current, self._finds
             relays = sorted(self._addresses, key=lambda address: address == leader) if self._standbys else []
@@ -375,8 +332,8 @@ class Transport:
 
     def _note_start(self, way: _Link) -> None:
         if way.start:
-            for link in self._reads.copy():
-                if self._start not in (None, way.start):
+            for link in self._busy.copy():
+                if link.is_patient and self._start not in (None, way.start):
                     link.break_off()
             self._start, self._silent_s = way.start, 0.0
 
