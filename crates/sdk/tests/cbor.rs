@@ -187,3 +187,16 @@ fn a_buffered_number_is_refused_only_if_an_f32_would_overflow() {
         }
     }
 }
+
+#[test]
+#[should_panic = "too large for an `f32`"]
+fn known_issue_a_large_f64_is_refused_for_the_f32_of_another_variant() {
+    #[derive(Serialize, Deserialize, PartialEq, Debug)]
+    #[serde(untagged)]
+    enum Limit {
+        Share { limit: f32, of: String },
+        Fixed { limit: f64 },
+    }
+    let value = Limit::Fixed { limit: f64::MAX };
+    assert_eq!(decode(encode(&value).as_value()).map_err(|error| error.to_string()), Ok(value));
+}
