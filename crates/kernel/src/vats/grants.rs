@@ -132,14 +132,17 @@ impl VatStep<'_> {
         self.stored_grant(target).filter(|granted| Some(granted.user) == call.sender)
     }
 
+    pub(super) fn is_from_backup(&self, call: &Call) -> bool {
+        matches!(call.reply, ReplyTo::Promise(id) if self.past.predates_restore(id.0))
+    }
+
     /// For a call to something that is no object, and so can only be a grant.
     pub(super) fn route_by_name(&mut self, target: Slot, mut call: Call, expiry: Option<Moment>) {
         let Some(granted) = self.senders_grant(target, &call) else {
             return self.refuse_target(target, &call);
         };
         let here = self.past.party().id;
-        let is_from_backup = matches!(call.reply, ReplyTo::Promise(id) if self.past.predates_restore(id.0));
-        if is_from_backup && granted.member != Some(here) {
+        if self.is_from_backup(&call) && granted.member != Some(here) {
             return self.fail(call.reply, &call.method, may_have_been_sent());
         }
         call.caller =

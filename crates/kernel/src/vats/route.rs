@@ -8,7 +8,7 @@ use std::ops::Range;
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
 use vatkeep_wire::{Question, Receipt, Target};
 
-use super::VatStep;
+use super::{VatStep, grants::may_have_been_sent};
 use crate::{
     graph::{By, Way, broken, target_rejected_as, undeliverable},
     mail::{Outgoing, ToPairs},
@@ -82,16 +82,17 @@ impl VatStep<'_> {
 
     /// Fails a call to something that is no object. If that is a rejected promise, the error says how it was rejected.
     pub(crate) fn refuse_target(&mut self, target: Slot, call: &Call) {
-        let mut error = undeliverable(Code::BadTarget);
+        let (mut error, is_from_backup) = (undeliverable(Code::BadTarget), self.is_from_backup(call));
         if let Slot::Promise(id) = target
             && let end = self.graph.last_leader(id)
             && let Some(Err(cause)) = self.graph.verdict(end)
         {
-            // A chain of pipelined calls all give the first cause.
-            error.message = match cause.code {
-                Code::BadTarget => cause.message.clone(),
-                code => target_rejected_as(code).message,
-            };
+            match cause.code {
+                Code::PeerRestarted { state_lost: true } if is_from_backup => error = may_have_been_sent(),
+                // A chain of pipelined calls all give the first cause.
+                Code::BadTarget => error.message = cause.message.clone(),
+                code => error.message = target_rejected_as(code).message,
+            }
         }
         self.fail(call.reply, &call.method, error);
     }

@@ -3,13 +3,13 @@
 //! A call is shed only once it has waited too long, and never on a forecast. The wait is reckoned by the clock, and not by
 //! what cranks cost. They also wait for other vats, for rows and for another thread.
 
-use std::collections::VecDeque;
+use std::{cell::Cell, collections::VecDeque};
 
 /// A vat sheds the calls that have waited this long.
 const SHED_US: u64 = 30_000_000;
 /// Past this wait, calls that have begun may overtake.
 const DELAYED_US: u64 = 500_000;
-/// A brief queue ends within these times: from now, and from when it began.
+/// A brief queue ends within these times: from now, and from when a backlog began to fill it.
 const BRIEF_US: (u64, u64) = (20_000_000, 45_000_000);
 /// Arrivals are timed to within this.
 const GRAIN_US: u64 = 100_000;
@@ -24,11 +24,19 @@ pub(crate) struct Shedding {
     spent_us: u64,
     /// By each `spent_us`, how many tasks had come. The first is the earliest that includes the head of the queue.
     arrivals: VecDeque<(u64, u64)>,
+    /// The `spent_us` at which the latest backlog was first and last judged.
+    judged_us: Cell<Option<(u64, u64)>>,
 }
 
 impl Shedding {
     pub fn new(now_us: u64, entries: u64) -> Self {
-        Self { last_task_us: now_us, tasks: 0, spent_us: 0, arrivals: [(0, entries)].into() }
+        Self {
+            last_task_us: now_us,
+            tasks: 0,
+            spent_us: 0,
+            arrivals: [(0, entries)].into(),
+            judged_us: Cell::new(None),
+        }
     }
 
     /// A task has been run or shed, and `entries` are still in the queue.
@@ -49,7 +57,10 @@ impl Shedding {
 
     pub fn is_brief(&self, entries: u64) -> Option<bool> {
         let left_us = entries.saturating_mul(self.spent_us).checked_div(self.tasks)?;
-        Some(left_us < BRIEF_US.0 && self.spent_us + left_us < BRIEF_US.1)
+        let same = self.judged_us.get().filter(|(_, last_us)| self.spent_us < last_us + BRIEF_US.0);
+        let first_us = same.map_or(self.spent_us, |(first_us, _)| first_us);
+        self.judged_us.set(Some((first_us, self.spent_us)));
+        Some(left_us < BRIEF_US.0 && self.spent_us - first_us + left_us < BRIEF_US.1)
     }
 
     pub fn is_delayed(&self) -> bool {
@@ -58,5 +69,20 @@ impl Shedding {
 
     fn has_waited(&self, us: u64) -> bool {
         self.arrivals.front().is_some_and(|(at_us, _)| at_us + us <= self.spent_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_is_brief_by_its_own_age_and_not_by_that_of_a_short_queue_before_it() {
+        let mut shedding = Shedding::new(0, 8);
+        let brief_s = Vec::from_iter((1..400).filter(|second| {
+            shedding.note_task(second * 1_000_000, 8);
+            ((100..200).contains(second) || *second >= 300) && shedding.is_brief(10) == Some(true)
+        }));
+        assert_eq!(brief_s, Vec::from_iter((100..135).chain(300..335)));
     }
 }

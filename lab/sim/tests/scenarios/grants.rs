@@ -311,10 +311,13 @@ fn calls_on_a_promise_of_the_vats_own_granted_reference_run_in_order_across_a_re
 fn a_call_that_waited_on_a_promise_in_a_backup_does_not_reach_a_grant_twice() {
     let (mut world, [a, b]) = World::of(1);
     let (object, promise) = (grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
-    let call = world.crank(a, move |vat| {
-        let promise = vat.get(promise);
-        let call = vat.call(promise, "pay", &[], Task::Nothing);
-        vat.follow(call)
+    let itself = world.script(|vat| Finish::with(vat.this));
+    let calls = world.crank(a, move |vat| {
+        let mut last = vat.get(promise);
+        ["pay", "then", "last"].map(|method| {
+            last = vat.call(last, method, &[], itself);
+            vat.follow(last)
+        })
     });
     let backup = world.back_up(a.kernel).unwrap();
     let fulfil = |world: &mut World| {
@@ -329,8 +332,8 @@ fn a_call_that_waited_on_a_promise_in_a_backup_does_not_reach_a_grant_twice() {
     world.start(a.kernel);
     fulfil(&mut world);
 
-    assert_eq!(world.deliveries(object), ["pay"]);
-    assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
+    assert_eq!(world.deliveries(object), ["pay", "then", "last"]);
+    assert_eq!(calls.map(|call| world.outcome(call)), [rejected(STATE_LOST, Effect::InDoubt); 3]);
 }
 
 #[test]
