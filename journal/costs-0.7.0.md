@@ -35,5 +35,6 @@ The host was short of processors in the runs marked †.
 
 ## Why no format's number changed
 
-Three kinds of row gained last fields, which 0.6 ignores and 0.7 does without. A new number would stop a copy of 0.6 from leading during an upgrade, as happens from 0.5.
+Five kinds of row gained last fields, which 0.6 ignores and 0.7 does without. A new number would stop a copy of 0.6 from leading during an upgrade, as happens from 0.5.
 So the program of 0.6 opens a store of 0.7, and then has the bugs of 0.6. Tried on a real process with a ledger of 0.7, it runs nothing, keeps the calls queued, and `check` is critical.
+An independent test had 0.6 and 0.7 lead in turn through 60 kills, and took one copy back and forth 12 times. Every call ran once, or was reported.
