@@ -21,6 +21,7 @@ A reading of 0.6.0's history listed fifteen tests that had been loosened, lost o
 
 The drill took an escrow's place within its kernel for the kernel's number, so any fault of kernel 0 excused any operation. The witness excused every short timeout wherever there were copies.
 The drill now needs a settlement, and a fault of its own escrow's kernel that can have changed the clock. The witness needs a logged takeover, a move or a restore there while the settlement was open.
+Its trades [have the same rule](bugs/witness-chores-were-behind-the-escrow.md).
 
 ## What the stricter judges showed
 

@@ -11,7 +11,7 @@ use super::{
     A, B, Stage,
     market::{Condition, Market, PAYEE, PAYER, leg, open_ledger, wide_terms},
 };
-use crate::{Promise::Authority, site::Url};
+use crate::{Promise::Authority, record::Answer, site::Url};
 
 const FORTUNE: i64 = 1_000_000_000_000_000;
 
@@ -195,8 +195,20 @@ pub async fn a_withdrawn_key(stage: &mut Stage) -> Result<()> {
         network.kill(leader);
     }
     network.start_all().await?;
-    change(super::operators::next(stage.leader_of_all().await?), "--add-key").await?;
-    let outcome = market.outcome(site, &payment).await?;
+    let (leader, later) = (stage.leader_of_all().await?, market.payment("later", 2, 10));
+    market.submit(site, &later).await?;
+    change(super::operators::next(leader), "--add-key").await?;
+    let first = site.ask(A, &market.line(&payment)).await?;
+    // Once all three have been down, only the last leader's clock can tell for how long.
+    let outcome = match first {
+        Answer::Error(it) if it.message.contains("could not measure an outage") => {
+            ensure!(market.gains(site, 1).await? == [0, 0], "a try that was dropped has moved money");
+            market.settle(site, payment).await?
+        }
+        Answer::Error(it) => it.message,
+        _ => market.outcome(site, &payment).await?,
+    };
+    let later = market.outcome(site, &later).await?;
     for got in seen {
         stage.expect(
             Authority,
@@ -208,8 +220,8 @@ pub async fn a_withdrawn_key(stage: &mut Stage) -> Result<()> {
     stage.expect(
         Authority,
         "what waited for a key goes on once a follower admits it",
-        &*outcome,
-        "committed",
+        [&*outcome, &*later],
+        ["committed"; 2],
     );
     Ok(())
 }

@@ -19,6 +19,12 @@ pub struct Books {
     pub losses: Vec<(usize, Span)>,
     /// From a loss or a move until every party served again.
     pub outages: Vec<Span>,
+    /// A kernel, and when one of its copies began to lead.
+    #[serde(default)]
+    pub takeovers: Vec<(usize, u64)>,
+    /// A kernel, and a time in which copies of it were stopped or cut off.
+    #[serde(default)]
+    pub faults: Vec<(usize, Span)>,
     /// By kernel, as are the escrows.
     pub ledgers: Vec<Ledger>,
     pub escrows: Vec<Escrow>,
@@ -32,6 +38,11 @@ pub struct Payment {
     pub escrow: usize,
     pub legs: Vec<Leg>,
     pub began_ms: u64,
+    /// That of its first try.
+    pub timeout_ms: Option<u64>,
+    /// Its escrow raised `lost_when` for it.
+    #[serde(default)]
+    pub lost_when: bool,
     /// The kernel that has the question which it waits for.
     pub asked_at: Option<usize>,
     /// Each reply to that question that counted, and whether it agreed.

@@ -51,11 +51,15 @@ impl Trade<'_> {
         dice.shuffle(&mut chores);
         for (step, &chore) in chores.iter().enumerate() {
             let slot = Slot { kernel: dice.usize(..ESCROWS), copy: dice.usize(..3) };
+            let from_ms = now_ms();
             let done = async {
                 self.do_chore(dice, chore, slot).await?;
                 self.until_calm().await
             };
             done.await.with_context(|| format!("{chore:?} at {slot}, after {:?}", &chores[..step]))?;
+            if !matches!(chore, HandOver | LockOut) {
+                self.books.borrow_mut().faults.push((slot.kernel, from_ms..=now_ms()));
+            }
         }
         Ok(())
     }
@@ -67,7 +71,7 @@ impl Trade<'_> {
             until_whole(&self.site, kernel).await?;
         }
         self.until_paying().await?;
-        self.until_nothing_is_critical().await
+        self.until_nothing_is_critical(|kernel| self.repeat_lost_deals(kernel)).await
     }
 
     /// Returns what the command printed.

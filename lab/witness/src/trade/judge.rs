@@ -44,7 +44,7 @@ pub fn judge(books: &Books) -> Verdict {
             example,
         );
         books.judge_outcomes(payment, !legs.is_empty(), &mut verdict, example);
-        books.judge_calls(payment, &mut verdict, example);
+        books.judge_calls(payment, !legs.is_empty(), &mut verdict, example);
         for leg in payment.legs.iter().filter(|leg| legs.is_empty() && books.may_be_undone(payment, leg)) {
             *undone.entry(leg.account).or_default() += leg.amount.max(0);
         }
@@ -83,6 +83,20 @@ fn judge_escrow(escrow: &Escrow, entered: &Entered, verdict: &mut Verdict) {
 impl Books {
     fn was_lost(&self, kernel: usize, span: &Span) -> bool {
         self.losses.iter().any(|(loser, lost)| *loser == kernel && overlap(lost, span))
+    }
+
+    /// Whether a try was dropped for time that a takeover at its escrow may have hidden. With no fault there, that is too
+    /// little to matter to a long timeout.
+    fn may_have_been_late(&self, payment: &Payment, span: &Span, answer: &Answer) -> bool {
+        let says_so = matches!(answer, Answer::Error(it) if it.message.contains("could not measure an outage")
+            && it.data.as_ref().is_some_and(|data| data["code"] == "busy" && data["repeat"] == true));
+        says_so
+            && self.takeovers.iter().any(|(kernel, at_ms)| *kernel == payment.escrow && span.contains(at_ms))
+            && (matches!(payment.timeout_ms, Some(..1000))
+                || self
+                    .faults
+                    .iter()
+                    .any(|(kernel, fault)| *kernel == payment.escrow && overlap(fault, span)))
     }
 
     /// Whether the leg's ledger may have applied it, and lost that together with its escrow.
@@ -143,7 +157,13 @@ impl Books {
         }
     }
 
-    fn judge_calls(&self, payment: &Payment, verdict: &mut Verdict, example: impl Fn() -> String) {
+    fn judge_calls(
+        &self,
+        payment: &Payment,
+        is_paid: bool,
+        verdict: &mut Verdict,
+        example: impl Fn() -> String,
+    ) {
         for (place, (span, answer)) in payment.tries.iter().enumerate() {
             let is_in_outage = self.outages.iter().any(|it| overlap(it, &(payment.began_ms..=*span.end())));
             if let Answer::Error(error) = answer {
@@ -152,6 +172,9 @@ impl Books {
                 verdict.require(Money, "a true repeat is not called another payment", !is_disowned, &example);
             }
             let has_cause = match answer.code() {
+                Some("Threw") if self.may_have_been_late(payment, span, answer) => {
+                    !is_paid || payment.tries.len() > 1
+                }
                 Some("Threw") => is_in_outage || self.is_tight || place > 0,
                 Some("UnknownUrl") => is_in_outage && payment.asked_at.is_some(),
                 _ => answer.result().is_some(),
@@ -166,6 +189,11 @@ impl Books {
         for (span, first, again) in &payment.look_ups {
             let is_one = first == again || self.was_lost(payment.escrow, span);
             verdict.require(Keys, "a key has one outcome", is_one, &example);
+        }
+        if payment.lost_when {
+            let has_cause = payment.asked_at.is_some()
+                && payment.tries.iter().any(|(span, _)| self.was_lost(payment.escrow, span));
+            verdict.require(Alarms, "only a restore leaves a deal without its `when`", has_cause, &example);
         }
         if let Some(span) = &payment.denial {
             verdict.require(

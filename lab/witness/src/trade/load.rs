@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -83,7 +83,9 @@ impl Trade<'_> {
     /// Under a new key.
     async fn settle(&self, dice: &mut Rng, id: &str, when: Value) -> Result<Answer> {
         let ((Counter { desk, .. }, mut terms), key, from_ms) = (self.terms(id), random_id(dice), now_ms());
-        terms["timeout_ms"] = [20, 2000, 8000, 8000][dice.usize(..4)].into();
+        let timeout_ms = [20, 2000, 8000, 8000][dice.usize(..4)];
+        self.note(id, |it| _ = it.timeout_ms.get_or_insert(timeout_ms));
+        terms["timeout_ms"] = timeout_ms.into();
         terms["wait_until"] = if dice.u8(..4) == 0 { "decided" } else { "applied" }.into();
         terms["when"] = when;
         let answer = self.site.ask(desk.kernel, &desk.call("settle", json!([terms]), Some(&key))).await?;
@@ -146,6 +148,22 @@ impl Trade<'_> {
                 Ok(())
             };
             self.site.operate(pay).await?;
+        }
+        Ok(())
+    }
+
+    /// Does as `lost_when` advises, with a question whose time is up. An arbiter's deal must need no repeat.
+    pub(super) async fn repeat_lost_deals(&self, kernel: usize) -> Result<()> {
+        let alarms = self.site.network.operator(kernel).await?.status().await?.alarms;
+        for id in alarms.into_iter().filter(|it| it.name == "lost_when").flat_map(|it| it.subjects) {
+            self.note(&id, |it| it.lost_when = true);
+            if self.note(&id, |it| it.asked_at.is_none()) {
+                continue;
+            }
+            let asker = self.terms(&id).0.asker.borrow().clone();
+            let asked = self.site.call(&asker, "ask", json!([id, 0])).await?;
+            let when = asked.result().with_context(|| format!("{asked:?}"))?["answer"].clone();
+            self.settle(&mut Rng::new(), &id, when).await?;
         }
         Ok(())
     }

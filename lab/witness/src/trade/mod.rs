@@ -271,16 +271,20 @@ impl Trade<'_> {
                 settlements: site.listing(escrow, "settlements").await?,
             });
         }
-        books.alarms.extend(self.until_nothing_is_critical().await.err().map(|error| format!("{error:#}")));
+        let calm = self.until_nothing_is_critical(async |_| Ok(())).await;
+        books.alarms.extend(calm.err().map(|error| format!("{error:#}")));
         books.alarms.extend(try_join_all((0..=DIRECTORY).map(|kernel| site.audit(kernel))).await?.concat());
         books.complaints = site.complaints(self.options.is_hopeful())?;
+        books.takeovers = site.takeovers()?;
         self.books.replace(books);
         Ok(())
     }
 
-    async fn until_nothing_is_critical(&self) -> Result<()> {
+    /// Each look at a kernel follows a call of `attend` for it.
+    async fn until_nothing_is_critical(&self, attend: impl AsyncFn(usize) -> Result<()>) -> Result<()> {
         for slot in self.site.network.slots() {
             let check = || async {
+                attend(slot.kernel).await?;
                 let output = self.site.vatkeep(self.program, slot, "check").await?;
                 let said = String::from_utf8_lossy(&output.stdout);
                 anyhow::ensure!(matches!(output.status.code(), Some(0 | 1)), "{slot}: {said}");

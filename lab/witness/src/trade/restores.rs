@@ -85,6 +85,7 @@ impl Trade<'_> {
         let any = Slot { kernel, copy: dice.usize(..network.copies()) };
         let (slot, mut cut) = (if dice.bool() { network.ready(kernel).await? } else { any }, None);
         ensure!(site.deaths().is_empty(), "a kernel ended by itself");
+        let from_ms = now_ms();
         match dice.u8(..if network.copies() > 1 { 7 } else { 4 }) {
             0 => network.kill(slot),
             1 => ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly"),
@@ -98,7 +99,9 @@ impl Trade<'_> {
         drop(cut);
         network.resume(slot);
         network.start_all().await?;
-        until_whole(site, kernel).await
+        until_whole(site, kernel).await?;
+        self.books.borrow_mut().faults.push((kernel, from_ms..=now_ms()));
+        Ok(())
     }
 
     fn backup_path(&self, kernel: usize) -> PathBuf {

@@ -31,6 +31,26 @@ pub const ANY_BOOKS: &[Doctoring<Books>] = &[
     ("a new settlement fails only in an outage, or for room", |it| {
         paid(it).tries[0].1 = error("Threw", false)
     }),
+    ("a new settlement fails only in an outage, or for room", |it| drop_as_late(it, 20, (1, 5))),
+    ("a new settlement fails only in an outage, or for room", |it| drop_as_late(it, 20, (0, 10))),
+    ("a new settlement fails only in an outage, or for room", |it| {
+        it.faults.extend([(1, 0..=9), (0, 10..=19)]);
+        drop_as_late(it, 2000, (0, 5))
+    }),
+    ("a new settlement fails only in an outage, or for room", |it| {
+        it.takeovers = vec![(0, 5), (1, 5)];
+        let paid = paid(it);
+        (paid.timeout_ms, paid.tries) = (Some(20), vec![(0..=9, late())]);
+    }),
+    ("only a restore leaves a deal without its `when`", |it| {
+        let paid = paid(it);
+        (paid.asked_at, paid.lost_when) = (Some(0), true);
+    }),
+    ("only a restore leaves a deal without its `when`", |it| {
+        it.losses.extend([(0, 0..=u64::MAX), (1, 0..=u64::MAX)]);
+        let paid = paid(it);
+        (paid.asked_at, paid.lost_when) = (None, true);
+    }),
     ("a key has one outcome", |it| {
         paid(it).look_ups.push((0..=0, Answer::Done(true), Answer::Pending(true)))
     }),
@@ -62,6 +82,20 @@ pub const ANY_BOOKS: &[Doctoring<Books>] = &[
 fn paid(books: &mut Books) -> &mut Payment {
     let says_so = |(_, answer): &(_, Answer)| answer.result().is_some_and(|it| it["outcome"] == "committed");
     books.payments.values_mut().find(|it| it.tries.first().is_some_and(says_so)).expect("every run has one")
+}
+
+fn late() -> Answer {
+    let Answer::Error(error) = error("Threw", false) else { unreachable!() };
+    let data = Some(json!({"code": "busy", "repeat": true}));
+    Answer::Error(Error { message: "the escrow could not measure an outage".into(), data, ..error })
+}
+
+/// At the first escrow.
+fn drop_as_late(books: &mut Books, timeout_ms: u64, takeover: (usize, u64)) {
+    let payment =
+        Payment { timeout_ms: Some(timeout_ms), tries: vec![(0..=9, late())], ..Payment::default() };
+    books.payments.insert("late".into(), payment);
+    books.takeovers.push(takeover);
 }
 
 /// As if no line had outlasted the loss of these kernels' whole histories.
