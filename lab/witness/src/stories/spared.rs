@@ -72,10 +72,12 @@ async fn spare(stage: &Stage) -> Result<[Slot; 3]> {
     let staged = || async {
         let leader = stage.leader_of_all().await?;
         let (quick, late) = (next(leader), next(next(leader)));
-        site.proxy.shape_all(Shape::default());
-        let shape = Shape::half_of(Duration::from_millis(4), Duration::ZERO);
-        site.proxy
-            .shape([(site.end(leader), site.end(late), shape), (site.end(late), site.end(leader), shape)]);
+        let slow = Shape::half_of(Duration::from_millis(4), Duration::ZERO);
+        // The quick one's link may have been the slow one under an earlier leader.
+        for (follower, shape) in [(quick, Shape::default()), (late, slow)] {
+            let (one, other) = (site.end(leader), site.end(follower));
+            site.proxy.shape([(one, other, shape), (other, one, shape)]);
+        }
         for slot in site.slots(A) {
             site.disk(slot).set_sync_delay(Duration::ZERO).await?;
         }
