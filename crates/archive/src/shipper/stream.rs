@@ -76,7 +76,7 @@ impl Stream {
     fn begin(tenure: &Arc<Tenure>, may_go_on: bool) -> Result<Self> {
         let (mut glance, store) = (Glance::at(&(tenure.shared.connect)()?)?, &tenure.store);
         let lineage = store.lineage()?;
-        let Survey { earlier, age, ended } = Survey::of(&mut glance, tenure, &lineage)?;
+        let Survey { earlier, age, ended, .. } = Survey::of(&mut glance, tenure, &lineage)?;
         let (index, base, next_base) = match earlier.filter(|_| may_go_on) {
             Some(head) => (head.last().index, head.base, head.next_base),
             None => {

@@ -1,8 +1,8 @@
 //! What a new stream takes from those before it.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
-    sync::Arc,
     thread::{self, ScopedJoinHandle},
 };
 
@@ -12,13 +12,16 @@ use vatkeep_store::{Lineage, Store};
 use super::{stream::record_of, tenure::Tenure};
 use crate::{
     Archive, StreamId,
-    bucket::Fault,
+    bucket::{Fault, in_order},
     end::End,
     layout::{Head, Name, Piece, STREAMS, Start},
 };
 
 /// How many of the newest streams are tried for one to go on from.
 const TRIED_STREAMS: usize = 16;
+
+/// A new incarnation needs the start and the last number of each older stream, which are small.
+const LISTED_AT_ONCE: usize = 96;
 
 /// How many pieces are asked for, from the noted one on. A leader that fails has sent one or two that it has not told of.
 const GUESSED_PIECES: u64 = 4;
@@ -60,65 +63,93 @@ fn noted_ends(archive: &Archive) -> Option<(StreamId, Ends)> {
     })
 }
 
-fn ends(archive: &Archive, stream: StreamId) -> Result<Option<Ends>> {
-    let Some(number) = archive.last_number(stream)? else { return Ok(None) };
-    Ok(archive.start(stream)?.ok().zip(archive.fetch(Name::Log(stream, number))?.ok()))
+/// A stream's start and last number, and that piece if it `is_tried`.
+fn outline(
+    archive: &Archive,
+    stream: StreamId,
+    is_tried: bool,
+) -> Result<(Option<Start>, Option<u64>, Option<Piece>)> {
+    let (start, last) = (archive.start(stream)?.ok(), archive.last_number(stream)?);
+    let piece = last.filter(|_| is_tried).map(|number| archive.fetch(Name::Log(stream, number)));
+    Ok((start, last, piece.transpose()?.and_then(Result::ok)))
 }
 
+#[derive(Default)]
 pub(super) struct Survey {
     /// The last piece of the newest stream that suits, or of an older one if only that has a whole base.
     pub earlier: Option<Head>,
     pub age: u64,
     /// See [`Start::ended`].
     pub ended: Option<BTreeMap<StreamId, u64>>,
+    /// Whether a stream of this incarnation has given `ended`.
+    has_begun: bool,
 }
 
 impl Survey {
-    pub fn of(glance: &mut Glance, tenure: &Arc<Tenure>, lineage: &Lineage) -> Result<Self> {
-        let Glance { archive, streams, noted } = glance;
-        let (mut earlier, mut age, mut ended) = (None, 0, None);
-        for &stream in streams.iter().rev().take(TRIED_STREAMS) {
-            let known = noted.take_if(|(its, _)| *its == stream);
-            if known.is_none() {
-                tenure.begin_search_step();
-            }
-            if let Some((start, piece)) = known.map_or_else(|| ends(archive, stream), |it| Ok(Some(it.1)))? {
-                age = age.max(piece.age);
-                ended =
-                    ended.or_else(|| (start.incarnation == tenure.incarnation).then(|| start.ended.clone()));
-                if leads_through(&tenure.store, lineage, &start, &piece)? {
-                    if piece.head.base.is_some() {
-                        earlier = Some(piece.head);
-                        break;
-                    }
-                    earlier.get_or_insert(piece.head);
-                }
+    pub fn of(glance: &mut Glance, tenure: &Tenure, lineage: &Lineage) -> Result<Self> {
+        let (Glance { archive, streams, noted }, mut survey) = (glance, Self::default());
+        if let Some((_, (start, piece))) = noted.take_if(|(its, _)| streams.last() == Some(its)) {
+            survey.take(tenure, lineage, start, Some(piece))?;
+        }
+        if !survey.is_done(streams.len() <= 1) {
+            survey.search(archive, streams, tenure, lineage)?;
+        }
+        survey.ended.iter_mut().for_each(|ended| ended.retain(|stream, _| streams.first() <= Some(stream)));
+        Ok(survey)
+    }
+
+    /// Reads many streams at once, since the kernel waits.
+    fn search(
+        &mut self,
+        archive: &Archive,
+        streams: &[StreamId],
+        tenure: &Tenure,
+        lineage: &Lineage,
+    ) -> Result<()> {
+        let (tried, width) =
+            if self.has_base() { (0, LISTED_AT_ONCE) } else { (TRIED_STREAMS, TRIED_STREAMS) };
+        let (archive, width, mut ends) = (archive.clone(), Cell::new(width), BTreeMap::new());
+        let newest = streams.iter().copied().rev().enumerate().inspect(|_| tenure.begin_search_step());
+        let read = move |(nth, stream)| (nth + 1, stream, outline(&archive, stream, nth < tried));
+        for (taken, stream, outline) in in_order(newest, || width.get(), read) {
+            let (start, last, piece) = outline?;
+            // Sending what the search has led to is its last step.
+            tenure.begin_search_step();
+            ends.extend(last.filter(|_| !tenure.is_first).map(|last| (stream, last)));
+            start.map_or(Ok(()), |start| self.take(tenure, lineage, start, piece))?;
+            if self.is_done(taken >= TRIED_STREAMS.min(streams.len())) {
+                return Ok(());
+            } else if taken == TRIED_STREAMS {
+                width.set(LISTED_AT_ONCE);
             }
         }
-        let mut ended = ended.map_or_else(|| ended_by(tenure, archive, streams), Ok)?;
-        ended.iter_mut().for_each(|ended| ended.retain(|stream, _| streams.first() <= Some(stream)));
-        tenure.end_search();
-        Ok(Self { earlier, age, ended })
+        self.ended = Some(ends);
+        Ok(())
     }
-}
 
-/// As any stream of the tenure's incarnation says. If there is none, that incarnation has just begun.
-fn ended_by(
-    tenure: &Arc<Tenure>,
-    archive: &Archive,
-    streams: &[StreamId],
-) -> Result<Option<BTreeMap<StreamId, u64>>> {
-    let searcher = tenure.clone();
-    let all = archive.of_each(streams.to_vec(), move |archive, stream| {
-        searcher.begin_search_step();
-        Ok((stream, archive.start(stream)?.ok(), archive.last_number(stream)?))
-    })?;
-    let mut starts = all.iter().filter_map(|(_, start, _)| start.as_ref());
-    if let Some(start) = starts.rfind(|start| start.incarnation == tenure.incarnation) {
-        return Ok(start.ended.clone());
+    /// Call it for the newest stream first.
+    fn take(&mut self, tenure: &Tenure, lineage: &Lineage, start: Start, piece: Option<Piece>) -> Result<()> {
+        if let Some(piece) = piece.filter(|_| !self.has_base()) {
+            self.age = self.age.max(piece.age);
+            if leads_through(&tenure.store, lineage, &start, &piece)?
+                && (piece.head.base.is_some() || self.earlier.is_none())
+            {
+                self.earlier = Some(piece.head);
+            }
+        }
+        if !self.has_begun && start.incarnation == tenure.incarnation {
+            (self.has_begun, self.ended) = (true, start.ended);
+        }
+        Ok(())
     }
-    let ends = all.iter().filter_map(|&(stream, _, last)| Some((stream, last?)));
-    Ok(Some(ends.filter(|_| !tenure.is_first).collect()))
+
+    fn has_base(&self) -> bool {
+        self.earlier.as_ref().is_some_and(|head| head.base.is_some())
+    }
+
+    fn is_done(&self, has_tried_all: bool) -> bool {
+        self.has_begun && (has_tried_all || self.has_base())
+    }
 }
 
 /// Whether the store's log leads through `piece`, and still has all that came after.

@@ -24,6 +24,8 @@ const LEAST_LULL: u64 = 300;
 const HEAD_START: Duration = Duration::from_millis(1500);
 /// For each step of that search, which is at most five requests in a row.
 const STEP_PATIENCE: Duration = Duration::from_secs(6);
+/// For all its steps together.
+const LONGEST_WAIT: Duration = Duration::from_millis(9500);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Job {
@@ -145,14 +147,7 @@ impl Tenure {
     pub fn begin_search_step(&self) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         if now < state.awaited_until.unwrap_or(self.began + HEAD_START) {
-            state.awaited_until = Some(now + STEP_PATIENCE);
-        }
-    }
-
-    /// Sending what a search has led to is its last step.
-    pub fn end_search(&self) {
-        if self.state.lock().awaited_until.is_some() {
-            self.begin_search_step();
+            state.awaited_until = Some((now + STEP_PATIENCE).min(self.began + HEAD_START + LONGEST_WAIT));
         }
     }
 

@@ -216,6 +216,26 @@ fn a_first_piece_follows_one_round_of_requests_and_needs_no_start_beside_it() {
 }
 
 #[test]
+fn a_search_for_a_stream_to_go_on_from_reads_them_all_at_once() {
+    const STREAMS: usize = 5;
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    for _ in 0..STREAMS {
+        site.boot(&disk, 1).work(5).catch_up().stop();
+    }
+    let starts = parking_lot::Mutex::new(std::collections::BTreeSet::new());
+    let bucket = s3::serve(&site, move |request| {
+        if request.starts_with("GET") && request.ends_with("start") {
+            starts.lock().insert(request.to_owned());
+            eventually("every start was asked for before any was given", || starts.lock().len() >= STREAMS);
+        }
+        None
+    });
+    let bucket = bucket.noting_its_end_in(site.home.path().join("another end"));
+    let rows = site.boot_with(&disk, 1, move || Ok(bucket.clone())).work(5).catch_up().stop();
+    site.assert_has(Time::LATEST, None, &rows);
+}
+
+#[test]
 fn a_noted_piece_that_has_gone_is_not_built_on() {
     let (site, disk) = (Site::new(), SimDisk::new(1));
     site.boot(&disk, 1).work(20).catch_up().work(5).catch_up().stop();
