@@ -386,6 +386,10 @@ async fn a_withdrawal_closes_the_references_that_they_shared_and_no_restore_open
     late.refuses(format_args!("call {imported} summary"), "NoSuchObject").await;
     early.ok(format_args!("call {held} summary")).await;
     bank.ok("audit").await;
+    bank.ok("ref share ledger --reopen").await;
+    assert_eq!(late.ok(format_args!("ref import {shared}")).await, imported);
+    late.ok(format_args!("call {imported} summary")).await;
+    late.ok("audit").await;
 
     early.ok("vat deploy ledger example:ledger").await;
     let foreign = bank.ok(format_args!("ref import {}", early.ok("ref share ledger").await)).await;

@@ -238,7 +238,10 @@ impl PairStep<'_> {
                     _ => id,
                 },
                 None => match self.find_stray(name) {
-                    Some((id, true)) => id,
+                    // An operator's import asks again, since the home may have reopened the name.
+                    Some((id, true)) if giver.is_some() || self.breakage(id) != Some(Code::NoSuchObject) => {
+                        id
+                    }
                     _ => {
                         let id = self.add_import(pair, export);
                         let claim = (pair, self.claim(pair, export, id, giver));
