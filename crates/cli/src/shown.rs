@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use vatkeep_api::operators::{Pass, Role};
 use vatkeep_kernel::admin::{
     Action, CLOSED, CLOSED_LOST, Command, ENDED, ENDED_SOURCES, KEPT, LOWERED, Paging, REOPENED, RESTORED,
-    SETTLED, SHARED, SHARED_LOST, SHOWN, UrlId, UrlInfo,
+    SETTLED, SHARED, SHARED_LOST, SHOWN, UNLISTED, UrlId, UrlInfo,
 };
 
 use crate::console::Console;
@@ -176,13 +176,18 @@ fn number_after(prefix: &str, what: &str) -> Option<u64> {
     what.strip_prefix(prefix)?.split(' ').next()?.parse().ok()
 }
 
+fn unlisted(what: &str) -> Option<(u64, Role)> {
+    let mut words = what.strip_prefix(UNLISTED)?.split(' ').skip(1);
+    Some((words.next()?.parse::<u32>().ok()?.into(), words.next()?.parse().ok()?))
+}
+
 /// Gives nothing unless it `is_due`, or the record shows a lower role that has not been settled.
 async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<Had>> {
     let (mut urls, mut closed) = (BTreeSet::new(), BTreeSet::new());
     // Those that may have lost lines in a restore, though the URLs were in its backup.
     let mut in_doubt = Vec::new();
     let (mut shared, mut lost) = (BTreeSet::new(), BTreeSet::new());
-    let (mut role, mut is_lowered) = (None, false);
+    let (mut role, mut roles_known, mut is_lowered) = (None, 0, false);
     let take = |actions: Vec<Action>| {
         for Action { what, .. } in &actions {
             if what.contains(&passes[0].key) {
@@ -190,6 +195,12 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
                 is_lowered = given.is_some() && given < role || is_lowered && !what.starts_with(SETTLED);
                 is_lowered |= what.starts_with(LOWERED);
                 role = given.or(role);
+                roles_known += u64::from(what.starts_with("give operator "));
+                if let Some((changes, now)) = unlisted(what) {
+                    // If it lacks one change, and the role is higher now, then that is the one.
+                    is_lowered |= roles_known + u64::from(Some(now) > role) <= changes;
+                    roles_known = changes + 1;
+                }
             }
             closed.extend(number_after(CLOSED, what));
             number_after(REOPENED, what).inspect(|object| _ = closed.remove(object));

@@ -6,7 +6,7 @@ use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
 pub use crate::record::{
     Action, CLOSED, CLOSED_LOST, ENDED, ENDED_SOURCES, Head, KEPT, LOWERED, REOPENED, RESTORED, SETTLED,
-    SHARED, SHARED_LOST, SHOWN, UrlId, UrlInfo,
+    SHARED, SHARED_LOST, SHOWN, UNLISTED, UrlId, UrlInfo,
 };
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
@@ -126,7 +126,7 @@ pub enum Command {
     Why { object: u64 },
     /// [`Answer::KeyedUrls`]: those whose keys may still give something, though they have lapsed, unless they are revoked.
     KeyedUrls { paging: Paging },
-    /// [`Answer::Sources`]: each URL that clients' requests led to from one that an operator was shown, and that one.
+    /// [`Answer::Sources`]: each URL that clients' requests led to from one that an operator was shown, and the one that gave it.
     Sources { paging: Paging },
     /// [`Answer::Done`]. The name of a closed object works only for the members that hold it, or are sent it from here.
     SetClosed { object: u64, is_closed: bool },

@@ -18,6 +18,8 @@ pub const ENDED_SOURCES: &str = "take back what was made with ";
 pub const KEPT: &str = "make an exception of ";
 /// Comes before the key of an operator who may have been given a lower role that a restore has hidden.
 pub const LOWERED: &str = "find that a lower role may have left URLs with ";
+/// Comes before an operator's key, the number of its changes and its role, if nothing outside the store lists those changes.
+pub const UNLISTED: &str = "find no list of the earlier roles of ";
 /// Comes before an operator's key and the number of its changes, once all that they had has been taken back or kept.
 pub const SETTLED: &str = "settle the URLs of ";
 /// These come before the number of an object that only another backup may have, and the rest of what closes it there.

@@ -5,7 +5,7 @@ use std::{fs, net::SocketAddr};
 use vatkeep_local::{Network, Options, Slot};
 
 use crate::harness::{At, Workshop, World, eventually_within};
-use crate::remote::{Person, open_port};
+use crate::remote::{Person, configure, open_port};
 
 async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
     let network = Network::create(Options { kernels: 1, copies: 1, ..World::options() }).unwrap();
@@ -70,15 +70,21 @@ async fn an_unfinished_demotion_is_finished_after_a_restore_and_only_once() {
 
 #[tokio::test]
 async fn a_restored_copy_heeds_what_only_the_others_list_before_it_serves() {
-    restore_at_a_copy_that_was_away(false).await;
+    restore_at_a_copy_that_was_away(false, false).await;
 }
 
 #[tokio::test]
 async fn a_restored_copy_that_served_alone_heeds_what_the_others_list_once_they_come() {
-    restore_at_a_copy_that_was_away(true).await;
+    restore_at_a_copy_that_was_away(true, false).await;
 }
 
-async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
+#[tokio::test]
+#[should_panic = "the revoked URL works"]
+async fn known_issue_a_url_works_while_the_only_copies_that_list_its_revocation_are_away() {
+    restore_at_a_copy_that_was_away(true, true).await;
+}
+
+async fn restore_at_a_copy_that_was_away(serves_alone: bool, is_asked_early: bool) {
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
     network.start_all().await.unwrap();
     let leader = network.ready(0).await.unwrap();
@@ -101,6 +107,11 @@ async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
             at.run("vat list").await.code == Some(0)
         })
         .await;
+    }
+    if is_asked_early {
+        // The whole URL names a copy that is away.
+        let token = root.rsplit('/').next().unwrap();
+        assert_ne!(at.run(format_args!("url pin {token}")).await.code, Some(0), "the revoked URL works");
     }
     network.slots().into_iter().filter(|it| *it != away).for_each(|it| network.start(it).unwrap());
     network.ready(0).await.unwrap();
@@ -179,4 +190,115 @@ async fn a_url_that_was_pinned_after_the_backup_is_pinned_after_its_restore() {
     let rows = at.rows("url list").await;
     let is_pinned = |url| rows.iter().find(|row| row["id"] == id(url)).unwrap()["lease_s"].is_null();
     assert!(is_pinned(&pinned) && !is_pinned(&leased), "{rows:?}");
+}
+
+#[tokio::test]
+async fn a_promotion_takes_nothing_back_after_a_restore_whose_record_shows_no_lower_role() {
+    let mut shop = Workshop::new();
+    let (network, at, port) = create(&mut shop).await;
+    let root = at.ok("vat url ledger").await;
+    Person::admit(&shop, &at, "otto", "viewer", &port).await;
+    let key = at.rows("operator list").await[0]["key"].take();
+    at.ok("backup before").await;
+    at.ok(format_args!("operator add otto {key} --role auditor")).await;
+    for backup in ["before", "after"] {
+        at.ok("stop").await;
+        fs::remove_file(at.0.join("urls.revoked")).ok();
+        restore(&network, &at, backup).await;
+        at.ok(format_args!("operator add otto {key} --role operator")).await;
+        at.ok(format_args!("call {root} summary")).await;
+        if backup == "before" {
+            at.ok("backup after").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_a_kept_url_has_made_or_makes_later_outlasts_the_withdrawal_and_a_restore() {
+    let mut shop = Workshop::new();
+    let (network, at, port) = create(&mut shop).await;
+    network.deploy(0, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+    let ada = Person::admit(&shop, &at, "ada", "admin", &port).await;
+    let make = async |url: &str| ada.0.call(format!("{url} make")).await["$ref"].as_str().unwrap().to_owned();
+    let root = ada.ok("vat url probe").await;
+    let (kept, other) = (make(&root).await, make(&root).await);
+    let (early, others) = (make(&make(&kept).await).await, make(&make(&other).await).await);
+    at.ok("backup before").await;
+    at.ok(format_args!("operator withdraw ada --yes --keep {}", id(&kept))).await;
+    let late = make(&kept).await;
+    at.ok("backup after").await;
+    until_listed(&at, "settled").await;
+    restore(&network, &at, "after").await;
+    for url in [&late, &early, &kept] {
+        at.ok(format_args!("url pin {url}")).await;
+    }
+    at.refuses(format_args!("url pin {others}"), "UrlRevoked").await;
+    restore(&network, &at, "before").await;
+    at.ok(format_args!("url pin {early}")).await;
+    at.refuses(format_args!("url pin {others}"), "UrlRevoked").await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_follows_what_was_made_through_urls_that_have_lapsed() {
+    let mut shop = Workshop::new();
+    let (network, at, port) = create(&mut shop).await;
+    network.deploy(0, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+    at.ok("stop").await;
+    configure(&at, |config| config.limits.lease_ms = 3000);
+    network.start_all().await.unwrap();
+    let ada = Person::admit(&shop, &at, "ada", "admin", &port).await;
+    let make = async |url: String| {
+        let made =
+            serde_json::from_str::<serde_json::Value>(&ada.0.run(format!("call {url} make")).await.out);
+        Some(made.ok()?["$ref"].as_str()?.to_owned())
+    };
+    let grandchild = async |url: &str| loop {
+        if let Some(url) = make(make(url.into()).await.unwrap()).await
+            && at.run(format!("url pin {url}")).await.code == Some(0)
+        {
+            break url;
+        }
+    };
+    let root = ada.ok("vat url probe").await;
+    let (kept, other) = (grandchild(&root).await, grandchild(&root).await);
+    let spared = grandchild(&kept).await;
+    let have_lapsed = async || at.rows("url list").await.iter().all(|row| row["lease_s"].is_null());
+    crate::harness::eventually("the leases ended", have_lapsed).await;
+    at.ok(format_args!("operator withdraw ada --yes --keep {}", id(&kept))).await;
+    at.ok(format_args!("url pin {spared}")).await;
+    at.refuses(format_args!("url pin {other}"), "Url").await;
+}
+
+#[tokio::test]
+#[should_panic = "the revoked URL works"]
+async fn known_issue_a_revocation_is_lost_with_its_store_before_it_could_be_listed() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let revoked = reader(&at, "ledger").await;
+    at.ok("backup saved").await;
+    until_listed(&at, "listed").await;
+    let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
+    fs::rename(&list, &aside).and_then(|()| fs::create_dir(&list)).unwrap();
+    at.ok(format_args!("url revoke {revoked} --yes")).await;
+    network.kill(network.slots()[0]);
+    fs::remove_dir(&list).and_then(|()| fs::rename(&aside, &list)).unwrap();
+    restore(&network, &at, "saved").await;
+    assert_ne!(at.run(format_args!("url pin {revoked}")).await.code, Some(0), "the revoked URL works");
+}
+
+#[tokio::test]
+#[should_panic = "it has a lease again"]
+async fn known_issue_a_restore_undoes_a_pin_of_0_6() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let pinned = reader(&at, "ledger").await;
+    at.ok("backup saved").await;
+    at.ok(format_args!("url pin {pinned}")).await;
+    at.ok("stop").await;
+    // As 0.6 leaves it.
+    fs::write(at.0.join("urls.revoked"), "").unwrap();
+    network.start_all().await.unwrap();
+    until_listed(&at, "listed").await;
+    restore(&network, &at, "saved").await;
+    assert!(at.rows("url list").await.iter().all(|row| row["lease_s"].is_null()), "it has a lease again");
 }

@@ -1,7 +1,8 @@
 //! Which URLs were made with one that a remote operator was shown, so that a withdrawal can find them.
 //!
-//! A URL's *source* is the nearest shown one from which a chain of clients' requests led to it. A shown URL keeps its rows
-//! for good, as it does its line in the record. Any other loses its row once nothing more can come of it.
+//! A URL's *source* is the one at which a client asked for it, if that was shown or has a source itself. A shown URL keeps
+//! its rows for good, as it does its line in the record. Any other loses them once nothing more can come of it, and it is
+//! no URL's source.
 //!
 //! The rows share the table of open calls, under keys that are no tokens, so that a copy that runs 0.6 can read the log.
 
@@ -13,8 +14,16 @@ use crate::{
     admin::{Page, UrlId},
 };
 
-const SHOWN: u64 = 0;
+/// Why a URL keeps its rows: [`SHOWN`], or [`IN_USE`] and a [`MADE`] for each URL whose source it is.
+const HOLDS: u64 = 0;
 const SOURCE: u64 = 1;
+
+const SHOWN: u64 = 0;
+const IN_USE: u64 = 1;
+const MADE: u64 = 2;
+
+/// Bounds one step's work. The rest of a longer chain of lapsed URLs keeps its rows.
+const MOST_FORGOTTEN: usize = 16;
 
 fn key(kind: u64, id: u64) -> Token {
     Token((u128::from(kind) << 64 | u128::from(id)).to_be_bytes())
@@ -31,7 +40,7 @@ pub(super) fn is_key(token: Token) -> bool {
 
 impl ClientPart {
     pub fn load_sources(&mut self) {
-        self.db.open_calls.scan(&key(SHOWN, 0), |first, _| {
+        self.db.open_calls.scan(&key(HOLDS, 0), |first, _| {
             self.clients.is_any_shown = is_key(*first);
             false
         });
@@ -39,7 +48,7 @@ impl ClientPart {
 
     pub fn mark_shown(&mut self, id: UrlId) {
         self.clients.is_any_shown = true;
-        self.db.open_calls.put(key(SHOWN, id.0), 0);
+        self.db.open_calls.put(key(HOLDS, id.0), SHOWN);
     }
 
     /// Each URL that has a source, and that source.
@@ -59,7 +68,7 @@ impl super::Clients {
     /// What a probe must read for this URL's source.
     #[inline]
     pub(super) fn source_keys(&self, url: Token) -> Option<[Token; 2]> {
-        self.is_any_shown.then(|| UrlId::of(url)).map(|id| [key(SHOWN, id.0), key(SOURCE, id.0)])
+        self.is_any_shown.then(|| UrlId::of(url)).map(|id| [key(HOLDS, id.0), key(SOURCE, id.0)])
     }
 }
 
@@ -67,14 +76,20 @@ impl ClientStep<'_> {
     /// A request at `url` is to be given this outcome.
     pub(super) fn pass_on_source(&mut self, url: Token, outcome: &ClientOutcome) {
         let Some(value) = outcome.as_ref().ok().filter(|value| !value.refs.is_empty()) else { return };
-        let Some([shown, source]) = self.clients.source_keys(url) else { return };
-        let own = self.db.open_calls.get(&shown).map(|_| parts(shown).1);
-        let Some(source) = own.or_else(|| self.db.open_calls.get(&source).copied()) else { return };
+        let Some([holds, source]) = self.clients.source_keys(url) else { return };
+        let count = self.db.open_calls.get(&holds).copied();
+        let Some(mut count) = count.or_else(|| self.db.open_calls.get(&source).map(|_| IN_USE)) else {
+            return;
+        };
         for &made in &value.refs {
             let row = key(SOURCE, UrlId::of(made).0);
             let exists = self.db.urls.get(&made).is_some() || self.db.url_keys.get(&made).is_some();
             if exists && self.db.open_calls.get(&row).is_none() {
-                self.db.open_calls.create(row, source);
+                self.db.open_calls.create(row, parts(source).1);
+                if count != SHOWN {
+                    count += MADE;
+                    self.db.open_calls.put(holds, count);
+                }
             }
         }
     }
@@ -85,11 +100,32 @@ impl ClientStep<'_> {
             && !self.clients.waiters.waiting_at(url).is_empty()
     }
 
+    pub(super) fn need_to_forget_source(&mut self, url: Token) {
+        let Some([mut holds, mut source]) = self.clients.source_keys(url) else { return };
+        for _ in 0..MOST_FORGOTTEN {
+            self.db.open_calls.get(&holds);
+            let Some(&next) = self.db.open_calls.get(&source) else { return };
+            (holds, source) = (key(HOLDS, next), key(SOURCE, next));
+        }
+    }
+
     pub(super) fn forget_source(&mut self, url: Token) {
-        if let Some([shown, source]) = self.clients.source_keys(url)
-            && self.db.open_calls.get(&shown).is_none()
-        {
-            self.db.open_calls.remove(&source);
+        let Some([mut holds, mut source]) = self.clients.source_keys(url) else { return };
+        for step in 0..MOST_FORGOTTEN {
+            if let Some(&count) = self.db.open_calls.get(&holds) {
+                if count == SHOWN {
+                    return;
+                }
+                match if step == 0 { count & !IN_USE } else { count.saturating_sub(MADE) } {
+                    0 => _ = self.db.open_calls.remove(&holds),
+                    left => {
+                        self.db.open_calls.put(holds, left);
+                        return;
+                    }
+                }
+            }
+            let Some(next) = self.db.open_calls.remove(&source) else { return };
+            (holds, source) = (key(HOLDS, next), key(SOURCE, next));
         }
     }
 }

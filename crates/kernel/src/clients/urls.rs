@@ -104,6 +104,7 @@ impl ClientStep<'_> {
 
     pub(crate) fn need_to_end_url(&mut self, token: Token) {
         self.db.open_calls.get(&token);
+        self.need_to_forget_source(token);
         let lapse = self.db.url_keys.get(&token).and_then(|keys| keys.lapse);
         if let Some(timer) = self.db.urls.get(&token).and_then(|url| url.lease).or(lapse) {
             self.timers.on(Dial::Uptime).get(&timer);

@@ -7,10 +7,10 @@ use std::{
 
 use anyhow::Result;
 use tokio::{sync::oneshot, time::sleep};
-use vatkeep_api::operators::Role;
+use vatkeep_api::operators::{Pass, Role};
 use vatkeep_kernel::{
     Closing, Kernel, ReferenceId,
-    admin::{Command, LOWERED, UrlId},
+    admin::{Command, LOWERED, UNLISTED, UrlId},
 };
 
 use super::{FILE, Line, RETRY_EVERY, encode, for_each};
@@ -114,11 +114,12 @@ impl Shared {
             }
             _ => {}
         })?;
-        let mut memory = Memory::read(&self.dir)?;
-        // Without the file, any change may have been to a lower role.
-        for pass in Passes::load(&self.dir)?.all {
-            if !is_kept && pass.changes > 0 && pass.role < Role::Admin {
-                memory.note_role(pass.key, (pass.changes, false));
+        let memory = Memory::read(&self.dir)?;
+        // Without the file, any change that the record lacks may have been to a lower role.
+        for Pass { key, changes, role, .. } in Passes::load(&self.dir)?.all {
+            let listed = memory.roles.get(&key).map_or(0, |&(changes, _)| changes);
+            if !is_kept && changes > listed && role < Role::Admin {
+                kernel.record_action(format!("{UNLISTED}{key} {changes} {role}"));
             }
         }
         memory.tell(kernel);
