@@ -1,7 +1,6 @@
 //! What a new stream takes from those before it.
 
 use std::{
-    cell::Cell,
     collections::BTreeMap,
     thread::{self, ScopedJoinHandle},
 };
@@ -20,8 +19,8 @@ use crate::{
 /// How many of the newest streams are tried for one to go on from.
 const TRIED_STREAMS: usize = 16;
 
-/// A new incarnation needs the start and the last number of each older stream, which are small.
-const LISTED_AT_ONCE: usize = 96;
+/// A new incarnation also needs the start and the last number of each older stream, which are small.
+const STREAMS_AT_ONCE: usize = 64;
 
 /// How many pieces are asked for, from the noted one on. A leader that fails has sent one or two that it has not told of.
 const GUESSED_PIECES: u64 = 4;
@@ -106,12 +105,11 @@ impl Survey {
         tenure: &Tenure,
         lineage: &Lineage,
     ) -> Result<()> {
-        let (tried, width) =
-            if self.has_base() { (0, LISTED_AT_ONCE) } else { (TRIED_STREAMS, TRIED_STREAMS) };
-        let (archive, width, mut ends) = (archive.clone(), Cell::new(width), BTreeMap::new());
+        let tried = if self.has_base() { 0 } else { TRIED_STREAMS };
+        let (archive, mut ends) = (archive.clone(), BTreeMap::new());
         let newest = streams.iter().copied().rev().enumerate().inspect(|_| tenure.begin_search_step());
         let read = move |(nth, stream)| (nth + 1, stream, outline(&archive, stream, nth < tried));
-        for (taken, stream, outline) in in_order(newest, || width.get(), read) {
+        for (taken, stream, outline) in in_order(newest, || STREAMS_AT_ONCE, read) {
             let (start, last, piece) = outline?;
             // Sending what the search has led to is its last step.
             tenure.begin_search_step();
@@ -119,8 +117,6 @@ impl Survey {
             start.map_or(Ok(()), |start| self.take(tenure, lineage, start, piece))?;
             if self.is_done(taken >= TRIED_STREAMS.min(streams.len())) {
                 return Ok(());
-            } else if taken == TRIED_STREAMS {
-                width.set(LISTED_AT_ONCE);
             }
         }
         self.ended = Some(ends);
