@@ -9,6 +9,7 @@
   The independent test of the fixes showed that on real processes. Having a ledger wait for every escrow cured its case, but broke two tests of recovery:
   a `gone` in its log is fetched only after the epoch, so it waited for ever for that escrow. That was undone.
 - **Second fix:** An epoch is tentative, and gives up nothing, until its party confirms it or logs a new act. A ledger confirms before it opens, or reports to an escrow elsewhere.
-  An escrow does before it judges by a ledger elsewhere, or gives a book. A restored directory takes every epoch as confirmed, as one of 0.6 does. The recovery model lacks this step.
+  An escrow does before it judges by a ledger elsewhere, or gives a book. A restored directory takes every epoch as confirmed, as one of 0.6 does.
+  The recovery model has this step, and loses money without either party's confirmation. It found no fault, given that parties at one kernel share a process and a backup.
   It costs one more round trip to the directory in each recovery. The two tests `…_takes_a_newer_backup_though_…`, and the next in loose_ends.rs, failed before it.
 - **Still left:** An escrow that has served another ledger has decided tries, so the newer backup must be refused.

@@ -77,7 +77,12 @@ impl Model<'_> {
                     Held => me.yes[t] == ledgers && needs_mark() && !me.store.marks.has(t),
                     _ => me.store.witnesses[t].is_empty(),
                 };
-                (is_new && other.open).then_some(Errand::Witness)
+                // A restored ledger asks for no try before its last, so a fact overtakes no reserve.
+                let is_ahead = |it: &Message| {
+                    it.kind == Kind::Reserve
+                        && it.stream() == ([me.name, me.epoch], [other.name, other.epoch], false)
+                };
+                (is_new && other.open && !w.messages().iter().any(is_ahead)).then_some(Errand::Witness)
             }
             Held if me.revived[t].has(ledger) && other.open && other.is_whole_for(me.name as usize) => {
                 Some(Errand::Confirm)

@@ -12,6 +12,20 @@ impl Model<'_> {
         let unheard = Set::of((0..PARTIES).filter(|&it| !ties[it].is_empty()));
         w.directory = Directory { epochs: [1; PARTIES], ties, unheard, heard: Set::default(), ..w.directory };
         w.ghost.directory_losses += 1;
+        w.slots.iter_mut().for_each(|it| it.is_tentative = false);
+        w.ghost.spared = Default::default();
+    }
+
+    /// Gives up every newer store. Returns whether the process may act, as one that was replaced before that may not.
+    pub fn confirm(&self, w: &mut World, slot: usize, rule: Rule) -> bool {
+        if slot < PARTIES && self.keeps(rule) {
+            // Parties at one kernel share a backup, which is of no use once either is refused.
+            let kernel = self.scenario.kernels.iter().find(|it| it.0 == slot || it.1 == slot);
+            for party in kernel.map_or([slot; 2], |it| [it.0, it.1]) {
+                (w.slots[party].is_tentative, w.ghost.spared[party]) = Default::default();
+            }
+        }
+        slot < PARTIES || !w.slots[slot].is_tentative
     }
 
     /// The roll call reaches any process of a party, also one that was replaced, or that waits for its epoch.

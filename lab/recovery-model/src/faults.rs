@@ -216,7 +216,8 @@ impl Model<'_> {
         };
         let has_room = w.slots[PARTIES..][..self.scenario.run_on].iter().any(|it| it.epoch == 0);
         for party in victims.iter() {
-            for &store in backups.get(w.ghost.backups[party]) {
+            let [own, spared] = [w.ghost.backups[party], w.ghost.spared[party]].map(|it| backups.get(it));
+            for &store in own.iter().chain(spared.iter().filter(|it| !own.contains(it))) {
                 if self.scenario.moves && store != w.slots[party].store {
                     continue;
                 }
@@ -270,7 +271,8 @@ impl Model<'_> {
             let (party, store) = (before.slots[slot].name as usize, w.slots[slot].store);
             let goes_too = self.scenario.kernels.iter().any(|it| it.1 == party && is_listed(it.0));
             if !(is_listed(party) || goes_too || self.half_lost(&w) == Some(party)) {
-                w.ghost.backups[party] = [0; 4];
+                (w.ghost.backups[party], w.ghost.spared[party]) = Default::default();
+                w.slots[party].is_tentative = false;
             } else if store != before.slots[slot].store {
                 w.ghost.backups[party] = backups.add(w.ghost.backups[party], store);
             }
@@ -282,7 +284,9 @@ impl Model<'_> {
         w.aged.add(t);
         let escrow = Some(w.tries[t].escrow as usize).filter(|_| self.keeps(Rule::FloorCoversTheEscrow));
         for party in self.ledgers(t).iter().chain(escrow) {
-            w.ghost.backups[party] = backups.only(w.ghost.backups[party], |it| it.records[t] > Held);
+            for set in [&mut w.ghost.backups[party], &mut w.ghost.spared[party]] {
+                *set = backups.only(*set, |it| it.records[t] > Held);
+            }
         }
     }
 
@@ -312,10 +316,16 @@ impl Model<'_> {
             *w.slots[PARTIES..].iter_mut().find(|it| it.epoch == 0).unwrap() = old;
         }
         if self.keeps(Rule::DirectoryHasBranches) {
+            if !old.is_tentative {
+                w.ghost.spared[party] = w.ghost.backups[party];
+            } else if backups.get(w.ghost.spared[party]).contains(&store) {
+                w.ghost.backups[party] = w.ghost.spared[party];
+            }
             w.ghost.backups[party] = backups.only(w.ghost.backups[party], |it| it.precedes(store));
         }
         w.slots[party] =
             Process { name: old.name, epoch: old.epoch + 1, store, is_asking: true, ..Process::default() };
+        w.slots[party].is_tentative = true;
         self.begin_epoch(w, party);
     }
 

@@ -30,6 +30,8 @@ pub enum Rule {
     DirectoryHasEpochs,
     DirectoryHasTies,
     DirectoryHasBranches,
+    LedgerConfirms,
+    EscrowConfirms,
     RestoredDirectoryIsClosed,
     RollCallFollowsTies,
     RollCallHasOthersEpochs,
@@ -277,9 +279,17 @@ impl Model<'_> {
 
     pub fn deliver(&self, w: &mut World, slot: usize, message: Message) {
         let (from, t) = (message.from[0] as usize, message.number as usize);
+        let me = &w.slots[slot];
+        // A ledger beside it gets no book while another has yet to report.
+        let is_idle = slot < PARTIES
+            && self.scenario.kernels.contains(&(me.name as usize, from))
+            && !Set::of([from]).covers(me.awaits)
+            && !self.scenario.hasty;
+        let may_act = message.kind != Kind::Report || is_idle || self.confirm(w, slot, Rule::EscrowConfirms);
         let me = &mut w.slots[slot];
         me.learn(from, message.from[1]);
         match message.kind {
+            _ if !may_act => {}
             Kind::Hello => {}
             Kind::Report => {
                 me.got.add(from);
@@ -430,6 +440,14 @@ impl Model<'_> {
     fn advance_ledger(&self, w: &mut World, slot: usize) {
         let ledger = w.slots[slot].name as usize;
         for escrow in counterparties(w.slots[slot].known).iter() {
+            let is_asked = w
+                .slot_of([escrow as u8, w.slots[slot].known[escrow]])
+                .is_some_and(|it| w.slots[it].awaits.has(ledger));
+            // A replaced process is at another kernel than the new escrow.
+            let is_beside = slot < PARTIES && self.scenario.kernels.contains(&(escrow, ledger));
+            if is_asked && !is_beside && !self.confirm(w, slot, Rule::LedgerConfirms) {
+                continue;
+            }
             let (tries, me) = (tries_of(w, escrow), &mut w.slots[slot]);
             if !me.gave.has(escrow) {
                 me.gave.add(escrow);
@@ -452,7 +470,8 @@ impl Model<'_> {
         let is_sure = if self.keeps(Rule::EveryBook) { (0..A).all(is_whole) } else { (0..A).any(is_whole) };
         let is_hasty = !is_sure && self.scenario.hasty && debtors.clone().all(|it| !me.missing[it].has(it));
         let lacks_debits = !debtors.clone().all(is_whole);
-        me.open |= is_sure || is_hasty;
+        let opens = (is_sure || is_hasty) && self.confirm(w, slot, Rule::LedgerConfirms);
+        w.slots[slot].open |= opens;
         if is_hasty && lacks_debits {
             w.ghost.hasty.add(ledger);
         }

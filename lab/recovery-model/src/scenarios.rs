@@ -207,6 +207,9 @@ pub fn exhaustive() -> Vec<Scenario> {
             run_on: 1,
             ..lost_directory(in_turn(new("directory-run-on", ONE, &[PAY], &[&[E], &[A]])))
         },
+        // A newer backup follows an older one.
+        mesh(new("newer-deal-2", ONE, &[WHEN], &[&[E], &[E]])),
+        mesh(new("newer-inside-2", HUB, &[Request { mode: Mode::When, ..WITHIN }], &[&[E], &[E]])),
         // A mesh.
         in_turn(mesh(new("mesh-2", TWO, &[PAY, BACK], &[BOTH; 2]))),
         in_turn(mesh(new("mesh-when", HUB, &[WHEN, ASIDE], &[&[E]]))),
@@ -263,6 +266,7 @@ pub fn sampled() -> Vec<Scenario> {
         wild(in_turn(new("in-turn-8", FULL, &[EARLY, JOINT, ONWARD], &[FIVE; 8]))),
         wild(in_turn(mesh(new("mesh-in-turn-6", TWO, &[PAY, BACK, AGAIN], &[BOTH; 6])))),
         wild(mesh(new("wild-mesh-6", TWO, &[WHEN, BACK, AGAIN], &[BOTH; 6]))),
+        wild(mesh(new("newer-6", HUB, &[WHEN, WITHIN, ASIDE], &[&[E, B, C] as &[usize]; 6]))),
         wild(hasty(new("hasty-two-8", TWO, &[EARLY, REPEAT, REPEAT], &[FOUR; 8]))),
         wild(hasty(new("hasty-full-8", FULL, &[JOINT, JOINT, WHEN], &[FIVE; 8]))),
     ]
@@ -297,6 +301,8 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::DirectoryHasEpochs, "amendment 1", "in-turn-3"),
     (Rule::DirectoryHasTies, "amendment 1", "unknown-counterparty"),
     (Rule::DirectoryHasBranches, "amendment 1", "brought-back-4"),
+    (Rule::LedgerConfirms, "amendment 1", "brought-back-4"),
+    (Rule::EscrowConfirms, "amendment 1", "brought-back-4"),
     (Rule::RestoredDirectoryIsClosed, "amendment 1", "directory-late"),
     (Rule::RollCallFollowsTies, "amendment 1", "directory-late"),
     (Rule::RollCallHasOthersEpochs, "amendment 1", "directory-run-on"),

@@ -113,6 +113,8 @@ pub struct Process {
     pub known: Epochs,
     /// It has been restored, and the directory has not answered. Until then it greets no one.
     pub is_asking: bool,
+    /// Its epoch has given up no newer store yet.
+    pub is_tentative: bool,
     /// An escrow is once it has its epoch.
     pub open: bool,
     /// Whose present epoch has been sent our report or book, and whose we have.
@@ -198,6 +200,8 @@ pub struct Ghost {
     pub is_reapplied: bool,
     /// For each party, the number of the set of all the stores that it has had.
     pub backups: [[u8; 4]; PARTIES],
+    /// The same up to its last confirmed epoch, while a later one is tentative.
+    pub spared: [[u8; 4]; PARTIES],
 }
 
 /// The parts of a try that never change. Real records and messages carry them.

@@ -22,6 +22,7 @@ fn the_small_scenarios_have_no_violation() {
         "inside-deal-3",
         "inside-deal-spend",
         "directory-2",
+        "newer-deal-2",
     ]);
 }
 
@@ -34,6 +35,11 @@ fn each_rule_about_ids_is_needed() {
         "RefundIsSaidByThePayer",
         "RefundNeedsTheAccount",
     ]);
+}
+
+#[test]
+fn each_party_must_confirm_its_epoch() {
+    holds(&["remove", "LedgerConfirms", "EscrowConfirms"]);
 }
 
 #[test]
