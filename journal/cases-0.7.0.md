@@ -32,7 +32,6 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - A restore revives a URL that 0.6 revoked, if 0.7 has yet to lead, or one that had lapsed when 0.6 withdrew its operator. It revives any if `urls.revoked` is lost too.
 - A TypeScript constant's stored copy is missed in a `Map` or `Set` that the call has filled, or once an upgrade has changed the constant.
 - A paid request that 0.6 lost in a restore gets `id_used` once its line is pruned.
-- What 0.6 ended within one kernel has no witness. A backup from before it loses it, and opens by itself, even after the upgrade.
 - `enrol` takes a directory on its own kernel if it is given the party's own key. The drill's workloads, which have no kernel to spare, rely on that.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.
 

@@ -5,4 +5,3 @@
 - **Fix:** The hub uses the escrow's `home_teller`, which refuses such a debit as `not_allowed`. A restored bank gives an error, not `null`, for an account that its ledger lacks.
 - **Cost:** A split-off ledger needs a bank of its own, admitted under its own name. A hub pays only once its escrow is upgraded. After a restore, a look-up that finds nothing makes one more local call.
 - **Test:** `a_bank_neither_pays_from_nor_speaks_for_an_account_that_was_split_off`, which failed before the fix.
-- **Left:** A repeat of such a payment of 0.6 is `not_allowed` if neither the bank nor the escrow still has it. That was read, not seen.

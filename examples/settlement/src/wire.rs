@@ -19,6 +19,8 @@ pub const MAX_LEGS: usize = 1000;
 pub const MAX_REFERENCE_BYTES: usize = 140;
 /// The ID under which a witness is told of a deal.
 pub(crate) const DEAL_FACT: &str = "+";
+/// Why a second reserve is refused. Version 0.6 says so of a deal too, and so cannot confirm its hold.
+pub(crate) const ALREADY_HELD: &str = "the ledger already holds this try";
 
 /// A try ends once, and in the same way at every ledger.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -37,7 +37,10 @@ impl Bank {
                 for (key, kept) in &orders {
                     let is_in_no_book = match kept.payment.outcome {
                         Outcome::Requested | Outcome::Refused => true,
-                        Outcome::Refunded => self.claim_if_free(&kept.payment),
+                        // One with a deadline was open, and a ledger has neither its terms nor why it ended.
+                        Outcome::Refunded => {
+                            kept.payment.deadline.is_some() || self.claim_if_free(&kept.payment)
+                        }
                         Outcome::Queued | Outcome::Pending | Outcome::Committed => false,
                     };
                     if is_in_no_book {
@@ -48,7 +51,7 @@ impl Bank {
             }
             Backlog::Requests(after) => {
                 let mut requests = Vec::from_iter(self.sent.iter_after(after.as_ref()).take(SLICE_ROWS));
-                for (id, _) in requests.iter().filter(|(_, it)| it.state == RequestState::Open) {
+                for (id, _) in requests.iter().filter(|(_, it)| it.state != RequestState::Paid) {
                     self.record(&log::of_request(id));
                 }
                 requests.pop().map_or(Backlog::Nothing, |(id, _)| Backlog::Requests(Some(id)))

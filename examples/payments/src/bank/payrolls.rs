@@ -7,7 +7,7 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED, THE_LEDGER,
+    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED, THE_HUB,
     intake::{Arrival, draft},
     log::{self, State},
     orders::send,
@@ -204,12 +204,13 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
 
 /// The row under each name that leads to its payee's account.
 async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<Payment>> {
-    let asked = bank.read(|bank| bank.place.party.call("names_of", (hub, &row.payee, bank.meanings(row))));
-    let answers: Vec<[Vec<String>; 2]> = answer(THE_LEDGER, RELAYED, asked).await?;
+    let asked = granted::<Switch>(hub, hub::GRANT)
+        .with_expiry(PATIENCE)
+        .names_of(&row.payee, bank.read(|bank| bank.meanings(row)));
+    let [names, unknown] = answer(THE_HUB, RELAYED, asked).await?;
     let under =
         |ledger: &String| Payment { payee: Side { ledger: ledger.clone(), ..row.payee }, ..row.clone() };
-    let mut unknown = answers.iter().flat_map(|[_, unknown]| unknown);
-    if let Some(other) = unknown.find_map(|it| bank.read(|bank| bank.other_holder(&under(it)))) {
+    if let Some(other) = unknown.iter().find_map(|it| bank.read(|bank| bank.other_holder(&under(it)))) {
         let Side { ledger, account } = &other.payment.payee;
         if other.payment.outcome == Outcome::Pending {
             probe(bank, &other.payment.key()).await;
@@ -220,7 +221,7 @@ async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<P
         );
         return Err(crate::refusal("no_bank", why));
     }
-    let others = answers.iter().flat_map(|[names, _]| names).filter(|it| **it != row.payee.ledger);
+    let others = names.iter().filter(|it| **it != row.payee.ledger);
     Ok([row.clone()].into_iter().chain(others.map(under)).collect())
 }
 

@@ -80,6 +80,10 @@ impl Bank {
                 self.sendings.remove(key);
                 self.claim_if_free(&kept.payment);
             }
+            // Of a request that version 0.6 ended, the log has only the end.
+            if super::requests::parts(&key.1).is_some() && !self.payers.contains(&key.1) {
+                self.payers.insert(&key.1, &key.0);
+            }
             self.keep_end(&kept, open.is_some());
         }
     }

@@ -34,7 +34,7 @@ pub struct Hub {
     /// Each bank's address by its ledger's name, and the reverse.
     banks: Map<String, String>,
     names: Map<String, String>,
-    /// Only the open calls of version 0.6 use these.
+    /// These follow splits, so no new payment is made with them.
     tellers: Map<String, Ref>,
     revoked: Map<u64, ()>,
     /// The name that each expelled bank had.
@@ -328,6 +328,17 @@ impl Switch {
     pub async fn probe(this: Ref<Self>, account: u64, id: String) -> Result<Status> {
         let (hub, bank) = called(this).await?;
         transfers::probe(hub, &bank, account, &id).await
+    }
+
+    /// Every name that leads to an account, and those of `others` that the hub lacks.
+    pub async fn names_of(
+        this: Ref<Self>,
+        side: Side,
+        others: Vec<(String, Option<String>)>,
+    ) -> Result<[Vec<String>; 2]> {
+        let (hub, bank) = called(this).await?;
+        let (escrow, _) = transfers::escrow_and_name(hub, &bank)?;
+        answer("the escrow", PATIENCE, escrow.call("names_of", (side, others))).await
     }
 
     /// This hub's name for the ledger at an address.

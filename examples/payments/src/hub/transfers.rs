@@ -9,7 +9,7 @@ use super::{Hub, check_member, not_admitted};
 use crate::{
     PATIENCE, Page, Refusal, answer, check_text,
     companion::catch_up,
-    has_code,
+    has_code, is_lasting,
     messages::{
         EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, Unended,
         VOIDED,
@@ -20,6 +20,8 @@ use crate::{
 const TIMEOUT_MS: u64 = 60_000;
 /// No ledger can open it.
 const NO_ACCOUNT: u64 = u64::MAX;
+/// An offer of so much is short of funds, which leaves its ID unused.
+const TOO_MUCH: i64 = i64::MAX / 2;
 
 #[record]
 struct Settlement {
@@ -62,13 +64,23 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     Ok(teller)
 }
 
+async fn teller_of_all(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
+    if let Some(teller) = hub.read(|hub| hub.tellers.get(ledger)) {
+        return Ok(teller);
+    }
+    let teller =
+        answer("the escrow", PATIENCE, escrow.call("teller", (ledger, vec![(0_u64, u64::MAX)]))).await?;
+    hub.update(|hub| hub.tellers.insert(ledger, &teller));
+    Ok(teller)
+}
+
 /// What the escrow has under the ID, on whatever terms.
 async fn status_of(escrow: Ref, own: &str, account: u64, id: &str) -> Result<Option<Status>> {
     let payer = Side { ledger: own.to_owned(), account };
     answer("the escrow", PATIENCE, escrow.call("status_of", (id, payer))).await
 }
 
-fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
+pub(super) fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
     hub.read(|hub| Some((hub.place.party, hub.names.get(bank).or_else(|| hub.former.get(bank))?)))
         .ok_or_else(|| not_admitted(bank))
 }
@@ -107,12 +119,22 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
             return Err(if is_open { under_way(&transfer.id) } else { error });
         }
     };
-    let is_void = left_ms == 0;
-    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms)).await;
+    let (mut payer, mut is_void) = (tellers[0], left_ms == 0);
+    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms), false).await;
+    // Version 0.6 paid from split-off accounts too, and only their ledger knows the ID. A void asks it, and moves nothing.
+    if answer.as_ref().is_err_and(|error| has_code(error, &["not_allowed"])) {
+        payer = teller_of_all(hub, escrow, own).await?;
+        match settle(escrow, own, [payer; 2], transfer, None, true).await {
+            Ok(status) => answer = Ok(Status { code: Some(REFUNDED_BEFORE.to_owned()), ..status }),
+            Err(error) if has_code(&error, &["insufficient_funds", "over_limit"]) => {}
+            Err(error) if is_lasting(&error) && !has_code(&error, &["id_used", "too_old", PAID_BEFORE]) => {}
+            Err(error) => (answer, is_void) = (Err(error), true),
+        }
+    }
     // An ID that has ended cannot pay again, so it is safe to ask whether it ended in the other form.
     if answer.as_ref().is_err_and(|error| has_code(error, &["id_used", PAID_BEFORE])) {
-        let tellers = [tellers[0], teller(hub, escrow, &transfer.payee.ledger).await?];
-        answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
+        let tellers = [payer, teller(hub, escrow, &transfer.payee.ledger).await?];
+        answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS), false).await;
     }
     answer
 }
@@ -144,11 +166,15 @@ async fn settle(
     [payer, payee]: [Ref; 2],
     transfer: &Transfer,
     pay_within_ms: Option<u64>,
+    is_question: bool,
 ) -> Result<Status> {
     let (id, is_void) = (&transfer.id, pay_within_ms.is_none());
-    let (ledger, account, amount) =
-        if is_void { (payer, NO_ACCOUNT, 1) } else { (payee, transfer.payee.account, transfer.amount) };
-    let may_wait = transfer.mode == Mode::Offer && !is_void;
+    let (ledger, account, amount) = if is_void {
+        (payer, NO_ACCOUNT, if is_question { TOO_MUCH } else { 1 })
+    } else {
+        (payee, transfer.payee.account, transfer.amount)
+    };
+    let may_wait = is_question || transfer.mode == Mode::Offer && !is_void;
     let legs = vec![
         Leg { ledger: payer, account: transfer.account, amount: -amount },
         Leg { ledger, account, amount },

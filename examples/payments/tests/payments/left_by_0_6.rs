@@ -390,3 +390,55 @@ fn known_issue_a_name_that_has_passed_to_another_ledger_hides_a_row_of_0_6() {
     old.upgrade();
     payrolls::respell_at_a_hub_with_another_branch(&mut old.scheme);
 }
+
+#[test]
+fn what_0_6_declined_or_cancelled_stays_ended_after_restores() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let (scheme, [payer, payee, _]) = (&old.scheme, old.scheme.banks);
+    assert_eq!(scheme.queue("q", "bo@south", 5000, 0), "queued");
+    let backups = [scheme.back_up(NORTH), scheme.back_up(SOUTH)];
+    let request = requests::request("x", 1, scheme.in_an_hour());
+    payee.request(&request).wait().unwrap();
+    payer.decline(1, "request~south~x").wait().unwrap();
+    assert_eq!(fate(payer.cancel(1, "q").wait()), "refunded cancelled");
+    world.run();
+    old.upgrade();
+    world.advance(A_WHILE);
+    for backup in &backups {
+        scheme.restore(backup);
+        old.upgrade();
+        world.advance(A_WHILE);
+    }
+    let other = Request { payer: "cy@west".into(), ..request.clone() };
+    assert_eq!(payee.request(other).wait().err().map(code).as_deref(), Some("error: id_used"));
+    assert_eq!(payee.request(request).wait().unwrap().state, RequestState::Declined);
+    assert_eq!(fate(payer.decline(1, "request~south~x").wait()), "refunded request_declined");
+    assert_eq!(fate(payer.cancel(1, "q").wait()), "refunded cancelled");
+}
+
+#[test]
+fn what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub() {
+    let world = sandboxed();
+    let mut old = Old::new(&world);
+    let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
+    let annex = open_ledger(&world, old.scheme.directory, kernel, "EUR");
+    annex.open_accounts(100, 1, OPENING, None).wait().unwrap();
+    let split = |escrow| {
+        connect(escrow, "annex", annex);
+        escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
+    };
+    split(old.scheme.centre.escrow);
+    let (backups, rent) = (old.scheme.back_up(NORTH), Order { account: 100, ..order_to("x", "south", 1, 5) });
+    assert_eq!(fate(bank.pay(&rent).wait()), "committed");
+    old.scheme.restore(&backups);
+    old.upgrade();
+    old.scheme.move_to_a_spare_hub();
+    split(old.scheme.centre.escrow);
+    assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: id_used");
+    let queue = Some(Queueing { deadline: old.scheme.in_an_hour(), priority: 0 });
+    bank.pay(Order { queue, ..rent }).wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(fate(bank.cancel(100, "x").wait()), "committed");
+    assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
+}

@@ -243,3 +243,15 @@ pub fn respell_at_a_hub_with_another_branch(scheme: &mut Scheme) {
     let paid = scheme.balances()[2] - OPENING;
     assert_eq!(paid, 300, "the payee got {paid}");
 }
+
+#[test]
+fn another_escrow_beside_the_hub_holds_up_no_row() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let other = world.deploy::<Escrow>(scheme.centre.kernel, "other", settlement::escrow::run, ());
+    (0..2).for_each(|it| _ = connect(other, NAMES[it], scheme.ledgers[it]));
+    for (id, bank) in [("march/000000000000000a", "west"), ("march/000000000000000b", "south")] {
+        assert_eq!(fate(scheme.banks[0].pay_row(order_to(id, bank, 1, 10), None).wait()), "committed");
+    }
+    assert_eq!(scheme.balances(), [980, 1010, 1010]);
+}

@@ -50,6 +50,12 @@ pub(super) enum Task {
     /// Waits until this one is funded, and the directory has it.
     #[serde(rename = "SayFunded")]
     SayFunded(u64, u64),
+    /// After a pause, asks this part's ledger again to confirm a deal's hold. The last is the history.
+    #[serde(rename = "AskAgain")]
+    AskAgain(u64, usize, u64),
+    /// Seeks the last outcome that version 0.6 reached within this kernel, back from this one.
+    #[serde(rename = "SeekInside")]
+    SeekInside(u64),
 }
 
 /// Only the kernel ever holds it.
@@ -123,6 +129,11 @@ impl Task {
                 }
             }
             Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
+            Self::SeekInside(last) => return this.update(|escrow| escrow.seek_inside_slice(last)),
+            Self::AskAgain(number, part, history) => {
+                sleep(Duration::from_secs(2)).await;
+                return this.update(|escrow| escrow.ask_again(number, part, history));
+            }
             Self::AwaitRepeat(vigil) => match vigil.step(this).await {
                 Some(task) => tail!(Escrow::run_errand(this, task)),
                 None => return,

@@ -274,6 +274,15 @@ impl Escrow {
                 it.attempt.note_applied(part, times.of(place));
             }
             let before = it.attempt.progress[part].stage;
+            if before == Stage::Revived
+                && self.awaits_upgrade(
+                    it,
+                    part,
+                    said.as_ref().ok().and_then(|it| it.as_ref().map(|it| &it.1)),
+                )
+            {
+                continue;
+            }
             match said {
                 Ok(Some((_, Objection::Screening)))
                     if !message.is_vote && matches!(before, Stage::Asked | Stage::Revived) =>

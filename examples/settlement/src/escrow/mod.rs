@@ -467,6 +467,11 @@ impl Escrow {
         Ok(std::iter::once(preferred).chain(self.ledgers.iter().map(|(name, _)| name)).find(is_there))
     }
 
+    /// For that vat. Every name that leads to this account, and those of `others` that it lacks.
+    pub fn names_of(&self, side: crate::Side, others: Vec<crate::wire::Meaning>) -> Result<[Vec<String>; 2]> {
+        self.check_has_log().map(|()| self.spellings(&side, &others))
+    }
+
     /// What ledgers' statements call this escrow.
     pub fn name(&self) -> String {
         self.name.clone()

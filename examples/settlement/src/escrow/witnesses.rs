@@ -16,10 +16,11 @@ use super::{
     witnessed::{Fact, IN_LOG, Witnessed},
 };
 use crate::{
-    Cause, PATIENCE,
+    Cause, PATIENCE, SLICE_ROWS,
     ledger::DoorCalls,
     packing::{append, pack, unpack},
     party::{Party, Role},
+    resync::weight,
     wire::{self, End, Item},
 };
 
@@ -42,6 +43,9 @@ pub(super) struct Witnesses {
     /// The directory may lack the act that stops version 0.6, which would recover without the witnesses' facts.
     is_unannounced: bool,
     pub last_of_0_6: u64,
+    /// It recovers on a store from before something that version 0.6 ended inside.
+    #[serde(default)]
+    pub lacks_inside: bool,
 }
 
 #[record(compact)]
@@ -111,6 +115,7 @@ impl Escrow {
 
     /// For when it may have got a directory or a ledger, or been restored.
     pub(super) fn review_witnesses(&mut self) {
+        self.witnesses.lacks_inside &= !self.is_sure();
         if self.witnesses.are_waived && self.is_sure() && self.can_be_witnessed() {
             self.waive_witnesses(false);
         }
@@ -129,6 +134,26 @@ impl Escrow {
             self.party().update(|party| party.note_upgraded(at));
             self.log(&Act::UpgradedAt(at));
             Courier::spawn(self.this(), Task::LogFunded(0));
+            Courier::spawn(self.this(), Task::SeekInside(self.feed.last()));
+        }
+    }
+
+    /// An outcome that has been pruned may have been inside, if any ledger is here.
+    pub(super) fn seek_inside_slice(&mut self, mut last: u64) {
+        let mut load = 0;
+        while last > self.feed.pruned() {
+            if load >= SLICE_ROWS {
+                return Courier::spawn(self.this(), Task::SeekInside(last));
+            }
+            let attempt = self.outcomes.get(&last).and_then(|(number, _)| self.attempt(number));
+            load += attempt.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.row.len()));
+            if attempt.is_some_and(|it| self.located(it.terms.clone()).parts.iter().all(|it| it.is_beside)) {
+                return self.log(&Act::LastInside(last));
+            }
+            last -= 1;
+        }
+        if last > 0 && self.links.iter().any(|(_, row)| !unpack::<Link>(&row).is_remote) {
+            self.log(&Act::LastInside(last));
         }
     }
 

@@ -4,7 +4,7 @@ use vatkeep_sdk::{granted, prelude::*};
 
 use super::Ledger;
 use crate::{
-    Cause, PATIENCE, Side,
+    Cause, PATIENCE,
     escrow::{EscrowAgent, EscrowAgentCalls},
     id::{Id, check_id},
     party::GRANT,
@@ -64,25 +64,6 @@ pub(super) async fn locate(this: Ref<Ledger>, name: &str, escrow: Option<&str>, 
     let mut addresses = answers.into_iter().flatten();
     let address = addresses.next().filter(|first| addresses.all(|other| other == *first));
     address.ok_or_else(|| format!("it is not known which ledger its escrow called `{name}`").into())
-}
-
-pub(super) async fn names_of(
-    this: Ref<Ledger>,
-    hub: &str,
-    side: &Side,
-    others: &[crate::wire::Meaning],
-) -> Result<Vec<[Vec<String>; 2]>> {
-    let answers = this.read(|ledger| {
-        let beside = ledger.connections.iter().filter(|((address, _), it)| {
-            address.split('/').next() == hub.split('/').next() && !ledger.orphaned.contains(&it.number)
-        });
-        Vec::from_iter(beside.map(|((address, own_name), it)| {
-            let agent = granted::<EscrowAgent>(&address, GRANT).with_expiry(PATIENCE);
-            agent.names_of(side, others.to_vec(), own_name, it.identity)
-        }))
-    });
-    let answers = timeout(PATIENCE, try_join_all(&answers)).await.ok().and_then(|it| it.ok());
-    answers.ok_or_else(|| silent(&side.ledger))
 }
 
 fn silent(name: &str) -> Error {

@@ -625,16 +625,6 @@ impl Ledger {
         inquiries::locate(this, &name, escrow.as_deref(), line).await
     }
 
-    /// For that vat. From each escrow beside the hub: its names that lead to an account, and those of `others` that it lacks.
-    pub async fn names_of(
-        this: Ref<Self>,
-        hub: String,
-        side: crate::Side,
-        others: Vec<crate::wire::Meaning>,
-    ) -> Result<Vec<[Vec<String>; 2]>> {
-        inquiries::names_of(this, &hub, &side, &others).await
-    }
-
     /// Forgets that vat, which is gone for good.
     pub fn unfollow(&self) {
         self.party().update(Party::unfollow);

@@ -80,6 +80,9 @@ impl Ledger {
                 named,
                 dated,
             } = change;
+            let latest =
+                id.is_none().then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
+            let dated = dated.or(latest.map(|it| it.min(at.0)));
             let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
             let tie = (connection > 0)

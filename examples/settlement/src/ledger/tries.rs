@@ -204,10 +204,7 @@ impl Ledger {
             if timeout_ms.is_none() {
                 return self.confirm_hold(session, number);
             }
-            return Err(Objection::Refused(Reason::new(
-                Cause::UnderWay,
-                "the ledger already holds this try",
-            )));
+            return Err(Objection::Refused(Reason::new(Cause::UnderWay, crate::wire::ALREADY_HELD)));
         }
         if self.has_late_currency()
             && self.knows_currency_after.get(&name.0).is_none_or(|last| number <= last)

@@ -148,6 +148,9 @@ pub struct Party {
     /// From version 0.6, in the first history that did so.
     #[serde(default, rename = "upgraded", skip_serializing_if = "Option::is_none")]
     upgraded: Option<Time>,
+    /// The last row that version 0.6 wrote, if it began to recover on a store from before that.
+    #[serde(default, rename = "last_row_of_0_6", skip_serializing_if = "Option::is_none")]
+    last_row_of_0_6: Option<u64>,
 }
 
 #[methods]
@@ -169,6 +172,16 @@ impl Party {
 
     pub(crate) fn note_upgraded(&mut self, at: Time) {
         self.upgraded = Some(self.upgraded.map_or(at, |other| other.min(at)));
+    }
+
+    pub(crate) fn replay_upgraded(&mut self, at: Time, last_row: u64) {
+        self.note_upgraded(at);
+        self.last_row_of_0_6.get_or_insert(last_row);
+    }
+
+    /// A row that version 0.6 gave back has the time of that recovery, though it is from before the upgrade.
+    pub(crate) fn latest_date_of(&self, row: u64) -> Option<Time> {
+        self.upgraded.filter(|_| Some(row) <= self.last_row_of_0_6)
     }
 
     pub(crate) fn source(&self) -> crate::Source {

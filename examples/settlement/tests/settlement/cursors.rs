@@ -57,3 +57,21 @@ fn a_restore_keeps_each_line_on_its_side_of_the_upgrade() {
 fn known_issue_a_line_that_an_escrow_of_0_6_gives_back_has_another_webhook_key() {
     restore_a_ledger_from_before_its_upgrade(false);
 }
+
+#[test]
+fn an_opening_balance_of_0_6_stays_before_the_upgrade() {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::new(&world, ESCROW_0_6, LEDGER_0_6));
+    let (ledger, backups) = (market.ledgers[1], back_up(&world, &[market.banks[1]]));
+    ledger.open_accounts(70, 1, 500, None).wait().unwrap();
+    market.upgrade(2);
+    world.advance(A_WHILE);
+    ledger.open_accounts(71, 1, 500, None).wait().unwrap();
+    restore(&world, &backups);
+    market.upgrade(2);
+    world.advance(A_WHILE);
+    let upgraded = world.remote(ledger.reader().wait().unwrap()).source().wait().unwrap().upgraded;
+    let [.., before, after] = &statement(ledger)[..] else { panic!() };
+    assert_eq!([before.account, after.account], [70, 71]);
+    assert!(before.at.is_some() && before.at <= upgraded && upgraded < after.at, "a line has another key");
+}

@@ -167,3 +167,79 @@ fn a_deal_that_0_6_began_is_first_called_funded_once_the_directory_has_it() {
     world.advance(A_WHILE);
     assert!(market.is_funded("x"));
 }
+
+#[test]
+fn a_deal_that_both_backups_have_waits_for_its_payers_upgrade() {
+    for (was_upgraded, is_approved) in [(true, true), (false, true), (false, false)] {
+        let world = sandboxed();
+        let market = beside_in_0_6(&world);
+        let keeper = market.offer(market.swap("x", -10), "keeper");
+        assert!(market.is_funded("x"));
+        let backups = back_up(&world, &market.banks);
+        (0..2 + usize::from(was_upgraded)).for_each(|part| market.upgrade(part));
+        world.advance(A_WHILE);
+        backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+        (0..2).for_each(|part| market.upgrade(part));
+        world.advance(A_WHILE);
+        assert_eq!(market.outcome("x"), Some(Outcome::Pending), "{was_upgraded}");
+        let is_alarmed = || market.alarms(market.hub).iter().any(|it| it.0 == "unconfirmed_hold");
+        if !was_upgraded {
+            assert!(is_alarmed());
+            market.pay("meanwhile", 1);
+        }
+        market.upgrade(2);
+        world.advance(A_WHILE);
+        assert!(market.is_funded("x") && !is_alarmed());
+        if is_approved { keeper.fulfil(Vec::new()).wait() } else { keeper.refuse().wait() }.unwrap();
+        world.advance(A_WHILE);
+        let end = if is_approved { Outcome::Committed } else { Outcome::Refunded };
+        assert_eq!(market.outcome("x"), Some(end));
+        market.assert_nothing_frozen();
+    }
+}
+
+/// Version 0.6 pays within one kernel, and then between two. All is upgraded, and restored from before the first or the second.
+fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool) -> Enrolled<'_> {
+    let market = beside_in_0_6(world);
+    let older = back_up(world, &[market.hub]);
+    assert_eq!(market.escrow.settle(market.inside("x", 10)).wait().unwrap().outcome, Outcome::Committed);
+    world.run();
+    let newer = back_up(world, &[market.hub]);
+    (0..600).for_each(|id| _ = market.settle(&id.to_string(), 1));
+    world.run();
+    (0..3).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    for _ in 0..2 {
+        restore(world, if lacks_it { &older } else { &newer });
+        (0..2).for_each(|part| market.upgrade(part));
+        world.advance(A_WHILE);
+    }
+    market
+}
+
+#[test]
+fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_opens_only_on_its_operators_word() {
+    for lacks_it in [false, true] {
+        let world = sandboxed();
+        let market = restore_after_0_6_paid_inside(&world, lacks_it);
+        let closed = || market.alarms(market.hub).iter().filter(|it| it.0.starts_with("closed_")).count();
+        assert_eq!(closed(), if lacks_it { 2 } else { 0 });
+        if lacks_it {
+            market.escrow.open_without("directory").wait().unwrap();
+            world.advance(A_WHILE);
+            market.escrow.settle(market.inside("x", 10)).wait().unwrap();
+        }
+        restore(&world, &back_up(&world, &[market.hub]));
+        assert_eq!((closed(), market.outcome("x")), (0, Some(Outcome::Committed)));
+    }
+}
+
+#[test]
+#[should_panic = "it is lost"]
+fn known_issue_a_backup_from_before_what_0_6_ended_within_one_kernel_loses_it() {
+    let world = sandboxed();
+    let market = restore_after_0_6_paid_inside(&world, true);
+    market.escrow.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(market.outcome("x"), Some(Outcome::Committed), "it is lost");
+}

@@ -588,3 +588,24 @@ fn known_issue_an_escrow_with_no_directory_loses_its_settlements_with_its_disk()
     restore(&world, &backups);
     assert!(market.outcome("x").is_some(), "the settlement is lost");
 }
+
+#[test]
+fn an_end_that_a_backup_had_yet_to_log_is_said_after_its_restore() {
+    for (amount, outcome) in [(10, Outcome::Committed), (5000, Outcome::Refunded)] {
+        let world = World::new();
+        let market = beside(&world);
+        market.escrow.disconnect(NAMES[1]).wait().unwrap();
+        world.cut(market.hub, market.home);
+        let settling = market.escrow.settle(market.inside("x", amount));
+        world.advance(Duration::from_secs(1));
+        let backups = back_up(&world, &[market.hub]);
+        world.heal();
+        assert_eq!(settling.wait().unwrap().outcome, outcome);
+        // The second replays what the first has logged.
+        for _ in 0..2 {
+            restore(&world, &backups);
+            assert_eq!(market.outcome("x"), Some(outcome));
+            market.assert_nothing_frozen();
+        }
+    }
+}

@@ -38,18 +38,6 @@ impl EscrowAgent {
         })
     }
 
-    /// For a connected ledger. Every name that leads to this account, and those of `others` that it lacks.
-    pub fn names_of(
-        &self,
-        side: crate::Side,
-        others: Vec<crate::wire::Meaning>,
-        own_name: String,
-        identity: u64,
-    ) -> Result<[Vec<String>; 2]> {
-        self.address_of(own_name.clone(), own_name, identity)?;
-        Ok(self.escrow.read(|escrow| escrow.spellings(&side, &others)))
-    }
-
     /// Whether it has pruned one of the calling ledger's tries after this one.
     pub fn has_pruned(&self, name: String, identity: u64, after: u64) -> Result<bool> {
         self.address_of(name.clone(), name.clone(), identity)?;

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use crate::{
     escrow::{
         Escrow,
-        attempt::{Terms, Try},
+        attempt::{Stage, Terms, Try},
         witnessed::{Fact, IN_LOG},
     },
     id::Id,
@@ -35,6 +35,10 @@ impl Escrow {
         };
         let Some(mut it) = found else { return 1 };
         change(&mut it.attempt);
+        if it.attempt.is_finished() {
+            // Only an open try is judged, and gets its outcome.
+            it.attempt.progress.iter_mut().for_each(|progress| progress.stage = Stage::Unknown);
+        }
         self.tries.insert(&number, &it.attempt.to_row());
         self.note_open(number);
         self.claim_id(&it);

@@ -10,6 +10,7 @@ mod gone;
 mod logged;
 mod reports;
 mod session;
+mod unconfirmed;
 
 pub use agent::{EscrowAgent, EscrowAgentCalls};
 pub use deals::CONDITIONS_GRANT;
@@ -103,6 +104,8 @@ pub(crate) enum Act {
     Facts(Time, Vec<(u64, super::witnessed::Fact, Bytes)>),
     /// From version 0.6.
     UpgradedAt(Time),
+    /// Version 0.6 may have reached this outcome within the kernel, with no witness.
+    LastInside(u64),
 }
 
 impl From<Note> for Act {
@@ -166,6 +169,7 @@ impl Role for Escrow {
                 return Ok(ends.len());
             }
             Act::Witnessed => {}
+            Act::LastInside(outcome) => self.witnesses.lacks_inside |= self.feed.last() < outcome,
             Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),
@@ -269,7 +273,7 @@ impl Role for Escrow {
     }
 
     fn unrecoverable(&self) -> Option<&'static str> {
-        self.witnesses.are_waived.then_some(UNWITNESSED)
+        (self.witnesses.are_waived || self.witnesses.lacks_inside).then_some(UNWITNESSED)
     }
 }
 

@@ -148,6 +148,7 @@ impl Escrow {
 
     fn end_session(&mut self, ledger: &str) {
         IN_DOUBT.clear(ledger);
+        super::unconfirmed::UNCONFIRMED.clear(ledger);
         let mut link = self.link(ledger);
         if !link.standing.is_gone {
             (link.met_in, link.standing.session, link.standing.floor) = (incarnation(), 0, 0);

@@ -110,7 +110,10 @@ impl Ledger {
                     "its log is of a ledger in {currency}, and this one is in {own}; terminate it, and deploy it again"
                 );
             }
-            Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
+            Act::UpgradedAt(at) => {
+                let last = self.feed.last();
+                self.party().update(|party| party.replay_upgraded(at, last))
+            }
             Act::LateCurrency => self.note_late_currency(),
             Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
