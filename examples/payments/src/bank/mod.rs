@@ -30,6 +30,7 @@ use queue::Turn;
 pub use reader::{BankReader, BankReaderCalls};
 pub use requests::{Request, RequestStatus};
 pub use returns::Return;
+pub(crate) use sendings::IdState;
 use survey::Surveyor;
 use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 

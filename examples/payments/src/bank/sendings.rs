@@ -16,7 +16,7 @@ use crate::{
 #[record]
 #[derive(Clone, Copy, PartialEq)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum IdState {
+pub(crate) enum IdState {
     Unused,
     Held,
     Paid,

@@ -7,9 +7,11 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Hub, check_member, not_admitted};
 use crate::{
-    PATIENCE, Page, Refusal, answer, check_text,
+    PATIENCE, Page, Refusal, answer,
+    bank::IdState,
+    check_text,
     companion::catch_up,
-    has_code, is_lasting,
+    has_code,
     messages::{
         EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, Unended,
         VOIDED,
@@ -20,8 +22,6 @@ use crate::{
 const TIMEOUT_MS: u64 = 60_000;
 /// No ledger can open it.
 const NO_ACCOUNT: u64 = u64::MAX;
-/// An offer of so much is short of funds, which leaves its ID unused.
-const TOO_MUCH: i64 = i64::MAX / 2;
 
 #[record]
 struct Settlement {
@@ -119,24 +119,34 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
             return Err(if is_open { under_way(&transfer.id) } else { error });
         }
     };
-    let (mut payer, mut is_void) = (tellers[0], left_ms == 0);
-    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms), false).await;
-    // Version 0.6 paid from split-off accounts too, and only their ledger knows the ID. A void asks it, and moves nothing.
-    if answer.as_ref().is_err_and(|error| has_code(error, &["not_allowed"])) {
+    let (mut payer, is_void) = (tellers[0], left_ms == 0);
+    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms)).await;
+    // Version 0.6 paid from split-off accounts too, and a repeat gets that outcome.
+    if answer.as_ref().is_err_and(|error| has_code(error, &["not_allowed"]))
+        && has_ended_at_split_off_ledger(escrow, own, transfer).await?
+    {
         payer = teller_of_all(hub, escrow, own).await?;
-        match settle(escrow, own, [payer; 2], transfer, None, true).await {
-            Ok(status) => answer = Ok(Status { code: Some(REFUNDED_BEFORE.to_owned()), ..status }),
-            Err(error) if has_code(&error, &["insufficient_funds", "over_limit"]) => {}
-            Err(error) if is_lasting(&error) && !has_code(&error, &["id_used", "too_old", PAID_BEFORE]) => {}
-            Err(error) => (answer, is_void) = (Err(error), true),
-        }
+        answer = settle(escrow, own, [payer, tellers[1]], transfer, (!is_void).then_some(left_ms)).await;
     }
     // An ID that has ended cannot pay again, so it is safe to ask whether it ended in the other form.
     if answer.as_ref().is_err_and(|error| has_code(error, &["id_used", PAID_BEFORE])) {
         let tellers = [payer, teller(hub, escrow, &transfer.payee.ledger).await?];
-        answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS), false).await;
+        answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
     }
     answer
+}
+
+async fn has_ended_at_split_off_ledger(escrow: Ref, own: &str, transfer: &Transfer) -> Result<bool> {
+    let (id, account) = (&transfer.id, transfer.account);
+    if status_of(escrow, own, account, id).await?.is_some_and(|it| !it.outcome.is_final()) {
+        return Err(under_way(id));
+    }
+    let asked = escrow.call("split_off_id_state", (id, Side { ledger: own.to_owned(), account }));
+    match answer("the escrow", PATIENCE, asked).await? {
+        None | Some(IdState::Unused) => Ok(false),
+        Some(IdState::Held) => Err(under_way(id)),
+        Some(IdState::Paid | IdState::Refunded | IdState::TooOld) => Ok(true),
+    }
 }
 
 /// Returns both tellers, and how long there is to pay. A void needs nothing of its payee.
@@ -166,15 +176,11 @@ async fn settle(
     [payer, payee]: [Ref; 2],
     transfer: &Transfer,
     pay_within_ms: Option<u64>,
-    is_question: bool,
 ) -> Result<Status> {
     let (id, is_void) = (&transfer.id, pay_within_ms.is_none());
-    let (ledger, account, amount) = if is_void {
-        (payer, NO_ACCOUNT, if is_question { TOO_MUCH } else { 1 })
-    } else {
-        (payee, transfer.payee.account, transfer.amount)
-    };
-    let may_wait = is_question || transfer.mode == Mode::Offer && !is_void;
+    let (ledger, account, amount) =
+        if is_void { (payer, NO_ACCOUNT, 1) } else { (payee, transfer.payee.account, transfer.amount) };
+    let may_wait = transfer.mode == Mode::Offer && !is_void;
     let legs = vec![
         Leg { ledger: payer, account: transfer.account, amount: -amount },
         Leg { ledger, account, amount },

@@ -162,3 +162,19 @@ fn a_repeat_on_other_terms_does_not_take_a_forgotten_refund_from_the_first() {
         assert_eq!([order_to("x", ledger, 2, 7), first].map(|it| fate(bank.pay(it).wait())), expected);
     }
 }
+
+#[test]
+fn a_refused_debit_of_a_split_off_account_leaves_its_id_unused() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (escrow, [kernel]) = (scheme.centre.escrow, world.kernels());
+    let annex = open_ledger(&world, scheme.directory, kernel, "EUR");
+    connect(escrow, "annex", annex);
+    escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
+    for (account, unlimited) in [(100, false), (101, true)] {
+        annex.open_accounts(account, 1, OPENING, Some(unlimited)).wait().unwrap();
+        let order = Order { account, ..order("x", "bo@south", 5) };
+        assert_eq!(fate(scheme.banks[0].pay(order).wait()), "error: not_allowed", "account {account}");
+        assert_eq!(annex.id_state(account, "x").wait(), Ok(settlement::ledger::IdState::Unused));
+    }
+}

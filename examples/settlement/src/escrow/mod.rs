@@ -633,6 +633,15 @@ impl Escrow {
             .inspect(|teller| self.home_tellers.insert(&teller.fingerprint(), &()))
     }
 
+    /// For a hub: what has become of a split-off account's ID, by the ledger that keeps it. It changes nothing.
+    pub async fn split_off_id_state(
+        this: Ref<Self>,
+        id: String,
+        payer: Side,
+    ) -> Result<Option<crate::ledger::IdState>> {
+        tellers::split_off_id_state(this, &id, &payer).await
+    }
+
     /// Breaks a teller, wherever its reference is. It may be repeated.
     pub async fn revoke_teller(this: Ref<Self>, teller: Ref<Teller>) -> Result<()> {
         if !teller.is_own() {

@@ -3,11 +3,12 @@
 //! The escrow keeps each ledger's mandate, and sends reserves only there. A client holds a [`Teller`], which has no
 //! methods, so it can neither reserve by itself nor bring a ledger of its own making into a settlement.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{granted, prelude::*};
 
 use super::{Escrow, Leg};
 use crate::{
-    Accounts, Cause, Mandate,
+    Accounts, Cause, Mandate, PATIENCE, Side,
+    ledger::{IdState, LedgerAgent, LedgerAgentCalls},
     party::{self, Role},
 };
 
@@ -121,4 +122,16 @@ impl Escrow {
     pub(super) fn name_of_mandate(&self, mandate: Ref<Mandate>) -> Option<String> {
         self.connected_as.get(&mandate.object()?)?.into_iter().next()
     }
+}
+
+pub(super) async fn split_off_id_state(this: Ref<Escrow>, id: &str, payer: &Side) -> Result<Option<IdState>> {
+    let Some(keeper) = this.read(|escrow| escrow.keeper_of(&payer.ledger, payer.account)) else {
+        return Ok(None);
+    };
+    let silent =
+        || Cause::LedgerUnavailable.refusal(format!("`{keeper}` has yet to say whether it has paid `{id}`"));
+    let address = this.read(|escrow| escrow.find_link(&keeper).map(|it| it.address)).ok_or_else(silent)?;
+    let agent = granted::<LedgerAgent>(&address, party::GRANT).with_expiry(PATIENCE);
+    let answer = timeout(PATIENCE, agent.id_state(&keeper, payer.account, id)).await;
+    answer.ok().and_then(Result::ok).ok_or_else(silent)
 }

@@ -5,7 +5,7 @@ use vatkeep_sdk::{caller, granted, prelude::*};
 use super::Lack;
 use crate::{
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{Connection, Ledger},
+    ledger::{Connection, IdState, Ledger},
     party::{self, GRANT, Party, Role, Roll, Tie, Turn, pause},
     resync::Greeting,
 };
@@ -32,6 +32,16 @@ impl LedgerAgent {
     pub fn has_pruned(&self, name: String, after: u64) -> Result<bool> {
         self.serve(name, None, |ledger, _, connection| {
             Ok(ledger.forgotten.get(&connection.number) > Some(after))
+        })
+    }
+
+    /// `None` unless the calling escrow may debit the account.
+    pub fn id_state(&self, name: String, account: u64, id: String) -> Result<Option<IdState>> {
+        self.serve(name, None, |ledger, _, connection| {
+            let may_debit = connection.mandate.is_none_or(|(name, generation)| {
+                ledger.terms_in_force(&name, Some(generation)).is_ok_and(|it| it.debit.contains(account))
+            });
+            may_debit.then(|| ledger.state_of_id(account, &id)).transpose()
         })
     }
 
