@@ -39,6 +39,7 @@ const TASKS_PER_LOOK: u32 = 512;
 const FAILOVER_THREADS: usize = 4;
 
 /// Runs the kernel until SIGTERM or SIGINT. SIGHUP reloads the roster and the key.
+/// The directory stays locked until the process exits.
 pub fn run(dir: &Dir) -> Result<()> {
     run_with(dir, || {
         dir.config()?;
@@ -59,7 +60,8 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
         // An inherited wish to ignore SIGCHLD would lose the compiler's exit status. A handler replaces it for good.
         .block_on(async { signal(SignalKind::child()).and_then(|_| signal(SignalKind::hangup())) })?;
     let disk = open()?;
-    let _only_process = dir.lock()?;
+    // Side tasks may hold ports until the process exits, and `stop` waits for this lock.
+    std::mem::forget(dir.lock()?);
     crate::moving::check_none_is_open(dir)?;
     raise_file_limit();
     crate::avoid_interrupted_core();
@@ -200,4 +202,21 @@ fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     };
     tokio::spawn(accept_forever(listener, admit, move |connection| taking.take_peer(connection)));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_directory_stays_locked_for_as_long_as_the_process_may_hold_a_port() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = Dir::new(scratch.path());
+        let disk = Arc::new(RealDisk::open(dir.store_path()).unwrap());
+
+        let error = run_on(&dir, disk).unwrap_err();
+
+        assert!(format!("{error:#}").contains("holds no kernel"), "{error:#}");
+        assert!(dir.lock().is_err(), "`stop` would have returned");
+    }
 }
