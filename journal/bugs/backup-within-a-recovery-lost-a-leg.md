@@ -5,4 +5,4 @@
 - **Fix:** Every gap is kept until the escrow is whole.
 - **Cost:** Such a restore fetches those reports again.
 - **Test:** `a_backup_from_within_a_recovery_asks_every_ledger_again` in examples/settlement/tests/settlement/gate.rs, which failed before the fix.
-  The model fails without `GapLastsUntilWhole`.
+  The model fails without `GapLastsUntilWhole`, in `gap-4`. The wider `full-8` stopped finding that once epochs needed confirming.

@@ -11,6 +11,5 @@
 - **Second fix:** An epoch is tentative, and gives up nothing, until its party confirms it or logs a new act. A ledger confirms before it opens, or reports to an escrow elsewhere.
   An escrow does before it judges by a ledger elsewhere, or gives a book. A restored directory takes every epoch as confirmed, as one of 0.6 does.
   The recovery model has this step, and loses money without either party's confirmation. It found no fault, given that parties at one kernel share a process and a backup.
-  Its sampled walks have changed, and no longer find the fault that follows without `GapLastsUntilWhole`. So a full `remove` fails.
   It costs one more round trip to the directory in each recovery. The two tests `…_takes_a_newer_backup_though_…`, and the next in loose_ends.rs, failed before it.
 - **Still left:** An escrow that has served another ledger has decided tries, so the newer backup must be refused.

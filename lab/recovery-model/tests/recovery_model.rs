@@ -64,3 +64,8 @@ fn each_rule_for_parties_that_share_a_kernel_is_needed() {
         "LoggedEndStands",
     ]);
 }
+
+#[test]
+fn a_gap_must_last_until_its_escrow_is_whole() {
+    holds(&["remove", "GapLastsUntilWhole"]);
+}
