@@ -30,7 +30,6 @@ The cases are those of the independent tests of 0.6.0. Each of the first ten row
 - An earlier independent test of the core saw a fingerprint change at a break, an expiry lost behind a local promise, a short outbox refuse, and an embargo hold a promise.
   Its scripts were lost, with about twenty other unfixed finds in banks, `apply`, the archive and the escrow. Those must be found again.
 - A restore revives a URL that 0.6 revoked, if 0.7 has yet to lead, or one that had lapsed when 0.6 withdrew its operator. It revives any if `urls.revoked` is lost too.
-- A TypeScript constant's stored copy is missed in a `Map` or `Set` that the call has filled, or once an upgrade has changed the constant.
 - A paid request that 0.6 lost in a restore gets `id_used` once its line is pruned.
 - `enrol` takes a directory on its own kernel if it is given the party's own key. The drill's workloads, which have no kernel to spare, rely on that.
 - Beside copies of 0.6, one `restore --at` lacked 1.45 s of work from before its time.

@@ -144,3 +144,14 @@ fn known_issue_a_deep_comparison_of_stored_data_with_an_equal_constant_traps() {
     let desk = deploy(&world, kernel, &module(&format!("const USUAL = {{ card: 1 }}; {source}")));
     assert_eq!(desk.ask("isUsual", ()), true);
 }
+
+#[test]
+#[should_panic = "false in silence"]
+fn known_issue_a_set_that_the_call_has_filled_misses_a_stored_copy_of_a_constant() {
+    // In a very small set the two share a bucket, so they are compared, which traps.
+    let source =
+        class("fees = USUAL; isUsual() { return new Set([USUAL, ...Array(1000).keys()]).has(this.fees) }");
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("const USUAL = {{ card: 1 }}; {source}")));
+    assert_ne!(desk.call("isUsual", ()).wait(), Ok(false), "false in silence");
+}

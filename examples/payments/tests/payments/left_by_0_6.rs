@@ -337,10 +337,12 @@ fn an_upgrade_at_any_step_of_a_row_pays_its_payee_once() {
         world.run();
         world.upgrade(kernel, "bank", built::BANK, ()).unwrap();
         let respelt = order_to("march/000000000000000b", "south", 1, 300);
-        payer.pay_row(&respelt, None);
+        let first = payer.pay_row(&respelt, None);
         world.run();
         world.heal();
         world.advance(A_WHILE);
+        let first = fate(first.wait());
+        assert!(matches!(&*first, "committed" | "later: under_way"), "{steps}: {first}");
         assert_eq!(fate(payer.pay_row(respelt, None).wait()), "committed", "{steps}");
         assert_eq!(old.scheme.balances(), [700, 1300, 1000], "{steps}");
     }

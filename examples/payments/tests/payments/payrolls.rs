@@ -62,6 +62,7 @@ fn a_row_that_was_short_of_funds_leaves_its_payee_to_another_account_after_a_res
 
 #[test]
 fn a_failed_row_frees_its_payee_though_a_restore_loses_its_last_note() {
+    let mut failed = 0;
     for (steps, is_looked_up) in (0..60).flat_map(|it| [(it, false), (it, true)]) {
         let world = World::new();
         let scheme = Scheme::new(&world);
@@ -78,8 +79,10 @@ fn a_failed_row_frees_its_payee_though_a_restore_loses_its_last_note() {
             }
             let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
             assert_eq!(fate(bank.pay_row(other, None).wait()), "committed");
+            failed += 1;
         }
     }
+    assert!(failed > 0, "no row failed for want of funds");
 }
 
 #[test]

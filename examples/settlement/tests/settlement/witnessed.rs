@@ -194,6 +194,8 @@ fn with_no_ledger_elsewhere_what_was_said_stands_though_the_directory_is_cut_off
             if before != (Some(Outcome::Pending), 1000) {
                 assert_eq!((market.outcome("x"), market.balances()[0]), before, "{amount}, {steps}");
                 said += 1;
+            } else if amount == 10 && !is_in_backup {
+                assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
             }
             market.assert_nothing_frozen();
         }
