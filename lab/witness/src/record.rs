@@ -236,6 +236,12 @@ impl Answer {
         }
     }
 
+    /// Whether an escrow asks for a repeat, since a takeover may have made this try late.
+    pub fn is_dropped_as_late(&self) -> bool {
+        matches!(self, Self::Error(it) if it.message.contains("could not measure an outage")
+            && it.data.as_ref().is_some_and(|data| data["code"] == "busy" && data["repeat"] == true))
+    }
+
     /// Whether a kernel has refused it.
     pub fn is_denial(&self) -> bool {
         self.is_refusal() && *self != Self::Unsent

@@ -201,7 +201,7 @@ pub async fn a_withdrawn_key(stage: &mut Stage) -> Result<()> {
     let first = site.ask(A, &market.line(&payment)).await?;
     // Once all three have been down, only the last leader's clock can tell for how long.
     let outcome = match first {
-        Answer::Error(it) if it.message.contains("could not measure an outage") => {
+        it if it.is_dropped_as_late() => {
             ensure!(market.gains(site, 1).await? == [0, 0], "a try that was dropped has moved money");
             market.settle(site, payment).await?
         }

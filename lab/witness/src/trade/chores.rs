@@ -57,7 +57,7 @@ impl Trade<'_> {
                 self.until_calm().await
             };
             done.await.with_context(|| format!("{chore:?} at {slot}, after {:?}", &chores[..step]))?;
-            if !matches!(chore, HandOver | LockOut) {
+            if !matches!(chore, HandOver | LockOut | RotateKeys) {
                 self.books.borrow_mut().faults.push((slot.kernel, from_ms..=now_ms()));
             }
         }

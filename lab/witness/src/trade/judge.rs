@@ -88,9 +88,7 @@ impl Books {
     /// Whether a try was dropped for time that a takeover at its escrow may have hidden. With no fault there, that is too
     /// little to matter to a long timeout.
     fn may_have_been_late(&self, payment: &Payment, span: &Span, answer: &Answer) -> bool {
-        let says_so = matches!(answer, Answer::Error(it) if it.message.contains("could not measure an outage")
-            && it.data.as_ref().is_some_and(|data| data["code"] == "busy" && data["repeat"] == true));
-        says_so
+        answer.is_dropped_as_late()
             && self.takeovers.iter().any(|(kernel, at_ms)| *kernel == payment.escrow && span.contains(at_ms))
             && (matches!(payment.timeout_ms, Some(..1000))
                 || self
@@ -173,7 +171,8 @@ impl Books {
             }
             let has_cause = match answer.code() {
                 Some("Threw") if self.may_have_been_late(payment, span, answer) => {
-                    !is_paid || payment.tries.len() > 1
+                    !is_paid
+                        || payment.tries.iter().any(|(span, it)| !self.may_have_been_late(payment, span, it))
                 }
                 Some("Threw") => is_in_outage || self.is_tight || place > 0,
                 Some("UnknownUrl") => is_in_outage && payment.asked_at.is_some(),

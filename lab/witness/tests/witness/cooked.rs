@@ -42,6 +42,11 @@ pub const ANY_BOOKS: &[Doctoring<Books>] = &[
         let paid = paid(it);
         (paid.timeout_ms, paid.tries) = (Some(20), vec![(0..=9, late())]);
     }),
+    ("a new settlement fails only in an outage, or for room", |it| {
+        it.takeovers = vec![(0, 5), (1, 5)];
+        let paid = paid(it);
+        (paid.timeout_ms, paid.tries) = (Some(20), vec![(0..=9, late()); 2]);
+    }),
     ("only a restore leaves a deal without its `when`", |it| {
         let paid = paid(it);
         (paid.asked_at, paid.lost_when) = (Some(0), true);
