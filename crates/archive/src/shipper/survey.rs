@@ -91,13 +91,15 @@ impl Survey {
             survey.take(tenure, lineage, start, Some(piece))?;
         }
         if !survey.is_done(streams.len() <= 1) {
-            survey.search(archive, streams, tenure, lineage)?;
+            let found = survey.search(archive, streams, tenure, lineage);
+            found.inspect_err(|_| *tenure.failed_searches.lock() += 1)?;
+            *tenure.failed_searches.lock() = 0;
         }
         survey.ended.iter_mut().for_each(|ended| ended.retain(|stream, _| streams.first() <= Some(stream)));
         Ok(survey)
     }
 
-    /// Reads many streams at once, since the kernel waits.
+    /// Reads many streams at once, since the kernel waits. A bucket may refuse so many, so each failure quarters that.
     fn search(
         &mut self,
         archive: &Archive,
@@ -109,7 +111,8 @@ impl Survey {
         let (archive, mut ends) = (archive.clone(), BTreeMap::new());
         let newest = streams.iter().copied().rev().enumerate().inspect(|_| tenure.begin_search_step());
         let read = move |(nth, stream)| (nth + 1, stream, outline(&archive, stream, nth < tried));
-        for (taken, stream, outline) in in_order(newest, || STREAMS_AT_ONCE, read) {
+        let width = STREAMS_AT_ONCE.div_ceil(4_usize.saturating_pow(*tenure.failed_searches.lock()));
+        for (taken, stream, outline) in in_order(newest, || width, read) {
             let (start, last, piece) = outline?;
             // Sending what the search has led to is its last step.
             tenure.begin_search_step();

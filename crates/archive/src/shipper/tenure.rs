@@ -40,6 +40,8 @@ pub(super) struct Tenure {
     pub store: Store,
     pub incarnation: u64,
     pub is_first: bool,
+    /// How many searches in a row have failed.
+    pub failed_searches: Mutex<u32>,
     term: u64,
     began: Instant,
     state: Mutex<State>,
@@ -96,6 +98,7 @@ impl Tenure {
             store,
             incarnation,
             is_first,
+            failed_searches: Mutex::new(0),
             term,
             began: Instant::now(),
             state,

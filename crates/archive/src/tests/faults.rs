@@ -236,6 +236,28 @@ fn a_search_for_a_stream_to_go_on_from_reads_them_all_at_once() {
 }
 
 #[test]
+fn a_search_ends_at_a_bucket_that_takes_few_requests_at_once() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    for _ in 0..20 {
+        site.boot(&disk, 1).work(5).catch_up().stop();
+    }
+    let open = parking_lot::Mutex::new(0);
+    let bucket = s3::serve(&site, move |request| {
+        if !(request.starts_with("GET") && request.ends_with("start")) {
+            return None;
+        }
+        *open.lock() += 1;
+        std::thread::sleep(Duration::from_millis(200));
+        let is_throttled = *open.lock() > 1;
+        *open.lock() -= 1;
+        s3::error(503).filter(|_| is_throttled)
+    });
+    let bucket = bucket.noting_its_end_in(site.home.path().join("another end"));
+    let rows = site.boot_with(&disk, 2, move || Ok(bucket.clone())).work(5).catch_up().stop();
+    site.assert_has(Time::LATEST, None, &rows);
+}
+
+#[test]
 fn a_noted_piece_that_has_gone_is_not_built_on() {
     let (site, disk) = (Site::new(), SimDisk::new(1));
     site.boot(&disk, 1).work(20).catch_up().work(5).catch_up().stop();
