@@ -5,7 +5,7 @@ A reading of 0.6.0's history listed fifteen tests that had been loosened, lost o
 | | It let pass | Now | Still loose |
 |---|---|---|---|
 | J1 | No random load had failing syncs, small disks, lost packets, banks, hubs or the libraries. | [lab/load](../lab/load/README.md) has them. CI runs two seeds, which each held in 7 of 7 runs, and 36 forgeries. | CI's seeds restore nothing. |
-| J2 | A half-applied settlement after a joint wipe; overdrafts; a party that never recovers | No half-applied settlement is excused, unless the drill has lost one of its kernels for good. An overdraft needs a credit that its own ledger lost. A party may wait only for a kernel that it deals with. | The drill believes any overdraft on the way among a restored ledger's lines since its backup. |
+| J2 | A half-applied settlement after a joint wipe; overdrafts; a party that never recovers | No half-applied settlement is excused, unless the drill has lost one of its kernels for good. An overdraft needs a credit that its own ledger lost. A party may wait only for a kernel that it deals with. | The drill and the load believe any overdraft on the way among a restored ledger's lines since its backup. |
 | J3 | Tests that were never seen to fail | Four were run with their fixes taken out, on built modules: those of `hex-id-barred-deal`, `strangers-epoch`, `each-thread-copied-every-module` and `long-answer`. The last passed, and now fails. | It was a sample. |
 | J4 | A dropped try's hold, for any time; a timeout 50 ms early | The hold must be gone once that ledger has applied a later commit of that escrow. There is no slack. | |
 | J5 | `TimedOut` for a refusal at a full outbox | Thirty calls are sent together, and each must get `OutboxFull` and hold nothing. | They come 65 ms after the last reserve, since the 60 ms are a stated limit. |

@@ -150,3 +150,9 @@ fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
         assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
     }
 }
+
+#[test]
+#[should_panic = "was rejected as PeerRestarted { state_lost: true } (in doubt), but the truth is"]
+fn known_issue_a_seed_has_a_call_in_doubt_that_never_ran() {
+    assert_eq!(run_seeds(3_710_001_860..3_710_001_861, 3, 1, 1).failures, []);
+}

@@ -421,6 +421,16 @@ fn what_0_6_declined_or_cancelled_stays_ended_after_restores() {
 
 #[test]
 fn what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub() {
+    repeat_a_split_off_accounts_order_at_a_spare_hub(true);
+}
+
+#[test]
+#[should_panic = "a paid order is disowned"]
+fn known_issue_a_spare_hub_with_no_mandate_disowns_what_0_6_paid_from_a_split_off_account() {
+    repeat_a_split_off_accounts_order_at_a_spare_hub(false);
+}
+
+fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool) {
     let world = sandboxed();
     let mut old = Old::new(&world);
     let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
@@ -437,10 +447,14 @@ fn what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub() {
     old.upgrade();
     old.scheme.move_to_a_spare_hub();
     split(old.scheme.centre.escrow);
-    assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: id_used");
+    if has_mandate {
+        assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: id_used");
+    } else {
+        annex.revoke_mandate("hub").wait().unwrap();
+    }
     let queue = Some(Queueing { deadline: old.scheme.in_an_hour(), priority: 0 });
     bank.pay(Order { queue, ..rent }).wait().unwrap();
     world.advance(A_WHILE);
-    assert_eq!(fate(bank.cancel(100, "x").wait()), "committed");
+    assert_eq!(fate(bank.cancel(100, "x").wait()), "committed", "a paid order is disowned");
     assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
 }

@@ -352,3 +352,32 @@ fn known_issue_a_call_that_is_pipelined_through_a_peer_does_not_reach_the_vats_o
 
     assert_eq!(world.deliveries(object), ["pay"]);
 }
+
+#[test]
+#[should_panic = "left: Some(Err((BadTarget, DidNotRun)))"]
+fn known_issue_a_call_that_ran_after_a_backup_did_not_run_if_its_promise_is_then_rejected() {
+    let (mut world, [a, b]) = World::of(1);
+    let (object, promise) = (grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
+    let call = world.crank(a, move |vat| {
+        let promise = vat.get(promise);
+        let call = vat.call(promise, "pay", &[], Task::Nothing);
+        vat.follow(call)
+    });
+    let backup = world.back_up(a.kernel).unwrap();
+    world.crank(a, move |vat| {
+        let (resolver, desk) = (vat.resolver(promise), vat.granted(b, "desk", object));
+        vat.resolve(resolver, Some(Answer::Just(desk)));
+    });
+    world.run_until_settled();
+    assert_eq!(world.deliveries(object), ["pay"]);
+
+    world.restore(a.kernel, &backup, Restore::NewIncarnation);
+    world.start(a.kernel);
+    world.crank(a, move |vat| {
+        let resolver = vat.resolver(promise);
+        vat.resolve(resolver, None);
+    });
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
+}
