@@ -33,6 +33,33 @@ The host was short of processors in the runs marked †.
 | Their peak memory, MiB | 219†, 198†, 207 | 236†, 252, 252 |
 | Swaps a second | 28,500†, 32,900†, 45,900 | 12,500†, 44,300, 46,300 |
 
+## At `92490b56`
+
+The cores waited for the host's for 84, 75 and 46 s in the runs of 0.6.0, and for 21, 15 and 203 s in the others.
+
+| Figure | 0.6.0 | With the fixes |
+|---|---|---|
+| One copy: p99, ms | 17.7, 17.8, 27.2 | 27.4, 45.4, 40.5 |
+| Its `kernel_cpu_s` | 196, 195, 183 | 221, 219, 232 |
+| Three copies: p99, ms | 26.0, 39.7, 26.5 | 37.4, 33.1, 73.0 |
+| Their `kernel_cpu_s` | 270, 298, 279 | 311, 310, 277 |
+| Their peak memory, MiB | 182, 213, 225 | 240, 257, 262 |
+| Swaps a second | 43,900, 37,100, 45,000 | 37,100, 29,300, 32,400 |
+
+ATTRIBUTION
+
+## Other workloads
+
+Each ran once on 0.6.0 and once on `f76524e8`, in turn, by `drill FILE --no-twin`; `national-peak` and `far-bursts` ran on `92490b56`. The host delayed 0.6.0 more, so costs may be understated.
+The fixes broke no invariant. 0.6.0 broke one in `lost-disks`, and one in a void `national-peak`. Each used its own checker.
+
+| Verdict | Workload, and bystanders' p99 in ms, before and after |
+|---|---|
+| Newly misses its p99 | `idle-step` 154, 1,107 (in a second pair 473, 3,115); `small-hub` 42, 114; `stranded-callers` 32, 43; `lost-disks` 31, 135; `faults` 37, 69 |
+| Misses a limit in both | `bursts` 49, 73; `lost-machines` 59, 61. With refusals: `changing-members`, `look-up-flood`, `busiest-member`, `bulk`, `returning-members`, `national-peak`, `far-bursts` |
+| Passes | `full-outboxes` 17, 26; `lost-carrier` 55, 59; `dead-site` 183, 189; `dead-near-follower` 177, 182; `lossy-site` 46, 47; `drop-storm` 74, 45; `power-cuts`, `release-storm`, `hot-account` |
+| Not run | `hub`, `overload`, `peak`, `aged-store`, `mixed-versions`, and the `cluster-` files |
+
 ## Why no format's number changed
 
 Five kinds of row gained last fields, which 0.6 ignores and 0.7 does without. A new number would stop a copy of 0.6 from leading during an upgrade, as happens from 0.5.
