@@ -46,7 +46,7 @@ The cores waited for the host's for 84, 75 and 46 s in the runs of 0.6.0, and fo
 | Their peak memory, MiB | 182, 213, 225 | 240, 257, 262 |
 | Swaps a second | 43,900, 37,100, 45,000 | 37,100, 29,300, 32,400 |
 
-ATTRIBUTION
+No fix was found to explain the CPU or the swaps. In turn, `bee1e0c5` did 43,200, 35,100 and 31,800 swaps a second, and `00f6a6eb` 42,500, 34,000 and 29,700, so noise could hide or feign a fifth.
 
 ## Other workloads
 

@@ -6,7 +6,7 @@ Most ran side by side on one busy machine of 32 cores, and some before the last 
 |---|---|---|
 | The 333 cases of 0.6.0's independent tests | `f76524e8` | 291 right, 14 bugs, 28 could not run. With 31 [adapted](cases-0.7.0.md) and one rerun alone, 323 are right. The rest are known issues: admitted/13, 18, 26, 32, 42 and 43, core/08, sdk/07, and stress/04 and 07. |
 | Their controls | `f76524e8` | 310 right, and all with 20 adapted and 3 rerun |
-| The cases again, unchanged | `00f6a6eb` | CASES |
+| The cases again, unchanged | `00f6a6eb` | The same 291 are right. |
 | Fresh simulator seeds, half on several cores | `4d1bd388`, whose kernel, links, store and copies are final | 19,999 of 20,000 pass with one copy, 19,998 of 20,000 with three, and all 2,000 with four |
 | Planted bugs | `c4455d7b` | The simulator catches all 11, and the drill all 6 that it judges. |
 | The witness's storms, `aged` and `trade restores` | `f76524e8` | Hold |

@@ -421,16 +421,22 @@ fn what_0_6_declined_or_cancelled_stays_ended_after_restores() {
 
 #[test]
 fn what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub() {
-    repeat_a_split_off_accounts_order_at_a_spare_hub(true);
+    repeat_a_split_off_accounts_order_at_a_spare_hub(true, 5);
 }
 
 #[test]
 #[should_panic = "a paid order is disowned"]
 fn known_issue_a_spare_hub_with_no_mandate_disowns_what_0_6_paid_from_a_split_off_account() {
-    repeat_a_split_off_accounts_order_at_a_spare_hub(false);
+    repeat_a_split_off_accounts_order_at_a_spare_hub(false, 5);
 }
 
-fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool) {
+#[test]
+#[should_panic = "a paid ID is called refunded"]
+fn known_issue_a_split_off_accounts_paid_id_is_called_refunded_once_it_is_queued_on_other_terms() {
+    repeat_a_split_off_accounts_order_at_a_spare_hub(true, 6);
+}
+
+fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool, amount: i64) {
     let world = sandboxed();
     let mut old = Old::new(&world);
     let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
@@ -453,8 +459,10 @@ fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool) {
         annex.revoke_mandate("hub").wait().unwrap();
     }
     let queue = Some(Queueing { deadline: old.scheme.in_an_hour(), priority: 0 });
-    bank.pay(Order { queue, ..rent }).wait().unwrap();
+    bank.pay(Order { queue, amount, ..rent }).wait().unwrap();
     world.advance(A_WHILE);
-    assert_eq!(fate(bank.cancel(100, "x").wait()), "committed", "a paid order is disowned");
+    let said = fate(bank.cancel(100, "x").wait());
+    assert!(amount == 5 || !said.contains("refunded"), "a paid ID is called refunded");
+    assert_eq!(said, "committed", "a paid order is disowned");
     assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
 }
