@@ -10,7 +10,7 @@ pleasanter model: ordinary collections, and futures that simply stay where they 
 
 Both were built. `alternatives/persistent-heap` is a swap's escrow and ledger on `BTreeMap`s and boxed futures, on
 wasmtime with fuel and the same message codec. It has only the path on which every leg commits, no references and
-no write barrier, so its figures are lower bounds. The other column is `examples/settlement`, from
+no write barrier, so its figures are lower bounds. The other column is `vats/settlement`, from
 `cargo bench -p vatkeep-settlement`. Both ran swaps with 128-byte memos, 32 at a time.
 
 | A swap | Persistent heap | Records and replay |

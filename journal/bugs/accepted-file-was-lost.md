@@ -6,4 +6,4 @@
   stops it. No item is refused while a ledger has yet to report. To log only an ID and a count would have made the loss loud, but not undone it.
 - **Cost:** `submit_file`, and a page of outcomes with a refusal, wait for the directory, and give an error to repeat while it is away. The items are paid
   regardless. The log is never pruned, so it grows by some 10 bytes and the reference for each item, at the escrow and at the directory.
-- **Test:** The four in examples/settlement/tests/settlement/lost_files.rs, which failed before the fix.
+- **Test:** The four in vats/settlement/tests/settlement/lost_files.rs, which failed before the fix.

@@ -6,4 +6,4 @@
 - **Fix:** Any that is no decline has the new state `failed`.
 - **Cost:** A hub, bank or typed client of 0.6 gets an error for such a request.
 - **Test:** `a_request_that_was_accepted_and_refunded_is_not_called_declined` in
-  examples/payments/tests/payments/requests.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/requests.rs, which was seen to fail without the fix.

@@ -8,4 +8,4 @@
   do: the bank's own never proposes in this case.
 - **Cost:** A ledger that called `screen` before its hook was deployed or upgraded must call it again.
 - **Test:** `an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency` in
-  examples/payments/tests/payments/screening.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/screening.rs, which was seen to fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** They did not wait for the directory. A shift with no `id` drew one at random.
 - **Fix:** They wait, as do `renew_mandate` and `keep_for`. A shift needs its `id`.
 - **Cost:** A round trip to the directory each, and an error to repeat while it is away.
-- **Test:** `no_change_is_answered_before_the_directory_has_it` in examples/settlement/tests/settlement/gate.rs, which failed before the fix.
+- **Test:** `no_change_is_answered_before_the_directory_has_it` in vats/settlement/tests/settlement/gate.rs, which failed before the fix.

@@ -3,5 +3,5 @@
 - **How it showed:** `forget_after` on the root removed a question, which refunded the settlement that waited on it.
 - **Cause:** Askers held the root, and the vat's own follow-up call was a public method of it.
 - **Fix:** That call moved to an object that only the vat holds. `asker` gives a reference that has only `ask`.
-- **Test:** `an_asker_can_only_ask` in examples/questions/tests/answers.rs.
+- **Test:** `an_asker_can_only_ask` in vats/questions/tests/answers.rs.
 - **Cost:** Those who were given the root must be given an asker in its place.

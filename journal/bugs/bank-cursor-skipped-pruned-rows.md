@@ -5,5 +5,5 @@
 - **Cause:** No cursor was compared with what had been pruned.
 - **Fix:** It is refused as `too_old`.
 - **Cost:** None.
-- **Test:** `a_cursor_from_before_a_prune_is_refused` in examples/payments/tests/payments/accounts.rs, which was seen to
+- **Test:** `a_cursor_from_before_a_prune_is_refused` in vats/payments/tests/payments/accounts.rs, which was seen to
   fail without the fix.

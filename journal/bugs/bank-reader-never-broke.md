@@ -5,5 +5,5 @@
 - **Cause:** A bank's or a hub's `revoke_given` only made the reader's methods throw.
 - **Fix:** It also breaks the reference.
 - **Cost:** None.
-- **Test:** `a_revoked_reader_breaks` in examples/payments/tests/payments/accounts.rs, which was seen to fail without
+- **Test:** `a_revoked_reader_breaks` in vats/payments/tests/payments/accounts.rs, which was seen to fail without
   the fix.

@@ -6,5 +6,5 @@
 - **Fix:** `pay` marks its ID as arriving before its first await. `cancel`, `accept` and `decline` look again until they
   have a final outcome, or give `under_way`.
 - **Cost:** A row is written and deleted for each order.
-- **Test:** `a_cancellation_that_follows_its_payment_at_once_ends_it` in examples/payments/tests/payments/answers.rs,
+- **Test:** `a_cancellation_that_follows_its_payment_at_once_ends_it` in vats/payments/tests/payments/answers.rs,
   which was seen to fail without the fix.

@@ -7,5 +7,5 @@
 - **Fix:** A cancel wakes it again. An upgrade begins every errand anew from stored state, and a later call supersedes
   an earlier one, so none runs twice.
 - **Cost:** None.
-- **Test:** `work_goes_on_after_a_cancel_or_an_upgrade` in examples/payments/tests/payments/losses.rs, which was seen to
+- **Test:** `work_goes_on_after_a_cancel_or_an_upgrade` in vats/payments/tests/payments/losses.rs, which was seen to
   fail without the fix.

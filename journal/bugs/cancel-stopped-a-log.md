@@ -5,4 +5,4 @@
 - **Fix:** The three vats' cancel handlers begin such an errand again. So does an upgrade, for those that 0.6 lost.
 - **Cost:** A change that awaits the directory during an upgrade may get an error to repeat.
 - **Test:** `no_cancel_stops_a_log_or_a_recovery` and `an_upgrade_takes_up_a_log_that_a_cancel_stopped_under_0_6` in
-  examples/settlement/tests/settlement/loose_ends.rs, which failed before the fix.
+  vats/settlement/tests/settlement/loose_ends.rs, which failed before the fix.

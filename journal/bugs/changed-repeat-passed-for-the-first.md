@@ -9,7 +9,7 @@
 - **Fix:** A repeat releases whatever it has reserved, and asks each ledger once, by `recall`, what it has of the ID. It is
   committed, with its legs in their first order, only if they match one for one. Anything else is refused and forgotten.
 - **Test:** `a_repeat_whose_legs_are_not_one_for_one_those_that_were_paid_is_refused` and
-  `a_paid_repeat_is_committed_though_one_of_its_reserves_was_withdrawn` in examples/settlement/tests/settlement/repeats.rs;
+  `a_paid_repeat_is_committed_though_one_of_its_reserves_was_withdrawn` in vats/settlement/tests/settlement/repeats.rs;
   `a_repeat_with_its_legs_in_another_order_does_not_pay_again` in once.rs; `a_pruned_id_cannot_pay_twice_by_any_route` in
   back_office.rs; `the_repeat_of_a_large_settlement_costs_its_ledger_few_look_ups_for_each_leg` in cost.rs.
 - **Cost:** A forgotten ID's repeat asks every connected ledger, and takes 10 s if one is cut off. It is refused until its

@@ -5,5 +5,5 @@
 - **Cause:** A cut compared wall times of submission.
 - **Fix:** It compares the numbers of tries, which a recovery keeps. Cuts that 0.6 made still go by time.
 - **Cost:** A hub needs an escrow of 0.7.
-- **Test:** `a_clock_that_is_set_back_moves_no_payment_between_windows` in examples/payments/tests/payments/windows.rs,
+- **Test:** `a_clock_that_is_set_back_moves_no_payment_between_windows` in vats/payments/tests/payments/windows.rs,
   which was seen to fail without the fix.

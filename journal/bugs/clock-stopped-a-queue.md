@@ -5,5 +5,5 @@
 - **Cause:** The errand's pause was an instant of the wall clock.
 - **Fix:** It is a span.
 - **Cost:** None.
-- **Test:** `a_clock_that_is_set_back_does_not_stop_a_queue` in examples/payments/tests/payments/queues.rs, which was
+- **Test:** `a_clock_that_is_set_back_does_not_stop_a_queue` in vats/payments/tests/payments/queues.rs, which was
   seen to fail without the fix.

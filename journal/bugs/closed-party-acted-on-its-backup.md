@@ -8,4 +8,4 @@
 - **Fix:** A change to a mandate waits for the log. Desks and readers wait until the party is sure, balances until the ledger is open, and an unknown
   ID until the escrow is whole. The steps connect first, and name every change.
 - **Cost:** Reads fail during a recovery. A root still shows what it has so far.
-- **Test:** The first three in examples/settlement/tests/settlement/gate.rs, which failed before the fix.
+- **Test:** The first three in vats/settlement/tests/settlement/gate.rs, which failed before the fix.

@@ -4,7 +4,7 @@
 - **Cause:** A wait's deadline is cancelled when its call is queued to resume, and the escrow never looked at the clock again. An upgrade also began the timeout afresh.
 - **Fix:** The deadline is part of the settlement's saved state, and the one crank that can commit compares it with the clock.
   The arbiter needed no change: the kernel compares its verdict's deadline with the clock inside the crank that rules.
-- **Test:** `answers_that_wait_in_the_escrows_queue_past_the_timeout_commit_nothing` in examples/settlement/tests/settlement/late.rs.
+- **Test:** `answers_that_wait_in_the_escrows_queue_past_the_timeout_commit_nothing` in vats/settlement/tests/settlement/late.rs.
   A first test, which crashed a busy kernel at several steps, passed on the module of 0.5.0 too. This one runs that module as its control.
 - **Cost:** An escrow that is behind by more than the timeout refunds what it would have committed. The steady clock does not count the time that
   a reboot or a failover loses. The wall clock does, but its jumps would end timeouts early.

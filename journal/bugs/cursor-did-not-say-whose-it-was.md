@@ -4,4 +4,4 @@
 - **Cause:** A cursor had only a row and its history.
 - **Fix:** It has a digest of its vat's address, and a mark if it is filtered, which `prune` refuses.
 - **Cost:** A cursor is nine bytes longer.
-- **Test:** examples/settlement/tests/settlement/cursors.rs, which failed before the fix.
+- **Test:** vats/settlement/tests/settlement/cursors.rs, which failed before the fix.

@@ -7,5 +7,5 @@
 - **Fix:** Cursors name histories by their marks alone. Where those cannot tell, the refusal says that the parting is
   unknown. `prune` checks a cursor as `follow` does, and pages say whether there is `more`.
 - **Test:** `histories_are_told_apart_whatever_was_pruned_and_with_no_new_incarnation` in
-  examples/settlement/tests/settlement/back_office.rs.
+  vats/settlement/tests/settlement/back_office.rs.
 - **Cost:** A bare number is no cursor after a restore. `prune` refuses a cursor that is behind what has been pruned.

@@ -5,5 +5,5 @@
   followed.
 - **Fix:** The last pruned row's time is kept. The last row that seems shared must not be younger than the cursor's.
 - **Test:** `a_cursor_is_refused_after_a_rollback_though_its_row_was_pruned_or_a_restore_followed` in
-  examples/settlement/tests/settlement/back_office.rs.
+  vats/settlement/tests/settlement/back_office.rs.
 - **Cost:** If the clock was set back within a lost history, its cursors may be refused with no `resume`.

@@ -4,5 +4,5 @@
 - **Cause:** The escrow can refuse a settlement after showing it as pending, and the arbiter kept the deal.
 - **Fix:** A deal that the escrow has refused may be opened again. The parties of the earlier try have no say in it.
   `open` does not wait for the ledgers, since it must answer during a cut.
-- **Test:** `a_deal_that_meets_a_closed_ledger_can_be_opened_again_for_new_parties_only` in examples/arbiter/tests/three_days.rs.
+- **Test:** `a_deal_that_meets_a_closed_ledger_can_be_opened_again_for_new_parties_only` in vats/arbiter/tests/three_days.rs.
 - **Cost:** None.

@@ -4,4 +4,4 @@
 - **Cause:** A book failed at any undecided old record.
 - **Fix:** It lists a funded deal, and only a ledger that lacks the hold waits.
 - **Cost:** None.
-- **Test:** `a_funded_deal_of_0_5_keeps_no_moved_ledger_closed` in examples/settlement/tests/settlement/old_stores.rs, which failed before the fix.
+- **Test:** `a_funded_deal_of_0_5_keeps_no_moved_ledger_closed` in vats/settlement/tests/settlement/old_stores.rs, which failed before the fix.

@@ -9,6 +9,6 @@
 - **Test:** `deals_of_earlier_versions_are_taken_over_and_refunded_once_a_hold_is_lost`,
   `a_settlement_of_an_earlier_version_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_another` and
   `a_sound_deal_of_the_last_version_stays_funded_though_its_escrow_was_once_restored` in
-  examples/settlement/tests/settlement/upgrade.rs.
+  vats/settlement/tests/settlement/upgrade.rs.
 - **Cost:** The SDK has `Vat::TAKE_OVER`, and the kernel one more kind of delivery and of task. Each call that is open at an
   escrow's upgrade costs a crank or two more, and checks its holds before it commits.

@@ -5,6 +5,6 @@
 - **Fix:** Direct legs that have waited for a second check too, and commit only once every ledger has answered. Silence was
   first taken for a standing hold, which was wrong if the escrow's kernel had not heard of the restore (case money/94).
 - **Test:** `direct_legs_do_not_commit_on_a_lost_hold_though_nothing_was_connected` and
-  `direct_legs_do_not_commit_on_a_hold_whose_ledger_is_silent` in examples/settlement/tests/settlement/lost_disks.rs.
+  `direct_legs_do_not_commit_on_a_hold_whose_ledger_is_silent` in vats/settlement/tests/settlement/lost_disks.rs.
 - **Cost:** One more round trip for direct legs that have waited. They are refunded if a ledger is then cut off for the rest of
   their timeout.

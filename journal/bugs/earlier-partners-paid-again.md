@@ -5,6 +5,6 @@
 - **Cause:** Modules of 0.5 and 0.6 were let mix in any order, so each promise held only if every partner happened to be new.
 - **Fix:** An escrow settles only with ledgers of 0.6. A release by an escrow of 0.5 gives its key back. The payer's ledger notes a
   deal whose ID has the old arbiters' form, and lets only one of the two forms have that name.
-- **Test:** the last three in examples/settlement/tests/settlement/left_by_0_5.rs, and
+- **Test:** the last three in vats/settlement/tests/settlement/left_by_0_5.rs, and
   `an_escrow_that_is_upgraded_before_a_ledger_refuses_its_settlements_until_that_follows` in upgrade.rs.
 - **Cost:** Every ledger must be upgraded before its escrow. A client's own deal called `NAME-` and 16 hex digits bars an arbiter's deal `NAME` from that account.

@@ -8,8 +8,8 @@
   settlement that was open at one checks its holds before it commits.
 - **Test:** `a_settlement_whose_hold_is_lost_is_refunded_at_once` and
   `a_restored_escrow_calls_nothing_funded_and_lists_it_without_waiting_for_the_condition` in
-  examples/settlement/tests/settlement/waiting.rs;
+  vats/settlement/tests/settlement/waiting.rs;
   `a_settlement_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_another` in
-  examples/settlement/tests/settlement/lost_disks.rs.
+  vats/settlement/tests/settlement/lost_disks.rs.
 - **Cost:** A settlement with a `when` has a row, a promise, and a watcher for each leg. One that is open at a `connect`
   takes one more round trip, or 1 s if a ledger is cut off.

@@ -5,5 +5,5 @@
 - **Fix:** A promise that is open until `Time::NEVER` is no way out, since nothing says that it will settle. The waker is one.
 - **What would not do:** A timed wait on the `when` alone is a way out too. So is a join that a helper call rejects, which was the first plan. A plain wait
   on the `when`, with lost holds left to another call, would keep a refund from its client for days.
-- **Test:** `settlements_that_wait_on_each_other_end_within_a_minute` in examples/settlement/tests/settlement/deadlines.rs.
+- **Test:** `settlements_that_wait_on_each_other_end_within_a_minute` in vats/settlement/tests/settlement/deadlines.rs.
 - **Cost:** None in cranks. The escrow's own kernel must be of 0.6.

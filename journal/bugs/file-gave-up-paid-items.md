@@ -4,5 +4,5 @@
   refused, which the manual said had moved nothing. A file also went on debiting after its teller was revoked.
 - **Cause:** A passing refusal became final after the timeout. The teller was checked only at the submission.
 - **Fix:** Such an item is tried until it has an outcome. Each chunk checks the teller again.
-- **Test:** the last two in examples/settlement/tests/settlement/files.rs.
+- **Test:** the last two in vats/settlement/tests/settlement/files.rs.
 - **Cost:** A file is not done while one of its ledgers is away, unless its teller is revoked.

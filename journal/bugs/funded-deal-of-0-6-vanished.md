@@ -4,4 +4,4 @@
 - **Cause:** No number is free for such a deal's mark, so no other kernel knew that the ledger beside the escrow had agreed.
 - **Fix:** The upgrade logs the terms of each such deal, also of one within the kernel, and a recovery rebuilds it from there. One that is funded only after the upgrade is called so once the directory has it.
 - **Cost:** One act in the log, and one short row, for each deal that is open at the upgrade.
-- **Test:** The last three in examples/settlement/tests/settlement/left_by_0_6.rs. Two failed without the fix. The third, of a deal that is funded later, was not seen to in its final form.
+- **Test:** The last three in vats/settlement/tests/settlement/left_by_0_6.rs. Two failed without the fix. The third, of a deal that is funded later, was not seen to in its final form.

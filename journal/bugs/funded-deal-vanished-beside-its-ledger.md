@@ -7,7 +7,7 @@
   forced on it, or a later freeze would drop a funded one.
 - **Cost:** One more message and one more row for such a deal. Ledgers of 0.6 keep marks, but confirm no hold, so the deal is dropped there as before.
 - **Test:** `a_deal_that_was_called_funded_outlasts_losses_in_turn` and `a_deal_whose_money_was_freed_gives_way_to_the_one_that_took_it` in
-  examples/settlement/tests/settlement/beside.rs, which failed before the fix. The model fails without `FundedIsMarkedElsewhere`, `DealIsRevived` or
+  vats/settlement/tests/settlement/beside.rs, which failed before the fix. The model fails without `FundedIsMarkedElsewhere`, `DealIsRevived` or
   `RevivedHoldIsChecked`.
 - **Tried first:** The mark went to a ledger chosen beforehand, so a cut after its vote kept the deal from being funded.
   `a_ledger_lost_before_the_decision` in lab/witness failed on that. It goes to the last that voted.

@@ -5,5 +5,5 @@
 - **Cause:** After its timeout the hub took the ID's status for this payment's outcome.
 - **Fix:** Once the status is final it repeats `settle`, which compares the terms.
 - **Cost:** One more call after a timeout.
-- **Test:** `a_hub_that_times_out_takes_no_other_payments_outcome` in examples/payments/tests/payments/races.rs, which
+- **Test:** `a_hub_that_times_out_takes_no_other_payments_outcome` in vats/payments/tests/payments/races.rs, which
   was seen to fail without the fix. A test that crashed the real escrow at each step did not meet the race.

@@ -5,4 +5,4 @@
 - **Fix:** A deal that the escrow may have is kept. A repeat of `open` sends the same settlement with the same verdict, so the escrow compares the
   legs.
 - **Cost:** None.
-- **Test:** `an_opening_that_a_restore_interrupts_is_finished_by_its_repeat` in examples/arbiter/tests/three_days.rs, which failed before the fix.
+- **Test:** `an_opening_that_a_restore_interrupts_is_finished_by_its_repeat` in vats/arbiter/tests/three_days.rs, which failed before the fix.

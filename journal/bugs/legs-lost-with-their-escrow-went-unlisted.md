@@ -11,7 +11,7 @@
   legs there are. The lost legs themselves cannot be recovered from the vats without giving each ledger the others'
   accounts, so they come from the client or the back office.
 - **Test:** `after_any_restores_the_manual_conserves_money_or_lists_what_is_missing` in
-  examples/settlement/tests/settlement/model.rs; `a_restored_escrow_raises_an_alarm_until_the_statements_have_been_checked`
+  vats/settlement/tests/settlement/model.rs; `a_restored_escrow_raises_an_alarm_until_the_statements_have_been_checked`
   in lost_disks.rs; the test of docs/reference/back-office.md.
 - **Cost:** Holds and entries have one more field, so a ledger cannot go back to the module of 0.4. `reserve` and `adjust`
   take more optional arguments. Legs that name no teller, or were settled before `connect` was called again, are checked by

@@ -4,5 +4,5 @@
   holds open.
 - **Cause:** The escrow walked the value, which it never needs.
 - **Fix:** It waits on a type whose reader fails at once, and tells fulfilment from rejection by the kernel's code.
-- **Test:** `the_value_of_a_condition_is_not_read_however_long` in examples/settlement/tests/settlement/waiting.rs.
+- **Test:** `the_value_of_a_condition_is_not_read_however_long` in vats/settlement/tests/settlement/waiting.rs.
 - **Cost:** None.

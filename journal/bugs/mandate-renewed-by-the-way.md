@@ -4,5 +4,5 @@
 - **Cause:** `mandate` cleared the revocation.
 - **Fix:** It refuses a revoked name. Only `renew_mandate` takes a revocation back.
 - **Test:** `a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_end` in
-  examples/settlement/tests/settlement/authority.rs.
+  vats/settlement/tests/settlement/authority.rs.
 - **Cost:** One more method, and one more step for an operator who means to renew.

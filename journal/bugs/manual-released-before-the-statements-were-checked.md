@@ -6,6 +6,6 @@
 - **Fix:** Those releases come last, and the back office's `lost` rows count. The escrow refuses such a release until
   `reconciled`.
 - **Test:** `a_deal_whose_only_applied_leg_may_be_lost_is_not_released_before_the_statements_are_checked` in
-  examples/settlement/tests/settlement/closed.rs; the model follows the new order.
+  vats/settlement/tests/settlement/closed.rs; the model follows the new order.
 - **Cost:** Such money stays on hold until step 6. A commit that every disk has lost, and that nothing followed, is still
   released unless a back office or a client knows of it.

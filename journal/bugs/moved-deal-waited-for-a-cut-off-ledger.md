@@ -4,5 +4,5 @@
 - **Cause:** It asked after every hold, and waited for every answer.
 - **Fix:** After a second, the word of one ledger on another kernel is enough. Its hold works only if the incarnation was kept, and
   then no peer has seen past the store.
-- **Test:** `after_its_escrows_move_a_deal_is_refunded_though_one_ledger_is_cut_off` in examples/settlement/tests/settlement/waiting.rs.
+- **Test:** `after_its_escrows_move_a_deal_is_refunded_though_one_ledger_is_cut_off` in vats/settlement/tests/settlement/waiting.rs.
 - **Cost:** It still waits for all if no such ledger has answered in that second.

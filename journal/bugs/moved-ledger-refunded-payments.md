@@ -9,6 +9,6 @@
   store is the same whether or not the original ran on afterwards, and revoked a mandate that no peer held.
 - **Test:** `each_move_raises_the_vats_alarms_at_once_and_a_restart_raises_none` and
   `a_payment_that_meets_a_closed_ledger_is_not_refunded_and_can_be_repeated` in
-  examples/settlement/tests/settlement/closed.rs.
+  vats/settlement/tests/settlement/closed.rs.
 - **Cost:** A move still needs `reopen`, and clients must repeat what it refused. An escrow of 0.4 still refunds, and so does
   one that cannot reach another of the legs' ledgers within the timeout. The SDK has `Alarm::raise_on_restore`.

@@ -6,6 +6,6 @@
 - **Fix:** a funded settlement asks its holds, and carries on if all are open and a ledger on another kernel says so. A closed
   ledger raises `closed_ledger` at the first leg that it declines, or `connect`. The manual gives the steps for a move. Keeping
   the ledger open is not safe: it would bring back record/15, where a backup revives a revoked mandate.
-- **Test:** `a_funded_settlement_carries_on_after_its_escrows_store_is_moved` in examples/settlement/tests/settlement/waiting.rs;
+- **Test:** `a_funded_settlement_carries_on_after_its_escrows_store_is_moved` in vats/settlement/tests/settlement/waiting.rs;
   `a_restore_that_keeps_the_incarnation_closes_a_ledger_too` in lost_disks.rs.
 - **Cost:** a move still needs `connect`, `reconciled` and `reopen`, and settlements that were open and not funded are listed.

@@ -6,5 +6,5 @@
 - **Fix:** An upgrade collects the names that records and tellers have, and `connect` takes one only after `identify`. A ledger that lacks nothing of 0.5 waits
   for no alias.
 - **Cost:** One pass over the old records at the upgrade.
-- **Test:** `a_name_that_0_5_disconnected_passes_to_no_other_ledger_and_holds_up_no_recovery` in examples/settlement/tests/settlement/old_stores.rs, which
+- **Test:** `a_name_that_0_5_disconnected_passes_to_no_other_ledger_and_holds_up_no_recovery` in vats/settlement/tests/settlement/old_stores.rs, which
   failed before the fix.

@@ -5,5 +5,5 @@
 - **Cause:** A payee allowed unknown fields.
 - **Fix:** It refuses them.
 - **Cost:** None.
-- **Test:** `a_name_within_an_account_is_not_dropped` in examples/payments/tests/payments/aliases.rs, which was seen to
+- **Test:** `a_name_within_an_account_is_not_dropped` in vats/payments/tests/payments/aliases.rs, which was seen to
   fail without the fix.

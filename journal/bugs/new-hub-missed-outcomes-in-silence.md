@@ -5,5 +5,5 @@
 - **Cause:** It took a hub that had closed no window for the escrow's first.
 - **Fix:** One whose log has members raises `missed_outcomes` too.
 - **Cost:** None.
-- **Test:** `a_hub_that_finds_outcomes_pruned_says_so` in examples/payments/tests/payments/losses.rs, which was seen to
+- **Test:** `a_hub_that_finds_outcomes_pruned_says_so` in vats/payments/tests/payments/losses.rs, which was seen to
   fail without the fix.

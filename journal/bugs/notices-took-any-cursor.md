@@ -7,4 +7,4 @@
 - **Fix:** It names the vat's own history, and ends in a digest of its address. Another's is refused as `bad_cursor`.
 - **Cost:** None.
 - **Test:** `a_bank_that_is_deployed_again_has_its_queue_and_skips_no_notice` in
-  examples/payments/tests/payments/losses.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/losses.rs, which was seen to fail without the fix.

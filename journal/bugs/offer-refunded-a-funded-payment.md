@@ -7,5 +7,5 @@
 - **Fix:** The ledger lists the holds of tries that may wait. If only those are in the way it gives `busy`, and the bank
   tries again for 5 s.
 - **Cost:** One more row for each such hold, as of a payroll's row.
-- **Test:** `an_offers_hold_refunds_no_other_payment` in examples/payments/tests/payments/queues.rs, which was seen to
+- **Test:** `an_offers_hold_refunds_no_other_payment` in vats/payments/tests/payments/queues.rs, which was seen to
   fail without the fix.

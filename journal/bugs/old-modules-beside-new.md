@@ -11,6 +11,6 @@
   time.
 - **Test:** `old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_ends`,
   `an_heir_does_not_pay_an_old_id_again_in_any_order_while_the_lost_escrow_is_not_missed` and
-  `a_pruned_old_line_does_not_pass_for_another_escrows_leg` in examples/settlement/tests/settlement/upgrade.rs.
+  `a_pruned_old_line_does_not_pass_for_another_escrows_leg` in vats/settlement/tests/settlement/upgrade.rs.
 - **Cost:** Clients of 0.3 cannot settle between a ledger's upgrade and their new tellers. A ledger that has unnamed legs
   makes two more look-ups for each reserve, and declines another escrow's leg with the same ID, account and amount.

@@ -6,5 +6,5 @@
 - **Fix:** Only an escrow that came from 0.3 takes `never_restored`. Any escrow that a ledger tells of an earlier leg treats
   the settlement as a repeat.
 - **Test:** `a_ledgers_word_that_an_id_was_paid_counts_for_more_than_an_escrows_that_it_has_forgotten_nothing` and
-  `an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again` in examples/settlement/tests/settlement/once.rs.
+  `an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again` in vats/settlement/tests/settlement/once.rs.
 - **Cost:** None.

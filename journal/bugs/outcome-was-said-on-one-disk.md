@@ -9,6 +9,6 @@
 - **Cost:** `"decided"` takes a round trip more. While the only other ledger is cut off, a refund stays pending, though its money is freed, and a
   credit beside the escrow waits. If that ledger has revoked the mandate, the answer is the error `not_allowed`. No commit gains a message.
 - **Test:** `an_outcome_stands_though_the_link_is_cut_at_any_step_and_the_disk_is_then_lost` and the three after it in
-  examples/settlement/tests/settlement/beside.rs, which failed before the fix. The model fails without `DecidedIsSaidElsewhere`,
+  vats/settlement/tests/settlement/beside.rs, which failed before the fix. The model fails without `DecidedIsSaidElsewhere`,
   `RefundIsKeptElsewhere` or `CreditBesideCommitsLast`.
 - **Tried first:** A payee's full disk dropped the try, which the storms of lab/witness refused. It is refunded, once there is room.

@@ -3,5 +3,5 @@
 - **How it showed:** 600 mandates of 200 ranges each made a result of 2.3 MB.
 - **Cause:** the page counted only rows.
 - **Fix:** it also ends at 20,000 ranges.
-- **Test:** `a_page_of_wide_mandates_fits_in_a_message` in examples/settlement/tests/settlement/authority.rs.
+- **Test:** `a_page_of_wide_mandates_fits_in_a_message` in vats/settlement/tests/settlement/authority.rs.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Cause:** The roll call was refused at once, and the ledger threw in that crank, so its error became `OutboxFull` and lost its data.
 - **Fix:** A roll call ends in a crank of its own. The escrow also takes a reserve that ran and then met backpressure as declined for now,
   since only one that was put off can end so, and it has made no hold.
-- **Test:** `a_paid_id_is_refused_and_not_refunded_however_long_its_escrow_has_been_away` and the test after it, in examples/settlement/tests/settlement/newcomers.rs.
+- **Test:** `a_paid_id_is_refused_and_not_refunded_however_long_its_escrow_has_been_away` and the test after it, in vats/settlement/tests/settlement/newcomers.rs.
 - **Cost:** One more crank for each roll call.

@@ -6,5 +6,5 @@
 - **Fix:** It is stored as `pending` in the crank that sends it, and forgotten only once each sending is known to have
   done nothing.
 - **Cost:** Two more writes for each payment. Clients meet the outcome `pending`.
-- **Test:** `a_payment_that_is_under_way_is_pending` in examples/payments/tests/payments/answers.rs, which was seen to
+- **Test:** `a_payment_that_is_under_way_is_pending` in vats/payments/tests/payments/answers.rs, which was seen to
   fail without the fix.

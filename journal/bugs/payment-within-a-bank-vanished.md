@@ -7,5 +7,5 @@
 - **Cost:** One round trip and one row at the witness, and a second for each witness that is silent. With none in reach such payments wait, and after 10 s
   new ones are refused. A vat cannot tell how many copies its kernel has, so three copies pay this too.
   With the other fixes since 0.6.0, any swap takes 5% more fuel.
-- **Test:** examples/settlement/tests/settlement/witnessed.rs, all of which failed before the fix. The model fails without `InsideHasAWitness`,
+- **Test:** vats/settlement/tests/settlement/witnessed.rs, all of which failed before the fix. The model fails without `InsideHasAWitness`,
   `InsideAwaitsEveryReport` or `WitnessIsBooked`. It also showed that a restored escrow must ask who has an end that its backup has.

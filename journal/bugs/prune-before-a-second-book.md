@@ -4,4 +4,4 @@
 - **Cause:** The escrow spared tries only while it was sending a book, and the ledger had yet to ask for its second.
 - **Fix:** It spares them until the ledger has had a whole one.
 - **Cost:** They are kept for longer.
-- **Test:** `a_prune_spares_what_a_ledger_needs_for_its_second_book` in examples/settlement/tests/settlement/loose_ends.rs, which failed before the fix.
+- **Test:** `a_prune_spares_what_a_ledger_needs_for_its_second_book` in vats/settlement/tests/settlement/loose_ends.rs, which failed before the fix.

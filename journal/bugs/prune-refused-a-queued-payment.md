@@ -7,4 +7,4 @@
   goes with its key. An escrow leaves an ID that is its payer's own to that ledger's floor.
 - **Cost:** One row for each queued payment with a dated ID.
 - **Test:** `no_prune_makes_a_queued_payment_too_old_or_lets_it_be_paid_twice` in
-  examples/payments/tests/payments/queues.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/queues.rs, which was seen to fail without the fix.

@@ -7,5 +7,5 @@
 - **Fix:** The hub gives `paid_before` or the refund. The bank queues only an ID that its ledger has as unused, and
   keeps payrolls' paid rows for ever.
 - **Cost:** One call to the ledger for each queued order.
-- **Test:** `a_pruned_id_is_still_called_paid_or_refunded` in examples/payments/tests/payments/answers.rs, which was
+- **Test:** `a_pruned_id_is_still_called_paid_or_refunded` in vats/payments/tests/payments/answers.rs, which was
   seen to fail without the fix.

@@ -8,4 +8,4 @@
   that bank checks that the alias is or was the account's. It opens no request that has ended.
 - **Cost:** A row for ever for each request. One that 0.6 pruned after its payment is `id_used`, whoever is asked.
 - **Test:** `a_requests_id_keeps_its_terms_and_its_end_through_a_prune_or_a_restore` in
-  examples/payments/tests/payments/requests.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/requests.rs, which was seen to fail without the fix.

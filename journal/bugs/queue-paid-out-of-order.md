@@ -8,4 +8,4 @@
   it must leave it its funds.
 - **Cost:** Two local calls for each order that is passed over.
 - **Test:** `what_passes_a_payment_leaves_it_its_funds` and `an_overdue_payment_to_an_absent_bank_holds_up_no_other` in
-  examples/payments/tests/payments/queues.rs, which were seen to fail without the fix.
+  vats/payments/tests/payments/queues.rs, which were seen to fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** A session ended its wait for a ledger, and opened the link only after one more greeting.
 - **Fix:** The link opens in the crank that ends the wait, unless the ledger wants a book too. All of 32 runs then passed, 8 of them with those round trips.
 - **Cost:** None.
-- **Test:** `an_escrow_that_says_it_has_recovered_takes_a_payment_at_once` in examples/settlement/tests/settlement/gate.rs, which failed before the fix.
+- **Test:** `an_escrow_that_says_it_has_recovered_takes_a_payment_at_once` in vats/settlement/tests/settlement/gate.rs, which failed before the fix.

@@ -6,6 +6,6 @@
 - **Fix:** One call for each ledger tries until there is room, and the rest wait for it. A refused receipt waits so too. A
   ruling is sent again until it is answered.
 - **Test:** `refused_decisions_wait_together_and_no_receipt_is_dropped` and `a_ruling_that_is_refused_is_sent_again` in
-  examples/settlement/tests/settlement/room.rs.
+  vats/settlement/tests/settlement/room.rs.
 - **Cost:** That one call, and each refused ruling, still use a timer, since nothing tells a vat of room. A receipt that the
   ledger's own full queue turns away is only logged.

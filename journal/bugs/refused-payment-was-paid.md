@@ -8,5 +8,5 @@
   `id_state` says that the ID is unused.
 - **Cost:** An order that a lost hub may have stays open until another hub pays or voids it. A bank needs a ledger of
   0.7.
-- **Test:** `no_payment_is_refused_while_another_hub_may_pay_it` in examples/payments/tests/payments/answers.rs, which
+- **Test:** `no_payment_is_refused_while_another_hub_may_pay_it` in vats/payments/tests/payments/answers.rs, which
   was seen to fail without the fix.

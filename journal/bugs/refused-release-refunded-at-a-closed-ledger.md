@@ -4,5 +4,5 @@
 - **Cause:** The escrow frees the ID only once the other holds are released, and took backpressure for a release that had failed.
 - **Fix:** It waits for room, within the settlement's timeout. The witness has no such excuse.
 - **Test:** `deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refused` in
-  examples/settlement/tests/settlement/room.rs.
+  vats/settlement/tests/settlement/room.rs.
 - **Cost:** None.

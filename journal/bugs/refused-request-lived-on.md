@@ -5,5 +5,5 @@
 - **Cause:** Only the call that had stored a request forgot it.
 - **Fix:** It is forgotten at any lasting refusal until a payer's bank has had it. After that it is `open`.
 - **Cost:** None.
-- **Test:** `a_request_that_no_payer_has_had_leaves_its_id_unused` in examples/payments/tests/payments/requests.rs,
+- **Test:** `a_request_that_no_payer_has_had_leaves_its_id_unused` in vats/payments/tests/payments/requests.rs,
   which was seen to fail without the fix.

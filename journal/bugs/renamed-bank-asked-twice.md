@@ -5,5 +5,5 @@
 - **Cause:** Its ID has the hub's present name for the payee's bank.
 - **Fix:** The hub passes that bank's address, and the payer's bank keeps the name under which each request came first.
 - **Cost:** A row for ever for each request.
-- **Test:** `a_request_stays_one_when_its_bank_is_renamed` in examples/payments/tests/payments/requests.rs, which was
+- **Test:** `a_request_stays_one_when_its_bank_is_renamed` in vats/payments/tests/payments/requests.rs, which was
   seen to fail without the fix.

@@ -6,7 +6,7 @@
 - **Fix:** An escrow says at `connect` whether it may have forgotten legs, and takes that back at `reconciled`. `reopen` is
   refused until then, and for an escrow of 0.4, which does not say. That also replaces the probe for a ledger's version.
 - **Test:** `a_ledger_does_not_reopen_until_an_escrow_that_has_ever_forgotten_is_reconciled` in
-  examples/settlement/tests/settlement/closed.rs; `a_restored_ledger_does_not_reopen_for_an_escrow_of_the_last_version` in
+  vats/settlement/tests/settlement/closed.rs; `a_restored_ledger_does_not_reopen_for_an_escrow_of_the_last_version` in
   upgrade.rs.
 - **Cost:** `greet` has a second argument, and there is a `force_reopen`. `reconciled` waits up to 10 s for a ledger that is
   cut off. An escrow that does not connect bars nothing, and `reconciled` is still the operator's word.

@@ -4,5 +4,5 @@
 - **Cause:** A ledger that could not be compared with the recorded one passed for it.
 - **Fix:** A teller is compared by its mandate, and what differs is refused with the status as its data.
 - **Test:** `a_repeat_that_names_its_ledgers_in_the_other_way_is_not_taken_on_trust` in
-  examples/settlement/tests/settlement/settling.rs.
+  vats/settlement/tests/settlement/settling.rs.
 - **Cost:** A true repeat may get that error too, if the escrow cannot compare its ledgers.

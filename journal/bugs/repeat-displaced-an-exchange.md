@@ -5,5 +5,5 @@
 - **Cause:** The screen kept only the latest attempt.
 - **Fix:** It keeps each open one. A proposal with none of the agreed accounts is no attempt.
 - **Cost:** None.
-- **Test:** `a_second_attempt_does_not_displace_an_agreed_exchange` in examples/payments/tests/payments/races.rs, which
+- **Test:** `a_second_attempt_does_not_displace_an_agreed_exchange` in vats/payments/tests/payments/races.rs, which
   was seen to fail without the fix.

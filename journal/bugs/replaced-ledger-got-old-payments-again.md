@@ -5,5 +5,5 @@
 - **Fix:** A ledger says from when it may lack such records: from its first line, or not at all once it has been whole since its upgrade. It applies no older
   one, and lists a conflict if it has no trace of one that it may lack.
 - **Cost:** A field in the ledger's root, and one in its greeting. A restored ledger that still runs 0.6 says nothing, and is offered all.
-- **Test:** `a_ledger_does_not_get_back_what_was_paid_at_the_one_that_it_replaced` in examples/settlement/tests/settlement/old_stores.rs, which failed before
+- **Test:** `a_ledger_does_not_get_back_what_was_paid_at_the_one_that_it_replaced` in vats/settlement/tests/settlement/old_stores.rs, which failed before
   the fix.

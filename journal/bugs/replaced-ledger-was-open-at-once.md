@@ -5,5 +5,5 @@
 - **Fix:** `connect` says whether the name was in use. A ledger that has never held anything, and does not know that escrow,
   then closes, unless its operator has called `reopen`.
 - **Test:** `a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopened` in
-  examples/settlement/tests/settlement/closed.rs.
+  vats/settlement/tests/settlement/closed.rs.
 - **Cost:** `greet` has a third argument. Direct legs that come before the `connect` are still taken.

@@ -7,6 +7,6 @@
   is taken only if every earlier escrow's witness answers, or on an operator's word. Direct legs have no greeting, so each of a
   newcomer's asks the earlier escrows that have its ID. `replace` now works on an escrow that has a drawn name and has settled nothing.
   Asking an operator about every second escrow was simpler, but the answer would end up in network files, and be given to replacements too.
-- **Test:** examples/settlement/tests/settlement/newcomers.rs.
+- **Test:** vats/settlement/tests/settlement/newcomers.rs.
 - **Cost:** A first `connect` waits up to 10 s for the earlier escrows, and needs one more call if any is lost or cut off. Each reserve of a ledger's second or later
   escrow makes one more look-up, or two if that escrow never greeted. The ledger has `admit`. A ledger module of 0.4 asks nothing.

@@ -9,4 +9,4 @@
   - If the escrow and the ledger both run modules of 0.4, none of the guards runs.
   - What 0.4 deployed takes its key or name from a fingerprint, so that a backup from before the upgrade comes to the same one. Two histories of one backup hand out the same fingerprints.
     A random one would let that backup pay every repeat again. The test shows this for arbiters only.
-- **Tests:** the `known_issue_…` tests in newcomers.rs and left_by_0_4.rs, in examples/settlement/tests/settlement.
+- **Tests:** the `known_issue_…` tests in newcomers.rs and left_by_0_4.rs, in vats/settlement/tests/settlement.

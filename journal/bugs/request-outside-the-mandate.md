@@ -7,4 +7,4 @@
   `expired`.
 - **Cost:** None.
 - **Test:** `a_request_to_an_account_outside_the_mandate_is_declined_or_expires` in
-  examples/payments/tests/payments/requests.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/requests.rs, which was seen to fail without the fix.

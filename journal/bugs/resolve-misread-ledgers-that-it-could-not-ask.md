@@ -7,6 +7,6 @@
 - **Fix:** Such a leg is looked for at every connected ledger. A ledger that is too old is silent, and so is the lack of
   any.
 - **Test:** `a_ruling_on_direct_legs_goes_by_what_the_connected_ledgers_have` in
-  examples/settlement/tests/settlement/lost_disks.rs; `no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has` in
-  examples/settlement/tests/settlement/upgrade.rs.
+  vats/settlement/tests/settlement/lost_disks.rs; `no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has` in
+  vats/settlement/tests/settlement/upgrade.rs.
 - **Cost:** Ledgers must be upgraded and connected before such a ruling.

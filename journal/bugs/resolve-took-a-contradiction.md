@@ -5,5 +5,5 @@
 - **Fix:** It must agree with the outcome. The ruling that sets the outcome is checked against what the ledgers hold and
   have applied.
 - **Test:** `a_ruling_contradicts_neither_the_outcome_nor_the_ledgers` in
-  examples/settlement/tests/settlement/left_by_0_5.rs.
+  vats/settlement/tests/settlement/left_by_0_5.rs.
 - **Cost:** That first ruling is refused until each of the legs' ledgers answers or is disconnected.

@@ -5,5 +5,5 @@
 - **Fix:** It has the ledger's last try and its first open one. A store that may lack any stays closed, for a newer backup or its operator's word. Commits
   before the first open one count as confirmed. `gone` is answered once it is recorded.
 - **Cost:** An operator acts. The act reads at most 5,000 legs, so it may keep closed a store that lacks nothing.
-- **Test:** `an_escrow_that_lacks_settlements_of_a_ledger_that_is_gone_waits_for_its_operator` in examples/settlement/tests/settlement/loose_ends.rs, which
+- **Test:** `an_escrow_that_lacks_settlements_of_a_ledger_that_is_gone_waits_for_its_operator` in vats/settlement/tests/settlement/loose_ends.rs, which
   failed before the fix.

@@ -4,5 +4,5 @@
 - **Cause:** The log outlasts the settlements that its acts relied on.
 - **Fix:** Such an account is listed as a conflict, and may pay out what it has.
 - **Cost:** None.
-- **Test:** `money_that_a_restore_puts_back_in_a_closed_account_is_listed_and_can_be_paid_out` in examples/settlement/tests/settlement/gate.rs, which
+- **Test:** `money_that_a_restore_puts_back_in_a_closed_account_is_listed_and_can_be_paid_out` in vats/settlement/tests/settlement/gate.rs, which
   failed before the fix.

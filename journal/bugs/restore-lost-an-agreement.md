@@ -6,5 +6,5 @@
 - **Fix:** `agree` leaves it with each leg's ledger, as a memo in that ledger's log. The ledger gives it back with the
   proposal.
 - **Cost:** `agree` waits for the directory, and needs ledgers of 0.7 that have this hook.
-- **Test:** `an_agreement_outlasts_a_restore` in examples/payments/tests/payments/losses.rs, which was seen to fail
+- **Test:** `an_agreement_outlasts_a_restore` in vats/payments/tests/payments/losses.rs, which was seen to fail
   without the fix.

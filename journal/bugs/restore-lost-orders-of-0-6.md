@@ -4,4 +4,4 @@
 - **Cause:** Only a change of state wrote a note, and a refund has no line.
 - **Fix:** An upgraded bank notes its queues in their order, its open requests, and its refused orders and refunded rows. Every row's refund is noted, and claims its payee when it comes back.
 - **Cost:** One pass over the orders and requests, and a note for each of those. Nothing waits for these notes, so the directory must be reached before the disk is lost.
-- **Test:** `what_0_6_took_after_a_backup_outlasts_a_restore_after_the_upgrade` in examples/payments/tests/payments/left_by_0_6.rs, and `a_restore_keeps_an_account_whose_rows_were_all_refunded` in payrolls.rs. Both failed before the fix, the second only for `pay`.
+- **Test:** `what_0_6_took_after_a_backup_outlasts_a_restore_after_the_upgrade` in vats/payments/tests/payments/left_by_0_6.rs, and `a_restore_keeps_an_account_whose_rows_were_all_refunded` in payrolls.rs. Both failed before the fix, the second only for `pay`.

@@ -13,5 +13,5 @@
   payment and three at each bank for a request.
 - **Test:** `a_queue_comes_back_in_its_order` and `a_refused_payment_stays_refused_unless_it_is_given_again` and
   `a_refund_reopens_nothing_though_the_directory_never_heard_of_it` and
-  `a_restored_payee_keeps_its_requests_and_tells_of_their_ends` in examples/payments/tests/payments/losses.rs, which
+  `a_restored_payee_keeps_its_requests_and_tells_of_their_ends` in vats/payments/tests/payments/losses.rs, which
   were seen to fail without the fix.

@@ -5,5 +5,5 @@
 - **Cause:** A refund has no line, and the bank's record was lost.
 - **Fix:** The ledger has the ID as refunded, so `payment` gives the error `refunded_before`.
 - **Cost:** On a kernel that was ever restored, a pruned refund gives that too.
-- **Test:** `a_restored_bank_does_not_call_a_refunded_payment_unknown` in examples/payments/tests/payments/losses.rs,
+- **Test:** `a_restored_bank_does_not_call_a_refunded_payment_unknown` in vats/payments/tests/payments/losses.rs,
   which was seen to fail without the fix.

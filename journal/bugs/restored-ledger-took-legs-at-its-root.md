@@ -5,5 +5,5 @@
 - **Cause:** The ledger closed only for a new incarnation, and only to mandates.
 - **Fix:** It closes to every reserve whenever the mark of its history changes. The manual has revocations repeated first.
 - **Test:** `a_restore_that_keeps_the_incarnation_closes_a_ledger_too` in
-  examples/settlement/tests/settlement/lost_disks.rs.
+  vats/settlement/tests/settlement/lost_disks.rs.
 - **Cost:** Every restore needs `reopen`.

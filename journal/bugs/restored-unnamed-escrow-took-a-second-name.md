@@ -6,5 +6,5 @@
 - **Fix:** Both are fixed at deployment, and `never_restored` only puts the name to use. After a restore the escrow has the same
   name, and counts as restored.
 - **Test:** `an_escrow_that_had_no_name_in_its_backup_comes_to_the_same_one_and_counts_as_restored` in
-  examples/settlement/tests/settlement/closed.rs.
+  vats/settlement/tests/settlement/closed.rs.
 - **Cost:** An escrow whose store is moved before it has a name needs `reconciled` too.

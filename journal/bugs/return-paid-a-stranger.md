@@ -9,4 +9,4 @@
 - **Cost:** A return takes one more round trip, and needs a ledger, an escrow and a hub of 0.7. If the escrow was lost
   before it answered, the payment can only be paid back by `pay`.
 - **Test:** `a_return_goes_to_the_ledger_that_paid_whatever_its_escrow_called_that` in
-  examples/payments/tests/payments/returns.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/returns.rs, which was seen to fail without the fix.

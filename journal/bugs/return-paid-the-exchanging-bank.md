@@ -8,4 +8,4 @@
 - **Cost:** A settlement of one payer and three or more payees needs it too. Lines that a bank of 0.6 read are not
   marked.
 - **Test:** `an_exchanged_payment_is_returned_only_to_a_payer_that_is_named` in
-  examples/payments/tests/payments/returns.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/returns.rs, which was seen to fail without the fix.

@@ -5,6 +5,6 @@
 - **Fix:** The escrow watches each mandate, and one that breaks has the same effect. The manual connects such a ledger under
   another mandate, for an escrow that has not heard of the restore.
 - **Test:** `a_settlement_does_not_commit_on_a_lost_hold_whose_mandate_was_revoked` in
-  examples/settlement/tests/settlement/lost_disks.rs.
+  vats/settlement/tests/settlement/lost_disks.rs.
 - **Cost:** Settlements that are open at a revocation take one more round trip. The SDK has `Ref::object`, since a promise
   cannot be watched.

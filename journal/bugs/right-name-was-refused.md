@@ -7,4 +7,4 @@
   finds it unless the bank has had two that it could mean.
 - **Cost:** Unicode's tables make the bank's module larger.
 - **Test:** `case_composition_and_punctuation_do_not_count_in_any_script` in
-  examples/payments/tests/payments/aliases.rs, which was seen to fail without the fix.
+  vats/payments/tests/payments/aliases.rs, which was seen to fail without the fix.

@@ -4,5 +4,5 @@
 - **Cause:** A field had been dropped from a compact record in the call's arguments, which the upgrade's check does not
   cover.
 - **Fix:** The field is back.
-- **Test:** `a_deal_of_the_last_version_in_a_currency_can_be_cancelled` in examples/settlement/tests/settlement/upgrade.rs.
+- **Test:** `a_deal_of_the_last_version_in_a_currency_can_be_cancelled` in vats/settlement/tests/settlement/upgrade.rs.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Cause:** Only the call that wrote the row removed it, and the takeover replaced that call.
 - **Fix:** The takeover removes it.
 - **Test:** `a_deal_that_is_taken_over_as_its_condition_is_met_leaves_no_promise_open` in
-  examples/settlement/tests/settlement/waiting.rs.
+  vats/settlement/tests/settlement/waiting.rs.
 - **Cost:** None.

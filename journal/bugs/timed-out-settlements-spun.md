@@ -5,5 +5,5 @@
   refused was sent again every 500 ms.
 - **Fix:** a release waits for its reserve's answer, with no timer, and is not sent at all if the reserve was withdrawn.
 - **Test:** `settlements_that_time_out_behind_a_full_outbox_do_nothing_until_the_link_is_back` in
-  examples/settlement/tests/settlement/faults.rs.
+  vats/settlement/tests/settlement/faults.rs.
 - **Cost:** a hold that is made after its settlement's refund lasts one round trip longer, and costs the escrow one more crank.

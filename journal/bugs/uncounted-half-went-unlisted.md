@@ -4,7 +4,7 @@
 - **Cause:** It took lines with no `legs` for whole.
 - **Fix:** It lists them unless the escrow knows the ID as committed. The client's repeat brings that about only if the
   ledgers have all its legs.
-- **Test:** `so_it_does_for_direct_legs` in examples/settlement/tests/settlement/model.rs, on the model's copy of the
+- **Test:** `so_it_does_for_direct_legs` in vats/settlement/tests/settlement/model.rs, on the model's copy of the
   program.
 - **Cost:** `missing.py` takes the escrow's reader. After an escrow's restore, every such settlement that it forgot must be
   repeated by its client.

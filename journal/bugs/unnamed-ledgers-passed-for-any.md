@@ -8,6 +8,6 @@
   number with no name matches nothing. A ruling needs each leg to be found or its ledger named, and the repeat of a paid ID
   is taken if its tellers' ledgers have the legs.
 - **Test:** `direct_legs_are_not_released_until_each_ledger_has_been_asked` in
-  examples/settlement/tests/settlement/lost_disks.rs; `a_revoked_teller_or_a_stray_reference_passes_for_no_other_ledger` in
+  vats/settlement/tests/settlement/lost_disks.rs; `a_revoked_teller_or_a_stray_reference_passes_for_no_other_ledger` in
   settling.rs; `so_it_does_for_direct_legs` in model.rs.
 - **Cost:** A row for each revoked teller. A true repeat that cannot be compared gets an error with its status as the data.

@@ -4,4 +4,4 @@
 - **Cause:** A book passed over legs whose ledger had only a number.
 - **Fix:** The book waits for `identify`, and says so.
 - **Cost:** An operator acts, after a restore from before the upgrade.
-- **Test:** `a_book_waits_until_the_legs_that_name_no_ledger_are_identified` in examples/settlement/tests/settlement/old_stores.rs, which failed before the fix.
+- **Test:** `a_book_waits_until_the_legs_that_name_no_ledger_are_identified` in vats/settlement/tests/settlement/old_stores.rs, which failed before the fix.

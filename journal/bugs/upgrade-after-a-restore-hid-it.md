@@ -5,5 +5,5 @@
 - **Cause:** The new code took the absence of a note, which earlier code never kept, for an all-clear.
 - **Fix:** A vat of 0.3 counts as restored if its kernel ever was. A closed ledger that comes from earlier code waits for each escrow to greet it again. `connect`
   tells the holds of every leg that has no decision. Step 1 of the manual upgrades the ledgers too.
-- **Test:** `vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored` and the two after it in examples/settlement/tests/settlement/upgrade.rs.
+- **Test:** `vats_of_0_3_that_are_upgraded_after_a_restore_count_as_restored` and the two after it in vats/settlement/tests/settlement/upgrade.rs.
 - **Cost:** At a kernel that was ever moved, the upgrade from 0.3 needs `reopen`, and `never_restored` or `reconciled`.

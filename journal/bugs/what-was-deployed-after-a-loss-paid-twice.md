@@ -7,7 +7,7 @@
   that is given no name has none, and settles nothing, until `replace` or `never_restored`. Both raise an alarm.
 - **Test:** `a_ledger_that_is_deployed_after_a_loss_takes_no_direct_leg_until_it_is_reopened` and
   `an_escrow_that_is_deployed_after_a_loss_settles_nothing_until_its_operator_says_whose_place_it_takes` in
-  examples/settlement/tests/settlement/closed.rs;
+  vats/settlement/tests/settlement/closed.rs;
   `what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_says_what_was_lost` in crates/cli/tests/commands/reapply.rs.
 - **Cost:** At a kernel that was ever emptied, restored or moved, each new ledger or escrow needs one call. The SDK has
   `kernel_may_have_lost_state`. A kernel with a new ID, or one that was emptied under 0.4, knows of no loss; see

@@ -6,4 +6,4 @@
 - **Fix:** Up to 16 ledgers keep the terms, and at least four, at as many other kernels as there are. A try's rows are judged together.
 - **Cost:** Up to 16 copies of the terms, and 4,000 legs in all.
 - **Test:** `any_one_ledger_of_a_wide_settlement_gives_it_back_to_all` and `a_hold_whose_terms_are_lost_is_committed_if_another_ledger_has_that_end`
-  in examples/settlement/tests/settlement/beside.rs, which failed before the fix.
+  in vats/settlement/tests/settlement/beside.rs, which failed before the fix.

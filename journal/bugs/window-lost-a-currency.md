@@ -5,5 +5,5 @@
 - **Cause:** The hub took currencies from the list of connected ledgers.
 - **Fix:** It asks the escrow for the currency of each name in the window.
 - **Cost:** None.
-- **Test:** `a_disconnected_ledger_keeps_its_currency` in examples/payments/tests/payments/windows.rs, which was seen to
+- **Test:** `a_disconnected_ledger_keeps_its_currency` in vats/payments/tests/payments/windows.rs, which was seen to
   fail without the fix.

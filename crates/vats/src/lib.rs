@@ -3,21 +3,21 @@
 
 pub mod template;
 
-/// The arbiter of `examples/arbiter`.
+/// The arbiter of `vats/arbiter`.
 pub const ARBITER: &[u8] = include_bytes!("../wasm/arbiter.wasm");
-/// The directory of `examples/settlement`.
+/// The directory of `vats/settlement`.
 pub const DIRECTORY: &[u8] = include_bytes!("../wasm/directory.wasm");
-/// The escrow of `examples/settlement`.
+/// The escrow of `vats/settlement`.
 pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
-/// The ledger of `examples/settlement`.
+/// The ledger of `vats/settlement`.
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
-/// The bank of `examples/payments`.
+/// The bank of `vats/payments`.
 pub const BANK: &[u8] = include_bytes!("../wasm/bank.wasm");
-/// The hub of `examples/payments`.
+/// The hub of `vats/payments`.
 pub const HUB: &[u8] = include_bytes!("../wasm/hub.wasm");
-/// The screen of `examples/payments`.
+/// The screen of `vats/payments`.
 pub const SCREEN: &[u8] = include_bytes!("../wasm/screen.wasm");
-/// The vat of `examples/questions`.
+/// The vat of `vats/questions`.
 pub const QUESTIONS: &[u8] = include_bytes!("../wasm/questions.wasm");
 /// What tests upgrade [`LEDGER`] to.
 pub const NEXT_LEDGER: &[u8] = include_bytes!("../wasm/next_ledger.wasm");

@@ -414,7 +414,7 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
     }
 
     await_confirmation(&world).await;
-    at.put("old.wasm", include_bytes!("../../../../examples/settlement/tests/0.4.0/ledger.wasm"));
+    at.put("old.wasm", include_bytes!("../../../../vats/settlement/tests/0.4.0/ledger.wasm"));
     at.refuses("vat upgrade ledger old.wasm", "from before 0.6").await;
     at.refuses("vat deploy another old.wasm", "from before 0.6").await;
     assert!(has_alarm().await);

@@ -112,7 +112,7 @@ async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_thei
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _kernel = shop.run(&at).await;
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/settlement/tests/0.6.0");
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vats/settlement/tests/0.6.0");
     let vats =
         [("north", "ledger"), ("east", "ledger"), ("north-escrow", "escrow"), ("east-escrow", "escrow")];
     for (vat, kind) in vats {

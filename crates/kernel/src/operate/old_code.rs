@@ -40,7 +40,7 @@ fn is_old(module: &[u8]) -> bool {
     module.starts_with(b"\0asm") && !has(module, b"\x19vatkeep_alarms_on_restore")
 }
 
-/// A module names its source files, for the sake of its panics.
+/// A module names its source files, for the sake of its panics. These paths are the ones in the stored modules, not today's.
 fn is_withdrawn(module: &[u8]) -> bool {
     let is_arbiter = has(module, b"examples/arbiter/src/");
     let of_0_5 =

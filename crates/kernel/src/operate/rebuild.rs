@@ -7,7 +7,7 @@ use crate::{
     vats::{Vats, read_program_row},
 };
 
-/// A module names its source files. The shipped ones do nothing that meets those bugs.
+/// A module names its source files, at the paths that they had then. The shipped ones do nothing that meets those bugs.
 const SHIPPED: [&str; 5] =
     ["examples/settlement/", "examples/arbiter/", "examples/payments/", "examples/questions/", "lab/vats/"];
 

@@ -272,7 +272,7 @@ impl Ledger {
 impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
-    /// Every call from before version 0.6 is taken over. A test of `examples/payments` lists what those of 0.6 cannot read.
+    /// Every call from before version 0.6 is taken over. A test of `vats/payments` lists what those of 0.6 cannot read.
     const DESPITE_OPEN_CALLS: &[&str] = &["Ledger"];
     const DROPPED: &[&str] = &[
         "Ledger.maps.greeters",
