@@ -105,3 +105,12 @@ class Cluster(ExitStack):
         with Path(self.slots[slot]["dir"], "kernel.toml").open("a") as config:
             config.write(f"\n{settings}\n")
         self.slots[slot]["pid"] = self.start("run", self.slots[slot]["dir"]).pid
+
+    def serve_tls(self, slot: int) -> tuple[str, Path]:
+        """Restarts a slot with TLS on its client port. Gives its address and its certificate."""
+        home = Path(self.slots[slot]["dir"])
+        request = "openssl req -x509 -newkey ed25519 -nodes -keyout port.key -out port.crt -subj /CN=test"
+        subprocess.run([*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=home, check=True)
+        self.kill(slot)
+        self.restart(slot, '[client_tls]\ncertificate = "port.crt"\nkey = "port.key"')
+        return self.address(slot).replace("http:", "https:"), home / "port.crt"

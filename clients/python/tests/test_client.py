@@ -4,7 +4,6 @@ import math
 import multiprocessing
 import pickle
 import ssl
-import subprocess
 
 import pytest
 from cluster import Cluster
@@ -106,17 +105,12 @@ def test_a_read_stores_nothing_and_waits_and_refusals_are_counted(cluster: Clust
 
 
 def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    probe, home = cluster.deploy_probe(), cluster.slots[0]["dir"]
-    request = "openssl req -x509 -newkey ed25519 -nodes -keyout port.key -out port.crt -subj /CN=test"
-    subprocess.run([*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=home, check=True)
-    cluster.kill(0)
-    cluster.restart(0, '[client_tls]\ncertificate = "port.crt"\nkey = "port.key"')
-
-    address = cluster.address(0).replace("http:", "https:")
-    with Client(address, tls=ssl.create_default_context(cafile=f"{home}/port.crt")) as client:
+    probe = cluster.deploy_probe()
+    address, authority = cluster.serve_tls(0)
+    with Client(address, tls=ssl.create_default_context(cafile=authority)) as client:
         assert client.call(client.call(probe, "make"), "add", 1) == 1
     with pytest.raises(Refused, match="cannot trust"):
         Client(address).call(probe, "add", 1)
-    monkeypatch.setenv("VATKEEP_CA", f"{home}/port.crt")
+    monkeypatch.setenv("VATKEEP_CA", str(authority))
     with Client(address) as client:
         assert client.call(client.call(probe, "make"), "add", 1) == 1

@@ -30,6 +30,8 @@ _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
 _LAST_BUSY_BACKOFF_S = 5.0
+# Processes that are forked in C would all draw the same numbers from the usual one.
+_JITTER = random.SystemRandom()
 _MAX_REQUEST_BYTES = 4 << 20
 # A delivery that fails with one of these changed nothing, but a proxy may have made an earlier one.
 _TURNED_AWAY_NOW: Final = ("NotLeader", "Unavailable", "UrlRevoked")
@@ -188,7 +190,7 @@ class Client:
                 raise _unanswered("TimedOut" if is_late else code, message, key, doubted)
             backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
             pause = time.sleep if status == 429 else self._transport.await_leader
-            pause(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
+            pause(max(0.0, min(backoff_s * _JITTER.uniform(0.5, 1.5), deadline - time.monotonic())))
             backoff_s *= 2
 
 

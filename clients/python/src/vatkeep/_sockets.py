@@ -1,6 +1,7 @@
 """Connecting to whichever of a name's addresses answers, and TLS that a fork never cuts in two."""
 
 import codecs
+import io
 import os
 import selectors
 import socket
@@ -64,26 +65,33 @@ def _set_options(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _KEEPALIVE[option])
 
 
-class TlsSocket(socket.socket):
-    """Has what `http.client` needs. No step in OpenSSL waits for the network, since it holds up others."""
+class TlsSocket:
+    """Has what `http.client` needs. No step in OpenSSL waits for the network, since it holds up others.
+
+    It waits through the socket that it is given, which may be of a kind that gevent has swapped in.
+    """
 
     def __init__(self, plain: socket.socket, trust: ssl.SSLContext, host: str) -> None:
-        super().__init__(fileno=plain.detach())
-        self.settimeout(plain.gettimeout())
+        self._plain = plain
         self._received, self._unsent = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = _openssl.run(trust.wrap_bio, self._received, self._unsent, False, host)
+        self.settimeout, self.setsockopt = plain.settimeout, plain.setsockopt
+        self.shutdown, self.close, self.detach = plain.shutdown, plain.close, plain.detach
 
     def do_handshake(self) -> None:
         self._finish(self._tls.do_handshake)
 
-    def sendall(self, data: Any, flags: int = 0) -> None:
+    def sendall(self, data: Any) -> None:
         rest = memoryview(data)
         while rest:
             rest = rest[self._finish(self._tls.write, rest) :]
 
-    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+    def makefile(self, _mode: str) -> io.BufferedReader:
+        return io.BufferedReader(_Answer(self, self._plain.makefile("rb", 0)))
+
+    def recv_into(self, buffer: Any) -> int:
         try:
-            data = self._finish(self._tls.read, min(nbytes or len(buffer), 1 << 16))
+            data = self._finish(self._tls.read, min(len(buffer), 1 << 16))
         except ssl.SSLEOFError:
             return 0
         buffer[: len(data)] = data
@@ -96,14 +104,31 @@ class TlsSocket(socket.socket):
                 self._flush()
                 return result
             self._flush()
-            if data := super().recv(1 << 16):
+            if data := self._plain.recv(1 << 16):
                 self._received.write(data)
             else:
                 self._received.write_eof()
 
     def _flush(self) -> None:
         if self._unsent.pending:
-            super().sendall(self._unsent.read())
+            self._plain.sendall(self._unsent.read())
+
+
+class _Answer(io.RawIOBase):
+    """`http.client` may close the socket before it has read all this. A file of the socket keeps it open."""
+
+    def __init__(self, sock: TlsSocket, plain: io.IOBase) -> None:
+        self._sock, self._plain = sock, plain
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._sock.recv_into(buffer)
+
+    def close(self) -> None:
+        super().close()
+        self._plain.close()
 
 
 def default_trust() -> ssl.SSLContext:

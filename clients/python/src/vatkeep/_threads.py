@@ -1,17 +1,54 @@
-"""Background threads that a finalizer can start."""
+"""Background threads that a finalizer can start, and state that a forked process must not inherit."""
 
 import _thread
+import os
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+
+class Threading:
+    """Threads and their locks, as they are at one moment.
+
+    Gevent and eventlet swap all of these for greenlets' own, at any time. A greenlet that waits for a real
+    thread's lock stops all the others, so the two kinds must not be mixed.
+    """
+
+    def __init__(self) -> None:
+        self._start_new_thread = _thread.start_new_thread
+        self.new_lock = _thread.allocate_lock
+        self.current = _thread.get_ident
+
+    def start(self, work: Callable[..., None], *args: object) -> int | None:
+        """Gives the thread's ID, or `None` if Python starts no more, as at its exit.
+
+        `Thread.start` would wait for the thread, where a finalizer may be waiting for a lock of the caller's.
+        """
+        if not sys.is_finalizing():
+            with suppress(RuntimeError):
+                return self._start_new_thread(work, args)
+        return None
 
 
 def start(work: Callable[..., None], *args: object) -> int | None:
-    """Gives the thread's ID, or `None` if Python starts no more, as at its exit.
+    return Threading().start(work, *args)
 
-    `Thread.start` would wait for the thread, where a finalizer may be waiting for a lock of the caller's.
-    """
-    if not sys.is_finalizing():
-        with suppress(RuntimeError):
-            return _thread.start_new_thread(work, args)
-    return None
+
+class PerProcess(Generic[T]):
+    """A value that each process makes for itself. A fork in C, such as uWSGI's, runs no hook of Python's."""
+
+    def __init__(self, make: Callable[[], T]) -> None:
+        self._make = make
+        self._values: dict[int, T] = {}
+
+    def get(self) -> T:
+        process = os.getpid()
+        if process not in self._values:
+            self._values.setdefault(process, self._make())
+            # A descendant may be given an ancestor's number.
+            for ancestor in self._values.keys() - {process}:
+                self._values.pop(ancestor, None)
+        return self._values[process]

@@ -114,6 +114,7 @@ class _Link(HTTPConnection):
         # Any other refuses.
         self._kernel = kernel
         self._tls = tls
+        self._process = os.getpid()
 
     def disown(self) -> None:
         """Leaves the connection to the parent process, untouched."""
@@ -122,7 +123,7 @@ class _Link(HTTPConnection):
 
     def break_off(self) -> None:
         self.is_broken = True
-        if (sock := self.sock) is not None:
+        if (sock := self.sock) is not None and self._process == os.getpid():
             with suppress(OSError):
                 sock.shutdown(socket.SHUT_RDWR)
 
@@ -209,15 +210,21 @@ class Transport:
         self._busy: set[_Link] = set()
         self._standbys.clear()
         self._changed = threading.Condition()
+        self._process = os.getpid()
 
     def _leave_parent(self) -> None:
         """Answers name no request, so two processes must never share a connection."""
-        for link in (*(link for _, link in self._idle), *self._busy, *self._standbys.values()):
-            link.disown()
-        self._begin()
+        if self._process == os.getpid():
+            return
+        with _LEAVING.get():
+            if self._process != os.getpid():
+                for link in (*(link for _, link in self._idle), *self._busy, *self._standbys.values()):
+                    link.disown()
+                self._begin()
 
     def _outlive_threads(self) -> None:
-        """The exit stops the other threads, one of which may have the lock."""
+        """A fork or the exit stops the other threads, one of which may have the lock."""
+        self._leave_parent()
         if sys.is_finalizing():
             self._changed = threading.Condition()
 
@@ -433,10 +440,12 @@ def _dismiss(standbys: dict[Address, _Link]) -> None:
 
 
 def _leave_parent() -> None:
+    """A child that never calls would otherwise keep its parent's connections open."""
     for transport in _TRANSPORTS:
         transport._leave_parent()
 
 
+_LEAVING = _threads.PerProcess(threading.RLock)
 _TRANSPORTS: "weakref.WeakSet[Transport]" = weakref.WeakSet()
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_leave_parent)
