@@ -1,10 +1,11 @@
 /** Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees, or a relay. */
 
 import { request, type IncomingMessage } from "node:http";
-import { connect, isIP, type Socket } from "node:net";
+import { isIP, type Socket } from "node:net";
 import * as tls from "node:tls";
 
 import { isFailure, unsent, type Failure } from "./errors.js";
+import { race } from "./race.js";
 
 const CONNECT_MS = 5_000;
 /** A copy holds a standby's request for this long. */
@@ -51,15 +52,9 @@ export function dial(
   const port = Number(url.port || (isTls ? 443 : 80));
   // Options that are no good must throw here, and not in an event.
   const secureContext = isTls ? (trust?.secureContext ?? tls.createSecureContext(trust)) : undefined;
-  // A standby writes nothing while it waits, so only a probe draws a reset from a machine that has rebooted.
-  const tcp = connect({ host, port, noDelay: true, keepAlive: true, keepAliveInitialDelay: 1000 }).unref();
   const servername = isIP(host) ? undefined : host;
   let secure: tls.TLSSocket | undefined;
-  let socket = tcp;
-  const reset = (): void => {
-    if (!tcp.connecting && tcp.writable && socket.writable) tcp.resetAndDestroy();
-    socket.destroy();
-  };
+  let reset: () => void;
 
   return new Promise((resolve) => {
     let isOver = false;
@@ -69,7 +64,7 @@ export function dial(
       clearTimeout(timer);
       signal.removeEventListener("abort", giveUp);
       // Within the request's own event, that would have Node.js free its parser twice.
-      if ("code" in result) queueMicrotask(reset);
+      if ("code" in result) queueMicrotask(() => reset());
       resolve(result);
     };
     const fail = (why: string): void =>
@@ -82,7 +77,6 @@ export function dial(
     const giveUp = (): void => fail("it did not answer in time");
     const timer = setTimeout(giveUp, CONNECT_MS + (after === undefined ? 0 : STANDBY_MS)).unref();
     signal.addEventListener("abort", giveUp);
-    tcp.on("error", onError);
 
     const headers = {
       host: url.host,
@@ -92,9 +86,12 @@ export function dial(
       "vatkeep-pulse": "1",
       "vatkeep-copies": kernel ?? "*",
     };
-    // Each of a name's addresses is tried with a new handle, which neither TLS nor `unref` would follow.
-    tcp.once("connect", () => {
-      tcp.unref();
+    const onConnect = (tcp: Socket): void => {
+      let socket = tcp.on("error", onError);
+      reset = (): void => {
+        if (tcp.writable && socket.writable) tcp.resetAndDestroy();
+        socket.destroy();
+      };
       if (isTls)
         socket = secure = tls
           .connect({ host, servername, ...trust, secureContext, socket: tcp })
@@ -113,7 +110,8 @@ export function dial(
         })
         .on("error", onError)
         .end();
-    });
+    };
+    reset = race(host, port, onConnect, onError);
   });
 }
 

@@ -4,6 +4,7 @@ import dns from "node:dns";
 import { once } from "node:events";
 import { createServer, get } from "node:http";
 import * as https from "node:https";
+import { Socket } from "node:net";
 import { test } from "node:test";
 
 import { dial } from "../dist/dial.js";
@@ -30,6 +31,12 @@ async function dialUnderTls(context, addresses, answer) {
   return dial(address, { ca: pem }, {}, new AbortController().signal);
 }
 
+function upgrade(socket) {
+  socket.end(
+    "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\nVatkeep-Term: 7\r\n\r\n",
+  );
+}
+
 test("a copy that hangs up under TLS leaves the program's other connections alone", async (context) => {
   const failure = await dialUnderTls(context, ["127.0.0.1"], (socket) => socket.end());
   assert.equal(failure.code, "Unavailable");
@@ -41,11 +48,27 @@ test("a copy that hangs up under TLS leaves the program's other connections alon
 });
 
 test("a name whose first address is refused is reached under TLS", async (context) => {
-  const stream = await dialUnderTls(context, ["127.0.0.2", "127.0.0.1"], (socket) =>
-    socket.end(
-      "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\nVatkeep-Term: 7\r\n\r\n",
-    ),
-  );
+  const stream = await dialUnderTls(context, ["127.0.0.2", "127.0.0.1"], upgrade);
+  assert.equal(stream.term, 7);
+  stream.reset();
+});
+
+test("a distant address is still awaited while the next ones are tried", async (context) => {
+  // Only the handle sees the attempts that Node.js makes by itself.
+  const probe = new Socket()
+    .on("error", () => {})
+    .connect(await listening(context, createServer()), "127.0.0.1");
+  const handle = Object.getPrototypeOf(probe._handle);
+  probe.destroy();
+  const begin = handle.connect;
+  context.mock.method(handle, "connect", function (request, address, port) {
+    const { oncomplete } = request;
+    if (address === "127.0.0.1") {
+      request.oncomplete = (...outcome) => setTimeout(() => oncomplete(...outcome), 600);
+    }
+    return begin.call(this, request, address, port);
+  });
+  const stream = await dialUnderTls(context, ["127.0.0.1", "127.0.0.2"], upgrade);
   assert.equal(stream.term, 7);
   stream.reset();
 });

@@ -4,15 +4,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketOption;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import jdk.net.ExtendedSocketOptions;
 
 /** One TCP connection, to whichever of a name's addresses answers first. */
 final class Dial {
   static final int CONNECT_MS = 5_000;
   private static final long HEAD_START_MS = 100;
+  /** By name, since their class is in a module that a program may lack. */
+  private static final Set<String> PROBE_TIMES = Set.of("TCP_KEEPIDLE", "TCP_KEEPINTERVAL");
 
   private final CompletableFuture<Socket> first = new CompletableFuture<>();
 
@@ -26,7 +29,7 @@ final class Dial {
         Threads.after(HEAD_START_MS, () -> next.complete(null));
         try {
           first.complete(attempt(new InetSocketAddress(host, address.port())));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
           next.complete(null);
           if (left.decrementAndGet() == 0) {
             first.completeExceptionally(e);
@@ -60,12 +63,17 @@ final class Dial {
     tcp.setSoLinger(true, 0);
     // A standby writes nothing, so only a probe draws a reset from a machine that has rebooted.
     tcp.setKeepAlive(true);
-    if (tcp.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
-      tcp.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 1);
-      tcp.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1);
+    for (SocketOption<?> option : tcp.supportedOptions()) {
+      if (PROBE_TIMES.contains(option.name())) {
+        set(tcp, option, 1);
+      }
     }
     tcp.connect(target, CONNECT_MS);
     return tcp;
+  }
+
+  private static <T> void set(Socket tcp, SocketOption<T> option, int value) throws IOException {
+    tcp.setOption(option, option.type().cast(value));
   }
 
   private static void close(Socket tcp) {
