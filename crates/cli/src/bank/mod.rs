@@ -1,6 +1,7 @@
 //! A bank's commands: paying a file, exporting a statement, and the worker that calls its own systems.
 
 mod amount;
+mod cells;
 mod events;
 pub mod example;
 mod payroll;
