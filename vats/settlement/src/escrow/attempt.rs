@@ -1,4 +1,4 @@
-//! A try, as its escrow keeps it: one row, and the rules by which its ledgers' answers change that. It uses only the kernel's clock.
+//! A try, as its escrow keeps it: one row, and the rules by which its ledgers' answers change that. It uses only the kernel's clocks.
 //!
 //! A try *ends* once. It commits if every ledger holds its share in time. It is refunded if one declines or the time is up,
 //! and dropped if one cannot say whether the ID was paid, or the kernel whether the time is up. That frees every hold at once.
@@ -284,15 +284,24 @@ impl Try {
             && now + Moment(due.0.saturating_sub(self.terms.timeout_ms)).uncounted() > due
     }
 
+    /// For a try that every ledger holds, and that may be late. A file would repeat an item that is dropped, with a new timeout,
+    /// so one that is late by the wall clock is left to time out. That clock thus picks between two ends that are both safe.
+    fn drop_unless_overdue_item(&mut self) {
+        let is_overdue = now().0.saturating_sub(self.terms.submitted.0) > self.terms.timeout_ms;
+        if !(self.is_item && is_overdue) {
+            let text = "the escrow could not measure an outage, so the timeout may have passed";
+            self.abort(End::Dropped, Reason::new(Cause::Busy, text));
+        }
+    }
+
     /// Does what follows from the answers so far. The clock is read in the crank that decides, since those may have waited
     /// in the vat's queue, through an outage too. With no moment it decides nothing.
     pub fn advance(&mut self, now: Option<Moment>) {
         if let (None, Some(due), Some(now)) = (self.end, self.due, now) {
-            if now > due || self.is_item && self.may_be_late(now, due) {
+            if now > due {
                 self.abort(End::Refunded, Reason::timed_out());
             } else if self.all(Stage::Held) && self.may_be_late(now, due) {
-                let text = "the escrow could not measure an outage, so the timeout may have passed";
-                self.abort(End::Dropped, Reason::new(Cause::Busy, text));
+                self.drop_unless_overdue_item();
             } else if self.all(Stage::Held) {
                 self.end = Some(End::Committed);
             }
@@ -360,6 +369,10 @@ impl Try {
             (Stage::Recalled, Objection::Refused(reason)) => self.doubt_repeat(reason),
             (Stage::Recalled, _) => {
                 self.doubt_repeat(Reason::new(Cause::UnderWay, "and has not said how it ended"))
+            }
+            // Only the escrow knows when the time is up. A ledger gives its hook a minute for a deal, whatever that has left.
+            (Stage::Asked | Stage::Revived, Objection::Declined(Reason { code: Cause::TimedOut, .. })) => {
+                self.abort(End::Refunded, Reason::new(Cause::Screened, "a ledger's hook has not answered"))
             }
             (Stage::Asked | Stage::Revived, Objection::Declined(reason)) => {
                 // A revoked mandate stores nothing.
