@@ -1,4 +1,4 @@
-//! What parties ask of the directory. Any member's vat may call it, and can reach only the entry of its own address.
+//! What parties ask of the directory. Any member's vat may call it, and can read or change only the entry of its own address.
 
 use vatkeep_sdk::prelude::*;
 
@@ -6,6 +6,7 @@ use super::{Directory, Entry};
 use crate::{SLICE_ROWS, party::next_epoch};
 
 const MOST_BRANCHES: usize = 4096;
+const MOST_NEIGHBOURS: usize = 8;
 
 /// An epoch, and how far its store had come in the one before.
 #[record(compact)]
@@ -118,6 +119,19 @@ impl Registry {
             let page = |first: u64| directory.logs.get(&(party.clone(), first));
             let has_it = directory.entries.get(&party).is_some_and(|entry| first < entry.acts);
             page(first).or_else(|| page(0)).filter(|_| has_it).ok_or_else(|| "it has lost the log".into())
+        })
+    }
+
+    /// A few other kernels that have enrolled a vat `ledger`. Each caller gets those that follow it, so none is everyone's witness.
+    pub fn neighbours(&self) -> Result<Vec<String>> {
+        let party = self.party()?;
+        let own = party.split('/').next();
+        self.directory.read(|directory| {
+            let earlier = directory.entries.iter().take_while(|(address, _)| *address < party);
+            let entries = directory.entries.iter_after(Some(&party)).chain(earlier).take(SLICE_ROWS);
+            let kernels =
+                entries.filter_map(|(address, _)| address.strip_suffix("/ledger").map(str::to_owned));
+            Ok(kernels.filter(|kernel| Some(kernel.as_str()) != own).take(MOST_NEIGHBOURS).collect())
         })
     }
 

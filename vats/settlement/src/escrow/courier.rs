@@ -56,6 +56,9 @@ pub(super) enum Task {
     /// Seeks the last outcome that version 0.6 reached within this kernel, back from this one.
     #[serde(rename = "SeekInside")]
     SeekInside(u64),
+    /// Asks the directory at this address for a ledger that could be a witness.
+    #[serde(rename = "Recruit")]
+    Recruit(String, Resolver<()>),
 }
 
 /// Only the kernel ever holds it.
@@ -130,6 +133,9 @@ impl Task {
             }
             Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
             Self::SeekInside(last) => return this.update(|escrow| escrow.seek_inside_slice(last)),
+            Self::Recruit(directory, done) => {
+                return super::recruiting::recruit(this, &directory, done).await;
+            }
             Self::AskAgain(number, part, history) => {
                 sleep(Duration::from_secs(2)).await;
                 return this.update(|escrow| escrow.ask_again(number, part, history));

@@ -26,6 +26,7 @@ mod outcomes;
 mod payees;
 mod post;
 mod recovery;
+mod recruiting;
 mod release;
 mod round;
 mod routes;
@@ -135,6 +136,9 @@ pub struct Escrow {
     /// One row, unless version 0.6 was the last to run it.
     #[map(name = "has_witnesses")]
     has_witnesses: Map<u8, ()>,
+    /// One row, once it has [sought a witness](recruiting) among the members.
+    #[map(name = "recruited_at")]
+    recruited_at: Map<u8, Moment>,
     /// By how many milliseconds each ledger's wall clock was known to be ahead, at its last greeting.
     #[map(name = "leads")]
     leads: Map<String, i64>,
@@ -280,6 +284,7 @@ impl Escrow {
             logged_ends: Map::new(),
             unmarked: Map::new(),
             has_witnesses: Map::new(),
+            recruited_at: Map::new(),
             leads: Map::new(),
             gaps: Map::new(),
             owed_books: Map::new(),

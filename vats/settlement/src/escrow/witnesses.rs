@@ -1,8 +1,9 @@
-//! Finding a [witness](super::witnessed). A *search* asks the ledger that served last, and another each second, until one has
+//! Finding a [witness](super::witnessed). A *search* asks the ledger that was last asked or served, and another each second, until one has
 //! the facts. No try ends for a witness's failure.
 //!
-//! With no ledger at another kernel, the facts go in the log, so the directory is their witness. An escrow that has no directory
-//! elsewhere either does without. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
+//! Once a ledger has refused or been silent for a second, or if there is none to ask, the facts also go in the log, so that the
+//! directory is their witness. The log is never pruned, so each search tries a ledger first. An escrow that has no directory
+//! elsewhere and no such ledger does without. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
 //! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
@@ -28,8 +29,8 @@ const TURN: Duration = Duration::from_secs(1);
 
 const NO_WITNESS: Alarm = Alarm::new(
     "no_witness",
-    "Settlements within this kernel wait until a connected ledger at another has a sealed copy, and none takes one. They go \
-     on once one does. If all are gone or have revoked their mandates, `disconnect` them. With none connected they wait for the directory, as do the first after an upgrade from 0.6.",
+    "Settlements within this kernel wait until the directory, or a connected ledger at another kernel, has a sealed copy, and \
+     none takes one. They go on once one does. The first after an upgrade from 0.6 need the directory.",
 );
 
 #[record(compact)]
@@ -70,15 +71,17 @@ pub(super) struct Search {
     /// For the announcement, or for the facts if they are in the log.
     receipt: Option<Promise<()>>,
     is_logged: bool,
+    /// For the escrow's first [recruitment](super::recruiting), which the search waits for in place of its first turn.
+    #[serde(default, rename = "recruited")]
+    recruited: Option<Promise<()>>,
 }
 
 impl Search {
     /// Returns what is left to do.
     pub async fn step(self, this: Ref<Escrow>) -> Option<Self> {
-        let answers = Vec::from_iter(self.asked.iter().map(|it| it.answer));
-        if let Some(receipt) = self.receipt {
-            _ = timeout(TURN, receipt).await;
-        } else if answers.is_empty() {
+        let mut answers = Vec::from_iter(self.asked.iter().map(|it| it.answer.cast::<Any>()));
+        answers.extend(self.receipt.into_iter().chain(self.recruited).map(|it| it.cast()));
+        if answers.is_empty() {
             sleep(TURN / 4).await;
         } else {
             _ = timeout(TURN, first(&answers)).await;
@@ -103,8 +106,12 @@ impl Escrow {
         }
     }
 
-    fn has_candidate(&self) -> bool {
+    pub(super) fn has_candidate(&self) -> bool {
         self.candidates(&self.witnesses.last).next().is_some()
+    }
+
+    fn can_ask(&self, link: &Link) -> bool {
+        link.flow == Flow::Open && self.is_ready(link)
     }
 
     fn waive_witnesses(&mut self, are_waived: bool) {
@@ -166,8 +173,7 @@ impl Escrow {
     /// Refuses a try that would only wait, with its money on hold.
     pub(super) fn check_witness(&self, attempt: &Try) -> Result<()> {
         if self.witnesses.silent_in != 0 && attempt.is_inside() {
-            let why =
-                "a settlement within one kernel needs a ledger at another as its witness, and none answers";
+            let why = "a settlement within one kernel needs another kernel as its witness, and none answers";
             return Err(Cause::LedgerUnavailable.refusal(why));
         }
         Ok(())
@@ -226,8 +232,15 @@ impl Escrow {
                 place: None,
                 receipt: None,
                 is_logged: false,
+                recruited: None,
             };
-            if self.can_be_witnessed() && !self.ask_directory(&mut search) {
+            if !self.witnesses.is_unannounced {
+                search.recruited = self.begin_recruiting(this);
+            }
+            if search.recruited.is_none()
+                && self.can_be_witnessed()
+                && !self.ask_directory(&mut search, false)
+            {
                 self.ask_another(&mut search);
             }
             Courier::spawn(this, Task::Search(search));
@@ -239,6 +252,7 @@ impl Escrow {
             return None;
         }
         let facts: Vec<(u64, Fact)> = unpack(&search.facts);
+        search.recruited = None;
         let answered = Vec::from_iter(search.asked.extract_if(.., |it| it.answer.settled().is_some()));
         let witness = answered.iter().find(|it| {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
@@ -247,7 +261,12 @@ impl Escrow {
         });
         let witness = witness.map(|it| it.ledger.as_str());
         let is_waived = witness.is_none() && !self.can_be_witnessed();
-        let witness = witness.or_else(|| (!is_waived && self.ask_directory(&mut search)).then_some(IN_LOG));
+        if let (None, Some(refused)) = (witness, answered.last()) {
+            self.witnesses.last = format!("{}\0", refused.ledger);
+        }
+        let is_late = !answered.is_empty() || !search.asked.is_empty() && search.begun.elapsed() >= TURN;
+        let witness =
+            witness.or_else(|| (!is_waived && self.ask_directory(&mut search, is_late)).then_some(IN_LOG));
         if witness.is_some() || is_waived {
             self.end_search(this, facts, witness);
             return None;
@@ -262,9 +281,11 @@ impl Escrow {
         Some(search)
     }
 
-    /// Gives it the announcement, and the facts if there is no ledger to ask. Returns whether it has the facts.
-    fn ask_directory(&mut self, search: &mut Search) -> bool {
-        if !search.is_logged && self.is_sure() && !self.has_candidate() {
+    /// Gives it the announcement, and the facts if the search `is_late` or has no ledger to ask. Returns whether it has the facts.
+    fn ask_directory(&mut self, search: &mut Search, is_late: bool) -> bool {
+        let has_ledger = || self.candidates(&self.witnesses.last).any(|(_, link)| self.can_ask(&link));
+        let is_elsewhere = || self.party().read(Party::is_directory_here) == Some(false);
+        if !search.is_logged && (is_late || !has_ledger()) && self.is_sure() && is_elsewhere() {
             let facts = unpack::<Vec<(u64, Fact)>>(&search.facts).into_iter();
             let facts =
                 facts.filter_map(|(number, fact)| Some((number, fact, self.attempt(number)?.for_log())));
@@ -286,9 +307,10 @@ impl Escrow {
             return;
         }
         let from = search.place.as_ref().map_or(self.witnesses.last.clone(), |last| format!("{last}\0"));
-        let Some((ledger, link)) = self.candidates(&from).find(|(name, link)| {
-            link.flow == Flow::Open && self.is_ready(link) && search.asked.iter().all(|it| it.ledger != *name)
-        }) else {
+        let Some((ledger, link)) = self
+            .candidates(&from)
+            .find(|(name, link)| self.can_ask(link) && search.asked.iter().all(|it| it.ledger != *name))
+        else {
             return;
         };
         let (secret, facts, mut batch) =
@@ -301,6 +323,7 @@ impl Escrow {
         let answer = link.door().with_expiry(3 * PATIENCE).exchange(&ledger, Bytes::from(batch));
         self.index_sent(&ledger, &link, facts.iter().map(|(number, _)| *number));
         self.note_late_refund(&ledger, facts[0].0);
+        self.witnesses.last.clone_from(&ledger);
         search.place = Some(ledger.clone());
         search.asked.push(Asked { ledger, epoch: link.standing.epoch, answer });
     }
@@ -308,6 +331,7 @@ impl Escrow {
     fn end_search(&mut self, this: Ref<Self>, facts: Vec<(u64, Fact)>, witness: Option<&str>) {
         self.end_silence();
         match witness {
+            Some(IN_LOG) => {}
             Some(ledger) => ledger.clone_into(&mut self.witnesses.last),
             None => self.waive_witnesses(true),
         }

@@ -170,6 +170,10 @@ impl Party {
         self.directory.is_some()
     }
 
+    pub(crate) fn directory(&self) -> Option<String> {
+        self.directory.clone()
+    }
+
     pub(crate) fn note_upgraded(&mut self, at: Time) {
         self.upgraded = Some(self.upgraded.map_or(at, |other| other.min(at)));
     }

@@ -1,3 +1,4 @@
+mod absent;
 mod alarms;
 mod authority;
 mod back_office;

@@ -21,7 +21,7 @@ impl<'w> Enrolled<'w> {
     }
 
     /// Connects a ledger at a kernel of its own, which is asked after the market's second.
-    fn with_third(&self) -> Kernel {
+    pub fn with_third(&self) -> Kernel {
         let [far] = self.world.kernels();
         let third = self.world.deploy::<Ledger>(far, "ledger", ledger::run, ());
         self.enrol(third, None);
@@ -106,6 +106,7 @@ fn a_witness_that_is_cut_off_or_refuses_gives_way_to_another() {
 fn with_no_witness_in_reach_a_settlement_waits_or_is_to_be_repeated() {
     let world = World::new();
     let market = beside(&world);
+    world.cut(market.hub, market.home);
     world.cut(market.hub, market.banks[1]);
     market.escrow.settle(market.inside("x", 10));
     world.advance(5 * A_WHILE);
@@ -261,7 +262,7 @@ fn a_restore_brings_back_no_deal_whose_money_was_freed_and_refunds_no_other() {
         world.heal();
         world.advance(2 * A_WHILE);
         assert_eq!((market.is_funded("shipped"), market.is_funded("off")), (true, !is_spent), "{case}");
-        assert_eq!(is_spent, !is_inside && !lacks_directory, "{case}");
+        assert_eq!(is_spent, !lacks_directory, "{case}");
         assert!(market.ledgers[0].conflicts(None, None).wait().unwrap().rows.is_empty());
     }
 }
