@@ -1,0 +1,189 @@
+//! What a ledger's answer does to its part. A ledger may say anything at any stage.
+
+use core::ops::DerefMut;
+
+use super::{Attempt, Bar, Effects, Part, Stage, Terms};
+use crate::{End, Kind, Objection, Reason, Why};
+
+/// The failure of the whole message that a part was in.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Failure<R> {
+    /// Backpressure refused it.
+    pub is_busy: bool,
+    /// The ledger has been lost, or takes nothing.
+    pub is_lost: bool,
+    pub may_have_run: bool,
+    pub reason: R,
+}
+
+pub type ObjectionTo<T> = Objection<<T as Terms>::Reason, <T as Terms>::Owner>;
+
+impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
+    pub(super) fn hear(
+        &mut self,
+        part: usize,
+        answer: Result<Option<ObjectionTo<T>>, Failure<T::Reason>>,
+        is_vote: bool,
+        is_remote: bool,
+    ) -> Effects {
+        let mut effects = Effects::default();
+        let Part { stage: before, is_sent: true, .. } = self.parts[part] else { return effects };
+        let was_reserve = matches!(before, Stage::Asked | Stage::Revived);
+        match answer {
+            Ok(None) => self.agree(part),
+            Ok(Some(Objection::Screening)) if was_reserve && !is_vote => effects.ask_for_vote = true,
+            Ok(Some(objection)) => self.object(part, objection),
+            Err(failure) if is_vote => self.lose_vote(part, failure),
+            Err(failure) => {
+                effects.stall = failure.is_busy && before != Stage::Asked;
+                self.fail(part, failure);
+            }
+        }
+        let Part { stage, is_sent, .. } = self.parts[part];
+        if stage == Stage::Done && is_remote {
+            self.confirm();
+        }
+        let is_unanswered = stage == before && matches!(stage, Stage::Unmarked | Stage::Revived) && !is_sent;
+        effects.resync = stage == Stage::Unknown || is_unanswered;
+        effects.go_on = before == Stage::Revived && !self.any(Stage::Revived);
+        effects
+    }
+
+    fn agree(&mut self, part: usize) {
+        match self.parts[part].stage {
+            stage @ (Stage::Asked | Stage::Revived) => {
+                self.parts[part].reach(Stage::Held);
+                self.note_agreement(part, stage == Stage::Asked);
+            }
+            Stage::Unmarked => self.parts[part].reach(Stage::Held),
+            _ => self.parts[part].reach(Stage::Done),
+        }
+    }
+
+    #[cold]
+    fn object(&mut self, part: usize, objection: ObjectionTo<T>) {
+        use Objection::{Declined, Deferred, Lost, Paid, Refused, Screening};
+        use Stage::{Absent, Asked, Done, Held, Recalled, Revived, Unknown, Unmarked};
+
+        let Part { stage, duties, .. } = self.parts[part];
+        let next = match (stage, objection) {
+            (Recalled, objection) => {
+                let why = match objection {
+                    Refused(reason) => Why::RepeatRefused(reason),
+                    _ => Why::RepeatUnanswered,
+                };
+                self.doubt_repeat(why);
+                Done
+            }
+            (Asked | Revived, Declined(reason)) => {
+                // A revoked mandate stores nothing.
+                let lacks_refund = reason.kind() == Kind::NotAllowed && duties.keeps_refund;
+                self.refund(reason);
+                if lacks_refund { Absent } else { Done }
+            }
+            // It is closed, and is asked again.
+            (Unmarked, Lost) => Unmarked,
+            (Revived, Refused(reason)) if reason.kind() == Kind::Unavailable => Revived,
+            (Unmarked | Revived, Refused(reason)) => {
+                self.refuse(part, reason);
+                Held
+            }
+            (Asked, Deferred) if !self.is_firm => Absent,
+            _ if self.end() == Some(End::Committed) => Unknown,
+            (_, Declined(_) | Lost | Screening) => Unknown,
+            (_, Refused(reason)) => {
+                self.refuse(part, reason);
+                Done
+            }
+            (_, Deferred) => {
+                self.refuse(part, Why::PutOff.into());
+                Done
+            }
+            (_, Paid(owner)) => {
+                self.hear_paid(part, owner);
+                Done
+            }
+        };
+        self.parts[part].reach(next);
+    }
+
+    /// Only a payer's ledger owns the ID.
+    fn hear_paid(&mut self, part: usize, owner: T::Owner) {
+        if self.is_refused || !self.terms.pays(part) || !T::is_sound(&owner) {
+            return self.refuse(part, Why::SaidPaid.into());
+        }
+        self.drop_for(Why::Paid.into());
+        self.head.set_bar(Bar::Paid { owner, is_asked: false });
+    }
+
+    /// Its ledger holds it, whatever became of the call that asked for the vote.
+    #[cold]
+    fn lose_vote(&mut self, part: usize, failure: Failure<T::Reason>) {
+        if failure.is_busy {
+            self.parts[part].reach(Stage::Held);
+            self.drop_for(failure.reason);
+        } else {
+            self.parts[part].reach(Stage::Unknown);
+            self.refuse(part, failure.reason);
+        }
+    }
+
+    /// A reserve is never sent again.
+    #[cold]
+    pub(super) fn fail(&mut self, part: usize, failure: Failure<T::Reason>) {
+        let Failure { is_busy, is_lost, may_have_run, reason } = failure;
+        let next = match self.parts[part].stage {
+            Stage::Asked => {
+                // Neither is a reason to use up an ID, and a refund would need room at the payer's ledger.
+                if is_lost || is_busy && self.terms.pays(part) {
+                    self.refuse(part, reason);
+                } else {
+                    self.refund(reason);
+                }
+                if may_have_run { Stage::Unknown } else { Stage::Absent }
+            }
+            stage @ (Stage::Unmarked | Stage::Revived) => stage,
+            stage if is_busy => stage,
+            Stage::Recalled => {
+                self.doubt_repeat(Why::RepeatFailed(reason));
+                Stage::Done
+            }
+            Stage::Absent if !may_have_run => {
+                self.refuse(part, reason);
+                Stage::Done
+            }
+            _ => Stage::Unknown,
+        };
+        self.parts[part].reach(next);
+    }
+
+    /// The refusal of a ledger that need not keep a refund takes nothing from that.
+    fn refuse(&mut self, part: usize, reason: T::Reason) {
+        self.drop_for(reason.clone());
+        let matters = self.end() == Some(End::Dropped) || self.keeps_refund(part);
+        if matters && self.bar().is_none() {
+            self.head.set_bar(Bar::Refused(reason));
+        }
+    }
+
+    /// One ledger's word that the legs differ counts for more than another's that it cannot tell yet.
+    pub(super) fn doubt_repeat(&mut self, why: Why<T::Reason>) {
+        let legs_differ = matches!(self.bar(), Some(Bar::Refused(reason)) if reason.kind() == Kind::IdUsed);
+        if !legs_differ {
+            self.head.set_bar(Bar::Refused(why.into()));
+        }
+    }
+
+    /// Whether it can no longer commit, and so waits for no hook, which may itself be waiting for a leg that
+    /// was put off. A part `is_screening` while its vote is being asked for.
+    pub fn waives_votes(&self, is_screening: impl Fn(usize) -> bool) -> bool {
+        let has_answered = |part: usize| self.parts[part].has_voted() || is_screening(part);
+        self.end().is_some() || self.any(Stage::Absent) && (0..self.parts.len()).all(has_answered)
+    }
+}
+
+impl Part {
+    pub(super) fn has_voted(&self) -> bool {
+        matches!(self.stage, Stage::Held | Stage::Absent)
+    }
+}
