@@ -1,5 +1,7 @@
 //! The promises, and their excuses.
 
+use vatkeep_settlement_core::escrow::Outcome;
+
 use crate::{
     protocol::{Model, Rule},
     scenarios::Mode,
@@ -19,11 +21,15 @@ impl Model<'_> {
         for (t, request) in self.scenario.requests.iter().enumerate().filter(|&(t, _)| w.tries[t].epoch != 0)
         {
             let (escrow, ledgers) = (w.tries[t].escrow as usize, self.ledgers(t));
-            let has = |party: usize, record: Record| w.slots[party].store.records[t] == record;
+            let has = |party: usize, record: Record| {
+                let own = w.slots[party].store.records[t];
+                own == record || (own, record) == (Declined, Refunded)
+            };
             let holds =
                 |it: usize| has(it, Held) && (self.amount(t, it) > 0 || w.slots[it].is_whole_for(escrow));
             let is_kept = |end: Record| {
                 (0..PARTIES).any(|party| has(party, end))
+                    || w.directory.facts[t] == end
                     || end == Committed && request.mode == Mode::Early && ledgers.iter().all(holds)
             };
             let keepers = self.keepers(escrow as u8, t);
@@ -33,11 +39,12 @@ impl Model<'_> {
             let is_refund_safe = keepers.iter().any(|it| is_apart(it) && has(it, Refunded));
             let has_mark =
                 |it: usize| w.slots[it].store.marks.has(t) || !self.keeps(Rule::FundedIsMarkedElsewhere);
-            let is_marked =
-                request.mode == Mode::When && keepers.iter().any(|it| is_apart(it) && has_mark(it));
+            let is_marked = request.mode == Mode::When
+                && (keepers.iter().any(|it| is_apart(it) && has_mark(it)) || w.directory.marks.has(t));
+            let mut confirmers = Set::default();
             for (slot, me) in w.slots.iter().enumerate().filter(|(_, it)| it.open) {
                 let (party, record) = (me.name as usize, me.store.records[t]);
-                if record > Held && !ghost.ends[t].has(record as usize) {
+                if record.end().is_some() && !ghost.ends[t].has(record as usize) {
                     ghost.ends[t].add(record as usize);
                     // What a replaced process decides is lost from the start.
                     if slot >= PARTIES && !is_kept(record) && self.matters(t, record) {
@@ -62,15 +69,30 @@ impl Model<'_> {
                 {
                     ghost.unheld.add(t);
                 }
+                // A decline is a refund only if the escrow's end is.
+                let is_refund = |it: &Process| it.name as usize == escrow && it.store.records[t] == Refunded;
+                let record =
+                    if record == Declined && w.slots.iter().any(is_refund) { Refunded } else { record };
+                let is_unsure = || self.is_unsure(w, me, t) || me.missing[escrow].meets(ledgers);
+                let confirms = match record {
+                    _ if slot >= PARTIES || !ledgers.has(party) => false,
+                    Committed => self.scenario.denier != Some(party),
+                    Refunded => {
+                        let is_barred = self.is_too_old(me.store, t) || self.lacks_payer(t, party);
+                        !is_barred && !is_unsure() && is_alone() && is_heard()
+                    }
+                    _ => false,
+                };
+                if confirms && record == w.slots[escrow].store.records[t] {
+                    confirmers.add(party);
+                }
                 match (is_ledger(party), record) {
                     // Amendment 6.
                     (true, Committed) if !is_apart(party) => {}
                     (true, Refunded)
                         if !is_apart(party) && !is_refund_safe && self.keeps(Rule::RefundIsKeptElsewhere) => {
                     }
-                    (true, Refunded)
-                        if (self.is_unsure(w, me, t) || me.missing[escrow].meets(ledgers))
-                            && self.keeps(Rule::UnsureConfirmsNoRefund) => {}
+                    (true, Refunded) if is_unsure() && self.keeps(Rule::UnsureConfirmsNoRefund) => {}
                     (true, Refunded) if self.is_too_old(me.store, t) => {}
                     (true, Refunded)
                         if self.lacks_payer(t, party) && self.keeps(Rule::RefundNeedsTheAccount) => {}
@@ -95,6 +117,7 @@ impl Model<'_> {
                     _ => {}
                 }
             }
+            self.hear_escrow(&w.slots[escrow], t, confirmers, &mut ghost);
             ghost.is_reversed |= ledgers.iter().any(|it| {
                 let (was, is) = (before.slots[it].store.records[t], w.slots[it].store.records[t]);
                 !is_loss && was > Held && is != was
@@ -106,6 +129,26 @@ impl Model<'_> {
             }
         }
         ghost
+    }
+
+    /// Adds what the shipped rules would say, so that they are held to the same promises.
+    fn hear_escrow(&self, me: &Process, t: usize, confirmers: Set, ghost: &mut Ghost) {
+        let ledgers = self.ledgers(t);
+        let is_funded = || ledgers.iter().any(|last| self.agreed_deal(me, t, last).is_funded());
+        match me.store.records[t] {
+            Held if me.yes[t] == ledgers && !ghost.said_funded.has(t) && is_funded() => {
+                ghost.said_funded.add(t)
+            }
+            Committed if ghost.said_committed.has(t) => {}
+            // A report of a refund is no confirmation here, since the model's record may stand for its keys alone.
+            Refunded if ghost.said_refunded.has(t) || me.doubts.has(t) => {}
+            Committed | Refunded | Dropped if me.open => match self.outcome(me, t, confirmers) {
+                Some(Outcome::Committed) => ghost.said_committed.add(t),
+                Some(Outcome::Refunded) => ghost.said_refunded.add(t),
+                Some(Outcome::Pending) | None => {}
+            },
+            _ => {}
+        }
     }
 
     /// A plain try whose drop is forgotten is only dropped again.

@@ -72,6 +72,9 @@ impl Model<'_> {
         } else {
             (me.open, me.awaits) = (true, all);
             me.doubts = Set::of((0..TRIES).filter(|&t| me.store.records[t] == Held));
+            if self.keeps(Rule::LoggedFactIsReplayed) {
+                self.replay_facts(w, party);
+            }
         }
         self.advance(w, party);
     }

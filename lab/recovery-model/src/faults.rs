@@ -175,7 +175,15 @@ impl Model<'_> {
         }
         for t in (0..TRIES).filter(|&t| self.scenario.prunes && !w.aged.has(t)) {
             let has_end = |party: usize| w.slots[party].store.records[t] > Held;
-            if has_end(w.tries[t].escrow as usize) && self.ledgers(t).iter().all(has_end) {
+            let escrow = w.tries[t].escrow as usize;
+            // A ledger that never held it keeps no record of a drop.
+            let never_held = |ledger: usize| {
+                w.slots[ledger].store.records[t] == Nothing
+                    && w.slots[escrow].store.records[t] != Committed
+                    && w.slots[ledger].is_recovered()
+                    && w.messages().iter().all(|it| it.to[0] as usize != ledger)
+            };
+            if has_end(escrow) && self.ledgers(t).iter().all(|it| has_end(it) || never_held(it)) {
                 out.push(Action::Age(t));
             }
         }
@@ -233,7 +241,7 @@ impl Model<'_> {
         let mut w = *before;
         match action {
             Action::Submit { slot, t } => self.begin(&mut w, slot, t),
-            Action::Decide { slot, t, end } => self.end(&mut w, slot, t, end),
+            Action::Decide { slot, t, end } => self.decide(&mut w, slot, t, end),
             Action::Errand { slot, t, ledger, errand } => self.run_errand(&mut w, slot, t, ledger, errand),
             Action::Greet { slot, to } => self.greet(&mut w, slot, to),
             Action::Deliver(stream @ (_, to, _)) => {
@@ -284,8 +292,9 @@ impl Model<'_> {
         w.aged.add(t);
         let escrow = Some(w.tries[t].escrow as usize).filter(|_| self.keeps(Rule::FloorCoversTheEscrow));
         for party in self.ledgers(t).iter().chain(escrow) {
+            let own = w.slots[party].store.records[t];
             for set in [&mut w.ghost.backups[party], &mut w.ghost.spared[party]] {
-                *set = backups.only(*set, |it| it.records[t] > Held);
+                *set = backups.only(*set, |it| it.records[t] > Held || it.records[t] == own);
             }
         }
     }
@@ -378,7 +387,9 @@ impl Model<'_> {
                     Kind::Book => format!("{}, lacking {missing:?}", list(it.records)),
                     Kind::Heard => format!("all but {missing:?}"),
                     Kind::Reserve => format!("try {}", it.number),
-                    Kind::Vote | Kind::End => format!("try {}: {:?}", it.number, it.records[0]),
+                    Kind::Vote | Kind::End | Kind::Refund => {
+                        format!("try {}: {:?}", it.number, it.records[0])
+                    }
                 };
                 format!("{} -> {}: {:?} {body}", label(from), label(to), it.kind)
             }

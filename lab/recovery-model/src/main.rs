@@ -5,6 +5,8 @@
 //!     cargo run --release -- remove [RULE...]           takes out each rule, and tells how it then fails
 //!     cargo run --release -- limits                     shows what no rule prevents
 
+mod at_escrow;
+mod at_ledger;
 mod beside;
 mod checks;
 mod directory;
@@ -68,7 +70,13 @@ fn main() -> ExitCode {
                 if names.is_empty() || names.contains(&format!("{rule:?}").as_str()) {
                     let model = Model { scenario: &named(name), without: Some(rule) };
                     let title = format!("{number} without {rule:?}, in {name}");
-                    is_as_expected &= !report(&title, "walks", &model, |it| it.walk(1_000_000));
+                    // Walks find most faults sooner, but may miss a rare one.
+                    is_as_expected &= !match scenarios::exhaustive().iter().any(|it| it.name == name) {
+                        true => {
+                            report(&title, "states", &model, |it| it.walk(100_000).and_then(|_| it.exhaust()))
+                        }
+                        false => report(&title, "walks", &model, |it| it.walk(1_000_000)),
+                    };
                 }
             }
         }

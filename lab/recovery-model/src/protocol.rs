@@ -1,8 +1,10 @@
-//! The rules and amendments of the README.
+//! The rules and amendments of the README, but for the life of a single try, which is the shipped vats' own.
 //! Each use of `keeps` is a place where a rule can be taken out.
 
+use vatkeep_settlement_core::escrow::{Booking, Event};
+
 use crate::{
-    scenarios::{Mode, Scenario},
+    scenarios::Scenario,
     state::{Record::*, *},
 };
 
@@ -25,6 +27,7 @@ pub enum Rule {
     RevivedHoldIsChecked,
     DealIsFreedLast,
     LoggedEndStands,
+    LoggedFactIsReplayed,
     LossBeginsAnEpoch,
     Fence,
     DirectoryHasEpochs,
@@ -63,11 +66,11 @@ pub fn counterparties(known: Epochs) -> Set {
     Set::of((0..PARTIES).filter(|&party| known[party] != 0))
 }
 
-fn about(kind: Kind, t: usize, record: Record) -> Message {
+pub fn about(kind: Kind, t: usize, record: Record) -> Message {
     Message { kind, number: t as u8, records: [record; TRIES], ..Message::default() }
 }
 
-fn send(w: &mut World, slot: usize, to: usize, message: Message) {
+pub fn send(w: &mut World, slot: usize, to: usize, message: Message) {
     let me = &w.slots[slot];
     w.post(Message { from: [me.name, me.epoch], to: [to as u8, me.known[to]], ..message });
 }
@@ -146,7 +149,7 @@ impl Model<'_> {
         store.pruned.iter().any(|u| self.scenario.requests[u].id == self.scenario.requests[t].id)
     }
 
-    fn ignores(&self, store: Store, t: usize) -> bool {
+    pub fn ignores(&self, store: Store, t: usize) -> bool {
         store.get(t) == Nothing && self.is_too_old(store, t)
     }
 
@@ -160,95 +163,6 @@ impl Model<'_> {
         self.scenario.opening[ledger - A] + (0..TRIES).map(effect).sum::<i8>()
     }
 
-    /// Rule 2. The escrow does not look for the ID in its own records, since safety must not rest on them.
-    pub fn begin(&self, w: &mut World, slot: usize, t: usize) {
-        (w.tries[t].escrow, w.tries[t].epoch) = (w.slots[slot].name, w.slots[slot].epoch);
-        w.slots[slot].store.records[t] = Held;
-        for ledger in self.ledgers(t).iter() {
-            send(w, slot, ledger, about(Kind::Reserve, t, Nothing));
-        }
-    }
-
-    /// Rule 3.
-    fn reserve(&self, w: &mut World, slot: usize, t: usize) -> Record {
-        let me = &w.slots[slot];
-        let ledger = me.name as usize;
-        let rivals = self.rivals(w, t, ledger);
-        let blocks = |u: usize| match me.store.get(u) {
-            Held | Committed => true,
-            Refunded => self.keeps(Rule::RefundUsesUpTheKey),
-            Nothing | Dropped => false,
-        };
-        let is_unsure = self.is_unsure(w, me, t) && self.keeps(Rule::AbsenteesAreRefused);
-        let is_too_old = self.is_too_old(me.store, t) && self.keeps(Rule::OldIdIsRefused);
-        if !me.open || is_unsure || is_too_old || rivals.iter().any(blocks) {
-            return Dropped;
-        }
-        if self.lacks_payer(t, ledger) {
-            return if self.keeps(Rule::RefundNeedsTheAccount) { Dropped } else { Refunded };
-        }
-        if self.scenario.requests[t].deferred_at == Some(ledger) {
-            return Dropped;
-        }
-        if self.amount(t, ledger) < 0 && self.spendable(me) + self.amount(t, ledger) < 0 {
-            return Refunded;
-        }
-        w.slots[slot].store.records[t] = Held;
-        Held
-    }
-
-    /// Rule 4. A ledger that has not been given the book finds the end in it.
-    pub fn end(&self, w: &mut World, slot: usize, t: usize, end: Record) {
-        w.slots[slot].store.records[t] = end;
-        w.slots[slot].yes[t] = Set::default();
-        w.slots[slot].revived[t] = Set::default();
-        let is_unconfirmed =
-            self.ends_elsewhere_first(t, end) && w.slots[slot].reports.iter().all(|it| it[t] != end);
-        for ledger in self.ledgers(t).iter() {
-            let is_in_book = end != Committed && w.slots[slot].listeners.has(ledger);
-            if w.slots[slot].gave.has(ledger)
-                && (is_in_book || !(is_unconfirmed && self.commits_last(w, t, ledger)))
-            {
-                send(w, slot, ledger, about(Kind::End, t, end));
-            }
-        }
-    }
-
-    /// Rule 4.
-    pub fn count_vote(&self, w: &mut World, slot: usize, t: usize, ledger: usize, vote: Record) {
-        if w.slots[slot].store.records[t] != Held {
-            return;
-        }
-        if vote != Held {
-            return self.end(w, slot, t, vote);
-        }
-        w.slots[slot].yes[t].add(ledger);
-        let is_funded = w.slots[slot].yes[t] == self.ledgers(t) || !self.keeps(Rule::CommitNeedsEveryHold);
-        if is_funded && self.scenario.requests[t].mode != Mode::When {
-            self.end(w, slot, t, Committed);
-        }
-    }
-
-    /// Amendment 3.
-    fn verdict(&self, me: &Process, t: usize) -> Record {
-        let ledgers = self.ledgers(t).iter();
-        let mut reports = ledgers.clone().map(|ledger| me.reports[ledger][t]);
-        let mut kept = self.keepers(me.name, t).iter().map(|ledger| me.reports[ledger][t]);
-        if let Some(end) = kept.find(|&it| it > Held && self.keeps(Rule::AnyEndStands)) {
-            return end;
-        }
-        let all_hold = reports.all(|it| it == Held) || !self.keeps(Rule::GoingOnNeedsEveryHold);
-        let payers = Set::of(ledgers.filter(|&it| self.amount(t, it) < 0));
-        let are_whole = me.were_whole.covers(payers) || !self.keeps(Rule::GoingOnNeedsWholePayers);
-        match self.scenario.requests[t].mode {
-            _ if !self.to_revive(me, t).is_empty() => Held,
-            _ if !(all_hold && are_whole && self.keeps(Rule::LastingTryGoesOn)) => Dropped,
-            Mode::Plain => Dropped,
-            Mode::Early => Committed,
-            Mode::When => Held,
-        }
-    }
-
     fn book_for(&self, me: &Process, ledger: usize) -> Records {
         std::array::from_fn(|t| match me.store.get(t) {
             end if me.store.witnesses[t].has(ledger) && self.keeps(Rule::WitnessIsBooked) => {
@@ -257,24 +171,12 @@ impl Model<'_> {
             _ if self.amount(t, ledger) == 0 => Nothing,
             Nothing => Nothing,
             _ if self.scenario.rewriter == Some(me.name as usize) => Dropped,
-            Held if me.doubts.has(t) && me.reports[ledger][t] != Held => me.reports[ledger][t],
             Held if !self.keeps(Rule::BookHasHolds) => Nothing,
+            Held if !matches!(self.booking(me, t, ledger), Booking::Try { .. }) => Nothing,
+            // Any end that is not booked still frees the ledger's hold.
+            _ if self.booking(me, t, ledger) == Booking::Nothing => Dropped,
             record => record,
         })
-    }
-
-    /// Amendment 2. A ledger only adds to what it has, and once it is whole it commits only what it holds.
-    fn merge(&self, w: &mut World, slot: usize, t: usize, told: Record) {
-        let me = &mut w.slots[slot];
-        if told == Nothing || self.ignores(me.store, t) {
-            return;
-        }
-        let (mine, is_whole) = (me.store.get(t), me.missing[w.tries[t].escrow as usize].is_empty());
-        if mine == Nothing && is_whole && told <= Committed || mine > Held && self.keeps(Rule::EndsAreFinal) {
-            return;
-        }
-        w.ghost.is_reapplied |= me.store.pruned.has(t) && told == Committed;
-        me.store.records[t] = told.max(mine);
     }
 
     pub fn deliver(&self, w: &mut World, slot: usize, message: Message) {
@@ -305,7 +207,7 @@ impl Model<'_> {
                 for t in (0..TRIES)
                     .filter(|&t| is_false || store.asks_for(t, from) || message.records[t] == Refunded)
                 {
-                    self.merge(w, slot, t, message.records[t]);
+                    self.take_entry(w, slot, t, message.records[t]);
                 }
                 let me = &mut w.slots[slot];
                 me.got.add(from);
@@ -323,7 +225,9 @@ impl Model<'_> {
                 send(w, slot, from, about(Kind::Vote, t, vote));
             }
             Kind::Vote => self.count_vote(w, slot, t, from, message.records[t]),
-            Kind::End => self.merge(w, slot, t, message.records[t]),
+            Kind::End | Kind::Refund => {
+                self.take_end(w, slot, t, message.records[t], message.kind == Kind::Refund)
+            }
         }
     }
 
@@ -361,25 +265,8 @@ impl Model<'_> {
                 me.store.records[t] = Held;
                 me.doubts.add(t);
             }
-            if is_witness && report.records[t] > Held && me.doubts.has(t) {
-                me.store.records[t] = report.records[t];
-            }
-            let awaited = if self.keeps(Rule::InsideAwaitsEveryReport) {
-                self.keepers(me.name, t)
-            } else {
-                self.ledgers(t)
-            };
-            if me.doubts.has(t) && !(me.awaits.meets(awaited) && self.keeps(Rule::EveryReport)) {
-                me.doubts.remove(t);
-                let logged =
-                    Some(w.directory.ends[t]).filter(|&it| it > Held && self.keeps(Rule::LoggedEndStands));
-                match logged.unwrap_or_else(|| self.verdict(me, t)) {
-                    Held => {
-                        me.revived[t] = self.to_revive(me, t);
-                        me.yes[t] = Set::of(self.ledgers(t).iter().filter(|&it| !me.revived[t].has(it)));
-                    }
-                    end => self.end(w, slot, t, end),
-                }
+            if me.doubts.has(t) {
+                self.review(w, slot, t);
             }
         }
         let me = w.slots[slot];
@@ -409,9 +296,8 @@ impl Model<'_> {
             let me = w.slots[slot];
             if !me.gave.has(ledger) {
                 for t in (0..TRIES).filter(|&t| self.amount(t, ledger) != 0) {
-                    let has_voted = me.yes[t].has(ledger) || me.revived[t].has(ledger);
-                    if me.store.records[t] == Held && !me.doubts.has(t) && !has_voted {
-                        self.end(w, slot, t, Dropped);
+                    if me.store.records[t] == Held && self.booking(&me, t, ledger) == Booking::Unread {
+                        self.run(w, slot, t, Event::VoteVoided);
                     }
                 }
                 w.slots[slot].gave.add(ledger);
@@ -448,12 +334,13 @@ impl Model<'_> {
             if is_asked && !is_beside && !self.confirm(w, slot, Rule::LedgerConfirms) {
                 continue;
             }
-            let (tries, me) = (tries_of(w, escrow), &mut w.slots[slot]);
-            if !me.gave.has(escrow) {
-                me.gave.add(escrow);
+            if !w.slots[slot].gave.has(escrow) {
+                w.slots[slot].gave.add(escrow);
+                let (tries, me) = (tries_of(w, escrow), &w.slots[slot]);
                 let denies = self.scenario.denier == Some(ledger);
-                let records =
-                    std::array::from_fn(|t| if tries.has(t) && !denies { me.store.get(t) } else { Nothing });
+                let records = std::array::from_fn(|t| {
+                    if tries.has(t) && !denies { self.report(w, slot, t) } else { Nothing }
+                });
                 let number = me.missing[escrow].is_empty() as u8;
                 let marks = Set::of(me.store.marks.iter().filter(|&t| tries.has(t)));
                 send(

@@ -73,6 +73,7 @@ pub struct Scenario {
 
 const ONE: &[(usize, usize)] = &[(E, A), (E, B)];
 const TWO: &[(usize, usize)] = &[(E, A), (E, B), (F, A), (F, B)];
+const ALONE: &[(usize, usize)] = &[(E, A)];
 const FORK: &[(usize, usize)] = &[(E, A), (F, A)];
 const HOOK: &[(usize, usize)] = &[(E, A), (E, B), (F, A)];
 const CHAIN: &[(usize, usize)] = &[(E, A), (E, B), (F, A), (F, C)];
@@ -232,6 +233,23 @@ pub fn exhaustive() -> Vec<Scenario> {
             &[Request { mode: Mode::When, ..WITHIN }],
             &[&[E], &[C], &[E]],
         ))),
+        // The directory is the witness.
+        in_turn(mesh(new("alone-2", ALONE, &[WITHIN, WITHIN], &[&[E], &[E]]))),
+        in_turn(mesh(new(
+            "alone-deal-2",
+            ALONE,
+            &[Request { mode: Mode::When, ..WITHIN }, WITHIN],
+            &[&[E], &[E]],
+        ))),
+        Scenario {
+            later_ties: &[(E, C)],
+            ..in_turn(mesh(new(
+                "alone-at-first-2",
+                ALONE,
+                &[Request { mode: Mode::When, ..WITHIN }],
+                &[&[E], &[E]],
+            )))
+        },
         in_turn(mesh(new("mesh-deal-repeat", TWO, &[WHEN, REPEAT], &[&[E]]))),
         Scenario { absent: &[F, B], ..hasty(in_turn(mesh(new("mesh-down", TWO, &[PAY, BACK], &[&[E]])))) },
         Scenario {
@@ -332,6 +350,7 @@ pub const REMOVALS: &[(Rule, &str, &str)] = &[
     (Rule::RevivedHoldIsChecked, "amendment 6", "mesh-forgotten"),
     (Rule::DealIsFreedLast, "amendment 6", "mesh-when"),
     (Rule::LoggedEndStands, "amendment 6", "mesh-when"),
+    (Rule::LoggedFactIsReplayed, "amendment 6", "alone-2"),
     (Rule::OldIdIsRefused, "amendment 7", "prune-repeat-1"),
     (Rule::FloorCoversTheEscrow, "amendment 7", "prune-2"),
     (Rule::RecoveryStopsPruning, "amendment 7", "prune-repeat-1"),

@@ -10,6 +10,8 @@ pub const PARTIES: usize = 5;
 /// Slot `n` is the newest process of party `n`. The last two are for replaced processes that still run.
 pub const SLOTS: usize = PARTIES + 2;
 pub const TRIES: usize = 3;
+/// In a set of witnesses.
+pub const DIRECTORY: usize = PARTIES;
 const IN_FLIGHT: usize = 48;
 
 pub fn is_ledger(party: usize) -> bool {
@@ -56,10 +58,14 @@ impl Set {
 pub enum Record {
     #[default]
     Nothing,
+    /// Only in a report: a hold that counts as no vote.
+    Lapsed,
     Held,
     Committed,
     Refunded,
     Dropped,
+    /// A ledger has refunded it by itself.
+    Declined,
 }
 
 pub type Records = [Record; TRIES];
@@ -127,6 +133,8 @@ pub struct Process {
     pub reports: [Records; PARTIES],
     pub were_whole: Set,
     pub yes: [Set; TRIES],
+    /// An escrow's: who has put each try off.
+    pub put_off: [Set; TRIES],
     /// An escrow's: the restored ledgers that have yet to say whether each deal's hold stands.
     pub revived: [Set; TRIES],
     /// An escrow's: the ledgers that are told whenever `awaits` shrinks.
@@ -145,9 +153,17 @@ pub enum Kind {
     /// Another ledger has reported.
     Heard,
     Reserve,
-    /// Its record is `Held` for yes, or else the end that the refusal calls for.
+    /// Its record is `Held` for yes, `Declined`, `Dropped` for a refusal, or `Nothing` if it is put off.
     Vote,
     End,
+    /// An end with the try's share.
+    Refund,
+}
+
+impl Kind {
+    pub fn is_end(self) -> bool {
+        matches!(self, Self::End | Self::Refund)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -224,6 +240,9 @@ pub struct Directory {
     pub heard: Set,
     /// The ends of deals that their escrows have logged.
     pub ends: Records,
+    /// What it has as a witness: the ends of tries, and the deals that are funded.
+    pub facts: Records,
+    pub marks: Set,
 }
 
 #[derive(Clone, Copy)]

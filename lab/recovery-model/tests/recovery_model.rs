@@ -21,6 +21,8 @@ fn the_small_scenarios_have_no_violation() {
         "inside-3",
         "inside-deal-3",
         "inside-deal-spend",
+        "alone-2",
+        "alone-deal-2",
         "directory-2",
         "newer-deal-2",
     ]);
@@ -62,6 +64,7 @@ fn each_rule_for_parties_that_share_a_kernel_is_needed() {
         "RevivedHoldIsChecked",
         "DealIsFreedLast",
         "LoggedEndStands",
+        "LoggedFactIsReplayed",
     ]);
 }
 
