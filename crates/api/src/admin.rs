@@ -57,6 +57,8 @@ pub enum AdminRequest {
     Run(Invocation),
     /// [`AdminAnswer::Line`]: a part of this copy's `urls.revoked`, from this byte on.
     Revocations(usize),
+    /// [`AdminAnswer::Line`]: what tells that file from any copy of it. It is refused if the file may lack a line.
+    RevocationsId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

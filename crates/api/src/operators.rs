@@ -57,6 +57,7 @@ impl Role {
                 Self::Operator
             }
             R::Kernel(C::RetryCall { .. } | C::CancelCall { .. }) => Self::Operator,
+            R::Kernel(C::PinUrl { .. } | C::KeepUrls) => Self::Operator,
             R::Line(_) | R::Backup | R::Node(N::HandOver { .. }) => Self::Operator,
             R::Run(invocation) => Self::needed_to_run(&invocation.command),
             _ => Self::Admin,

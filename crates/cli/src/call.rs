@@ -175,8 +175,16 @@ fn print_outcome(global: &Global, result: Json, address: &Address) -> Result<Exi
 pub enum UrlVerb {
     /// List them by their IDs, which give no one their use
     List(Pages),
-    /// Keep a URL past its lease, until it is revoked
+    /// Keep a URL past its lease, until it is revoked. An ID from `url list` will do as the target
     Pin(Target),
+    /// Serve clients again, after a restore that could not tell which URLs had been revoked or pinned
+    Keep {
+        /// Also pin every URL that has a lease, in case it was pinned after the backup
+        #[arg(long)]
+        pin: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// End one URL and let go of its reference. An ID from `url list` will do as the target
     Revoke {
         #[command(flatten)]
@@ -217,6 +225,13 @@ impl UrlVerb {
                 console.admin.kernel(Command::RevokeUrl { id }).await?;
                 console.output.done("Revoked.")
             }
+            Self::Keep { pin, consent } => keep_urls(&Console::open(global).await?, pin, &consent).await,
+            Self::Pin(target) if target.target.starts_with("url:") => {
+                let id = target.target.parse().map_err(anyhow::Error::msg)?;
+                let console = Console::open(global).await?;
+                console.admin.kernel(Command::PinUrl { id }).await?;
+                console.output.done("Pinned.")
+            }
             Self::Pin(target) => {
                 let (client, url, _) = target.open(global, None).await?;
                 client.pin(url).await?;
@@ -230,6 +245,33 @@ impl UrlVerb {
             }
         }
     }
+}
+
+async fn keep_urls(console: &Console, pins: bool, consent: &Consent) -> Result<()> {
+    if !ask!(console, Command::Status => Status)?.are_urls_suspended {
+        return console.output.done("No URL is suspended.");
+    }
+    let mut leased = Vec::new();
+    let take = |rows: Vec<UrlInfo>| {
+        leased.extend(rows.iter().filter(|url| url.lease_s.is_some()).map(|url| url.id));
+        Ok(())
+    };
+    Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
+    let leases = match pins {
+        true => "Each will be pinned.",
+        false => "Each ends with it, even if it was pinned after the backup, unless you pin it or add --pin.",
+    };
+    consent.ask(format_args!(
+        "Every URL in `vatkeep url list` will work again, even one that was revoked after the backup.\n\
+         End those first with `vatkeep url revoke ID`, and repeat any `operator withdraw` of that time.\n\
+         URLs that have a lease: {}. {leases}",
+        leased.len()
+    ))?;
+    for id in leased.into_iter().filter(|_| pins) {
+        console.admin.kernel(Command::PinUrl { id }).await?;
+    }
+    console.admin.kernel(Command::KeepUrls).await?;
+    console.output.done("Clients are served again.")
 }
 
 #[derive(clap::Subcommand)]

@@ -166,8 +166,8 @@ impl Restore {
             );
         }
         eprintln!(
-            "A URL that was revoked since works again, unless this directory has kept its urls.revoked.\n\
-             Check `vatkeep url list` once the kernel runs."
+            "Unless each copy still has its own urls.revoked, the kernel will refuse clients until `vatkeep url keep`.\n\
+             `vatkeep check` says so once it runs."
         );
         if self.new_incarnation {
             eprintln!("Restored.");

@@ -233,6 +233,7 @@ impl Recovery {
         kernel.operator.load();
         kernel.peers.set_closings(kernel.operator.closings());
         kernel.clients.load_sources();
+        kernel.load_suspension();
         kernel.clients.watch(kernel.operator.open_calls());
         kernel.with_vats(|vats| vats.load(&meta));
         kernel

@@ -49,7 +49,7 @@ pub use clients::Traffic;
 pub use clock::MachineTime;
 pub use history::History;
 pub use limits::Limits;
-pub use operate::{Closing, ReferenceId, UrlNews};
+pub use operate::{Closing, ReferenceId, URLS_SUSPENDED, UrlNews};
 pub use schedule::{Meter, Pace};
 pub use state::Chore;
 pub use vatkeep_requests::*;

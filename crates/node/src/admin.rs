@@ -143,6 +143,11 @@ impl Shared {
                     .await
                     .map(AdminAnswer::Line)
                     .map_err(|error| refusal(format!("{error:#}"))),
+                AdminRequest::RevocationsId => self
+                    .revocations_id()
+                    .await
+                    .map(AdminAnswer::Line)
+                    .map_err(|error| refusal(format!("{error:#}"))),
                 AdminRequest::Run(invocation) => self
                     .delegate(by, invocation, &mut socket)
                     .await

@@ -201,9 +201,7 @@ pub(crate) fn boot(
     if start == afresh {
         kernel.greet_every_member();
     }
-    if is_asked || is_copied {
-        shared.recall_revocations(&mut kernel)?;
-    }
+    let unlisted = if is_asked || is_copied { shared.recall_revocations(&mut kernel)? } else { Vec::new() };
     kernel.set_entropy(random);
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
     kernel.set_crew(Box::new(crate::crew::Helpers::new(config, shared.compiler.clone(), reader.clone())));
@@ -219,7 +217,7 @@ pub(crate) fn boot(
         "running as incarnation {incarnation}, after a boot of {} ms with {behind} entries to replay",
         began.elapsed().as_millis()
     );
-    shared.list_earlier_revocations(&kernel);
+    shared.list_earlier_revocations(&kernel, unlisted);
     let options =
         Options { links: config.links, read_barrier: has_copies, is_only_copy, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));

@@ -13,10 +13,11 @@
 //! backup.keys       opens the backups from before each rotation
 //! backup.recipients seals backups for the other copies' keys
 //! operators.toml    the operators' [`Passes`](crate::Passes)
-//! urls.revoked      the URLs that no restore may revive or unpin; `urls.unlisted` says that a write to it has failed
+//! urls.revoked      the URLs that no restore may revive or unpin; `urls.unlisted` says that it may lack a line
 //! *.unrecorded      actions that wait for the kernel's record
 //! archive.key       encrypts the archive; `archive.credentials` opens its bucket
 //! archive.end       the last piece that was sent there; `archive.unset` says that no archive is wanted any more
+//! archive.behind    since when the archive lacks work, while that is over 2 s
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
 //! new-incarnation   if present, the next start begins an incarnation and then removes it; with copies, it names the one to end

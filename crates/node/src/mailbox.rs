@@ -45,6 +45,8 @@ pub(crate) enum KernelInput {
     },
     /// Other copies have added to `urls.revoked` since a restored store booted.
     Recall(Box<crate::revocations::Memory>, oneshot::Sender<()>),
+    /// More of `urls.revoked` is durable, so the gate may open.
+    Listed,
     /// The socket may be readable or writable.
     Ready(ConnId),
     /// Another thread has read or written it, and has news.

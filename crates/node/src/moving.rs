@@ -67,6 +67,7 @@ impl Moving {
                 None => bail!("this store is a copy or a backup, and only the original can grant a move"),
             }
         } else {
+            self.dir.mark_unlisted()?;
             self.write(GRANTED, claim)?;
             self.store.set_copied(true)?;
         }

@@ -83,6 +83,8 @@ impl View<'_> {
                 "other copies are carrying {count} of this one's connections with peers and clients; check this machine's network"
             ));
         }
+        let is_suspended = self.running.is_some_and(|running| running.engine.kernel().are_urls_suspended());
+        alarms.extend(is_suspended.then(|| vatkeep_kernel::URLS_SUSPENDED.into()));
         let failures = self.running.map(|running| running.engine.kernel().host_failures());
         alarms.extend(failures.iter().flatten().map(ToString::to_string));
         let archive = self.shared.archive_report();

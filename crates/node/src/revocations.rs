@@ -2,6 +2,7 @@
 //!
 //! The leader sends each line to the followers in reach. Each copy also reads what the others have added, and so gets those that it missed.
 
+mod coverage;
 mod recall;
 
 use std::{
@@ -9,7 +10,10 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader, Seek, SeekFrom, Write},
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -28,9 +32,11 @@ use vatkeep_kernel::{
     admin::{Answer, Command, Paging, UrlId},
 };
 
+use self::coverage::{Coverage, list_id, whole_list_id};
 pub(crate) use self::recall::Memory;
 use crate::{
     Dir, files,
+    mailbox::KernelInput,
     shared::{Condition, Shared, lock},
 };
 
@@ -78,15 +84,38 @@ enum Line {
     Unheard(u64),
     /// The store has since been told of what they all list.
     Heard(u64),
+    /// This boot confirms nothing that the file with this ID lacks. A restored store `settles` the boots whose lists it
+    /// could not read, by suspending its URLs.
+    Led {
+        boot: u64,
+        list: Option<String>,
+        settles: Vec<u64>,
+    },
+    /// These boots may have confirmed what their file could not take.
+    Holed(Vec<u64>),
 }
 
 #[derive(Default)]
 pub(crate) struct Revocations {
     unsaved: Mutex<Vec<u8>>,
     saving: tokio::sync::Mutex<()>,
+    /// How many writes have been asked for, and how many of those are durable, or else [`UNLISTED`] is.
+    asked: AtomicU64,
+    saved: AtomicU64,
     /// How much of each other copy's file has been merged.
     offsets: Mutex<HashMap<u64, usize>>,
     census: Mutex<Option<AbortHandle>>,
+}
+
+impl Revocations {
+    /// A number for all the lines so far, for [`Self::has_saved`].
+    pub fn asked(&self) -> u64 {
+        self.asked.load(SeqCst)
+    }
+
+    pub fn has_saved(&self, asked: u64) -> bool {
+        self.saved.load(SeqCst) >= asked
+    }
 }
 
 fn encode(lines: impl IntoIterator<Item = Line>) -> String {
@@ -155,9 +184,24 @@ fn merge(dir: &Dir, text: &str) -> Result<()> {
     if new.is_empty() { Ok(()) } else { append(dir, &new.concat()) }
 }
 
+/// Says in the file what [`UNLISTED`] says, but of the boot that is running, whose lines have all been written.
+fn list_holes(dir: &Dir, running: u64) -> Result<()> {
+    if !files::exists(&dir.path().join(UNLISTED))? {
+        return Ok(());
+    }
+    let mut boots = Coverage::read(dir)?.boots_listed_in(&list_id(dir)?);
+    boots.retain(|boot| *boot != running);
+    append(dir, encode([Line::Holed(boots)]).as_bytes())
+}
+
 impl Dir {
     pub(crate) fn list_lower_role(&self, pass: &Pass) -> Result<()> {
         append(self, encode([Line::Lowered(pass.key.clone(), pass.changes)]).as_bytes())
+    }
+
+    /// From now on the kernel may confirm what this directory's list does not have.
+    pub(crate) fn mark_unlisted(&self) -> Result<()> {
+        files::write_file(&self.path().join(UNLISTED), b"", 0o644)
     }
 
     pub fn pass_on_revocations(&self, to: &Self) -> Result<()> {
@@ -203,27 +247,36 @@ impl Shared {
     pub fn save_revocations(self: &Arc<Self>, lines: &[u8]) {
         let (shared, unsaved) = (self.clone(), &mut *lock(&self.office.revocations.unsaved));
         unsaved.extend(lines);
-        if unsaved.len() > lines.len() {
-            return;
+        self.office.revocations.asked.fetch_add(1, SeqCst);
+        if unsaved.len() == lines.len() {
+            self.side.spawn(shared.write_revocations());
         }
-        self.side.spawn(async move {
-            let _turn = shared.office.revocations.saving.lock().await;
-            let lines = Arc::new(std::mem::take(&mut *lock(&shared.office.revocations.unsaved)));
-            let save = |lines: Arc<Vec<u8>>| {
-                shared.with_dir(move |dir| {
-                    append(dir, &lines).or_else(|error| {
-                        files::write_file(&dir.path().join(UNLISTED), b"", 0o644).and(Err(error))
-                    })
-                })
+    }
+
+    /// While it cannot, [`UNLISTED`] stands for the lines, so that a full disk does not stop the kernel.
+    async fn write_revocations(self: Arc<Self>) {
+        let revocations = &self.office.revocations;
+        let _turn = revocations.saving.lock().await;
+        let mut lines = Vec::new();
+        // An earlier turn may have taken them, as it tried again.
+        while !lines.is_empty() || !lock(&revocations.unsaved).is_empty() {
+            let asked = {
+                let unsaved = &mut *lock(&revocations.unsaved);
+                lines.append(unsaved);
+                revocations.asked()
             };
-            while let Err(error) = save(lines.clone()).await {
-                let text =
-                    format!("cannot write {FILE}, so a restore may revive a URL: {}", error.root_cause());
-                shared.alarm(Condition::Revocations, Some(text));
-                sleep(RETRY_EVERY).await;
+            let all = lines.clone();
+            let written = self.with_dir(move |dir| append(dir, &all)).await;
+            if written.is_ok() || self.with_dir(Dir::mark_unlisted).await.is_ok() {
+                revocations.saved.store(asked, SeqCst);
+                self.mailbox.tell(KernelInput::Listed);
             }
-            shared.alarm(Condition::Revocations, None);
-        });
+            let Err(error) = written else { return self.alarm(Condition::Revocations, None) };
+            let text =
+                format!("cannot write {FILE}, so a restore would suspend every URL: {}", error.root_cause());
+            self.alarm(Condition::Revocations, Some(text));
+            sleep(RETRY_EVERY).await;
+        }
     }
 
     async fn with_dir<T: Send + 'static>(
@@ -236,6 +289,10 @@ impl Shared {
 
     pub async fn revocations_from(&self, offset: usize) -> Result<String> {
         self.with_dir(move |dir| part(dir, offset)).await
+    }
+
+    pub async fn revocations_id(&self) -> Result<String> {
+        self.with_dir(whole_list_id).await
     }
 
     /// Gives that copy's number, once all of its file has been merged.
@@ -269,8 +326,10 @@ impl Shared {
     }
 
     /// Call it at each boot. If the last one listed no revocations, what is left of the URLs tells which they were.
-    pub fn list_earlier_revocations(self: &Arc<Self>, kernel: &Kernel) {
+    /// `settles` is what [`Self::recall_revocations`] gave, if the store was restored.
+    pub fn list_earlier_revocations(self: &Arc<Self>, kernel: &Kernel, settles: Vec<u64>) {
         let (shared, (boot, ends)) = (self.clone(), kernel.branches());
+        self.spread([Line::Led { boot, list: list_id(&self.dir).ok(), settles }]);
         let census = self.side.spawn(async move {
             while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
                 sleep(RETRY_EVERY).await;
@@ -319,6 +378,7 @@ impl Shared {
                 self.with_dir(move |dir| append(dir, line.as_bytes())).await?;
             }
             let _none_is_failing = self.office.revocations.saving.lock().await;
+            self.with_dir(move |dir| list_holes(dir, boot)).await?;
             // If it stays, the next boot only takes another census.
             drop(tokio::fs::remove_file(self.dir.path().join(UNLISTED)).await);
         }

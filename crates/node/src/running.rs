@@ -2,6 +2,7 @@
 //! Dropping it closes its connections and discards every output that was not yet durable.
 
 use std::{
+    collections::VecDeque,
     mem::take,
     sync::Arc,
     time::{Duration, Instant},
@@ -58,6 +59,8 @@ pub(crate) struct Running {
     archiving: Archiving,
     /// The last durable record, while the gate waits for the archive.
     withheld: Option<u64>,
+    /// Durable records that wait for `urls.revoked`, each with the lines that had been asked for by then.
+    unlisted: VecDeque<(u64, u64)>,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
     /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
@@ -92,6 +95,7 @@ impl Running {
             unnoted: Some(unnoted),
             roster: Default::default(),
             withheld: None,
+            unlisted: VecDeque::new(),
             busy_since_us: None,
             is_at_last_look: false,
             is_look_due: false,
@@ -125,6 +129,7 @@ impl Running {
                 memory.tell(engine.kernel_mut());
                 let _stopping = done.send(());
             }
+            KernelInput::Listed => {}
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Pumped(conn) => self.sockets.take(engine, conn),
             KernelInput::Accepted(offer) if offer.is_offer => self.sockets.consider(engine, offer),
@@ -201,8 +206,19 @@ impl Running {
         self.open_gate()
     }
 
+    /// The last record that is durable, and whose revocations and pins no restore could take back.
+    fn take_listed(&mut self) -> Option<u64> {
+        let revocations = &self.shared.office.revocations;
+        self.unlisted.extend(self.log.take_durable().map(|number| (number, revocations.asked())));
+        let mut listed = None;
+        while let Some((number, _)) = self.unlisted.pop_front_if(|(_, asked)| revocations.has_saved(*asked)) {
+            listed = Some(number);
+        }
+        listed
+    }
+
     fn open_gate(&mut self) -> Result<()> {
-        let Some(number) = self.log.take_durable().or(self.withheld.take()) else { return Ok(()) };
+        let Some(number) = self.take_listed().or(self.withheld.take()) else { return Ok(()) };
         if let Some(Unnoted { incarnation, was_pending }) = self.unnoted.take() {
             self.log.set_incarnation(incarnation.0);
             if was_pending {

@@ -132,6 +132,10 @@ pub enum Command {
     SetClosed { object: u64, is_closed: bool },
     /// [`Answer::Done`]: ends the reservation that a copy of this store made at a peer, on the word that the copy has gone.
     ReleasePeer { peer: KernelId },
+    /// [`Answer::Done`].
+    PinUrl { id: UrlId },
+    /// [`Answer::Done`]: ends the suspension of URLs that follows a restore with no whole list of revocations.
+    KeepUrls,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -214,6 +218,9 @@ pub struct Status {
     /// The vats whose modules carry an SDK with known bugs.
     #[serde(default)]
     pub to_rebuild: Vec<String>,
+    /// Clients are refused until [`Command::KeepUrls`].
+    #[serde(default)]
+    pub are_urls_suspended: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

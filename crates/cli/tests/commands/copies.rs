@@ -495,6 +495,8 @@ async fn a_url_stays_revoked_after_a_restore_though_it_had_a_lease_or_its_revoca
             network.wipe(slot).unwrap();
             at.ok(format_args!("restore {:?} --yes", file(backup))).await;
             network.start_all().await.unwrap();
+            let is_whole = at.ok("url keep --yes").await == "No URL is suspended.";
+            assert_eq!(is_whole, is_listed || backup == "newer");
             at.refuses(format_args!("url pin {revoked}"), "UrlRevoked").await;
             at.ok(format_args!("url pin {live}")).await;
         }

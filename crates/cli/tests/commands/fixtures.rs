@@ -15,7 +15,7 @@ use vatkeep_node::{Key, Roster};
 use vatkeep_store::{RealDisk, Store};
 
 use crate::example::Example;
-use crate::harness::{World, committed, eventually, share_code};
+use crate::harness::{At, World, committed, eventually, share_code};
 use crate::network_file::entry;
 
 /// Each release's archive of that story.
@@ -106,6 +106,12 @@ async fn await_confirmation(world: &World) {
     }
 }
 
+/// No stored list of revocations is known to be whole.
+async fn keep_urls(network: &Network, kernel: usize) {
+    let leader = At(network.dir(network.ready(kernel).await.unwrap()));
+    leader.until("url keep --yes", "Clients are served again").await;
+}
+
 async fn upgrade(world: &World, kernel: usize, vat: &str) {
     let leader = world.network.ready(kernel).await.unwrap();
     world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
@@ -193,6 +199,9 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
         let (mut world, _scratch) = unpack_as_a_copy(&archive, copies);
         world.network.start_all().await.unwrap();
         await_confirmation(&world).await;
+        for kernel in 0..world.network.kernels() {
+            keep_urls(&world.network, kernel).await;
+        }
         if is_before(&archive, "0.6") {
             put_right_by_hand(&mut world, &archive).await;
             world.insist("new", 140).await;
@@ -333,6 +342,7 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         world.at(1).ok("incarnation new --yes").await;
         world.network.start_all().await.unwrap();
         let leader = world.at(world.network.ready(1).await.unwrap());
+        keep_urls(&world.network, 1).await;
         let checked = leader.run("check").await;
         let name = archive.file_name().unwrap().to_str().unwrap();
         let is_old_code = is_before(&archive, "0.6");

@@ -87,6 +87,14 @@ impl At {
         self.until(format_args!("call {vat} recovery"), r#""waits_for":[]"#).await;
     }
 
+    /// Restores from an archive of whose end the directory knows nothing, to the point that the refusal names.
+    pub async fn restore_unknown_end(&self) {
+        let line = "restore --archive --new-incarnation --yes";
+        let refusal = self.run(line).await.err;
+        let (_, time) = refusal.rsplit_once("--at ").unwrap_or_else(|| panic!("{refusal}"));
+        self.ok(format_args!("{line} --at {time}")).await;
+    }
+
     /// The layout that earlier releases allowed.
     pub async fn enrol_beside(&self, vat: &str) {
         let (directory, key) =

@@ -446,6 +446,8 @@ async fn restore_from_before_a_lapse(is_withdrawn: bool) {
 
     if is_withdrawn {
         bank.refuses(format_args!("url pin {reader}"), "UnknownUrl").await;
+    } else {
+        bank.ok("url keep --yes").await;
     }
     assert_eq!(bank.ok(format_args!("call {reader} summary --key first")).await, outcome.trim());
 }

@@ -40,6 +40,94 @@ async fn until_listed(at: &At, text: &str) {
     eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
 }
 
+/// What a client with no patience is told, at this copy.
+async fn answer(at: &At, url: &str) -> String {
+    let address = vatkeep_node::Dir::new(&at.0).config().unwrap().client_url();
+    let token = url.rsplit('/').next().unwrap();
+    let ran = at.run(format_args!("call {address}/v1/refs/{token} address --read --timeout 2")).await;
+    if ran.code == Some(0) || ran.err.contains("NoSuchMethod") { "served".into() } else { ran.err }
+}
+
+async fn assert_suspended(at: &At, url: &str) {
+    let told = answer(at, url).await;
+    assert!(told.contains("vatkeep url keep"), "{told}");
+    assert!(at.run("check").await.out.contains("URLs are suspended"));
+}
+
+#[tokio::test]
+async fn a_restore_suspends_urls_unless_their_own_list_is_whole() {
+    for fate in ["kept", "lost", "an old copy", "written by 0.7", "written by 0.6"] {
+        let mut shop = Workshop::new();
+        let (network, at, _) = create(&mut shop).await;
+        let (kept, revoked) = (reader(&at, "ledger").await, reader(&at, "ledger").await);
+        at.ok("backup saved").await;
+        let (list, copy) = (at.0.join("urls.revoked"), at.0.join("copy"));
+        fs::copy(&list, &copy).unwrap();
+        at.ok(format_args!("url revoke {revoked} --yes")).await;
+        network.kill(network.slots()[0]);
+        let earlier = fs::read_to_string(&copy).unwrap();
+        match fate {
+            "kept" => Ok(()),
+            "lost" => fs::remove_file(&list),
+            "an old copy" => fs::rename(&copy, &list),
+            "written by 0.7" => fs::write(&list, earlier + "\n{\"listed\":7}"),
+            _ => fs::write(&list, ""),
+        }
+        .unwrap();
+        restore(&network, &at, "saved").await;
+        if fate != "kept" {
+            assert_suspended(&at, &revoked).await;
+            at.ok("stop").await;
+            network.start_all().await.unwrap();
+            assert_suspended(&at, &revoked).await;
+            at.ok(format_args!("url revoke {} --yes", id(&revoked))).await;
+            at.refuses("url keep", "--yes").await;
+            at.ok("url keep --yes").await;
+        }
+        assert!(answer(&at, &revoked).await.contains("UrlRevoked"), "{fate}");
+        assert_eq!(answer(&at, &kept).await, "served", "{fate}");
+        assert_eq!(at.ok("url keep").await, "No URL is suspended.");
+
+        // The loss does not reach a later backup, and stays with the earlier one.
+        at.ok("backup later").await;
+        restore(&network, &at, "later").await;
+        assert_eq!(answer(&at, &kept).await, "served", "{fate}");
+        restore(&network, &at, "saved").await;
+        assert_eq!(answer(&at, &kept).await == "served", fate == "kept", "{fate}");
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_is_not_confirmed_until_a_restore_would_know_of_it() {
+    let mut shop = Workshop::new();
+    let (_network, at, _) = create(&mut shop).await;
+    let revoked = reader(&at, "ledger").await;
+    until_listed(&at, "listed").await;
+    let files = ["urls.revoked", "urls.unlisted"].map(|name| at.0.join(name));
+    fs::remove_file(&files[0]).unwrap();
+    files.iter().for_each(|file| fs::create_dir(file).unwrap());
+    assert_ne!(at.run(format_args!("url revoke {revoked} --yes --timeout 2")).await.code, Some(0));
+    files.iter().for_each(|file| fs::remove_dir(file).unwrap());
+    at.ok(format_args!("url revoke {revoked} --yes")).await;
+    assert!(fs::read_to_string(&files[0]).unwrap().contains(&id(&revoked)) || files[1].exists());
+}
+
+#[tokio::test]
+#[should_panic = "the revoked URL works"]
+async fn known_issue_a_list_that_goes_back_in_its_own_file_looks_whole() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let revoked = reader(&at, "ledger").await;
+    at.ok("backup saved").await;
+    let list = at.0.join("urls.revoked");
+    let image = fs::read(&list).unwrap();
+    at.ok(format_args!("url revoke {revoked} --yes")).await;
+    at.ok("stop").await;
+    fs::write(&list, image).unwrap();
+    restore(&network, &at, "saved").await;
+    assert_ne!(answer(&at, &revoked).await, "served", "the revoked URL works");
+}
+
 #[tokio::test]
 async fn an_unfinished_demotion_is_finished_after_a_restore_and_only_once() {
     for is_list_lost in [false, true] {
@@ -57,6 +145,9 @@ async fn an_unfinished_demotion_is_finished_after_a_restore_and_only_once() {
         }
         restore(&network, &at, "saved").await;
         at.ok(format_args!("{demote} --yes")).await;
+        if is_list_lost {
+            at.ok("url keep --yes").await;
+        }
         at.refuses(format_args!("call {root} summary"), "UrlRevoked").await;
 
         until_listed(&at, "listed").await;
@@ -70,21 +161,15 @@ async fn an_unfinished_demotion_is_finished_after_a_restore_and_only_once() {
 
 #[tokio::test]
 async fn a_restored_copy_heeds_what_only_the_others_list_before_it_serves() {
-    restore_at_a_copy_that_was_away(false, false).await;
+    restore_at_a_copy_that_was_away(false).await;
 }
 
 #[tokio::test]
-async fn a_restored_copy_that_served_alone_heeds_what_the_others_list_once_they_come() {
-    restore_at_a_copy_that_was_away(true, false).await;
+async fn a_restored_copy_that_serves_alone_suspends_urls_and_heeds_what_the_others_list_once_they_come() {
+    restore_at_a_copy_that_was_away(true).await;
 }
 
-#[tokio::test]
-#[should_panic = "the revoked URL works"]
-async fn known_issue_a_url_works_while_the_only_copies_that_list_its_revocation_are_away() {
-    restore_at_a_copy_that_was_away(true, true).await;
-}
-
-async fn restore_at_a_copy_that_was_away(serves_alone: bool, is_asked_early: bool) {
+async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
     network.start_all().await.unwrap();
     let leader = network.ready(0).await.unwrap();
@@ -107,17 +192,14 @@ async fn restore_at_a_copy_that_was_away(serves_alone: bool, is_asked_early: boo
             at.run("vat list").await.code == Some(0)
         })
         .await;
-    }
-    if is_asked_early {
-        // The whole URL names a copy that is away.
-        let token = root.rsplit('/').next().unwrap();
-        assert_ne!(at.run(format_args!("url pin {token}")).await.code, Some(0), "the revoked URL works");
+        assert_suspended(&at, &root).await;
     }
     network.slots().into_iter().filter(|it| *it != away).for_each(|it| network.start(it).unwrap());
     network.ready(0).await.unwrap();
     if serves_alone {
-        eventually_within(30, async || at.run(&pin).await.err.contains("UrlRevoked")).await;
+        at.until("url list", "revoked").await;
     }
+    assert_eq!(at.ok("url keep --yes").await != "No URL is suspended.", serves_alone);
     at.refuses(pin, "UrlRevoked").await;
 }
 
@@ -149,6 +231,7 @@ async fn a_revocation_that_could_not_be_listed_is_listed_later_even_after_a_cras
         }
         until_listed(&at, "url:").await;
         restore(&network, &at, "saved").await;
+        at.ok("url keep --yes").await;
         at.refuses(format_args!("url pin {revoked}"), "UrlRevoked").await;
         at.ok(format_args!("url pin {kept}")).await;
     }
@@ -206,6 +289,7 @@ async fn a_promotion_takes_nothing_back_after_a_restore_whose_record_shows_no_lo
         fs::remove_file(at.0.join("urls.revoked")).ok();
         restore(&network, &at, backup).await;
         at.ok(format_args!("operator add otto {key} --role operator")).await;
+        at.ok("url keep --yes").await;
         at.ok(format_args!("call {root} summary")).await;
         if backup == "before" {
             at.ok("backup after").await;
@@ -270,8 +354,7 @@ async fn a_withdrawal_follows_what_was_made_through_urls_that_have_lapsed() {
 }
 
 #[tokio::test]
-#[should_panic = "the revoked URL works"]
-async fn known_issue_a_revocation_is_lost_with_its_store_before_it_could_be_listed() {
+async fn a_restore_suspends_urls_if_a_revocation_was_lost_before_it_could_be_listed() {
     let mut shop = Workshop::new();
     let (network, at, _) = create(&mut shop).await;
     let revoked = reader(&at, "ledger").await;
@@ -283,14 +366,19 @@ async fn known_issue_a_revocation_is_lost_with_its_store_before_it_could_be_list
     network.kill(network.slots()[0]);
     fs::remove_dir(&list).and_then(|()| fs::rename(&aside, &list)).unwrap();
     restore(&network, &at, "saved").await;
-    assert_ne!(at.run(format_args!("url pin {revoked}")).await.code, Some(0), "the revoked URL works");
+    assert_suspended(&at, &revoked).await;
+    eventually_within(20, async || !at.0.join("urls.unlisted").exists()).await;
+    restore(&network, &at, "saved").await;
+    assert_suspended(&at, &revoked).await;
 }
 
 #[tokio::test]
-#[should_panic = "it has a lease again"]
-async fn known_issue_a_restore_undoes_a_pin_of_0_6() {
+async fn no_lease_ends_after_a_restore_that_may_have_undone_a_pin_of_0_6() {
     let mut shop = Workshop::new();
     let (network, at, _) = create(&mut shop).await;
+    at.ok("stop").await;
+    configure(&at, |config| config.limits.lease_ms = 4000);
+    network.start_all().await.unwrap();
     let pinned = reader(&at, "ledger").await;
     at.ok("backup saved").await;
     at.ok(format_args!("url pin {pinned}")).await;
@@ -300,5 +388,8 @@ async fn known_issue_a_restore_undoes_a_pin_of_0_6() {
     network.start_all().await.unwrap();
     until_listed(&at, "listed").await;
     restore(&network, &at, "saved").await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    at.ok("url keep --pin --yes").await;
+    assert_eq!(answer(&at, &pinned).await, "served");
     assert!(at.rows("url list").await.iter().all(|row| row["lease_s"].is_null()), "it has a lease again");
 }

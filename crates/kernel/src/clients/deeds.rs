@@ -36,6 +36,10 @@ impl Deeds {
         !self.operators_calls.is_empty() && self.operators_calls.remove(&promise).is_some()
     }
 
+    pub fn is_operators(&self, id: RequestId) -> bool {
+        self.operators.contains_key(&id)
+    }
+
     #[inline]
     pub fn take_operator(&mut self, id: RequestId) -> Option<String> {
         if self.operators.is_empty() { None } else { self.operators.remove(&id) }

@@ -74,6 +74,10 @@ impl ClientPart {
         self.clients.deeds.watched.extend(calls);
     }
 
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.clients.are_urls_suspended = is_suspended;
+    }
+
     /// The client has gone. Its call carries on.
     pub fn cancel(&mut self, id: RequestId) {
         self.clients.waiters.close(id);
@@ -112,6 +116,8 @@ pub(crate) struct Clients {
     deeds: deeds::Deeds,
     /// Whether [`sources`] has any rows.
     is_any_shown: bool,
+    /// See [`crate::Kernel::suspend_urls`].
+    pub are_urls_suspended: bool,
 
     filling: keys::Filling,
     pins: keys::Pins,
@@ -171,7 +177,7 @@ pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
 impl ClientStep<'_> {
     pub fn request(&mut self, stream: crate::StreamId, id: RequestId, request: Request) {
         self.clients.waiters.open(id, &request);
-        match self.past.unavailable() {
+        match self.past.unavailable().or_else(|| self.suspension(id, &request)) {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
             None => self.fetch_and_queue(stream, id, request),
         }

@@ -8,7 +8,7 @@ use vatkeep_wire::Token;
 
 use super::ClientStep;
 use crate::{
-    Refusal, Reply,
+    Refusal, Reply, Request, RequestId, URLS_SUSPENDED,
     admin::UrlId,
     graph::By,
     state::{ObjectId, Slot, Timer, Url},
@@ -63,6 +63,26 @@ impl ClientStep<'_> {
         let remembered_ms = self.limits.lease_ms.max(self.limits.outcome_retention_ms);
         let lease = self.expire_after(remembered_ms, Timer::Lease(token));
         self.db.urls.put(token, Url { target: None, lease: Some(lease) });
+    }
+
+    /// A holder may always give its URL up.
+    #[inline]
+    pub(super) fn suspension(&self, id: RequestId, request: &Request) -> Option<Refusal> {
+        let is_refused = self.clients.are_urls_suspended
+            && !self.clients.deeds.is_operators(id)
+            && !matches!(request, Request::Revoke(_));
+        is_refused.then(|| Refusal::Unavailable(URLS_SUSPENDED.into()))
+    }
+
+    /// A suspended URL gets another lease, since it may have been pinned.
+    pub(crate) fn lease_is_due(&mut self, token: Token) {
+        match self.url(token) {
+            Ok(target) if self.clients.are_urls_suspended => {
+                let lease = self.expire_after(self.limits.lease_ms, Timer::Lease(token));
+                self.db.urls.put(token, Url { target: Some(target), lease: Some(lease) });
+            }
+            _ => self.end_lease(token),
+        }
     }
 
     pub(crate) fn end_lease(&mut self, token: Token) {

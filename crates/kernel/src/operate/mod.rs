@@ -15,6 +15,7 @@ mod routine;
 
 mod status;
 mod survey;
+mod suspension;
 mod urls;
 mod walk;
 
@@ -24,6 +25,7 @@ pub(crate) use old_code::STOPPED_ADVICE;
 pub(crate) use record::{Deed, describe_arguments, describe_call};
 pub(crate) use routine::Routines;
 use std::rc::Rc;
+pub use suspension::URLS_SUSPENDED;
 pub use urls::UrlNews;
 
 use vatkeep_abi::{Code, Effect};
@@ -264,13 +266,21 @@ impl Kernel {
                 Answer::Url(self.revoked_root_url(vat).filter(|_| for_key).unwrap_or(url))
             }
             Command::RevokeUrl { id } => {
-                let Some(token) = self.survey().find_url(id) else {
-                    return refuse(format!("no URL has the ID {id}; see `vatkeep url list`"));
-                };
+                let token = self.url_with_id(id)?;
                 // It fails only if that has been done.
                 if self.with_clients(|clients| clients.revoke_url(token)).is_ok() {
                     self.record_action(format!("revoke {id}"));
                 }
+                Answer::Done
+            }
+            Command::PinUrl { id } => {
+                let token = self.url_with_id(id)?;
+                self.with_clients(|clients| clients.pin(token))?;
+                self.record_action(format!("pin {id}"));
+                Answer::Done
+            }
+            Command::KeepUrls => {
+                self.keep_urls();
                 Answer::Done
             }
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
@@ -365,7 +375,7 @@ impl Kernel {
                 _ = self.survey().pair_db.rows().dead_letters.get(&through)
             }
             Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
-            Command::RevokeUrl { id } => {
+            Command::RevokeUrl { id } | Command::PinUrl { id } => {
                 self.survey().find_url(id).inspect(|token| ClientStep::of(self).need_to_end_url(*token));
             }
             Command::Import { name } => {
@@ -420,7 +430,12 @@ impl Kernel {
         alarms.extend(self.operator.alarms_for_old_code(Past::new(&self.history), &self.vats));
         let (audit, is_stalled) = (AuditStep::of(self).describe_audit(), self.is_stalled());
         let to_rebuild = self.operator.vats_to_rebuild(&self.vats);
-        Status { to_rebuild, ..self.survey().status(drained_per_s, alarms, audit, is_stalled) }
+        let are_urls_suspended = self.are_urls_suspended();
+        Status {
+            to_rebuild,
+            are_urls_suspended,
+            ..self.survey().status(drained_per_s, alarms, audit, is_stalled)
+        }
     }
 
     pub fn peers(&mut self) -> Vec<PeerInfo> {

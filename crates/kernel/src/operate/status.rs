@@ -72,6 +72,7 @@ impl Survey<'_> {
             late: self.scheduler.is_late(),
             blocked: self.explain_waits(is_stalled),
             to_rebuild: Vec::new(),
+            are_urls_suspended: false,
         }
     }
 

@@ -7,9 +7,11 @@ use std::{
 
 use vatkeep_wire::Token;
 
-use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, survey::Survey};
+use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, refuse, survey::Survey};
 use crate::{
-    admin::{CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo},
+    admin::{
+        AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
+    },
     state::{Kind, Slot, Url},
 };
 
@@ -38,6 +40,11 @@ impl crate::Kernel {
     /// Since the last call.
     pub fn take_url_news(&self) -> UrlNews {
         self.clients.url_news.take()
+    }
+
+    pub(super) fn url_with_id(&mut self, id: UrlId) -> Result<Token, AdminError> {
+        let found = self.survey().find_url(id);
+        found.map_or_else(|| refuse(format!("no URL has the ID {id}; see `vatkeep url list`")), Ok)
     }
 
     pub(super) fn note_any_urls(&mut self, what: &str) {

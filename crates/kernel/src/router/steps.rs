@@ -174,7 +174,7 @@ impl Kernel {
                 Timer::Alarm(key) => self.with_vats(|vats| vats.alarm_is_due(key)),
                 Timer::GroupEnd(vat, object) => self.with_vats(|vats| vats.retry_wake_up(vat, object)),
                 Timer::Release(promise) => self.graph.release(promise, By::Root),
-                Timer::Lease(token) => ClientStep::of(self).end_lease(token),
+                Timer::Lease(token) => ClientStep::of(self).lease_is_due(token),
                 Timer::Kept(expired) => ClientStep::of(self).forget_outcomes(expired),
                 Timer::Outcome(key) => ClientStep::of(self).forget_old_outcome(&key),
                 Timer::Outcomes(keys) => {

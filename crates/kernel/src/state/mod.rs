@@ -328,7 +328,8 @@ tables! {
     /// What the module of each root lists as routine. Past all roots, who made each recorded call that is open.
     76 routines: ObjectId => String, ordered false;
     /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given; at 2, what the
-    /// record of actions has of the node's files. The kernel reads inside none.
+    /// record of actions has of the node's files. The kernel reads inside none of those. At 3, the closed references; at 4,
+    /// a row while URLs are suspended.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;

@@ -7,13 +7,16 @@ use std::{
 
 use anyhow::Result;
 use tokio::{sync::oneshot, time::sleep};
-use vatkeep_api::operators::{Pass, Role};
+use vatkeep_api::{
+    admin::{AdminAnswer, AdminRequest},
+    operators::{Pass, Role},
+};
 use vatkeep_kernel::{
     Closing, Kernel, ReferenceId,
     admin::{Command, LOWERED, UNLISTED, UrlId},
 };
 
-use super::{FILE, Line, RETRY_EVERY, encode, for_each};
+use super::{ASK_EVERY, Coverage, FILE, Line, RETRY_EVERY, encode, for_each};
 use crate::{
     Dir, Passes,
     mailbox::{Input, KernelInput},
@@ -53,7 +56,9 @@ impl Memory {
             | Line::Live { .. }
             | Line::Listed(_)
             | Line::Unheard(_)
-            | Line::Heard(_) => {}
+            | Line::Heard(_)
+            | Line::Led { .. }
+            | Line::Holed(_) => {}
         })?;
         Ok(memory)
     }
@@ -89,14 +94,22 @@ fn unheard(dir: &Dir) -> Result<BTreeSet<u64>> {
 }
 
 impl Shared {
-    /// Call it at the boot of a restored store, before any request. This blocks.
-    pub fn recall_revocations(self: &Arc<Self>, kernel: &mut Kernel) -> Result<()> {
-        let ((boot, history), others) = (kernel.branches(), self.other_copies());
+    /// Call it at the boot of a restored store, before any request. This blocks. Gives the boots whose lists it lacks.
+    pub fn recall_revocations(self: &Arc<Self>, kernel: &mut Kernel) -> Result<Vec<u64>> {
+        let (boot, history) = kernel.branches();
         let (branch, position) = history.last().copied().unwrap_or_default();
-        if !history.is_empty()
-            && self.side.block_on(self.fetch_from_each(others.clone())).len() < others.len()
-        {
+        let others = if history.is_empty() { Vec::new() } else { self.other_copies() };
+        let heard = self.side.block_on(self.fetch_from_each(others.clone()));
+        let read = self.side.block_on(self.whole_lists(&heard));
+        let own_boots = Vec::from_iter(history.iter().map(|&(its, _)| its));
+        let unlisted = Coverage::read(&self.dir)?.unlisted(&own_boots, &read);
+        if heard.len() < others.len() {
             self.save_revocations(encode([Line::Unheard(boot)]).as_bytes());
+            kernel.suspend_urls(&format!("another copy's {FILE} could not be read"));
+        } else if !unlisted.is_empty() {
+            kernel.suspend_urls(&format!(
+                "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
+            ));
         }
         let (mut later, mut is_kept) = (BTreeSet::new(), false);
         for_each(&self.dir, |line| match line {
@@ -123,7 +136,19 @@ impl Shared {
             }
         }
         memory.tell(kernel);
-        Ok(())
+        Ok(unlisted)
+    }
+
+    /// The IDs of this copy's list and of those copies', but for any that may lack a line.
+    async fn whole_lists(self: &Arc<Self>, copies: &[u64]) -> BTreeSet<String> {
+        let mut ids = BTreeSet::from_iter(self.revocations_id().await);
+        for &copy in copies {
+            let answer = self.clone().ask_copy(copy, AdminRequest::RevocationsId, ASK_EVERY).await;
+            if let Some(AdminAnswer::Line(id)) = answer {
+                ids.insert(id);
+            }
+        }
+        ids
     }
 
     /// If a restored store booted without them, tells it what each lists as soon as that can be read.

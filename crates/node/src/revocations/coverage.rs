@@ -1,0 +1,87 @@
+//! Whether the lists that a restored store can read have all that happened to its URLs since its backup.
+//!
+//! A boot confirms nothing until its own copy's list has its [`Line::Led`], and each later line that is due. So that one
+//! file is whole for that boot, and no copy of the file is known to be. The lists are whole if the files of the backup's
+//! boot, and of every boot that the store has not accounted for, are among them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    os::unix::fs::MetadataExt,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Result, ensure};
+
+use super::{FILE, Line, UNLISTED, for_each};
+use crate::{Dir, files};
+
+/// Differs for each copy of the file, which it makes if there is none.
+pub(super) fn list_id(dir: &Dir) -> Result<String> {
+    let file = File::options().append(true).create(true).open(dir.path().join(FILE))?;
+    let metadata = file.metadata()?;
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{}.{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// Fails if the file may lack a line.
+pub(super) fn whole_list_id(dir: &Dir) -> Result<String> {
+    ensure!(!files::exists(&dir.path().join(UNLISTED))?, "{FILE} may lack a line");
+    list_id(dir)
+}
+
+/// What the lines say of boots.
+#[derive(Default)]
+pub(super) struct Coverage {
+    /// Every boot that is named. One of an earlier release has no list.
+    lists: BTreeMap<u64, Option<String>>,
+    /// Those whose lists lack lines.
+    holed: BTreeSet<u64>,
+    /// By the boot of a restored store, those whose loss it has dealt with.
+    settled: BTreeMap<u64, Vec<u64>>,
+}
+
+impl Coverage {
+    pub fn read(dir: &Dir) -> Result<Self> {
+        let mut coverage = Self::default();
+        for_each(dir, |line| coverage.take(line))?;
+        Ok(coverage)
+    }
+
+    fn take(&mut self, line: Line) {
+        match line {
+            Line::Led { boot, list, settles } => {
+                self.lists.insert(boot, list);
+                self.settled.insert(boot, settles);
+            }
+            Line::Holed(boots) => self.holed.extend(boots),
+            Line::Listed(boot) => _ = self.lists.entry(boot).or_default(),
+            Line::Follows { ends, .. } => {
+                for (boot, _) in ends {
+                    self.lists.entry(boot).or_default();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn boots_listed_in(&self, list: &str) -> Vec<u64> {
+        let listed = self.lists.iter().filter(|(_, its)| its.as_deref() == Some(list));
+        listed.map(|(boot, _)| *boot).collect()
+    }
+
+    /// The boots that may have done something that neither the store nor the lists that were `read` have. `history` is
+    /// the store's own boots, in order.
+    pub fn unlisted(&self, history: &[u64], read: &BTreeSet<String>) -> Vec<u64> {
+        let Some((&last, earlier)) = history.split_last() else { return Vec::new() };
+        let mut boots = BTreeSet::from_iter(self.lists.keys().copied());
+        let settled = history.iter().filter_map(|boot| self.settled.get(boot)).flatten();
+        for boot in earlier.iter().chain(settled) {
+            boots.remove(boot);
+        }
+        boots.insert(last);
+        let is_read = |boot: &u64| matches!(self.lists.get(boot), Some(Some(list)) if read.contains(list));
+        boots.retain(|boot| self.holed.contains(boot) || !is_read(boot));
+        boots.into_iter().collect()
+    }
+}
