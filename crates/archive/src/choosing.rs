@@ -5,6 +5,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use crate::{
     Archive, Point, StreamId, Time,
     bucket::Fault,
+    end::Doubt,
     layout::{Head, Horizon, Moment, Start},
     points::Search,
 };
@@ -16,8 +17,6 @@ struct Candidate {
     number: u64,
     head: Head,
     moment: Moment,
-    /// The date of the stream's next point, if more entries follow.
-    goes_on_at: Option<Time>,
     /// What is wrong with the next piece, if that may hold a nearer point.
     fault: Option<Fault>,
 }
@@ -29,6 +28,19 @@ struct Later {
     moment: Moment,
     /// If it was dated after a lull, when that began. The next leader may have confirmed it at any time since.
     lull: Option<Time>,
+    /// It begins a stream, and so may be the work of the leader before. Or 0.6 dated it, which noted no lulls.
+    may_be_far_older: bool,
+}
+
+impl Later {
+    fn follows(&self, point: &Candidate) -> bool {
+        self.stream == point.stream || self.stream > point.stream && self.moment.index > point.moment.index
+    }
+
+    /// Whether it may have been confirmed by then, other than within the usual gap between points.
+    fn may_be_before(&self, time: Time) -> bool {
+        self.may_be_far_older || self.lull.is_some_and(|since| since < time)
+    }
 }
 
 fn unusable(fault: Fault) -> anyhow::Error {
@@ -101,13 +113,20 @@ impl Archive {
             time >= horizon.at || !horizon.has_passed(&chosen.head),
             "its points of that time may have gone"
         );
-        if only.is_none()
-            && chosen.goes_on_at.is_none()
-            && !later.iter().any(|it| it.stream > chosen.stream && it.moment.index > chosen.moment.index)
-            && chosen.moment.at < time
-            && let Some(fault) = self.lost_end()?
-        {
-            bail!("it has lost its end, since {fault}; for what is left, give --stream {}", chosen.stream);
+        let next = later.iter().filter(|it| it.follows(chosen)).min_by_key(|it| it.moment.at);
+        if next.is_none() && chosen.moment.at < time {
+            match self.doubt_of_end()? {
+                Some(lost @ Doubt::Lost(_)) if only.is_none() => {
+                    bail!("{lost}; for what is left, give --stream {}", chosen.stream)
+                }
+                Some(unknown @ Doubt::Unknown) => {
+                    bail!(
+                        "{unknown}. If the kernel did nothing later, or you accept its loss, give --at {}",
+                        chosen.moment.at
+                    )
+                }
+                _ => {}
+            }
         }
         let is_unfinished = |it: &&Candidate| it.head.base.is_none() && it.stream > chosen.stream;
         Ok(Point {
@@ -116,6 +135,9 @@ impl Archive {
             first_incarnation: all.iter().map(|it| it.start.incarnation).fold(u64::MAX, u64::min),
             at: chosen.moment.at,
             unfinished: all.iter().rfind(is_unfinished).map(|it| it.moment.at),
+            may_lack_until: next
+                .filter(|it| it.may_be_before(time) && chosen.moment.at < time)
+                .map(|it| it.moment.at),
             index: chosen.moment.index,
             base: chosen.head.base.clone().expect("it is whole"),
         })
@@ -128,7 +150,7 @@ impl Archive {
                 let index = start.lineage.last_start().max(start.after + 1);
                 let (moment, lull) =
                     (Moment { at: start.began, index }, start.lulls.get(&start.began).copied());
-                return Ok((None, Some(Later { stream, moment, start, lull })));
+                return Ok((None, Some(Later { stream, moment, start, lull, may_be_far_older: true })));
             }
             start => start,
         };
@@ -148,9 +170,9 @@ impl Archive {
                 start: start.clone(),
                 moment: Moment { at, index: moment.index + 1 },
                 lull: head.lulls.get(&at).copied(),
+                may_be_far_older: head.age == 0,
             });
-        let goes_on_at = later.as_ref().map(|it| it.moment.at);
-        Ok((Some(Candidate { stream, start, number, head, moment, goes_on_at, fault }), later))
+        Ok((Some(Candidate { stream, start, number, head, moment, fault }), later))
     }
 }
 

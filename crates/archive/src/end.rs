@@ -2,7 +2,7 @@
 //! objects looks just like one that never had them, so only something outside it can tell.
 
 use std::{
-    fs,
+    fmt, fs,
     io::ErrorKind,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -20,6 +20,24 @@ pub(crate) struct End {
     pub incarnation: u64,
     pub index: u64,
     pub age: u64,
+}
+
+/// Why the archive may lack its newest objects.
+pub(crate) enum Doubt {
+    Lost(Fault),
+    /// There is no note of this archive.
+    Unknown,
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Lost(fault) => write!(f, "it has lost its end, since {fault}"),
+            Self::Unknown => {
+                write!(f, "it may have lost its newest objects, since no archive.end here names its last")
+            }
+        }
+    }
 }
 
 /// Saves a [`crate::Report::end`]. It is not synced, which would slow the store. One that is old or lost only claims less.
@@ -54,11 +72,12 @@ impl Archive {
         Ok(postcard::from_bytes(&bytes).ok())
     }
 
-    /// The noted piece, if it is missing and no stream has made up for it.
-    pub(crate) fn lost_end(&self) -> Result<Option<Fault>> {
-        let Some((label, end)) = self.noted_end()? else { return Ok(None) };
+    /// `None` if the noted piece is there, or some stream has made up for it.
+    pub(crate) fn doubt_of_end(&self) -> Result<Option<Doubt>> {
+        let noted = self.noted_end()?.filter(|(label, _)| *label == self.label.random);
+        let Some((_, end)) = noted else { return Ok(Some(Doubt::Unknown)) };
         let name = Name::Log(end.stream, end.number);
-        if label != self.label.random || self.written_at(name)?.is_some() || end.age < self.horizon()?.age {
+        if self.written_at(name)?.is_some() || end.age < self.horizon()?.age {
             return Ok(None);
         }
         let reaches = self.of_each(self.streams()?, |archive, stream| {
@@ -67,6 +86,6 @@ impl Archive {
             Ok(start.zip(last).map(|(start, (_, head))| (start.incarnation, head.last().index)))
         })?;
         let is_made_up = reaches.into_iter().flatten().any(|reach| reach >= (end.incarnation, end.index));
-        Ok((!is_made_up).then_some(Fault::Missing(name)))
+        Ok((!is_made_up).then_some(Doubt::Lost(Fault::Missing(name))))
     }
 }

@@ -17,7 +17,10 @@ mod shipper;
 #[cfg(test)]
 mod tests;
 
-use std::{fmt, time::SystemTime};
+use std::{
+    fmt,
+    time::{Duration, SystemTime},
+};
 
 pub use bucket::Archive;
 pub use end::save_end;
@@ -26,6 +29,9 @@ pub use place::{Credentials, Key, Place, S3};
 pub use points::{Point, Stretch};
 use serde::{Deserialize, Serialize};
 pub use shipper::{Report, Shipper, Shipping, Tuning};
+
+/// The most confirmed work that an archive is promised to lack.
+pub const MOST_LAG: Duration = Duration::from_secs(2);
 
 /// Milliseconds since 1970, by the clock of the copy that led.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Default, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use crate::{
-    Archive, StreamId, Time,
+    Archive, MOST_LAG, StreamId, Time,
     bucket::{Fault, Fetched, READ_AT_ONCE, in_order},
     layout::{Base, Head, Name, Piece, STREAMS, Start},
 };
@@ -18,6 +18,8 @@ pub struct Point {
     pub at: Time,
     /// The kernel is known to have run until this later time, but had not finished sending its rows.
     pub unfinished: Option<Time>,
+    /// The next point, if work that was confirmed before the time asked for may be dated that late.
+    pub may_lack_until: Option<Time>,
     pub(crate) index: u64,
     pub(crate) base: Base,
 }
@@ -47,6 +49,11 @@ pub(crate) struct Search {
 }
 
 impl Point {
+    /// Whether it lacks work from before `time`, given that the archive once lacked all since then.
+    pub fn lacks(&self, since: Time, time: Time) -> bool {
+        since < time && self.at.0 < since.0 + MOST_LAG.as_millis() as u64
+    }
+
     /// What a restore reads, and reports as its progress.
     pub fn bytes(&self) -> u64 {
         self.base.rows.bytes + self.base.log.bytes

@@ -11,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use crate::{
     Archive, StreamId, Time,
     bucket::Fault,
+    end::Doubt,
     layout::{Head, Horizon, Name, STREAMS},
     points::Search,
 };
@@ -56,10 +57,9 @@ impl Head {
 impl Archive {
     /// Reads every object that any point needs, and returns how many. `progress` is told how many of how many.
     pub fn verify(&self, progress: &dyn Fn(u64, u64)) -> Result<u64> {
-        if let Some(fault) = self.lost_end()? {
-            bail!(
-                "it has lost its end, since {fault}. Within a minute, a running kernel sends its rows again."
-            );
+        let doubt = self.doubt_of_end()?;
+        if let Some(lost @ Doubt::Lost(_)) = doubt {
+            bail!("{lost}. Within a minute, a running kernel sends its rows again.");
         }
         let needed_now =
             || self.horizon().and_then(|horizon| Ok(needed(&self.remainders(horizon)?, horizon)));
@@ -86,6 +86,9 @@ impl Archive {
                 faults.len(),
                 needed.len()
             );
+        }
+        if let Some(unknown) = doubt {
+            bail!("all that it has can be read, but {unknown}. Verify it at a copy that is running.");
         }
         Ok(needed.len() as u64)
     }

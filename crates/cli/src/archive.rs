@@ -62,11 +62,8 @@ impl ArchiveVerb {
                 let progress = |done, all| bar.update(|bar| _ = (bar.set_len(all), bar.set_pos(done)));
                 let (objects, until) = using(operator, |archive| {
                     let whole = archive.stretches()?.into_iter().rfind(|stretch| stretch.bytes.is_some());
-                    let until = whole.map(|stretch| stretch.until);
-                    Ok((
-                        archive.verify(&progress)?,
-                        until.context("the kernel has not finished sending its rows there")?,
-                    ))
+                    let whole = whole.context("the kernel has not finished sending its rows there")?;
+                    Ok((archive.verify(&progress)?, whole.until))
                 })?;
                 drop(bar);
                 output.either(

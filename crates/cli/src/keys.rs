@@ -104,7 +104,8 @@ impl KeyVerb {
             }
         };
         eprintln!(
-            "Copy the new key.pem off this machine, and run `vatkeep key saved`. No backup is made until then."
+            "Copy the new key.pem off this machine, and run `vatkeep key saved $(vatkeep governor show SAVED.pem)`\n\
+             with the file that you kept. No backup is made until then."
         );
         operator.output.either(&json!({ "key": next, "old": key }), next)
     }

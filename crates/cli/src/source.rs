@@ -74,6 +74,16 @@ impl Source {
         if let Some(later) = point.unfinished {
             eprintln!("The kernel ran until {later} at least, but had not finished sending its rows again.");
         }
+        if let Some(since) = operator.dir.archive_lacks_since()?.filter(|since| point.lacks(*since, time)) {
+            eprintln!(
+                "When this copy last ran, the archive lacked all the work since {since}, which is over 2 s."
+            );
+        }
+        if let Some(next) = point.may_lack_until {
+            eprintln!(
+                "Some work from before {time} may be only in the next point, since it was dated late: --at {next}."
+            );
+        }
         Ok(Box::new(move |disk, options| {
             let bar = bar(point.bytes(), FIGURES);
             archive.restore(&point, disk, options, &|bytes| bar.inc(bytes)).context(failure(&"the archive"))

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatkeep_archive::{Archive, Credentials, Key, Place, S3};
+use vatkeep_archive::{Archive, Credentials, Key, Place, S3, Time};
 
 use crate::{
     Dir,
@@ -15,6 +15,7 @@ use crate::{
 const KEY_FILE: &str = "archive.key";
 const CREDENTIALS_FILE: &str = "archive.credentials";
 pub(crate) const END_FILE: &str = "archive.end";
+const BEHIND_FILE: &str = "archive.behind";
 const UNSET_FILE: &str = "archive.unset";
 const DEFAULT_KEEP_DAYS: u32 = 7;
 
@@ -129,6 +130,22 @@ impl Dir {
     pub(crate) fn wants_archive(&self) -> Option<bool> {
         let has = |name| self.path().join(name).exists();
         if has(UNSET_FILE) { Some(false) } else { has(END_FILE).then_some(true) }
+    }
+
+    /// If the archive was further behind than is promised when this copy last sent to it.
+    pub fn archive_lacks_since(&self) -> Result<Option<Time>> {
+        let path = self.path().join(BEHIND_FILE);
+        let text = files::exists(&path)?.then(|| files::read_text(&path)).transpose()?;
+        Ok(text.and_then(|text| text.parse().ok()))
+    }
+
+    pub(crate) fn note_archive_lacks(&self, since: Option<Time>) -> Result<()> {
+        let path = self.path().join(BEHIND_FILE);
+        match since {
+            Some(since) => files::write_file(&path, since.to_string().as_bytes(), 0o600),
+            None if files::exists(&path)? => Ok(std::fs::remove_file(path)?),
+            None => Ok(()),
+        }
     }
 
     /// For another copy of this kernel.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use vatkeep_archive::{Report, Shipper, Shipping, Tuning};
+use vatkeep_archive::{MOST_LAG, Report, Shipper, Shipping, Time, Tuning};
 use vatkeep_engine::Engine;
 use vatkeep_gateway::Metrics;
 use vatkeep_store::{Lineage, Position, Store};
@@ -22,6 +22,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// Begins an errand that holds the note of the archive's end.
 pub(crate) const END_ERRAND: &[u8] = b"archive.end";
 const TELL_END_EVERY: Duration = Duration::from_millis(250);
+const NOTE_LAG_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) fn kept_log_bytes(config: &Config) -> u64 {
     if config.archive.is_some() { KEPT_LOG_BYTES } else { 0 }
@@ -109,6 +110,20 @@ impl Shared {
             let (Report { lag, end, .. }, copies) = (shipper.report(), lock(&self.figures).copies.upgrade());
             if let Some(copies) = copies.filter(|_| lag.is_some() && !end.is_empty()) {
                 copies.send_errand([END_ERRAND, &end].concat().into());
+            }
+        }
+    }
+
+    /// An archive that is far behind cannot say so itself, so this copy's directory does, for `restore`.
+    pub async fn keep_noting_the_archives_lag(self: Arc<Self>) -> Option<()> {
+        let shipper = self.archive.as_ref()?;
+        loop {
+            tokio::time::sleep(NOTE_LAG_EVERY).await;
+            let Some(lag) = shipper.report().lag else { continue };
+            let since = (lag > MOST_LAG).then(|| Time(Time::now().0.saturating_sub(lag.as_millis() as u64)));
+            let dir = self.dir.clone();
+            if let Err(error) = self.side.spawn_blocking(move || dir.note_archive_lacks(since)).await.ok()? {
+                tracing::debug!("{error:#}");
             }
         }
     }

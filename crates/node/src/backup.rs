@@ -35,7 +35,8 @@ const PART_BYTES: usize = 256 << 10;
 const FENCED: &str =
     "this store is fenced, so it lacks confirmed work; back up the newer one, or copy this one's files";
 pub(crate) const UNSAVED_KEY: &str = "no backup is made until the new key is saved, since only that will open it; at each \
-                                      copy that has a new key.pem, keep it off the machine, and run `vatkeep key saved`";
+                                      copy that has a new key.pem, keep it off the machine, and run \
+                                      `vatkeep key saved $(vatkeep governor show SAVED.pem)` with the file that you kept";
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A key that is about to replace the present one opens it too. No earlier one does. So none is made while one of

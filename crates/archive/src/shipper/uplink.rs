@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::tenure::{Job, Tenure};
 use crate::{
     Archive, StreamId, Time,
-    bucket::{Fault, Unanswered},
+    bucket::{Fault, READ_AT_ONCE, Unanswered, in_order},
     layout::{Head, Name},
 };
 
@@ -85,11 +85,13 @@ impl Uplink {
     fn look(&self, seen: &mut u64, prunes: bool) -> Result<()> {
         let (archive, last) = (self.archive.lock().clone(), self.last.lock().clone());
         let Some((last, head)) = last else { return Ok(()) };
-        let find = |_, number| {
-            let name = Name::Log(self.stream, number);
-            anyhow::Ok(archive.written_at(name)?.ok_or(Fault::Missing(name))?)
+        let (asked, stream) = (archive.clone(), self.stream);
+        let find = move |number| {
+            let name = Name::Log(stream, number);
+            anyhow::Ok(asked.written_at(name)?.ok_or(Fault::Missing(name))?)
         };
-        let looked = (*seen..=last).try_fold(Time(0), find).and_then(|at| {
+        let mut dates = in_order(*seen..=last, || READ_AT_ONCE, find);
+        let looked = dates.try_fold(Time(0), |_, date| date).and_then(|at| {
             *seen = last;
             let (own, keep) = (head.last().at, self.tenure.shared.tuning.keep.as_millis() as u64);
             // A date that is far ahead is wrong, and is no reason to keep an object until then.

@@ -144,13 +144,77 @@ fn an_archive_that_has_lost_its_end_neither_verifies_nor_restores_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken for whole")]
-fn known_issue_an_archive_that_has_lost_its_end_looks_whole_once_the_kernels_directory_is_lost_too() {
-    let site = Site::new();
-    site.boot(&SimDisk::new(1), 1).work(20).catch_up().work(5).stop();
-    let last = site.names().into_iter().rfind(|name| matches!(name, Name::Log(..))).unwrap();
-    [site.path(last), site.home.path().join("end")].iter().for_each(|path| fs::remove_file(path).unwrap());
-    assert!(site.archive.verify(&|_, _| {}).is_err(), "it was taken for whole");
+fn with_no_note_of_its_end_an_archive_is_not_taken_for_whole_and_is_restored_only_to_a_stated_time() {
+    for note in [None, Some(&[][..]), Some(&[0; 7][..])] {
+        let site = Site::new();
+        let mut kernel = site.boot(&SimDisk::new(1), 1);
+        let (early_rows, early) = (kernel.work(10).catch_up().rows.clone(), instant());
+        let rows = kernel.work(10).catch_up().rows.clone();
+        let whole = site.names();
+        kernel.work(5).stop();
+        let lost = site.names().into_iter().filter(|name| !whole.contains(name));
+        lost.for_each(|name| fs::remove_file(site.path(name)).unwrap());
+        let end = site.home.path().join("end");
+        note.map_or_else(|| fs::remove_file(&end), |note| fs::write(&end, note)).unwrap();
+
+        let error = site.archive.verify(&|_, _| {}).unwrap_err().to_string();
+        assert!(error.contains("may have lost its newest objects"), "{error}");
+        for (time, stream) in
+            [(Time::LATEST, None), (instant(), None), (Time::LATEST, Some(site.streams()[0]))]
+        {
+            let advice = site.restore(time, stream).err().unwrap();
+            site.assert_has(advice.rsplit_once("--at ").unwrap().1.parse().unwrap(), stream, &rows);
+        }
+        site.assert_has(early, None, &early_rows);
+    }
+}
+
+#[test]
+fn a_point_says_when_work_from_before_its_time_may_have_been_dated_later() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    let mut kernel = site.boot(&disk, 1);
+    let exact = (kernel.work(10).catch_up(), instant()).1;
+    kernel.work(10).catch_up().stop();
+    // Confirmed, and left for the next leader to send.
+    let doubtful = (kernel.work(5), instant()).1;
+    drop(kernel);
+    let rows = site.boot(&disk, 1).catch_up().stop();
+    assert_eq!(site.archive.find(exact, None).unwrap().may_lack_until, None);
+    site.assert_has(site.archive.find(doubtful, None).unwrap().may_lack_until.unwrap(), None, &rows);
+}
+
+#[test]
+#[should_panic(expected = "the restored rows differ")]
+fn known_issue_work_is_confirmed_while_the_archive_lacks_the_rows_to_restore_it() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    site.boot(&disk, 1).work(10).catch_up().stop();
+    // More than the log keeps, so the next start sends the rows again.
+    site.while_away(|| site.boot(&disk, 1).work(3000).stop());
+    let bucket = s3::serve(&site, |request| {
+        (request.starts_with("PUT") && request.contains("/rows/")).then(|| (403, Vec::new()))
+    });
+    let mut kernel = site.boot_with(&disk, 1, move || Ok(bucket.clone()));
+    kernel.work(5).await_alarm("cannot be written");
+    assert!(!kernel.shipping.as_ref().unwrap().is_awaited());
+    site.assert_has(Time::LATEST, None, &kernel.rows);
+}
+
+#[test]
+fn upkeep_asks_for_many_new_pieces_at_once() {
+    static OPEN: AtomicUsize = AtomicUsize::new(0);
+    static MOST: AtomicUsize = AtomicUsize::new(0);
+    let mut site = Site::new();
+    site.tuning.look = 50 * MOMENT;
+    let bucket = s3::serve(&site, |request| {
+        if request.starts_with("HEAD") && request.contains("/log/") {
+            MOST.fetch_max(OPEN.fetch_add(1, Relaxed) + 1, Relaxed);
+            std::thread::sleep(50 * MOMENT);
+            OPEN.fetch_sub(1, Relaxed);
+        }
+        None
+    });
+    let mut kernel = site.boot_with(&SimDisk::new(1), 1, move || Ok(bucket.clone()));
+    eventually("it asked for several", || (kernel.work(1), MOST.load(Relaxed) > 3).1);
 }
 
 #[test]
@@ -180,6 +244,7 @@ fn rows_do_not_share_a_link_that_is_slow() {
         }
         None
     });
+    let bucket = bucket.noting_its_end_in(site.home.path().join("end"));
     site.assert_has(
         Time::LATEST,
         None,

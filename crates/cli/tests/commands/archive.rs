@@ -244,6 +244,35 @@ async fn every_copy_says_so_if_one_has_no_archive() {
 }
 
 #[tokio::test]
+async fn a_restore_says_that_the_archive_was_far_behind_unless_it_has_caught_up() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    at.ok("archive set vault").await;
+    let (vault, away) = (at.0.with_file_name("vault"), at.0.with_file_name("away"));
+    for catches_up in [true, false] {
+        let running = shop.run(&at).await;
+        at.until("check", CAUGHT_UP).await;
+        fs::rename(&vault, &away).unwrap();
+        at.ok(format_args!("vat deploy {catches_up} example:questions")).await;
+        crate::harness::eventually("the lag was noted", async || at.0.join("archive.behind").exists()).await;
+        if catches_up {
+            fs::rename(&away, &vault).unwrap();
+            crate::harness::eventually("it caught up", async || !at.0.join("archive.behind").exists()).await;
+        }
+        at.ok("stop").await;
+        drop(running);
+        if !catches_up {
+            fs::rename(&away, &vault).unwrap();
+        }
+        let ran = at.run("restore --archive --new-incarnation --yes").await;
+        assert!(
+            ran.code == Some(0) && ran.err.contains("lacked all the work since") != catches_up,
+            "{ran:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_rehearsal_in_another_directory_is_not_restored_unasked() {
     let mut shop = Workshop::new();
     let (at, twin) = (shop.init("bank").await, shop.init("twin").await);
@@ -253,7 +282,8 @@ async fn a_rehearsal_in_another_directory_is_not_restored_unasked() {
     }
     for (kernel, is_twin) in [(&at, false), (&twin, true)] {
         if is_twin {
-            kernel.ok("restore --archive --new-incarnation --yes").await;
+            kernel.refuses("archive verify", "may have lost its newest objects").await;
+            kernel.restore_unknown_end().await;
         }
         let _running = shop.run(kernel).await;
         kernel.until("check", CAUGHT_UP).await;
