@@ -101,18 +101,15 @@ impl ClientStep<'_> {
         call: &Call,
         result: PromiseId,
     ) {
-        let (target, root) = match way {
-            Way::Vat(vat, object) if self.vats[vat].row.root == object => {
-                (self.vats[vat].row.name.clone(), Some(object))
-            }
-            _ => (UrlId::of(url).to_string(), None),
+        let target = match way {
+            Way::Vat(vat, object) if self.vats[vat].row.root == object => self.vats[vat].row.name.clone(),
+            _ => UrlId::of(url).to_string(),
         };
         let what = format!("call {}: {target}.{}", result.0, describe_call(call));
-        let counted = root.filter(|_| operator.is_none()).map(|root| (root, call.method.clone()));
         let by = operator.unwrap_or_else(|| holder_of(url));
         self.clients.deeds.watched.insert(result, by.clone());
         self.mail.kernel.push_back(ToKernel::Watch(result, Some(by.as_str().into())));
-        self.post_deed(Deed { by, what, call: counted });
+        self.post_deed(Deed { by, what });
     }
 
     #[inline]
@@ -123,7 +120,7 @@ impl ClientStep<'_> {
         self.mail.kernel.push_back(ToKernel::Watch(result, None));
         if let Some((by, error)) = self.clients.deeds.watched.remove(&result).zip(failure) {
             let what = format!("call {} failed: {}", result.0, without_secrets(&error.to_string(), ""));
-            self.post_deed(Deed { by, what, call: None });
+            self.post_deed(Deed { by, what });
         }
     }
 
@@ -132,7 +129,7 @@ impl ClientStep<'_> {
         if let Some(by) =
             operator.or_else(|| self.root_urls().any(|root| root == url).then(|| holder_of(url)))
         {
-            self.post_deed(Deed { by, what: format!("{verb} {}", UrlId::of(url)), call: None });
+            self.post_deed(Deed { by, what: format!("{verb} {}", UrlId::of(url)) });
         }
     }
 }

@@ -114,7 +114,7 @@ impl Kernel {
     /// Records what the command that is running has done, or else something that the node did, such as a backup.
     pub fn record_action(&mut self, what: String) {
         let by = self.operator.acting.clone().unwrap_or_else(|| record::OWNER.into());
-        self.record(Deed { by, what, call: None });
+        self.record(Deed { by, what });
     }
 
     pub(crate) fn record(&mut self, deed: Deed) {

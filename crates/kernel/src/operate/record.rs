@@ -1,9 +1,8 @@
 //! The record of actions. Each is a row of the step that it describes, so the two are durable together or not at all.
 
 use ciborium::Value;
-use smol_str::SmolStr;
 
-use super::{Operator, routine::RECORDED_CALLS};
+use super::Operator;
 use crate::{
     state::{Call, EarlierAction, Message, ObjectId, PromiseId},
     without_secrets,
@@ -20,8 +19,6 @@ const OPEN_CALLS: u64 = 1 << 63;
 pub(crate) struct Deed {
     pub by: String,
     pub what: String,
-    /// The root and the method, if it is a client's or a peer's call.
-    pub call: Option<(ObjectId, SmolStr)>,
 }
 
 /// CBOR's diagnostic notation, which is JSON where that has a form for the value.
@@ -91,17 +88,7 @@ impl Operator {
         self.db.head.put(0, head);
     }
 
-    pub(super) fn record(&mut self, at: vatkeep_abi::Time, Deed { by, what, call }: Deed) {
+    pub(super) fn record(&mut self, at: vatkeep_abi::Time, Deed { by, what }: Deed) {
         self.append(at, by, what);
-        if let Some((root, method)) = call
-            && self.routines.count(root, &method)
-        {
-            let method = without_secrets(&method, "");
-            let what = format!(
-                "take {method} at object {} for routine after {RECORDED_CALLS} calls, until the next start",
-                root.0
-            );
-            self.append(at, "the kernel".into(), what);
-        }
     }
 }

@@ -198,7 +198,7 @@ impl Kernel {
         } else {
             return;
         };
-        self.record(Deed { by, what, call: None });
+        self.record(Deed { by, what });
     }
 
     /// For a store that may be from before that change. It may wait for the disk.

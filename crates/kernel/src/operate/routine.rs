@@ -1,8 +1,7 @@
 //! Which calls on a vat's root are routine, and so are left out of the record of actions.
 //!
 //! A module lists its payments and its reads in the name of an export, and every other call is recorded, however many there
-//! are. A module with no list that was installed before 0.7 was promised that its traffic would not fill the disk, so each of
-//! its methods is recorded only until it proves to be traffic.
+//! are.
 
 use smol_str::SmolStr;
 
@@ -11,17 +10,10 @@ use crate::{Lookup, state::ObjectId};
 
 /// What the SDK's `routine!` puts before `PAYMENTS | READS ;`.
 const MARK: &[u8] = b"vatkeep_routine:";
-pub(super) const RECORDED_CALLS: u32 = 100;
-/// Callers choose methods' names, so those past this many are counted together.
-const COUNTED_METHODS: usize = 256;
 
-enum Routine {
-    Listed {
-        payments: Vec<SmolStr>,
-        reads: Vec<SmolStr>,
-    },
-    /// The calls that have been recorded since the boot.
-    Unlisted(Lookup<SmolStr, u32>),
+struct Routine {
+    payments: Vec<SmolStr>,
+    reads: Vec<SmolStr>,
 }
 
 /// By root.
@@ -32,32 +24,16 @@ fn lists(names: &[SmolStr], method: &str) -> bool {
     names.iter().any(|name| name.strip_suffix('*').map_or(name == method, |stem| method.starts_with(stem)))
 }
 
-fn counted_as<'a>(counts: &Lookup<SmolStr, u32>, method: &'a str) -> &'a str {
-    if counts.len() < COUNTED_METHODS || counts.contains_key(method) { method } else { "" }
-}
-
 impl Routines {
     /// Whether a client's or a peer's call on this object is recorded.
     #[inline]
     pub fn is_notable(&self, object: ObjectId, method: &str) -> bool {
-        match self.0.get(&object) {
-            None => false,
-            Some(Routine::Listed { payments, reads }) => !lists(payments, method) && !lists(reads, method),
-            Some(Routine::Unlisted(counts)) => counts.get(counted_as(counts, method)) < Some(&RECORDED_CALLS),
-        }
+        self.0.get(&object).is_some_and(|it| !lists(&it.payments, method) && !lists(&it.reads, method))
     }
 
     /// An operator's calls are all recorded, but for these.
     pub fn only_reads(&self, object: ObjectId, method: &str) -> bool {
-        matches!(self.0.get(&object), Some(Routine::Listed { reads, .. }) if lists(reads, method))
-    }
-
-    /// A notable call has been recorded. Returns whether it was the last of its method that will be.
-    pub(super) fn count(&mut self, root: ObjectId, method: &str) -> bool {
-        let Some(Routine::Unlisted(counts)) = self.0.get_mut(&root) else { return false };
-        let count = counts.entry(counted_as(counts, method).into()).or_default();
-        *count += 1;
-        *count == RECORDED_CALLS
+        self.0.get(&object).is_some_and(|it| lists(&it.reads, method))
     }
 }
 
@@ -76,11 +52,9 @@ impl Operator {
 
     pub fn recall_routine(&mut self, root: ObjectId) {
         let names = |text: &str| text.split_whitespace().map(SmolStr::from).collect();
-        let routine = match self.db.routines.get(&root).and_then(|text| text.split_once('|')) {
-            Some((payments, reads)) => Routine::Listed { payments: names(payments), reads: names(reads) },
-            None => Routine::Unlisted(Lookup::default()),
-        };
-        self.routines.0.insert(root, routine);
+        let listed = self.db.routines.get(&root).and_then(|text| text.split_once('|'));
+        let (payments, reads) = listed.unwrap_or_default();
+        self.routines.0.insert(root, Routine { payments: names(payments), reads: names(reads) });
     }
 
     pub(super) fn forget_routine(&mut self, root: ObjectId) {

@@ -71,7 +71,7 @@ impl crate::Kernel {
         });
         for urls in Vec::from_iter(urls).chunks(IDS_IN_A_LINE) {
             let urls = String::from_iter(urls.iter().map(|id| format!("{id} ")));
-            self.record(Deed { by: by.into(), what: format!("{SHOWN}{urls}before a restore"), call: None });
+            self.record(Deed { by: by.into(), what: format!("{SHOWN}{urls}before a restore") });
         }
     }
 

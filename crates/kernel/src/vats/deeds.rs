@@ -19,7 +19,6 @@ impl VatStep<'_> {
             self.mail.kernel.push_back(ToKernel::Deed(Box::new(Deed {
                 by: by(self),
                 what: format!("call: {}.{}", self.vats[vat].row.name, describe_call(call)),
-                call: Some((root, call.method.clone())),
             })));
         }
     }
