@@ -130,6 +130,13 @@ impl Recovery {
         Self { last_record_ms: span.map(|span| span.as_millis() as u64 + 1), ..self }
     }
 
+    /// For the test kit, where the shipped vats of 0.6 must run to store what an upgrade then opens.
+    #[must_use]
+    pub fn running_0_6_modules(mut self) -> Self {
+        self.operator.runs_0_6_modules = true;
+        self
+    }
+
     /// For a recovery that began long before its boot: replaces what [`Boot`] said of these.
     #[must_use]
     pub fn at(self, now: Now, start: Start) -> Self {

@@ -160,6 +160,7 @@ impl Network {
         let disk = self.members[kernel.0].disk.clone();
         let mut recovery =
             Recovery::new(Box::new(Checkpoint(disk.clone())), self.programs.vm(), self.limits, boot)
+                .running_0_6_modules()
                 .on_machine(Some(machine));
         for record in &disk.borrow().log {
             recovery.replay(record).expect("the log is whole");

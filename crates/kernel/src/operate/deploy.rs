@@ -3,7 +3,7 @@
 use vatkeep_abi::CodeId;
 use vatkeep_wire::Token;
 
-use super::{Answered, describe_arguments, old_code::check_not_withdrawn, refuse};
+use super::{Answered, describe_arguments, refuse};
 use crate::{
     ClientValue, Kernel, Refusal,
     admin::{AdminError, Answer},
@@ -66,7 +66,7 @@ impl Kernel {
                 )),
             };
         }
-        check_not_withdrawn(module)?;
+        self.operator.check_not_withdrawn(module)?;
         let vat = self.with_vats(|vats| vats.add_vat(name));
         if let Err(error) = self.install(vat, module, args, |args| Cause::Start { args }) {
             self.with_vats(|vats| vats.remove_last_vat());
@@ -80,7 +80,7 @@ impl Kernel {
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        check_not_withdrawn(module)?;
+        self.operator.check_not_withdrawn(module)?;
         let is_other_code = self.vats.code_of(vat) != code_id(module);
         if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;

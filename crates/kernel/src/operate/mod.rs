@@ -53,6 +53,8 @@ pub(crate) struct Operator {
     /// Who gave the command that is running, if they said.
     acting: Option<String>,
     to_rebuild: Vec<crate::state::VatId>,
+    /// See [`crate::Recovery::running_0_6_modules`].
+    pub runs_0_6_modules: bool,
 }
 
 impl Operator {
@@ -63,6 +65,7 @@ impl Operator {
             routines: Routines::default(),
             acting: None,
             to_rebuild: Vec::new(),
+            runs_0_6_modules: false,
         }
     }
 

@@ -4,8 +4,8 @@
 //! may have seen, and a ledger of that time would let the money of a lost leg be spent again. So there the vat is *stopped*: it is
 //! parked until its operator upgrades it. Its tasks wait in order, and only clients' new calls, which nothing has saved, are refused.
 //!
-//! The example escrows, ledgers and arbiters from before 0.6 can pay twice, or call a paid ID refunded. They are never installed,
-//! and are stopped at every boot.
+//! The shipped vats from before 0.7 can pay twice, or call a paid ID refunded. They are never installed, and are stopped at
+//! every boot.
 
 use std::collections::BTreeMap;
 
@@ -27,8 +27,8 @@ const STOPPED: [u8; 32] = [0xfe; 32];
 const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
     say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/reference/operations.md. To keep \
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
-pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since it is an escrow, a ledger or an arbiter \
-    from before 0.6, or its code is from before 0.5 and the kernel has begun a new incarnation. What it had begun waits. Upgrade it, and \
+pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since it is one of the shipped vats \
+    from before 0.7, or its code is from before 0.5 and the kernel has begun a new incarnation. What it had begun waits. Upgrade it, and \
     follow docs/reference/operations.md. To let any other code go on from the older state, give that command the module that it has.";
 
 pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
@@ -41,7 +41,22 @@ fn is_old(module: &[u8]) -> bool {
 }
 
 /// A module names its source files, for the sake of its panics. These paths are the ones in the stored modules, not today's.
-fn is_withdrawn(module: &[u8]) -> bool {
+const SHIPPED: [&str; 4] = [
+    "examples/settlement/src/",
+    "examples/arbiter/src/",
+    "examples/payments/src/",
+    "examples/questions/src/",
+];
+
+pub(super) fn has_sdk_of_0_7(module: &[u8]) -> bool {
+    has(module, b"\x0fvatkeep_sdk_0_7")
+}
+
+fn is_shipped_before_0_7(module: &[u8]) -> bool {
+    !has_sdk_of_0_7(module) && SHIPPED.iter().any(|folder| has(module, folder.as_bytes()))
+}
+
+fn is_party_before_0_6(module: &[u8]) -> bool {
     let is_arbiter = has(module, b"examples/arbiter/src/");
     let of_0_5 =
         ["examples/settlement/src/escrow/restores.rs", "examples/settlement/src/ledger/newcomers.rs"];
@@ -51,17 +66,22 @@ fn is_withdrawn(module: &[u8]) -> bool {
             || of_0_5.iter().any(|it| has(module, it.as_bytes())))
 }
 
-pub(super) fn check_not_withdrawn(module: &[u8]) -> Result<(), AdminError> {
-    if is_withdrawn(module) {
-        return refuse(
-            "this is an escrow, a ledger or an arbiter from before 0.6, which no longer runs; give this release's module, such as \
-             example:ledger",
-        );
-    }
-    Ok(())
-}
-
 impl Operator {
+    fn is_withdrawn(&self, module: &[u8]) -> bool {
+        if self.runs_0_6_modules { is_party_before_0_6(module) } else { is_shipped_before_0_7(module) }
+    }
+
+    pub(super) fn check_not_withdrawn(&self, module: &[u8]) -> Result<(), AdminError> {
+        if self.is_withdrawn(module) {
+            let release = if is_party_before_0_6(module) { "0.6" } else { "0.7" };
+            return refuse(format!(
+                "this is one of the shipped vats from before {release}, which no longer runs; give this release's module, \
+                 such as example:ledger"
+            ));
+        }
+        Ok(())
+    }
+
     /// The operator has given the vat this module.
     pub(super) fn note_code(&mut self, past: Past<'_>, vat: VatId, module: &[u8]) {
         let row = if is_old(module) { history_hash(past) } else { REPLACED };
@@ -98,7 +118,7 @@ impl Operator {
             let code = vats[vat].row.code;
             self.db.installs.get(&(vat, OLD_CODE)) == Some(&STOPPED)
                 || *withdrawn.entry(code.0).or_insert_with(|| {
-                    db.rows().modules.get(&code).is_some_and(|module| is_withdrawn(module))
+                    db.rows().modules.get(&code).is_some_and(|module| self.is_withdrawn(module))
                 })
         });
         all

@@ -1,20 +1,17 @@
 //! Vats that carry an SDK from before 0.7, whose bugs only a new module can cure.
 
-use super::{Operator, old_code::has};
+use super::{
+    Operator,
+    old_code::{has, has_sdk_of_0_7},
+};
 use crate::{
     state::{VatId, VatTables},
     step::ReadOnly,
     vats::{Vats, read_program_row},
 };
 
-/// A module names its source files, at the paths that they had then. The shipped ones do nothing that meets those bugs.
-const SHIPPED: [&str; 5] =
-    ["examples/settlement/", "examples/arbiter/", "examples/payments/", "examples/questions/", "lab/vats/"];
-
 fn must_be_rebuilt(module: &[u8]) -> bool {
-    has(module, b"\x19vatkeep_alarms_on_restore")
-        && !has(module, b"\x0fvatkeep_sdk_0_7")
-        && !SHIPPED.iter().any(|folder| has(module, folder.as_bytes()))
+    has(module, b"\x19vatkeep_alarms_on_restore") && !has_sdk_of_0_7(module) && !has(module, b"lab/vats/")
 }
 
 impl Operator {
@@ -37,7 +34,8 @@ impl Operator {
     }
 
     pub(super) fn vats_to_rebuild(&self, vats: &Vats) -> Vec<String> {
-        let rows = self.to_rebuild.iter().map(|&vat| &vats[vat].row);
+        // One that is stopped has an alarm of its own.
+        let rows = self.to_rebuild.iter().filter(|&&vat| !vats[vat].is_stopped()).map(|&vat| &vats[vat].row);
         rows.filter(|row| !row.terminated).map(|row| row.name.clone()).collect()
     }
 }

@@ -37,7 +37,7 @@ impl Policy<'_> {
     }
 
     fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {
-        let text = "the vat has code from before 0.6, and is stopped until `vatkeep vat upgrade`";
+        let text = "the vat has code of an old release, and is stopped until `vatkeep vat upgrade`";
         match way {
             Way::Vat(vat, _) if self.vats[vat].is_stopped() => Err(Busy::new(Shortage::QueueFull, text)),
             _ => Ok(()),
