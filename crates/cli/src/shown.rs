@@ -74,6 +74,7 @@ impl Shown {
             let answer = console.admin.kernel(Command::SetClosed { object, is_closed: true }).await;
             closed = closed
                 .and(answer.map(drop).with_context(|| format!("to leave it, add --keep-shared {object}")));
+            name_holders(console, object).await?;
         }
         closed?;
         for Pass { key, changes, .. } in passes {
@@ -150,6 +151,18 @@ impl Shown {
         }
         bail!("more are still being made with them")
     }
+}
+
+/// Closing a reference takes it from no member, since each may have been meant to have it.
+async fn name_holders(console: &Console, object: u64) -> Result<()> {
+    let holders = ask!(console, Command::Holders { object } => Holders)?;
+    if holders.is_empty() {
+        return Ok(());
+    }
+    let names = printable(&Vec::from_iter(holders.into_iter().map(|id| console.name(id))).join(", "));
+    eprintln!("Object {object} is still held by {names}. To take it from them, have its vat revoke it.");
+    console.admin.kernel(Command::Note { what: format!("leave object {object} with {names}") }).await?;
+    Ok(())
 }
 
 async fn note(console: &Console, prefix: &str, ids: BTreeSet<UrlId>) -> Result<()> {

@@ -136,6 +136,8 @@ pub enum Command {
     PinUrl { id: UrlId },
     /// [`Answer::Done`]: ends the suspension of URLs that follows a restore with no whole list of revocations.
     KeepUrls,
+    /// [`Answer::Holders`]: the members that hold this object of ours.
+    Holders { object: u64 },
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -165,6 +167,7 @@ pub enum Answer {
     Waits(Vec<WaitHistogram>),
     KeyedUrls(Page<UrlId>),
     Sources(Page<(UrlId, UrlId)>),
+    Holders(Vec<KernelId>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]

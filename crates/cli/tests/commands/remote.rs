@@ -379,7 +379,12 @@ async fn a_withdrawal_closes_the_references_that_they_shared_and_no_restore_open
     let _peers = (shop.run(&early).await, shop.run(&late).await);
     let held = early.ok(format_args!("ref import {shared}")).await;
     early.ok(format_args!("call {held} summary")).await;
-    bank.ok("operator withdraw ada --yes").await;
+    let withdrawal = bank.run("operator withdraw ada --yes").await;
+    assert!(
+        withdrawal.code == Some(0) && withdrawal.err.contains("is still held by early."),
+        "{withdrawal:?}"
+    );
+    assert!(bank.ok("action export").await.contains(" with early"));
     drop(running);
     let _running = shop.run(&bank).await;
     let imported = late.ok(format_args!("ref import {shared}")).await;

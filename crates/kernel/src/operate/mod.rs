@@ -212,6 +212,7 @@ impl Kernel {
                 let limit = (paging.limit as usize).clamp(1, listings::MAX_PAGE_ROWS);
                 Answer::Sources(self.clients.sources(paging.from, limit))
             }
+            Command::Holders { object } => Answer::Holders(self.survey().holders(ObjectId(object))),
             _ => return Ok(None),
         }))
     }

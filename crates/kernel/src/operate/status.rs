@@ -83,6 +83,17 @@ impl Survey<'_> {
         peers
     }
 
+    pub fn holders(&mut self, object: crate::state::ObjectId) -> Vec<KernelId> {
+        let mut holders = Vec::new();
+        for (&id, peer) in self.peers.by_id.iter() {
+            if peer.live.is_some_and(|pair| self.pair_db.rows().exports.get(&(pair, object)).is_some()) {
+                holders.push(id);
+            }
+        }
+        holders.sort_unstable();
+        holders
+    }
+
     fn describe_peer(&self, id: KernelId, peer: &Peer) -> PeerInfo {
         let sum = |figure: fn(&Pair) -> u64| peer.pairs().map(|pair| figure(&self.peers[pair])).sum();
         let live = peer.live.map(|pair| &self.peers[pair]);
