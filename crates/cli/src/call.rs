@@ -251,12 +251,8 @@ async fn keep_urls(console: &Console, pins: bool, consent: &Consent) -> Result<(
     if !ask!(console, Command::Status => Status)?.are_urls_suspended {
         return console.output.done("No URL is suspended.");
     }
-    let mut leased = Vec::new();
-    let take = |rows: Vec<UrlInfo>| {
-        leased.extend(rows.iter().filter(|url| url.lease_s.is_some()).map(|url| url.id));
-        Ok(())
-    };
-    Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
+    let all = crate::shown::all_urls(console).await?;
+    let leased = Vec::from_iter(all.iter().filter(|url| url.lease_s.is_some()).map(|url| url.id));
     let leases = match pins {
         true => "Each will be pinned.",
         false => "Each ends with it, even if it was pinned after the backup, unless you pin it or add --pin.",

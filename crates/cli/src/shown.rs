@@ -16,6 +16,8 @@ use crate::paging::Pages;
 
 const IDS_IN_A_NOTE: usize = 32;
 const MOST_ROUNDS: usize = 16;
+/// Comes before an operator's key, once the URLs that 0.6 may have shown them have been taken back or kept.
+const SETTLED_OF_0_6: &str = "settle what 0.6 may have shown to ";
 
 #[derive(clap::Args)]
 pub struct Shown {
@@ -28,6 +30,9 @@ pub struct Shown {
     /// Do not close the reference to this object, though they shared it
     #[arg(long, value_name = "OBJECT")]
     keep_shared: Vec<u64>,
+    /// Do not revoke a URL only because release 0.6, which kept no record of that, may have shown it to them
+    #[arg(long)]
+    keep_unrecorded: bool,
     #[command(flatten)]
     consent: Consent,
     /// By this command. The record says whether an earlier one left its URLs.
@@ -42,6 +47,44 @@ struct Had {
     shared: BTreeSet<u64>,
     /// What follows each [`SHARED_LOST`].
     lost: BTreeSet<String>,
+    /// If they acted under 0.6, every URL that they could have had from it.
+    unrecorded: Option<BTreeSet<UrlId>>,
+}
+
+/// Finds whether an operator acted under 0.6. Every later release records an operator's key before it serves them.
+#[derive(Default)]
+struct Unrecorded {
+    is_key_recorded: bool,
+    has_acted: bool,
+    /// Those that were deployed once their key was recorded.
+    later_vats: BTreeSet<String>,
+}
+
+impl Unrecorded {
+    fn take(&mut self, Action { by, what, .. }: &Action, passes: &[Pass]) {
+        let has_their_key = passes.iter().any(|pass| what.contains(&pass.key));
+        self.is_key_recorded |= has_their_key && what.starts_with("operators.toml: ");
+        self.has_acted |= !self.is_key_recorded && *by == passes[0].name;
+        self.has_acted &= !(has_their_key && what.starts_with(SETTLED_OF_0_6));
+        let deployed = what.strip_prefix("deploy vat ").and_then(|rest| rest.split(' ').next());
+        self.later_vats.extend(deployed.filter(|_| self.is_key_recorded).map(String::from));
+    }
+
+    /// Nothing says when a URL was made, or with which other, so only a later vat's root is beyond doubt.
+    async fn urls(self, console: &Console) -> Result<Option<BTreeSet<UrlId>>> {
+        if !self.has_acted {
+            return Ok(None);
+        }
+        let is_later = |url: &UrlInfo| {
+            url.kind == "root" && url.vat.as_ref().is_some_and(|vat| self.later_vats.contains(vat))
+        };
+        let all = all_urls(console).await?;
+        Ok(Some(all.iter().filter(|url| !is_later(url)).map(|url| url.id).collect()))
+    }
+}
+
+pub async fn all_urls(console: &Console) -> Result<Vec<UrlInfo>> {
+    Pages::ALL.collect(async |paging| ask!(console, Command::Urls { paging } => Urls)).await
 }
 
 /// URLs, each with the one that it was made with, unless they were shown it.
@@ -52,6 +95,13 @@ impl Shown {
         let Some(mut had) = had(console, passes, self.is_lowered || passes[0].withdrawn).await? else {
             return Ok(());
         };
+        if let Some(urls) = had.unrecorded.as_ref().filter(|_| !self.keep_unrecorded) {
+            eprintln!(
+                "They acted under 0.6, which did not record the URLs that it showed, so each counts as shown. To spare \
+                 all those, add --keep-unrecorded."
+            );
+            had.urls.extend(urls);
+        }
         had.urls.retain(|id| !self.keep.contains(id));
         had.shared.retain(|object| !self.keep_shared.contains(object));
         let mut reach = self.reach(console, &had.urls).await?;
@@ -77,6 +127,12 @@ impl Shown {
             name_holders(console, object).await?;
         }
         closed?;
+        if had.unrecorded.is_some() {
+            console
+                .admin
+                .kernel(Command::Note { what: format!("{SETTLED_OF_0_6}{}", passes[0].key) })
+                .await?;
+        }
         for Pass { key, changes, .. } in passes {
             console.admin.kernel(Command::Note { what: format!("{SETTLED}{key} {changes}") }).await?;
         }
@@ -201,7 +257,9 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
     let mut in_doubt = Vec::new();
     let (mut shared, mut lost) = (BTreeSet::new(), BTreeSet::new());
     let (mut role, mut roles_known, mut is_lowered) = (None, 0, false);
+    let mut unrecorded = Unrecorded::default();
     let take = |actions: Vec<Action>| {
+        actions.iter().for_each(|action| unrecorded.take(action, passes));
         for Action { what, .. } in &actions {
             if what.contains(&passes[0].key) {
                 let given = what.rsplit_once(" the role ").and_then(|it| it.1.parse::<Role>().ok());
@@ -243,11 +301,7 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
         );
     }
     if in_doubt.iter().any(|pass| pass.role == Role::Admin || pass.changes > 0) {
-        let take = |rows: Vec<UrlInfo>| {
-            urls.extend(rows.into_iter().filter(|url| url.kind == "root").map(|url| url.id));
-            Ok(())
-        };
-        Pages::ALL.walk(async |paging| ask!(console, Command::Urls { paging } => Urls), take).await?;
+        urls.extend(all_urls(console).await?.into_iter().filter(|url| url.kind == "root").map(|url| url.id));
     }
-    Ok(Some(Had { urls, shared: &shared - &closed, lost }))
+    Ok(Some(Had { urls, shared: &shared - &closed, lost, unrecorded: unrecorded.urls(console).await? }))
 }
