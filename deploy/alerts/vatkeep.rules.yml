@@ -23,6 +23,18 @@ groups:
         annotations:
           summary: "The store of {{ $labels.kernel }} has gone back in time, and it runs nothing."
 
+      - alert: VatkeepDisputed
+        expr: vatkeep_disputed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A member says that {{ $labels.kernel }} has been replaced. If it has, stop this process at once."
+
+      - alert: VatkeepUrlsSuspended
+        expr: vatkeep_urls_suspended == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.kernel }} was restored, and refuses its clients until `vatkeep url keep`."
+
       - alert: VatkeepLinkCut
         expr: vatkeep_peer_owed == 1 and vatkeep_peer_connected == 0
         for: 1m

@@ -5,6 +5,7 @@ use serde::Serialize;
 use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyRole, NodeInfo};
 use vatkeep_client::{Admin, Code};
+use vatkeep_kernel::URLS_SUSPENDED;
 use vatkeep_kernel::admin::{Mode, PromiseInfo, Status};
 
 use crate::Exit;
@@ -183,6 +184,17 @@ impl Survey {
                     );
                 }
             }
+        }
+        if status.are_urls_suspended {
+            self.problems.retain(|problem| problem.text != URLS_SUSPENDED);
+            self.add(Severity::Critical, URLS_SUSPENDED.into());
+        }
+        if let Some(peer) = status.disputed_by.filter(|_| status.mode == Mode::Running) {
+            let name = operator.name(peer);
+            let text = format!(
+                "if {name} is right that this kernel has been replaced, all that it confirms now will be lost"
+            );
+            self.add(Severity::Critical, text);
         }
         for alarm in status.alarms.iter().take(NAMED) {
             // An address is a kernel's ID and a vat's name.

@@ -147,6 +147,10 @@ fn fields(numbers: &impl Serialize) -> serde_json::Map<String, serde_json::Value
 fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
     let fenced = u8::from(matches!(status.mode, Mode::Fenced { .. }));
     metrics.gauge("fenced", "1 if a peer has seen history that this store lacks.", fenced);
+    let disputed = u8::from(status.disputed_by.is_some());
+    metrics.gauge("disputed", "1 if a member says that this kernel has been replaced.", disputed);
+    let suspended = u8::from(status.are_urls_suspended);
+    metrics.gauge("urls_suspended", "1 while clients are refused until `vatkeep url keep`.", suspended);
     metrics.gauge("vats", "Running vats.", status.vats);
     metrics.gauge("queued_deliveries", "Deliveries waiting for a vat.", status.queued);
     metrics.gauge("outbox_entries", "Entries in all outboxes.", status.outbox_entries);

@@ -224,6 +224,9 @@ pub struct Status {
     /// Clients are refused until [`Command::KeepUrls`].
     #[serde(default)]
     pub are_urls_suspended: bool,
+    /// A member that says, with no proof, that it knows a later incarnation of this kernel.
+    #[serde(default)]
+    pub disputed_by: Option<KernelId>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -73,6 +73,7 @@ impl Survey<'_> {
             blocked: self.explain_waits(is_stalled),
             to_rebuild: Vec::new(),
             are_urls_suspended: false,
+            disputed_by: self.history.dispute().map(|(peer, _)| peer),
         }
     }
 
