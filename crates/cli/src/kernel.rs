@@ -17,6 +17,7 @@ use vatkeep_wire::KernelId;
 use crate::Exit;
 use crate::aside::Aside;
 use crate::console::Console;
+use crate::layout::{NEEDS_COPIES, OneCopy};
 use crate::members::print_card;
 use crate::operator::{Global, Operator};
 use crate::output::{Consent, with_progress};
@@ -36,9 +37,8 @@ pub struct Init {
     /// The loopback port for clients. Default: the one after --address's
     #[arg(long, value_name = "PORT")]
     client_port: Option<u16>,
-    /// Accept a single copy on a network that spans machines
-    #[arg(long)]
-    one_copy: bool,
+    #[command(flatten)]
+    one_copy: OneCopy,
 }
 
 impl Init {
@@ -48,9 +48,8 @@ impl Init {
         let name = name.context("give the kernel a --name")?;
         let peer_listen = self.address.listen_for_peers();
         ensure!(
-            peer_listen.ip().is_loopback() || self.one_copy,
-            "a network that spans machines needs three copies of each kernel, or a lost disk loses its state. \
-             Leave out --address and `vatkeep apply` a network file, or add --one-copy"
+            self.address.is_loopback() || self.one_copy.is_accepted,
+            "{NEEDS_COPIES}. Leave out --address and `vatkeep apply` a network file, or add --one-copy"
         );
         let mut client_listen = self.address.listen_for_clients(false);
         client_listen.set_port(self.client_port.unwrap_or(client_listen.port()));
@@ -66,7 +65,9 @@ impl Init {
         }]);
         roster.check()?;
         vatkeep_node::check_member(&roster.members[0], None)?;
-        roster.save(&Dir::init(path, &config, &key)?.roster_path(&config))?;
+        let dir = Dir::init(path, &config, &key)?;
+        roster.save(&dir.roster_path(&config))?;
+        self.one_copy.remember(&dir)?;
         eprintln!(
             "Made {0}. Start it with `vatkeep run {0}`. Its public card, for other members:\n",
             path.display()

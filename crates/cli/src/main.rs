@@ -16,6 +16,7 @@ mod example;
 mod files;
 mod kernel;
 mod keys;
+mod layout;
 mod members;
 mod moving;
 mod network;

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use vatkeep_node::{History, Member, PublicKey, Roster, Withdrawn};
 
 use crate::files;
+use crate::layout::OneCopy;
 use crate::operator::Operator;
 use crate::output::{Consent, Output, cells, printable};
 
@@ -22,6 +23,8 @@ pub enum MemberVerb {
         /// - is stdin
         file: PathBuf,
         #[command(flatten)]
+        one_copy: OneCopy,
+        #[command(flatten)]
         consent: Consent,
     },
     /// Change one member's keys or addresses
@@ -29,6 +32,8 @@ pub enum MemberVerb {
         member: String,
         #[command(flatten)]
         change: Change,
+        #[command(flatten)]
+        one_copy: OneCopy,
         #[command(flatten)]
         consent: Consent,
     },
@@ -85,7 +90,7 @@ impl MemberVerb {
                 crate::charter::publish_withdrawals(operator).await?;
                 return finish(operator, "The roster is in force.").await;
             }
-            Self::Add { file, consent } => {
+            Self::Add { file, one_copy, consent } => {
                 let mut cards = read_cards(&file)?;
                 // An old card would withdraw the keys that the member has had since.
                 let in_force = roster.by_id();
@@ -99,13 +104,15 @@ impl MemberVerb {
                 }
                 leave_out_withdrawn(&seen, &mut cards);
                 let done = add(&mut roster, cards.members, consent)?;
+                one_copy.check(operator, &seen.in_force(), &roster)?;
                 spare_copies(operator, &seen.in_force(), &roster, consent).await?;
                 done
             }
-            Self::Set { member, change, consent } => {
+            Self::Set { member, change, one_copy, consent } => {
                 let in_use = change.withdraw_key.contains(&operator.dir.key()?.public());
                 ensure!(!in_use, "this kernel still uses that key; run `vatkeep key switch` first");
                 let done = change.apply(find(&mut roster, &member)?)?;
+                one_copy.check(operator, &seen.in_force(), &roster)?;
                 spare_copies(operator, &seen.in_force(), &roster, consent).await?;
                 done
             }

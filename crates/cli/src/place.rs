@@ -38,6 +38,10 @@ impl Place {
         }
     }
 
+    pub fn is_loopback(&self) -> bool {
+        self.listen_ip().is_loopback()
+    }
+
     pub fn listen_for_peers(&self) -> SocketAddr {
         (self.listen_ip(), self.port).into()
     }

@@ -22,6 +22,7 @@
 //! cache/            compiled modules; safe to delete
 //! new-incarnation   if present, the next start begins an incarnation and then removes it; with copies, it names the one to end
 //!                   and it says whether it was asked for on a store that holds something
+//! one-copy          if present, its operator has accepted a single copy on a network that spans machines
 //! first-run         if present, an empty store is expected; the first start removes it
 //! incarnation       the last incarnation that any copy has run, so that the next is later even if the clock has gone back
 //! admin.sock        the operator's socket

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use vatkeep_charter::{Charter, Refusal};
 use vatkeep_client::{Client, Options, Ref, Trust};
-use vatkeep_node::History;
+use vatkeep_node::{History, Roster};
 
 use super::papers;
+use crate::layout::OneCopy;
 use crate::operator::Operator;
 use crate::output::{Consent, count, printable};
 
@@ -27,6 +28,8 @@ pub struct Join {
     #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
     ca: Option<PathBuf>,
     #[command(flatten)]
+    one_copy: OneCopy,
+    #[command(flatten)]
     consent: Consent,
 }
 
@@ -40,6 +43,8 @@ impl Join {
                 .await
                 .context("--accept needs the running kernel, so nothing was changed")?;
         }
+        let history = operator.history()?;
+        self.one_copy.check(operator, &history.in_force(), &roster_under(&history, &charter))?;
         enter(operator, &charter, self.consent).await?;
         let mut done =
             format!("{} is in the network {}.", operator.name(operator.config.id), charter.network());
@@ -140,6 +145,12 @@ pub async fn enter(operator: &Operator, charter: &Charter, consent: Consent) -> 
     super::save(operator, charter).await
 }
 
+pub fn roster_under(history: &History, charter: &Charter) -> Roster {
+    let mut joined = history.clone();
+    joined.charter = Some(charter.clone().into());
+    joined.in_force()
+}
+
 fn ask(operator: &Operator, history: &History, charter: &Charter, consent: Consent) -> Result<()> {
     let (id, key) = (operator.config.id, operator.dir.key()?.public());
     let seat =
@@ -149,9 +160,7 @@ fn ask(operator: &Operator, history: &History, charter: &Charter, consent: Conse
             "this charter does not admit this kernel and its key; send the governors `vatkeep member card`",
         )?
         .card;
-    let mut joined = history.clone();
-    joined.charter = Some(charter.clone().into());
-    let (before, mut after) = (history.in_force(), joined.in_force());
+    let (before, mut after) = (history.in_force(), roster_under(history, charter));
     let (known, all) = (before.by_id(), after.members.len());
     after.members.retain(|member| known.contains_key(&member.id));
     let mut lines = vec![

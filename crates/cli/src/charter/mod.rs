@@ -18,7 +18,7 @@ use vatkeep_wire::KernelId;
 
 pub use self::{
     governor::GovernorVerb,
-    join::{Join, enter, invited},
+    join::{Join, enter, invited, roster_under},
 };
 use crate::Exit;
 use crate::operator::Operator;

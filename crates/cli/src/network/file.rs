@@ -13,6 +13,7 @@ use vatkeep_node::{ClientTls, Config, Copies, Member, PublicKey, Roster};
 use vatkeep_wire::KernelId;
 
 use super::arguments::Arguments;
+use crate::layout::NEEDS_COPIES;
 use crate::place::{DEFAULT_PORT, PORTS, Place};
 
 const VERSION: u32 = 1;
@@ -39,7 +40,7 @@ pub struct Kernel {
     pub keys: Vec<PublicKey>,
     /// The machine of each copy.
     pub machines: Vec<String>,
-    copies: Option<usize>,
+    pub copies: Option<usize>,
     /// The number of each copy, which is not used again once its copy has been replaced.
     numbers: Option<Vec<u64>>,
     port: Option<u16>,
@@ -215,19 +216,17 @@ impl NetworkFile {
         for (index, kernel) in self.kernels.iter().enumerate() {
             let key = |key: &str| format!("kernel.{index}.{key}");
             let listed = kernel.machines.len();
+            // Under governors a file lists only its own kernel, so one address beyond loopback is enough.
+            let places = self.places(kernel);
+            let spans = spans || kernel.copies.is_none() && !places.iter().all(Place::is_loopback);
             let copies = kernel.copies.unwrap_or(if spans { listed.max(3) } else { listed });
             require(matches!(copies, 1 | 3 | 4), key("copies"), "a kernel has 1, 3 or 4 copies")?;
             let problem = match kernel.copies {
-                None if spans => {
-                    "a network that spans machines has three copies of each kernel, so that a lost disk \
-                                  loses nothing; list three machines, or write `copies = 1`"
-                        .into()
-                }
+                None if spans => format!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"),
                 _ => format!("list one machine for each of its {copies} copies"),
             };
             require(listed == copies, key("machines"), problem)?;
 
-            let places = self.places(kernel);
             let hosts: BTreeSet<_> = places.iter().map(|place| &place.host).collect();
             require(
                 !spans || hosts.len() == copies,

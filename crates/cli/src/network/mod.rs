@@ -19,7 +19,7 @@ mod restored;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use applied::Applied;
 use dropped::Wanted;
 use file::{Kernel, NetworkFile};
@@ -30,6 +30,7 @@ use vatkeep_kernel::admin::Command;
 use vatkeep_node::{History, Member, Roster};
 use vatkeep_wire::KernelId;
 
+use crate::layout::{NEEDS_COPIES, OneCopy};
 use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
 use crate::output::{Consent, printable};
@@ -115,7 +116,7 @@ impl Apply {
             vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
         let mut report = Report::default();
         let applied = async {
-            self.join(operator, &mut report).await?;
+            self.join(operator, kernel, &mut report).await?;
             let wanted = Wanted::new(&file, &kernel.name);
             if self.write_files(operator, &file, kernel, &wanted, &mut report).await? {
                 Part::new(operator, &self, &wanted, &mut report)
@@ -144,11 +145,19 @@ impl Apply {
         Ok(if report.waiting.is_empty() { Exit::Success } else { Exit::Unfinished })
     }
 
-    async fn join(&self, operator: &Operator, report: &mut Report) -> Result<()> {
+    async fn join(&self, operator: &Operator, kernel: &Kernel, report: &mut Report) -> Result<()> {
         if self.invitation.is_some() {
             let (before, invited) =
                 (operator.history()?.charter, charter::invited(operator, self.invitation.as_slice())?);
             if before.as_deref() != Some(&invited) {
+                let history = operator.history()?;
+                if kernel.machines.len() == 1 {
+                    let joined = charter::roster_under(&history, &invited);
+                    let stated = OneCopy { is_accepted: kernel.copies.is_some() };
+                    let checked = stated.check(operator, &history.in_force(), &joined);
+                    checked
+                        .map_err(|_| anyhow!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"))?;
+                }
                 charter::enter(operator, &invited, self.consent).await?;
                 let verb = if before.is_some() { "Caught up with" } else { "Joined" };
                 report.changed.push(format!("{verb} the network {}.", invited.network()));

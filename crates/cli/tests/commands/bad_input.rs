@@ -74,6 +74,45 @@ async fn one_copy_on_a_network_of_machines_must_be_asked_for_by_name() {
 }
 
 #[tokio::test]
+async fn no_command_takes_one_copy_beyond_its_machine_unasked() {
+    let mut shop = Workshop::new();
+    let far = shop.home("far");
+    let card = far.ok("init --address far.example:7400 --one-copy").await;
+    for (nth, line) in ["member add card", "member set k1 --address k1.example:7400"].into_iter().enumerate()
+    {
+        let at = shop.init(&format!("k{nth}")).await;
+        at.put("card", &card);
+        let before = at.ok("member list").await;
+        at.refuses(line, "--one-copy").await;
+        assert_eq!(at.ok("member list").await, before);
+        at.ok(format_args!("{line} --one-copy")).await;
+    }
+    let told = shop.home("told");
+    told.ok("init --one-copy").await;
+    told.put("card", &card);
+    told.ok("member add card").await;
+
+    // As for the chart.
+    let three = shop.init("three").await;
+    three
+        .ok("member set three --address a.example:7400 --address b.example:7400 --address c.example:7400")
+        .await;
+
+    // A file that lists only its own kernel, as under governors.
+    let lone = shop.init("lone").await;
+    let file = async |more| {
+        let kernel = crate::network_file::entry(&lone, more).await;
+        lone.put("network.toml", format!("version = 1\n[machines]\nbox = 'lone.example'\n{kernel}"));
+    };
+    file("machines = ['box']").await;
+    lone.refuses("apply network.toml --yes", "copies = 1").await;
+    file("machines = ['box', 'box', 'box']").await;
+    lone.refuses("apply network.toml --yes --copy 1", "a machine of its own").await;
+    file("machines = ['box']\ncopies = 1").await;
+    lone.ok("apply network.toml --yes").await;
+}
+
+#[tokio::test]
 async fn a_mistake_in_the_command_line_is_json_too() {
     let shop = Workshop::new();
     let ran = shop.home("alpha").run("--json statsu").await;

@@ -1,0 +1,45 @@
+//! A kernel on a network that spans machines has three copies, unless its operator has said otherwise.
+//!
+//! The command that first puts an address beyond loopback on a roster checks that, whichever it is.
+
+use anyhow::{Result, ensure};
+use vatkeep_node::{Dir, Roster, files};
+
+use crate::operator::Operator;
+use crate::place::Place;
+
+/// It is in the directory once the operator has accepted a single copy.
+const ACCEPTED: &str = "one-copy";
+pub const NEEDS_COPIES: &str =
+    "a network that spans machines needs three copies of each kernel, or a lost disk loses its state";
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct OneCopy {
+    /// Accept a single copy on a network that spans machines
+    #[arg(long = "one-copy")]
+    pub is_accepted: bool,
+}
+
+fn is_on_one_machine(roster: &Roster) -> bool {
+    let mut addresses = roster.members.iter().flat_map(|member| &member.addresses);
+    addresses.all(|address| address.parse::<Place>().is_ok_and(|place| place.is_loopback()))
+}
+
+impl OneCopy {
+    pub fn remember(self, dir: &Dir) -> Result<()> {
+        if self.is_accepted { files::write_file(&dir.path().join(ACCEPTED), b"", 0o644) } else { Ok(()) }
+    }
+
+    /// Call it before the roster changes. A kernel lists an address for each copy, which the chart has yet to make.
+    pub fn check(self, operator: &Operator, before: &Roster, after: &Roster) -> Result<()> {
+        self.remember(&operator.dir)?;
+        let lists_copies = after.member(operator.config.id).is_some_and(|own| own.addresses.len() >= 3);
+        let has_copies = operator.config.copies.is_some() || lists_copies;
+        let is_leaving = is_on_one_machine(before) && !is_on_one_machine(after);
+        ensure!(
+            has_copies || !is_leaving || files::exists(&operator.dir.path().join(ACCEPTED))?,
+            "{NEEDS_COPIES}. Make them first with `vatkeep copies set` or a network file, or add --one-copy"
+        );
+        Ok(())
+    }
+}
