@@ -59,6 +59,8 @@ pub enum AdminRequest {
     Revocations(usize),
     /// [`AdminAnswer::Line`]: what tells that file from any copy of it. It is refused if the file may lack a line.
     RevocationsId,
+    /// [`AdminAnswer::Line`]: the latest format of store that this copy's program reads. One of 0.7 does not say.
+    StoreFormat,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

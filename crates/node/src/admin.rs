@@ -62,6 +62,7 @@ pub(crate) struct Office {
     passes: watch::Sender<Passes>,
     notes: notes::Notes,
     pub revocations: crate::revocations::Revocations,
+    pub are_copies_upgraded: std::sync::atomic::AtomicBool,
     /// The operator that each command is being run for, by its process.
     delegates: Mutex<HashMap<u32, String>>,
     turn: tokio::sync::Mutex<()>,
@@ -143,6 +144,7 @@ impl Shared {
                     .await
                     .map(AdminAnswer::Line)
                     .map_err(|error| refusal(format!("{error:#}"))),
+                AdminRequest::StoreFormat => Ok(AdminAnswer::Line(vatkeep_store::FORMAT_VERSION.to_string())),
                 AdminRequest::RevocationsId => self
                     .revocations_id()
                     .await

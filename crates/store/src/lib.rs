@@ -39,7 +39,9 @@ pub use store::{Lineage, Restoring, Snapshot, Stats, Store, set_archived, stamp}
 pub use tree::{Miss, Reader, SharedView};
 
 /// The version of a store's files. Every earlier one is read too.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+/// That of 0.6 and 0.7. It has the same bytes, and the next number only keeps their programs out.
+const SHARED_FORMAT: u32 = 3;
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Error {
@@ -104,6 +106,8 @@ pub struct Options {
     pub archive_log_bytes: u64,
     /// The least time between two checks of a stored page, and how long a cached block may go unused.
     pub upkeep_us: u64,
+    /// The store stays open to 0.7's program until [`Store::raise_format`].
+    pub defers_format: bool,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
     pub salt: u64,
 }
@@ -122,6 +126,7 @@ impl Default for Options {
             kept_log_bytes: 1 << 30,
             archive_log_bytes: 0,
             upkeep_us: 60_000_000,
+            defers_format: false,
             salt: RandomState::new().hash_one(0),
         }
     }
@@ -142,6 +147,7 @@ impl Options {
             kept_log_bytes: 32 << 10,
             archive_log_bytes: 0,
             upkeep_us: 60_000_000,
+            defers_format: false,
             salt: 0,
         }
     }

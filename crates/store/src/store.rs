@@ -15,7 +15,7 @@ mod stats;
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 pub use archiving::{Lineage, set_archived, stamp};
@@ -64,6 +64,8 @@ struct Shared {
     copied: AtomicBool,
     /// `state` has a former identity, or a format's number that would let an earlier program try to read the log.
     is_outdated: AtomicBool,
+    /// What `state` is saved with.
+    format: AtomicU32,
     confirmed: AtomicU64,
     reserve: Reserve,
     space_low: AtomicBool,
@@ -103,7 +105,9 @@ impl Store {
         let (header, reach) = (&version.header, Reach(state_file.clone()));
         let base = (header.position, header.digest);
         let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
-        let is_outdated = saved.is_some_and(|saved| saved.version < FORMAT_VERSION)
+        let least_format = if options.defers_format { crate::SHARED_FORMAT } else { FORMAT_VERSION };
+        let format = saved.as_ref().map_or(least_format, |saved| saved.version.max(least_format));
+        let is_outdated = saved.is_some_and(|saved| saved.version < format)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {
             Some(state) if copied => state,
@@ -111,7 +115,7 @@ impl Store {
             None if log.last().index > 0 => return Err(Error::Damaged(format!("`{STATE_FILE}` is missing"))),
             None => {
                 let state = State { identity, restoring: false, ballot: Bytes::new() };
-                twin.save(&state)?;
+                twin.save(format, &state)?;
                 state
             }
         };
@@ -129,6 +133,7 @@ impl Store {
             merge_at_us: 0.into(),
             copied: copied.into(),
             is_outdated: is_outdated.into(),
+            format: format.into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
             state_file,
@@ -172,6 +177,13 @@ impl Store {
             return Ok(());
         }
         self.change_state(|state| state.identity = if is_copied { 0 } else { self.0.identity })
+    }
+
+    /// From its next sync on, no earlier release opens the store.
+    pub fn raise_format(&self) {
+        if self.0.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION {
+            self.0.is_outdated.store(true, Relaxed);
+        }
     }
 
     /// The last entry that has been synced.
@@ -266,7 +278,7 @@ impl Store {
     fn change_state(&self, change: impl FnOnce(&mut State)) -> Result<()> {
         let (twin, state) = &mut *self.0.state.lock();
         change(state);
-        self.guard(|| twin.save(state))?;
+        self.guard(|| twin.save(self.0.format.load(Relaxed), state))?;
         self.0.copied.store(state.identity != self.0.identity, Relaxed);
         Ok(())
     }

@@ -155,7 +155,7 @@ impl Tree {
                     first_frame: None,
                     digest: 0,
                 };
-                twin.save(&header)?;
+                twin.save(crate::SHARED_FORMAT, &header)?;
                 header
             }
         };
@@ -294,7 +294,7 @@ impl Tree {
 
     /// Saves the header of a sealed draft. If this fails, either version may be the one on disk.
     pub fn save(&self, header: &Header) -> Result<()> {
-        self.twin.save(header)
+        self.twin.save(crate::SHARED_FORMAT, header)
     }
 
     /// Shows readers a draft whose header has been saved, at one moment with what `meanwhile` does. Returns how

@@ -60,10 +60,10 @@ impl Twin {
         Ok((twin, Some(Saved { version, name, body: body.to_vec() })))
     }
 
-    pub fn save(&self, value: &impl Serialize) -> Result<()> {
+    pub fn save(&self, version: u32, value: &impl Serialize) -> Result<()> {
         let body = postcard::to_stdvec(value).expect("our types all have a postcard encoding");
         let mut copy =
-            [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+            [MAGIC, &version.to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat();
         copy.extend(xxh3_64(&copy).to_le_bytes());
         assert!(copy.len() <= COPY_BYTES, "a header of {} bytes", copy.len());
         copy.resize(COPY_BYTES, 0);
