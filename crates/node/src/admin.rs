@@ -62,7 +62,6 @@ pub(crate) struct Office {
     passes: watch::Sender<Passes>,
     notes: notes::Notes,
     pub revocations: crate::revocations::Revocations,
-    pub are_copies_upgraded: std::sync::atomic::AtomicBool,
     /// The operator that each command is being run for, by its process.
     delegates: Mutex<HashMap<u32, String>>,
     turn: tokio::sync::Mutex<()>,

@@ -173,7 +173,6 @@ impl EventLoop {
                 (Input::Reloaded, _) => self.reload()?,
                 (Input::Store { event, has_copies }, _) => self.take_event(event, has_copies)?,
                 (Input::StandBy(log), _) => {
-                    log.iter().for_each(|(store, _)| self.shared.review_format(store));
                     let last = self.standby.take();
                     self.standby =
                         log.and_then(|(store, through)| Standby::follow(last, &self.shared, &store, through));
@@ -258,7 +257,6 @@ impl EventLoop {
                     return Ok(());
                 }
             };
-        self.shared.review_format(&store);
         let mut figures = lock(&self.shared.figures);
         figures.boots += 1;
         figures.store = Some(store);

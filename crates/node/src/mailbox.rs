@@ -47,8 +47,6 @@ pub(crate) enum KernelInput {
     Recall(Box<crate::revocations::Memory>, oneshot::Sender<()>),
     /// More of `urls.revoked` is durable, so the gate may open.
     Listed,
-    /// Every copy runs this release.
-    Upgraded,
     /// The socket may be readable or writable.
     Ready(ConnId),
     /// Another thread has read or written it, and has news.

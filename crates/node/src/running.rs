@@ -130,9 +130,6 @@ impl Running {
                 let _stopping = done.send(());
             }
             KernelInput::Listed => {}
-            KernelInput::Upgraded => {
-                lock(&self.shared.figures).store.iter().for_each(|store| self.shared.review_format(store))
-            }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Pumped(conn) => self.sockets.take(engine, conn),
             KernelInput::Accepted(offer) if offer.is_offer => self.sockets.consider(engine, offer),

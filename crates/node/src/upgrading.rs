@@ -1,24 +1,33 @@
 //! A copy's store stays open to the last release's program until every copy runs this one, so that an upgrade can be given up.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
-use vatkeep_store::{FORMAT_VERSION, Store};
+use vatkeep_store::FORMAT_VERSION;
 
-use crate::{mailbox::KernelInput, shared::Shared};
+use crate::shared::Shared;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// A process runs one copy.
+static ARE_UPGRADED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn are_copies_upgraded() -> bool {
+    ARE_UPGRADED.load(Relaxed)
+}
 
 impl Shared {
     pub async fn await_upgrade_of_copies(self: Arc<Self>) {
         while !self.are_other_copies_upgraded().await {
             tokio::time::sleep(ASK_EVERY).await;
         }
-        self.office.are_copies_upgraded.store(true, Relaxed);
-        self.mailbox.tell(KernelInput::Upgraded);
+        ARE_UPGRADED.store(true, Relaxed);
     }
 
     async fn are_other_copies_upgraded(self: &Arc<Self>) -> bool {
@@ -30,11 +39,5 @@ impl Shared {
             }
         }
         true
-    }
-
-    pub fn review_format(&self, store: &Store) {
-        if self.office.are_copies_upgraded.load(Relaxed) {
-            store.raise_format();
-        }
     }
 }

@@ -106,8 +106,8 @@ pub struct Options {
     pub archive_log_bytes: u64,
     /// The least time between two checks of a stored page, and how long a cached block may go unused.
     pub upkeep_us: u64,
-    /// The store stays open to 0.7's program until [`Store::raise_format`].
-    pub defers_format: bool,
+    /// Asked at each sync. Until it says yes, the store stays open to the program of 0.7.
+    pub may_raise_format: fn() -> bool,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
     pub salt: u64,
 }
@@ -126,7 +126,7 @@ impl Default for Options {
             kept_log_bytes: 1 << 30,
             archive_log_bytes: 0,
             upkeep_us: 60_000_000,
-            defers_format: false,
+            may_raise_format: || true,
             salt: RandomState::new().hash_one(0),
         }
     }
@@ -147,7 +147,7 @@ impl Options {
             kept_log_bytes: 32 << 10,
             archive_log_bytes: 0,
             upkeep_us: 60_000_000,
-            defers_format: false,
+            may_raise_format: || true,
             salt: 0,
         }
     }

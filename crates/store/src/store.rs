@@ -105,7 +105,7 @@ impl Store {
         let (header, reach) = (&version.header, Reach(state_file.clone()));
         let base = (header.position, header.digest);
         let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
-        let least_format = if options.defers_format { crate::SHARED_FORMAT } else { FORMAT_VERSION };
+        let least_format = if (options.may_raise_format)() { FORMAT_VERSION } else { crate::SHARED_FORMAT };
         let format = saved.as_ref().map_or(least_format, |saved| saved.version.max(least_format));
         let is_outdated = saved.is_some_and(|saved| saved.version < format)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
@@ -179,13 +179,6 @@ impl Store {
         self.change_state(|state| state.identity = if is_copied { 0 } else { self.0.identity })
     }
 
-    /// From its next sync on, no earlier release opens the store.
-    pub fn raise_format(&self) {
-        if self.0.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION {
-            self.0.is_outdated.store(true, Relaxed);
-        }
-    }
-
     /// The last entry that has been synced.
     pub fn durable(&self) -> Position {
         let index = self.0.log.durable();
@@ -231,7 +224,9 @@ impl Store {
     /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, a second record of them is synced too.
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
-            if self.0.is_outdated.swap(false, Relaxed) {
+            let is_raised = (self.0.options.may_raise_format)()
+                && self.0.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
+            if self.0.is_outdated.swap(false, Relaxed) || is_raised {
                 self.change_state(|_| {})?;
             }
             let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
