@@ -53,6 +53,14 @@ impl Network {
         self.ask_leader(kernel, |leader| async move { leader.status().await }).await
     }
 
+    /// The operator's step after a restore, if that has suspended the kernel's URLs.
+    pub async fn keep_urls(&self, kernel: usize) -> Result<()> {
+        if self.status(kernel).await?.are_urls_suspended {
+            self.ask_leader(kernel, |leader| async move { leader.kernel(Command::KeepUrls).await }).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the token of the vat's root. `args` is a JSON array.
     pub async fn deploy(
         &self,
