@@ -3,7 +3,7 @@
 //! The command that first puts an address beyond loopback on a roster checks that, whichever it is.
 
 use anyhow::{Result, ensure};
-use vatkeep_node::{Dir, Roster, files};
+use vatkeep_node::{Dir, History, Roster, files};
 
 use crate::operator::Operator;
 use crate::place::Place;
@@ -21,8 +21,8 @@ pub struct OneCopy {
 }
 
 fn is_on_one_machine(roster: &Roster) -> bool {
-    let mut addresses = roster.members.iter().flat_map(|member| &member.addresses);
-    addresses.all(|address| address.parse::<Place>().is_ok_and(|place| place.is_loopback()))
+    let addresses = roster.members.iter().flat_map(|member| &member.addresses);
+    addresses.flat_map(|address| address.parse::<Place>()).all(|place| place.is_loopback())
 }
 
 impl OneCopy {
@@ -31,11 +31,11 @@ impl OneCopy {
     }
 
     /// Call it before the roster changes. A kernel lists an address for each copy, which the chart has yet to make.
-    pub fn check(self, operator: &Operator, before: &Roster, after: &Roster) -> Result<()> {
+    pub fn check(self, operator: &Operator, seen: &History, after: &Roster) -> Result<()> {
         self.remember(&operator.dir)?;
         let lists_copies = after.member(operator.config.id).is_some_and(|own| own.addresses.len() >= 3);
         let has_copies = operator.config.copies.is_some() || lists_copies;
-        let is_leaving = is_on_one_machine(before) && !is_on_one_machine(after);
+        let is_leaving = is_on_one_machine(&seen.in_force()) && !is_on_one_machine(after);
         ensure!(
             has_copies || !is_leaving || files::exists(&operator.dir.path().join(ACCEPTED))?,
             "{NEEDS_COPIES}. Make them first with `vatkeep copies set` or a network file, or add --one-copy"

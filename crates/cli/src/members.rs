@@ -9,7 +9,7 @@ use vatkeep_node::{History, Member, PublicKey, Roster, Withdrawn};
 
 use crate::files;
 use crate::layout::OneCopy;
-use crate::operator::Operator;
+use crate::operator::{Operator, check_changes};
 use crate::output::{Consent, Output, cells, printable};
 
 #[derive(clap::Subcommand)]
@@ -104,7 +104,8 @@ impl MemberVerb {
                 }
                 leave_out_withdrawn(&seen, &mut cards);
                 let done = add(&mut roster, cards.members, consent)?;
-                one_copy.check(operator, &seen.in_force(), &roster)?;
+                check_changes(Some(&seen), &roster)?;
+                one_copy.check(operator, &seen, &roster)?;
                 spare_copies(operator, &seen.in_force(), &roster, consent).await?;
                 done
             }
@@ -112,7 +113,8 @@ impl MemberVerb {
                 let in_use = change.withdraw_key.contains(&operator.dir.key()?.public());
                 ensure!(!in_use, "this kernel still uses that key; run `vatkeep key switch` first");
                 let done = change.apply(find(&mut roster, &member)?)?;
-                one_copy.check(operator, &seen.in_force(), &roster)?;
+                check_changes(Some(&seen), &roster)?;
+                one_copy.check(operator, &seen, &roster)?;
                 spare_copies(operator, &seen.in_force(), &roster, consent).await?;
                 done
             }

@@ -212,7 +212,7 @@ impl Operator {
     }
 }
 
-fn check_changes(seen: Option<&History>, roster: &Roster) -> Result<()> {
+pub fn check_changes(seen: Option<&History>, roster: &Roster) -> Result<()> {
     let before = seen.map(History::in_force);
     let before = before.as_ref().map(Roster::by_id).unwrap_or_default();
     roster.members.iter().try_for_each(|it| vatkeep_node::check_member(it, before.get(&it.id).copied()))

@@ -64,7 +64,9 @@ impl Unrecorded {
     fn take(&mut self, Action { by, what, .. }: &Action, passes: &[Pass]) {
         let has_their_key = passes.iter().any(|pass| what.contains(&pass.key));
         self.is_key_recorded |= has_their_key && what.starts_with("operators.toml: ");
-        self.has_acted |= !self.is_key_recorded && *by == passes[0].name;
+        let is_request =
+            ["ask for ", "make calls", "call ", "run "].iter().any(|verb| what.starts_with(verb));
+        self.has_acted |= !self.is_key_recorded && is_request && *by == passes[0].name;
         self.has_acted &= !(has_their_key && what.starts_with(SETTLED_OF_0_6));
         let deployed = what.strip_prefix("deploy vat ").and_then(|rest| rest.split(' ').next());
         self.later_vats.extend(deployed.filter(|_| self.is_key_recorded).map(String::from));

@@ -44,7 +44,7 @@ impl Join {
                 .context("--accept needs the running kernel, so nothing was changed")?;
         }
         let history = operator.history()?;
-        self.one_copy.check(operator, &history.in_force(), &roster_under(&history, &charter))?;
+        self.one_copy.check(operator, &history, &roster_under(&history, &charter))?;
         enter(operator, &charter, self.consent).await?;
         let mut done =
             format!("{} is in the network {}.", operator.name(operator.config.id), charter.network());

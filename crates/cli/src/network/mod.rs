@@ -154,7 +154,7 @@ impl Apply {
                 if kernel.machines.len() == 1 {
                     let joined = charter::roster_under(&history, &invited);
                     let stated = OneCopy { is_accepted: kernel.copies.is_some() };
-                    let checked = stated.check(operator, &history.in_force(), &joined);
+                    let checked = stated.check(operator, &history, &joined);
                     checked
                         .map_err(|_| anyhow!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"))?;
                 }

@@ -49,8 +49,8 @@ async fn for_each_archive(test: impl AsyncFn((usize, PathBuf))) {
 
 /// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore.
 fn put_in_place(network: &Network, kernel: usize) {
-    let open =
-        |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), Default::default());
+    let options = vatkeep_store::Options { may_raise_format: || false, ..Default::default() };
+    let open = |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), options);
     let slots = network.slots().into_iter().filter(|slot| slot.kernel == kernel);
     slots.for_each(|slot| open(slot).unwrap().set_copied(false).unwrap());
 }
@@ -110,6 +110,24 @@ async fn await_confirmation(world: &World) {
 async fn keep_urls(network: &Network, kernel: usize) {
     let leader = At(network.dir(network.ready(kernel).await.unwrap()));
     leader.until("url keep --yes", "Clients are served again").await;
+}
+
+/// Upgrades the shipped vats that are stopped, in the changelog's order. Returns how many there were.
+async fn upgrade_stopped(network: &Network) -> usize {
+    let mut stopped = Vec::new();
+    for kernel in 0..network.kernels() {
+        let at = At(network.dir(network.ready(kernel).await.unwrap()));
+        let rows = at.rows("vat list").await.into_iter().filter(|vat| vat["stopped"] == true);
+        stopped.extend(rows.map(|vat| (vat["name"].as_str().unwrap().to_owned(), at.clone())));
+    }
+    let order = ["directory", "ledger", "escrow", "arbiter", "hub", "bank", "screen"];
+    stopped.sort_by_key(|(vat, _)| order.iter().position(|it| it == vat).unwrap());
+    for (vat, at) in &stopped {
+        at.put("arbiter.wasm", vatkeep_vats::ARBITER);
+        let module = if vat == "arbiter" { "arbiter.wasm".into() } else { format!("example:{vat}") };
+        at.ok(format_args!("vat upgrade {vat} {module}")).await;
+    }
+    stopped.len()
 }
 
 async fn upgrade(world: &World, kernel: usize, vat: &str) {
@@ -206,6 +224,7 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
             put_right_by_hand(&mut world, &archive).await;
             world.insist("new", 140).await;
         } else {
+            upgrade_stopped(&world.network).await;
             // Their directory is a copy too, so it can vouch for none of them.
             open_parties(&world).await;
             for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("new", 100)] {
@@ -223,13 +242,11 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
     for_each_archive(async |(copies, archive)| {
         let (mut world, _scratch) = unpack(&archive, copies);
         world.network.start_all().await.unwrap();
-        if is_before(&archive, "0.6") {
-            for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
-                let checked = world.at(world.network.ready(kernel).await.unwrap()).run("check").await;
-                assert!(checked.out.contains("is stopped until"), "{checked:?}");
-                upgrade(&world, kernel, vat).await;
-            }
+        for kernel in 0..3 {
+            let checked = world.at(world.network.ready(kernel).await.unwrap()).run("check").await;
+            assert_eq!(checked.out.contains("is stopped until"), is_before(&archive, "0.7"), "{checked:?}");
         }
+        upgrade_stopped(&world.network).await;
         let client = world.network.client(0);
         for id in ["checkpointed", "logged"] {
             let outcome: Value = client.await_outcome(world.example.escrow, id).await.unwrap();
@@ -301,10 +318,11 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         upgrade(&world, 0, "escrow").await;
         let (client, escrow) = (world.network.client(0), world.example.escrow);
         // An earlier ledger is stopped, and before 0.4 there were no mandates.
-        if !is_before(&archive, "0.6") {
+        if !is_before(&archive, "0.7") {
             world.settle("mixed", 100).await;
         }
         upgrade(&world, 2, "ledger").await;
+        upgrade_stopped(&world.network).await;
         let stranded = finish_stranded(&mut world, &archive).await;
         world.settle("mixed", 100).await;
         world.settle("new", 1000).await;
@@ -345,7 +363,7 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         keep_urls(&world.network, 1).await;
         let checked = leader.run("check").await;
         let name = archive.file_name().unwrap().to_str().unwrap();
-        let is_old_code = is_before(&archive, "0.6");
+        let is_old_code = is_before(&archive, "0.7");
         assert_eq!(checked.out.contains("is stopped until"), is_old_code, "{name}: {}", checked.out);
         assert_eq!(leader.run("vat list").await.out.contains("until `vat upgrade`"), is_old_code, "{name}");
         if is_old_code {
@@ -355,6 +373,7 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         if is_before(&archive, "0.6") {
             return assert_eq!(world.account(0).await, (-5, 0), "{name}");
         }
+        upgrade_stopped(&world.network).await;
         world.insist("stranded", 40).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-52, 0), (52, 0)), "{name}");
     })
@@ -427,10 +446,55 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
     at.put("old.wasm", include_bytes!("../../../../vats/settlement/tests/0.4.0/ledger.wasm"));
     at.refuses("vat upgrade ledger old.wasm", "from before 0.6").await;
     at.refuses("vat deploy another old.wasm", "from before 0.6").await;
+    at.put("old.wasm", include_bytes!("../../../../vats/payments/tests/0.6.0/bank.wasm"));
+    at.refuses("vat deploy another old.wasm", "from before 0.7").await;
     assert!(has_alarm().await);
 
     upgrade(&world, 1, "ledger").await;
     restart(true).await;
     assert!(!has_alarm().await);
     assert!(at.run("check").await.out.contains("closed_ledger"));
+}
+
+#[tokio::test]
+async fn every_call_is_recorded_at_a_root_that_an_earlier_release_installed() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.gz");
+    let (network, scratch) = unpack_network(&archive, Options { kernels: 1, ..World::options() });
+    put_in_place(&network, 0);
+    network.start_all().await.unwrap();
+    let probe = std::fs::read_to_string(scratch.path().join("net/probe.url")).unwrap();
+    let (client, probe): (_, Ref) = (network.client(0), probe.trim().parse().unwrap());
+    for _ in 0..105 {
+        client.call::<Value>(probe, "add", &(77,)).await.unwrap();
+    }
+    assert_eq!(At(network.dir(0)).ok("action export").await.matches("probe.add [77]").count(), 105);
+}
+
+/// What the program of 0.6 or 0.7 looks at, and refuses if it is over 3.
+fn format_of(network: &Network, slot: vatkeep_local::Slot) -> u8 {
+    std::fs::read(network.store_dir(slot).join("state")).unwrap()[8]
+}
+
+#[tokio::test]
+async fn a_store_is_closed_to_earlier_programs_once_every_copy_has_been_seen_on_this_one() {
+    for (copies, archive) in archives().into_iter().filter(|(_, archive)| !is_before(archive, "0.6")) {
+        let (network, _scratch) = unpack_network(&archive, Options { copies, ..World::options() });
+        put_in_place(&network, 1);
+        let slots = Vec::from_iter(network.slots().into_iter().filter(|slot| slot.kernel == 1));
+        let (last, first) = slots.split_last().unwrap();
+        for &slot in first {
+            network.start(slot).unwrap();
+        }
+        if !first.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        }
+        assert!(slots.iter().all(|&slot| format_of(&network, slot) == 3));
+        network.start(*last).unwrap();
+        let leader = At(network.dir(network.ready(1).await.unwrap()));
+        let is_raised = async || {
+            leader.run(format_args!("vat deploy {} example:questions", vatkeep_client::new_key())).await;
+            slots.iter().all(|&slot| format_of(&network, slot) == 4)
+        };
+        eventually("each store had the new format", is_raised).await;
+    }
 }

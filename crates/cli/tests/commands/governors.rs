@@ -60,6 +60,24 @@ pub async fn restart(network: &Network, kernel: usize) {
     network.ready(kernel).await.unwrap();
 }
 
+#[tokio::test]
+async fn one_copy_joins_a_network_of_machines_only_if_it_is_told_to() {
+    let mut shop = Workshop::new();
+    let (far, near) = (shop.init("far").await, shop.init("near").await);
+    far.ok("member set far --address far.example:7400 --one-copy").await;
+    found(std::slice::from_ref(&far)).await;
+    far.put("card", near.ok("member card").await);
+    enact(&far, "admit card").await;
+    near.put("invitation", far.ok("charter invite").await);
+
+    let kernel = crate::network_file::entry(&near, "machines = ['box']").await;
+    near.put("network.toml", format!("version = 1\n[machines]\nbox = '127.0.0.1'\n{kernel}"));
+    near.refuses("apply network.toml --invitation invitation --yes", "copies = 1").await;
+    near.refuses("join invitation --yes", "--one-copy").await;
+    assert_eq!(near.rows("member list").await.len(), 1);
+    near.ok("join invitation --yes --one-copy").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_network_adopts_governors_and_changes_its_members_and_keys_with_no_payment_failing() {
     let world = World::new().await;

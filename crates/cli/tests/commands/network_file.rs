@@ -114,7 +114,7 @@ async fn a_mistake_names_its_line_and_key_and_changes_nothing() {
         (
             "['box']",
             "['far']",
-            "line 9, key `kernel.0.machines`: a network that spans machines has three copies",
+            "line 9, key `kernel.0.machines`: a network that spans machines needs three copies",
         ),
         ("['box']", "['box', 'box']", "line 15, key `kernel.1.machines`"),
         ("to = [\"alpha\"]", "to = [\"gamma\"]", "line 38, key `reference.0.to`"),

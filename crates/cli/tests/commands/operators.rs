@@ -181,7 +181,7 @@ async fn known_issue_an_ended_incarnation_serves_though_its_only_peer_knows_a_la
     meet(&spare).await;
 
     let _returned = shop.run(&north).await;
-    north.until("check", "incarnation").await;
+    assert_eq!(north.until("check", "all that it confirms now will be lost").await.code, Some(2));
     assert_ne!(
         north.run("call ledger open_accounts 2 1 5 --timeout 30").await.code,
         Some(0),

@@ -393,3 +393,70 @@ async fn no_lease_ends_after_a_restore_that_may_have_undone_a_pin_of_0_6() {
     assert_eq!(answer(&at, &pinned).await, "served");
     assert!(at.rows("url list").await.iter().all(|row| row["lease_s"].is_null()), "it has a lease again");
 }
+
+#[tokio::test]
+async fn each_url_counts_as_shown_to_an_operator_who_acted_under_0_6() {
+    for spares in [false, true] {
+        let mut shop = Workshop::new();
+        let (network, at, port) = create(&mut shop).await;
+        let (root, made) = (at.ok("vat url ledger").await, reader(&at, "ledger").await);
+        at.ok("stop").await;
+        // All that 0.6 recorded of showing her a root.
+        vatkeep_node::Dir::new(&at.0).leave_note("ada", "ask for Root").unwrap();
+        network.start_all().await.unwrap();
+        at.until("action export", "ask for Root").await;
+        for name in ["ada", "bob"] {
+            Person::admit(&shop, &at, name, "admin", &port).await.ok("call ledger summary").await;
+        }
+        let later = at.ok("vat deploy other example:ledger").await;
+
+        at.ok("operator withdraw bob").await;
+        assert_eq!(at.run("operator withdraw ada").await.code, Some(3));
+        at.ok(format_args!("operator withdraw ada {}", if spares { "--keep-unrecorded" } else { "--yes" }))
+            .await;
+        for url in [&root, &made] {
+            assert_eq!(answer(&at, url).await == "served", spares);
+        }
+        let next = at.ok("vat url ledger").await;
+        at.ok("operator withdraw ada --yes").await;
+        for url in [&later, &next] {
+            assert_eq!(answer(&at, url).await, "served");
+        }
+    }
+}
+
+/// Ada shares a ledger, and is withdrawn. Returns whether a member can then call it.
+async fn is_share_usable(is_imported_first: bool) -> bool {
+    let mut shop = Workshop::new();
+    let (bank, member) = (shop.init("bank").await, shop.init("member").await);
+    crate::operators::exchange_cards(&bank, &member).await;
+    let port = [open_port(&mut shop, &bank)];
+    let (mut _bank, _member) = (shop.run(&bank).await, shop.run(&member).await);
+    let ada = Person::admit(&shop, &bank, "ada", "admin", &port).await;
+    bank.ok("vat deploy ledger example:ledger").await;
+    let import = format!("ref import {}", ada.ok("ref share ledger").await);
+    let call = async || member.run(format_args!("call {} summary", member.ok(&import).await)).await;
+    if is_imported_first {
+        assert_eq!(call().await.code, Some(0));
+        bank.ok("operator withdraw ada --yes").await;
+    } else {
+        for line in ["backup saved", "operator withdraw ada --yes", "stop", "restore saved --yes"] {
+            bank.ok(line).await;
+        }
+        fs::remove_file(bank.0.join("urls.revoked")).unwrap();
+        _bank = shop.run(&bank).await;
+    }
+    call().await.code == Some(0)
+}
+
+#[tokio::test]
+#[should_panic = "the member can use it"]
+async fn known_issue_a_member_keeps_what_a_withdrawn_operator_shared_with_it() {
+    assert!(!is_share_usable(true).await, "the member can use it");
+}
+
+#[tokio::test]
+#[should_panic = "the member can use it"]
+async fn known_issue_a_restore_with_no_list_lets_members_import_a_reference_that_was_closed() {
+    assert!(!is_share_usable(false).await, "the member can use it");
+}
