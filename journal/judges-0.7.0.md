@@ -23,6 +23,16 @@ The drill took an escrow's place within its kernel for the kernel's number, so a
 The drill now needs a settlement, and a fault of its own escrow's kernel that can have changed the clock. The witness needs a logged takeover, a move or a restore there while the settlement was open.
 Its trades [have the same rule](bugs/witness-chores-were-behind-the-escrow.md).
 
+That was still too wide: with copies, any fault of the escrow's kernel excused any timeout, so a hand-over that timed out fresh payments would have passed. Both judges now go by the kind of fault.
+
+| The lead moved by | The error is allowed |
+|---|---|
+| A hand-over or a clean stop | Never |
+| A failover to a copy that had stayed up | Within a second of the payment's timeout |
+| A reboot of a single copy, a move, a restore, or restarts of several copies | Always |
+
+The drill has no fault that hands over. It tells a preferred copy's return from the failover before it by time: the payment must have begun before the fault ended.
+
 ## What the stricter judges showed
 
 `mixed-versions` passed against 0.6.0 with one copy and with three. Two things were seen in `upgrade`:

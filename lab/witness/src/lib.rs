@@ -9,6 +9,7 @@ mod directory;
 mod follower;
 mod ids;
 pub mod judge;
+pub mod lateness;
 pub mod record;
 mod site;
 pub mod stories;

@@ -257,24 +257,45 @@ fn a_third_ledger_keeps_a_settlement_whole_through_the_loss_of_all_the_others() 
     }
 }
 
+/// Whether an operation may end with an unmeasured outage, so many seconds after it began. A crash comes `before_s` before that.
+fn excuses_an_outage(
+    copies: usize,
+    crash: &str,
+    kind: Kind,
+    is_its: bool,
+    [before_s, after_s]: [i64; 2],
+) -> bool {
+    let report = judge(kind, |it, _| {
+        let Event::Start(start) = &mut it.0[0] else { panic!("a history begins with its start") };
+        start.copies = copies;
+        start.workload += &fault(1.0, "crash", 3, &format!("for_s = 0.1{crash}"));
+        start.workload = start.workload.replace("recovery_s = 0.5", "recovery_s = 20");
+        let hit = Hit { fault: 1, kind: FaultKind::Crash, kernel: 3, copies: vec![0] };
+        let op = it.find(|op| op.kind == kind && (op.origin == 3) == is_its);
+        it.0.retain(|event| !matches!(event, Event::Fault { .. }));
+        it.0.push(Event::Fault { t: op.at - before_s * 1_000_000, hit });
+        let (code, effect) = (vatkeep_api::Code::Threw, vatkeep_api::Effect::Ran);
+        let message = "the escrow could not measure an outage".into();
+        it.answer(&op, Answer::Rejected { code, effect, state_lost: false, message });
+        it.delay(after_s * 1_000_000, |other| other.id == op.id);
+    });
+    !report.violations.iter().any(|it| it.contains("failed with no disk lost"))
+}
+
 #[test]
 fn only_another_clock_at_its_own_escrow_excuses_an_unmeasured_outage() {
-    let is_excused = |copies: usize, kind, is_at_the_fault| {
-        let report = judge(kind, |it, _| {
-            let Event::Start(start) = &mut it.0[0] else { panic!("a history begins with its start") };
-            start.copies = copies;
-            let hit = Hit { fault: 0, kind: FaultKind::Crash, kernel: 3, copies: vec![0] };
-            let op = it.find(|op| op.kind == kind && (op.origin == 3) == is_at_the_fault);
-            it.0.push(Event::Fault { t: op.at, hit });
-            let (code, effect) = (vatkeep_api::Code::Threw, vatkeep_api::Effect::Ran);
-            let message = "the escrow could not measure an outage".into();
-            it.answer(&op, Answer::Rejected { code, effect, state_lost: false, message });
-        });
-        !report.violations.iter().any(|it| it.contains("failed with no disk lost"))
-    };
-    assert!(is_excused(3, Kind::Swap, true));
-    assert!(!is_excused(3, Kind::Swap, false) && !is_excused(3, Kind::Churn, true));
-    assert!(!is_excused(1, Kind::Swap, true));
+    const ALL: &str = ", copy = 'all'";
+    assert!(excuses_an_outage(3, ALL, Kind::Swap, true, [0, 0]));
+    assert!(!excuses_an_outage(3, ALL, Kind::Swap, false, [0, 0]));
+    assert!(!excuses_an_outage(3, ALL, Kind::Churn, true, [0, 0]));
+    assert!(!excuses_an_outage(1, "", Kind::Swap, true, [0, 60]));
+}
+
+#[test]
+fn a_failover_excuses_an_unmeasured_outage_only_near_the_timeout_and_a_later_hand_over_never() {
+    assert!(excuses_an_outage(3, "", Kind::Swap, true, [0, 60]));
+    assert!(!excuses_an_outage(3, "", Kind::Swap, true, [0, 0]));
+    assert!(!excuses_an_outage(3, "", Kind::Swap, true, [10, 60]));
 }
 
 #[test]

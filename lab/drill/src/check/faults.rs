@@ -8,12 +8,14 @@ use super::{Findings, Run, Track};
 use crate::{
     history::{self, Answer, Event, Outage},
     plan::{Micros, Operation, micros},
-    workload::{FaultKind, Workload},
+    workload::{Fault, FaultKind, Which, Workload},
 };
 
 const SECOND: Micros = 1_000_000;
 /// With no fault on its way, a message has arrived by then.
 const DELIVERY: Micros = 5 * SECOND;
+/// A follower knows the age of its leader's last record to within this.
+const NEAR_TIMEOUT: Micros = SECOND;
 const NEVER: Micros = Micros::MAX / 2;
 
 pub struct Window {
@@ -25,6 +27,35 @@ pub struct Window {
     /// For a fault on only some of the kernel's links.
     peers: Option<Vec<usize>>,
     restarts: bool,
+    hides: Hides,
+}
+
+/// How much time a fault can hide from the clock with which its kernel goes on.
+#[derive(Clone, Copy, PartialEq)]
+enum Hides {
+    Nothing,
+    /// About the length of a failover to a copy that had stayed up.
+    Failover,
+    AnyTime,
+}
+
+impl Hides {
+    fn of(fault: &Fault, workload: &Workload) -> Self {
+        let restarts = fault.kind.restarts() || fault.kind == FaultKind::FullDisk;
+        let spares_the_copies =
+            fault.peers.is_some() || fault.kind == FaultKind::ClientCut || fault.kind.amends_rosters();
+        match fault.copy {
+            _ if workload.loses_state(fault) => Self::AnyTime,
+            _ if workload.copies == 1 || spares_the_copies => Self::Nothing,
+            Which::All if restarts && fault.site.is_none() => Self::AnyTime,
+            _ => Self::Failover,
+        }
+    }
+
+    /// For the outage of a whole machine.
+    fn of_outage(has_copies: bool) -> Self {
+        if has_copies { Self::Failover } else { Self::AnyTime }
+    }
 }
 
 impl Window {
@@ -94,6 +125,7 @@ impl Faults {
                         kernel,
                         peers,
                         restarts,
+                        hides: Hides::of(fault, workload),
                     });
                     if workload.loses_state(fault) {
                         faults.lose(kernel, (*t, until), hit.kind, events);
@@ -106,7 +138,9 @@ impl Faults {
             }
         }
         let kernels_on = |machine: usize| {
-            (0..workload.kernels).filter(move |kernel| placement.machines_of(*kernel).any(|it| it == machine))
+            // The last is the directory's.
+            (0..=workload.kernels)
+                .filter(move |kernel| placement.machines_of(*kernel).any(|it| it == machine))
         };
         for Outage { machine, from, until } in outages(events) {
             // Another copy may take over. If a process did restart, its own machine has recorded that.
@@ -137,6 +171,7 @@ impl Faults {
                     kernel,
                     peers: None,
                     restarts: true,
+                    hides: Hides::Failover,
                 };
                 faults.windows.extend(kernels.map(unknown));
             }
@@ -162,6 +197,7 @@ impl Faults {
     }
 
     fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {
+        let hides = Hides::of_outage(self.has_copies);
         self.windows.extend(kernels.map(|kernel| Window {
             fault: None,
             from,
@@ -169,6 +205,7 @@ impl Faults {
             kernel,
             peers: None,
             restarts,
+            hides,
         }));
     }
 
@@ -223,14 +260,17 @@ impl Faults {
         track.op.kernels().any(|kernel| self.is_gone(kernel))
     }
 
-    /// Whether it is a settlement whose escrow's kernel may meanwhile have gone on by another clock: at another
-    /// copy, after its machine's outage, or on an old disk. A restart of the process hides no time.
-    pub fn may_have_hidden_time(&self, track: &Track) -> bool {
-        let home = track.op.origin;
-        let changes_clock = |window: &Window| {
-            self.has_copies || window.fault.is_none() || window.restarts && self.may_differ(home)
+    /// Whether it is a settlement whose escrow may have been unable to tell if its `deadline` had passed. A restart of the
+    /// process hides no time, and nor does a hand-over, such as follows a preferred copy's return.
+    pub fn may_have_hidden_deadline(&self, track: &Track, deadline: Micros) -> bool {
+        let is_near = track.ended().unwrap_or(NEVER) + NEAR_TIMEOUT >= deadline;
+        let windows = Vec::from_iter(self.disturbances(track, track.op.origin));
+        let hides_it = |window: &&Window| match window.hides {
+            Hides::Nothing => false,
+            Hides::Failover => is_near && track.op.at <= window.until || is_one_of_two(window, &windows),
+            Hides::AnyTime => true,
         };
-        track.op.kind.is_settlement() && self.disturbances(track, home).any(changes_clock)
+        track.op.kind.is_settlement() && windows.iter().any(hides_it)
     }
 
     /// Whether `kernel` may have lost its part of this operation, in a workload that allows that.
@@ -315,6 +355,16 @@ impl Faults {
                 .kernels()
                 .any(|kernel| self.lost.get(&kernel).is_some_and(|loss| wait_start >= loss.touches_from))
     }
+}
+
+/// With two copies down at once, one that has restarted may lead before it has heard from a leader.
+fn is_one_of_two(window: &Window, all: &[&Window]) -> bool {
+    let is_beside = |other: &&Window| {
+        // A machine's outage is recorded both by its operator and by the machine.
+        let is_another = other.fault != window.fault;
+        is_another && other.restarts && other.from <= window.until && window.from <= other.until
+    };
+    window.restarts && all.iter().any(is_beside)
 }
 
 pub fn outages(events: &[Event]) -> impl Iterator<Item = Outage> {

@@ -7,7 +7,7 @@ pub use vatkeep_rig::examples::is_backpressure;
 use super::{Findings, Run, Track};
 use crate::{
     history::{Answer, Event},
-    plan::{Micros, micros},
+    plan::{Micros, Operation, micros},
     workload::{FaultKind, Kind},
 };
 
@@ -89,22 +89,25 @@ fn flaw(run: &Run, track: &Track, ended: Micros, answer: &Answer) -> Option<(u8,
     }
 }
 
+fn deadline(run: &Run, op: &Operation) -> Micros {
+    op.release.unwrap_or(op.at) + micros(run.workload.streams[op.stream].get_ref().deadline_s())
+}
+
 fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<(u8, &'static str)> {
     let op = &track.op;
-    let deadline =
-        op.release.unwrap_or(op.at) + micros(run.workload.streams[op.stream].get_ref().deadline_s());
     let called_for = match op.kind {
         Kind::Refund => reason.contains("no account"),
         Kind::Throw => reason.contains("thrown on purpose"),
         _ => false,
     };
-    let fine = called_for || ended + CLOCK_SLACK >= deadline || reason.contains(NO_FUNDS);
+    let fine = called_for || ended + CLOCK_SLACK >= deadline(run, op) || reason.contains(NO_FUNDS);
     if fine { None } else { error_flaw(run, track, reason) }
 }
 
 /// Only backpressure, lost state and an outage of its escrow that may have hidden its timeout may make an operation fail.
 fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str)> {
-    let may_be_late = error.contains("could not measure an outage") && run.faults.may_have_hidden_time(track);
+    let may_be_late = error.contains("could not measure an outage")
+        && run.faults.may_have_hidden_deadline(track, deadline(run, &track.op));
     if is_backpressure(error) || may_be_late {
         None
     } else if !run.faults.excuses_any(track) {

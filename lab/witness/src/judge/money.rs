@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     Promise::Money,
     Verdict,
+    lateness::{Succession, may_be_late},
     record::{ACCOUNTS, Answer, Ask, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status},
 };
 
@@ -151,7 +152,6 @@ impl<'a> Settlement<'a> {
     }
 
     /// Whether it was open while its escrow's store was moved or restored, or while another copy took over.
-    /// With no fault there, a takeover hides too little time to matter to a long timeout.
     fn may_have_been_late(&self) -> bool {
         let (from_ms, until_ms) = self.span_ms();
         let was_open = |at_ms| (from_ms..=until_ms).contains(&at_ms);
@@ -159,8 +159,9 @@ impl<'a> Settlement<'a> {
         let mut faults =
             faults.filter(|it| it.kernel == self.home && it.from_ms <= until_ms && from_ms <= it.until_ms);
         if self.record.takeovers.iter().any(|&(kernel, at_ms)| kernel == self.home && was_open(at_ms)) {
-            matches!(self.request.ask, Ask::Settle { timeout_ms: ..1000, .. })
-                || faults.any(|it| !matches!(it.kind, FaultKind::Upgrade | FaultKind::Audit))
+            let Ask::Settle { timeout_ms, .. } = self.request.ask else { return false };
+            let successions = Vec::from_iter(faults.filter_map(|it| Succession::of(it.kind)));
+            may_be_late(&successions, until_ms - from_ms, timeout_ms)
         } else {
             faults.any(|it| {
                 matches!(it.kind, FaultKind::Move | FaultKind::Restore) && it.dead_ms.is_some_and(was_open)

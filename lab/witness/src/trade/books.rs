@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Answer, Balance, Decided, Entry, Hold, Leg, Position, Status};
+use crate::{
+    lateness::Succession,
+    record::{Answer, Balance, Decided, Entry, Hold, Leg, Position, Status},
+};
 
 /// In wall-clock milliseconds.
 pub type Span = RangeInclusive<u64>;
@@ -22,9 +25,9 @@ pub struct Books {
     /// A kernel, and when one of its copies began to lead.
     #[serde(default)]
     pub takeovers: Vec<(usize, u64)>,
-    /// A kernel, and a time in which copies of it were stopped or cut off.
+    /// A kernel, and a time in which copies of it were stopped, cut off or told to hand over.
     #[serde(default)]
-    pub faults: Vec<(usize, Span)>,
+    pub faults: Vec<(usize, Span, Succession)>,
     /// By kernel, as are the escrows.
     pub ledgers: Vec<Ledger>,
     pub escrows: Vec<Escrow>,

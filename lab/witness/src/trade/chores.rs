@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use vatkeep_local::Slot;
 
 use super::{DIRECTORY, ESCROWS, Trade, restores::Disaster};
-use crate::{record::now_ms, storm::until_whole};
+use crate::{lateness::Succession, record::now_ms, storm::until_whole};
 
 #[derive(Clone, Copy, Debug)]
 enum Chore {
@@ -57,9 +57,13 @@ impl Trade<'_> {
                 self.until_calm().await
             };
             done.await.with_context(|| format!("{chore:?} at {slot}, after {:?}", &chores[..step]))?;
-            if !matches!(chore, HandOver | LockOut | RotateKeys) {
-                self.books.borrow_mut().faults.push((slot.kernel, from_ms..=now_ms()));
-            }
+            let succession = match chore {
+                LockOut | RotateKeys => continue,
+                HandOver => Succession::Orderly,
+                ReplaceMachine | ReplaceDisk | RebuildDirectory | MoveCopy => Succession::Failover,
+                KillAll | Restore(_) | OneAndThree => Succession::Blind,
+            };
+            self.books.borrow_mut().faults.push((slot.kernel, from_ms..=now_ms(), succession));
         }
         Ok(())
     }
@@ -114,6 +118,7 @@ impl Trade<'_> {
                 network.configure(last, |config| copies = config.copies.take())?;
                 network.new_incarnation(last)?;
                 network.start(last)?;
+                network.keep_urls(kernel).await?;
                 self.until_recovered(from_ms).await?;
                 network.configure(last, |config| config.copies = copies)?;
                 network.reload(last);

@@ -8,8 +8,11 @@ use super::books::{Books, Escrow, Ledger, Payment, Span, name};
 use crate::{
     Promise::{Alarms, Keys, Money},
     Verdict,
+    lateness::may_be_late,
     record::{ACCOUNTS, Answer, Leg, OPENING_BALANCE},
 };
+
+const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 
 /// By its name, each entered leg of a payment, with its place.
 type Entered<'a> = BTreeMap<&'a str, Vec<(Option<usize>, Leg)>>;
@@ -85,16 +88,14 @@ impl Books {
         self.losses.iter().any(|(loser, lost)| *loser == kernel && overlap(lost, span))
     }
 
-    /// Whether a try was dropped for time that a takeover at its escrow may have hidden. With no fault there, that is too
-    /// little to matter to a long timeout.
+    /// Whether a try was dropped for time that a takeover at its escrow may have hidden.
     fn may_have_been_late(&self, payment: &Payment, span: &Span, answer: &Answer) -> bool {
+        let faults = self.faults.iter().filter(|it| it.0 == payment.escrow && overlap(&it.1, span));
+        let successions = Vec::from_iter(faults.map(|(_, _, succession)| *succession));
+        let timeout_ms = payment.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         answer.is_dropped_as_late()
             && self.takeovers.iter().any(|(kernel, at_ms)| *kernel == payment.escrow && span.contains(at_ms))
-            && (matches!(payment.timeout_ms, Some(..1000))
-                || self
-                    .faults
-                    .iter()
-                    .any(|(kernel, fault)| *kernel == payment.escrow && overlap(fault, span)))
+            && may_be_late(&successions, span.end() - span.start(), timeout_ms)
     }
 
     /// Whether the leg's ledger may have applied it, and lost that together with its escrow.

@@ -12,7 +12,7 @@ use vatkeep_node::Dir;
 use vatkeep_proxy::Ends;
 
 use super::{DIRECTORY, LEDGERS, Trade};
-use crate::{record::now_ms, storm::until_whole};
+use crate::{lateness::Succession, record::now_ms, storm::until_whole};
 
 /// How far the one copy that is left may be behind the two that are lost.
 const LAG_MS: u64 = 3000;
@@ -72,9 +72,23 @@ impl Trade<'_> {
                         self.strike(dice).await?;
                     }
                 }
-                self.until_recovered(from_ms).await
+                self.until_recovered(from_ms).await?;
+                self.dismiss_joint_losses(&kernels).await
             };
             recover.await.with_context(|| format!("in round {round}, after {victims:?}"))?;
+        }
+        Ok(())
+    }
+
+    /// Any such alarm of kernels that were not lost together stays, for the judge to find.
+    async fn dismiss_joint_losses(&self, kernels: &[usize]) -> Result<()> {
+        let escrows = self.counters.iter().map(|counter| &counter.escrow);
+        for escrow in escrows.filter(|it| kernels.len() > 1 && kernels.contains(&it.kernel)) {
+            let status = self.site.operate(|| self.site.network.status(escrow.kernel)).await?;
+            let alarms = status.alarms.into_iter().filter(|it| it.name == "joint_loss");
+            for ledger in alarms.flat_map(|it| it.subjects) {
+                self.site.change(escrow, "dismiss", json!([ledger])).await?;
+            }
         }
         Ok(())
     }
@@ -86,7 +100,13 @@ impl Trade<'_> {
         let (slot, mut cut) = (if dice.bool() { network.ready(kernel).await? } else { any }, None);
         ensure!(site.deaths().is_empty(), "a kernel ended by itself");
         let from_ms = now_ms();
-        match dice.u8(..if network.copies() > 1 { 7 } else { 4 }) {
+        let kind = dice.u8(..if network.copies() > 1 { 7 } else { 4 });
+        let succession = match kind {
+            1 => Succession::Orderly,
+            4 => Succession::Blind,
+            _ => Succession::Failover,
+        };
+        match kind {
             0 => network.kill(slot),
             1 => ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly"),
             2 => network.pause(slot),
@@ -100,7 +120,7 @@ impl Trade<'_> {
         network.resume(slot);
         network.start_all().await?;
         until_whole(site, kernel).await?;
-        self.books.borrow_mut().faults.push((kernel, from_ms..=now_ms()));
+        self.books.borrow_mut().faults.push((kernel, from_ms..=now_ms(), succession));
         Ok(())
     }
 

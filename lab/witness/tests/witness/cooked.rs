@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use vatkeep_witness::{
+    lateness::Succession,
     record::{Answer, Error, Hold},
     trade::{Books, Payment},
 };
@@ -34,8 +35,16 @@ pub const ANY_BOOKS: &[Doctoring<Books>] = &[
     ("a new settlement fails only in an outage, or for room", |it| drop_as_late(it, 20, (1, 5))),
     ("a new settlement fails only in an outage, or for room", |it| drop_as_late(it, 20, (0, 10))),
     ("a new settlement fails only in an outage, or for room", |it| {
-        it.faults.extend([(1, 0..=9), (0, 10..=19)]);
+        it.faults.extend([(1, 0..=9, Succession::Blind), (0, 10..=19, Succession::Blind)]);
         drop_as_late(it, 2000, (0, 5))
+    }),
+    ("a new settlement fails only in an outage, or for room", |it| {
+        it.faults.push((0, 0..=9, Succession::Failover));
+        drop_as_late(it, 2000, (0, 5))
+    }),
+    ("a new settlement fails only in an outage, or for room", |it| {
+        it.faults.push((0, 0..=9, Succession::Orderly));
+        drop_as_late(it, 20, (0, 5))
     }),
     ("a new settlement fails only in an outage, or for room", |it| {
         it.takeovers = vec![(0, 5), (1, 5)];

@@ -5,8 +5,8 @@ use vatkeep_abi::{Code, Effect};
 use vatkeep_witness::{
     Verdict,
     record::{
-        ACCOUNTS, Answer, Ask, Deed, End, Errand, Error, FaultKind, Form, Hold, Leg, Line, OPENING_BALANCE,
-        Outcome, Plan, Record, Request, Try,
+        ACCOUNTS, Answer, Ask, Deed, End, Errand, Error, Fault, FaultKind, Form, Hold, Leg, Line,
+        OPENING_BALANCE, Outcome, Plan, Record, Request, Try,
     },
 };
 
@@ -197,6 +197,12 @@ pub const ANY_RECORD: &[Doctoring] = &[
         it.requests.retain(|it| it.outcome().is_some_and(|it| it.answer.result().is_some()));
         drop_a_try(it, "the escrow could not measure an outage");
     }),
+    ("a try is dropped only if a party cannot answer, and leaves nothing", |it| {
+        drop_at_a_takeover(it, FaultKind::Stop, 500)
+    }),
+    ("a try is dropped only if a party cannot answer, and leaves nothing", |it| {
+        drop_at_a_takeover(it, FaultKind::Kill, 3_600_000)
+    }),
     ("only open settlements hold money", |it| {
         let request = drop_a_try(it, "");
         let Ask::Settle { legs, .. } = &request.ask else { return };
@@ -371,6 +377,17 @@ fn drop_a_try<'a>(record: &'a mut Record, why: &str) -> &'a mut Request {
     tell_all(&mut request, &Answer::Error(error));
     record.requests.push(request);
     record.requests.last_mut().expect("it was just added")
+}
+
+/// The only fault, and a takeover, come while the try is open.
+fn drop_at_a_takeover(record: &mut Record, kind: FaultKind, timeout: u64) {
+    let request = drop_a_try(record, "the escrow could not measure an outage");
+    let Ask::Settle { timeout_ms, .. } = &mut request.ask else { return };
+    *timeout_ms = timeout;
+    let (life, at_ms) = (request.life, request.began_ms());
+    let kernel = record.lives[life].kernel;
+    let fault = Fault { kind, kernel, from_ms: at_ms, dead_ms: None, until_ms: at_ms, put_right_ms: None };
+    (record.copies, record.faults, record.takeovers) = (3, vec![fault], vec![(kernel, at_ms)]);
 }
 
 /// Replaces each result that an onlooker got in this form.
